@@ -31,10 +31,11 @@ from fedanswer.member.query.tokens import Question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 
-TERM_COUNTS = {"name": 80, "run": 160, "party": 800}
+TERM_COUNTS = {"name": 80, "run": 160, "party": 500}
 MIN_PAIR_SUPPORT = 200  # A pair of features with less weight describes a few examples, and no kind.
 MIN_SUPPORT, STEP_COUNT, RIDGE_PENALTY = 8, 200, 2.5
-FOLD_COUNT, THRESHOLDS = 5, (-0.1, 0.3, 0.7, 1.1)
+KEPT_TERM_SHARE = 0.6  # In each round of pruning.
+FOLD_COUNT, THRESHOLDS = 5, (-0.4, 0, 0.4, 0.8, 1.2)
 PENALTY = 1.5
 PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
 SAMPLES_PER_TEMPLATE = 120
@@ -60,7 +61,7 @@ _TITLE = re.compile(
 
 
 def list_paths(pattern: str) -> list[Path]:
-    paths = parties.DATA_DIRECTORY.rglob(f"*narratives{pattern}")
+    paths = parties.DATA_DIRECTORY.glob(f"case_narratives{pattern}")
     return sorted(path for path in paths if "held_out" not in path.name)
 
 
@@ -299,12 +300,14 @@ def fit_ridge(rows: list[Row], names: list[str]) -> np.ndarray:
 
 
 def fit_largest_terms(rows: list[Row], term_count: int) -> dict[str, float]:
-    """Fit all frequent features, and then again only the `term_count` with the largest values."""
+    """Fit all frequent features, and drop the least important in rounds until `term_count` stay."""
     supports = Counter(name for row in rows for name in row[0])
-    names = [name for name, support in supports.items() if support >= MIN_SUPPORT]
-    # A frequent feature is kept at a smaller value.
-    importances = abs(fit_ridge(rows, names)) * np.array([supports[name] for name in names]) ** 0.15
-    names = [names[index] for index in np.argsort(-importances)[:term_count]]
+    names = sorted(name for name, support in supports.items() if support >= MIN_SUPPORT)
+    while len(names) > term_count:
+        # A frequent feature is kept at a smaller value.
+        importances = abs(fit_ridge(rows, names)) * np.array([supports[n] for n in names]) ** 0.15
+        kept_count = max(term_count, int(len(names) * KEPT_TERM_SHARE))
+        names = [names[index] for index in np.argsort(-importances)[:kept_count]]
     return dict(zip(names, np.round(fit_ridge(rows, names) * 5) / 5, strict=True))
 
 

@@ -61,6 +61,9 @@ class Word:
     """One spelling. `key` is transliterated, and `terms` are its words as a pattern has them."""
 
     def __init__(self, text: str) -> None:
+        if 4 < len(text) <= MAX_TERM_LENGTH and text.isascii() and text.isdigit():  # Seldom cached.
+            vars(self).update(vars(get_word("9999")), key=text, stem=text, terms=(text,))
+            return
         key, words = get_spelling_key(text) or text, split_words(text)
         if "'" in text and words and words[0] in WORDS["grammar"]:
             key = words[0]
@@ -170,7 +173,7 @@ def _is_english(text: str, key: str, flags: int, frequencies: Frequencies) -> bo
     """Return whether a dictionary has `key`, or the word that it is derived from."""
     is_plural = key[-1] == "s" and frequencies.name < 1e-5 and _get_flags(key[:-1]) & _LISTED
     is_spelled = flags & _SPELLED and frequencies.word < _WELL_KNOWN_FREQUENCY and text.islower()
-    root = _SUFFIX.sub("", key)
+    root = key if flags & _LISTED or not key.isalpha() else _SUFFIX.sub("", key)
     is_derived = root != key and (text.islower() or _get_flags(root) & (_LISTED | _SPELLED))
     is_unlisted_word = (is_spelled or is_derived) and not frequencies.name
     return bool(flags & _LISTED or is_plural or is_unlisted_word)

@@ -8,8 +8,8 @@ from fedanswer.common.protocol.query import Part
 from fedanswer.member.glossary.typologies import load_typology_names
 from fedanswer.member.query.caseless import find_runs, is_caseless
 from fedanswer.member.query.name_grammar import list_candidates
-from fedanswer.member.query.roles import find_noun_cue
-from fedanswer.member.query.spans import Confidence, Role, Span, SpanKind
+from fedanswer.member.query.roles import list_cues
+from fedanswer.member.query.spans import NO_CUE, Confidence, Role, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import CUES, WORDS
 
@@ -57,7 +57,7 @@ def find_names(question: Question) -> Iterator[Span]:
             continue
         for first, last, shape in list_candidates(sentence):
             span = _create_name(question, first.start, last.end, shape)
-            if _is_candidate(span, shape, has_jargon) or _is_own_name(span, shape):
+            if _is_candidate(span, shape, has_jargon) or _is_own_name(question, span, shape):
                 yield span
 
 
@@ -77,15 +77,16 @@ def _is_candidate(span: Span, shape: str, has_jargon: bool) -> bool:
     return not may_be_jargon or bool((before and before.noun) or {*shape} & {*"ghl"})
 
 
-def _is_own_name(span: Span, shape: str) -> bool:
+def _is_own_name(question: Question, span: Span, shape: str) -> bool:
     """Return whether a withheld role makes a name of any word: "our customer Ponzi reported"."""
-    word, cue = span.tokens[0].word, find_noun_cue(span)
-    if cue.role < Role.BYSTANDER or any("'" in token.text for token in span.before[:1]):
-        return False  # "our customer's Zelle"
-    if shape.isupper():
-        return bool(cue.is_binding or word.frequencies.name or not word.is_english)
+    is_possessed = any("'" in token.text for token in span.before[:1])  # "our customer's Zelle"
+    if is_possessed or not any(token.word.noun for token in span.before[:6] + span.after[:6]):
+        return False
+    word, cue = span.tokens[0].word, max(list_cues(question, span), default=NO_CUE)
+    is_named = bool(cue.is_binding or word.frequencies.name or not word.is_english)
     is_surname = word.frequencies.name > 0 and word.frequencies.word < _MAX_HEAD_FREQUENCY
-    return is_surname and "our" in span.list_keys_before(2)
+    is_marked = is_named if shape.isupper() else is_surname and "our" in span.list_keys_before(2)
+    return is_marked and bool(span.noun) and cue.role >= Role.BYSTANDER
 
 
 def _create_name(question: Question, start: int, end: int, shape: str) -> Span:

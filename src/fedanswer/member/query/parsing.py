@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import (
     NotSearched,
-    Part,
     Query,
     validate_query,
 )
@@ -50,18 +49,15 @@ def _validate_query(query: Query) -> None:
     validate_query(query)
     for subject in query.subjects:
         for part in subject.list_parts() + subject.list_exclusions():
-            if not _is_searchable(part):
+            is_searchable = any(map(str.isalnum, part.value))
+            if part.kind in _REQUIREMENTS:  # Few queries need this slow import.
+                from fedanswer.member.text.parts import list_phrases
+
+                is_searchable = bool(list_phrases(part))
+            if not is_searchable:
                 requirement = _REQUIREMENTS.get(part.kind, "a letter or digit")
                 message = f'The {part.kind} "{part.label}" cannot be searched.'
                 raise RefusalError("invalid_question", f"{message} It needs {requirement}.")
-
-
-def _is_searchable(part: Part) -> bool:
-    if part.kind not in _REQUIREMENTS:
-        return any(map(str.isalnum, part.value))
-    from fedanswer.member.text.parts import list_phrases  # Few queries need this slow import.
-
-    return bool(list_phrases(part))
 
 
 def prepare_query(

@@ -10,7 +10,7 @@ from fedanswer.member.query.log_odds import compute_log_odds
 from fedanswer.member.query.spans import NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 
-MIN_LOG_ODDS = 0.3  # The asker can select a missed party, but cannot recall a sent name.
+MIN_LOG_ODDS = 0  # A higher one sends fewer wrong names, and misses more parties.
 _CONTEXT_WORDS = 6
 
 Item = tuple[str, str]  # A word's stem and `Word.category`. Other text has one symbol for both.
@@ -88,10 +88,6 @@ def _describe_context(items: list[Item], index: int, form: str) -> Iterator[str]
             yield from (f"{side}{each}_{category}" for each in head)
 
 
-def _list_words(prefix: str, tokens: list[Token]) -> list[str]:
-    return [prefix + t.word.stem for t in tokens if t.word.is_english and "grammar" not in t.tags]
-
-
 def _describe_name(question: Question, span: Span, form: str) -> set[str]:
     """Return the form, position and cues of `span`, and the words of its sentence."""
     first, last = span.tokens[0], span.tokens[-1]
@@ -107,8 +103,10 @@ def _describe_name(question: Question, span: Span, form: str) -> set[str]:
     properties += [f"first_{first.word.word_class}", f"last_{last.word.word_class}"]
     properties += [f"quarter_{4 * span.start // len(question.text)}", *filter(values.get, values)]
     features = {"always", *[f"{form}_{each}" for each in properties]}
-    features.update(_list_words("~", span.before + span.after))
-    features.update(_list_words("=", span.tokens if form == "company" else []))
+    company_tokens = span.tokens if form == "company" else []
+    for prefix, tokens in (("~", span.before + span.after), ("=", company_tokens)):
+        words = [token.word for token in tokens if "grammar" not in token.tags]
+        features.update([prefix + word.stem for word in words if word.is_english])
     for weight, role, position in span.cues:  # A weight implies each lower one.
         kind = "party" if role is Role.PARTY else "setting" if role is Role.SETTING else "other"
         features.update([role.name, *(f"{kind}_{each}" for each in (position, *"12345"[:weight]))])

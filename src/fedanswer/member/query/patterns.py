@@ -107,13 +107,10 @@ def select_terms(question: Question, terms: list[str]) -> list[str]:
     if len(distinct := list(dict.fromkeys(terms))) <= MAX_PATTERN_TERMS:
         return distinct
     weights = {t: (1 + math.log(n) / 2) * get_word(t).rarity for t, n in Counter(terms).items()}
-    conduct = [t for tokens in question.sentences if any(map(_is_conduct, tokens)) for t in tokens]
+    cues = [token for token in question.tokens if token.word.category in ("PARTY.s", "PARTY.m")]
+    indexes = {cue.sentence_index for cue in cues if cue.key.endswith(("ed", "ing"))}  # "posing"
+    conduct = [token for index in indexes for token in question.sentences[index]]
     for term in weights.keys() & list_terms(conduct):
         weights[term] += _CONDUCT_WEIGHT
     selected = set(sorted(weights, key=weights.__getitem__, reverse=True)[:MAX_PATTERN_TERMS])
     return [term for term in distinct if term in selected]
-
-
-def _is_conduct(token: Token) -> bool:
-    """Return whether `token` is a verb that suggests a party: "posing", "demanded"."""
-    return token.word.category in ("PARTY.s", "PARTY.m") and token.key.endswith(("ed", "ing"))

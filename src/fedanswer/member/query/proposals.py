@@ -18,7 +18,8 @@ from fedanswer.member.text.values import list_values
 
 # The numbers of a pasted table or of a cited law identify nobody.
 _BOILERPLATE = re.compile(
-    r"(?i)(?<!\w)(?:\d\d?(?: \d\d?\b){34,}|(?:\d\d? ?(?:u\.? ?s\.? ?c(?:ode|s|a)?|c\.? ?f\.? ?r)"
+    r"(?i)(?=[\dusf\u00a7])(?<!\w)(?:\d\d?(?: \d\d?\b){34,}"
+    r"|(?:\d\d? ?(?:u\.? ?s\.? ?c(?:ode|s|a)?|c\.? ?f\.? ?r)"
     r"|u\.?s\.? ?c(?:ode)?|sec(?:tion)?s?|fcra|fdcpa|\u00a7)[ .,\u00a7$]{0,4}(?:part |section )?"
     r"\d{1,4}(?:[a-z]{1,2}\d?)?(?:[-.]\d{1,3}[a-z]?)?\b(?![- ]?\d\d|-\w)(?: [a-h]\b(?!'))?)"
 )
@@ -36,8 +37,7 @@ def propose_spans(question: Question, today: date | None) -> list[Span]:
     values += mark_redactions(question, values, scan)
     values = [span for span in values if span.tokens and not span.tokens[0].is_consumed]
     for span in values:
-        for token in span.tokens:
-            token.is_consumed = True  # No name continues into a value.
+        question.consume_range(span.start, span.end)  # No name continues into a value.
     names = set(find_names(question))
     phrases, quoted_names = _separate_quoted_names(question, values, names)
     spans = _remove_overlaps(question, [*values, *phrases, *names])

@@ -30,7 +30,7 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
     """Set the cues, `noun` and `owner` of each of the ordered `spans`."""
     names: list[Span] = []
     for index, span in enumerate(spans):
-        span.add_cues(*_list_cues(question, span))
+        span.add_cues(*list_cues(question, span))
         if index:
             _link_spans(question, spans[index - 1], span)
         if span.is_name:
@@ -42,13 +42,7 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
     _share_cues(names)
 
 
-def find_noun_cue(span: Span) -> Cue:
-    """Return the heaviest cue of `span` if a noun introduces it or is in apposition to it."""
-    cues = [*_list_noun_cues(span, span.before), *_list_following_cues(span, span.before)]
-    return max(cues) if span.noun else NO_CUE
-
-
-def _list_cues(question: Question, span: Span) -> Iterator[Cue]:
+def list_cues(question: Question, span: Span) -> Iterator[Cue]:
     text, before = question.text, span.before
     is_contact = any(token.key in _CONTACT_WORDS for token in before[:6])
     is_contact &= not (question.is_pasted or text.count('"', 0, span.start) % 2)
@@ -192,27 +186,25 @@ def _find_verb_cue(position: str, tokens: list[Token]) -> Cue:
 def _link_spans(question: Question, previous: Span, span: Span) -> None:
     """Link `span` to `previous` if it is its attribute, alias, affiliation or next list item."""
     head, gap = previous.owner or previous, question.text[previous.end : span.start]
+    link = gap.lower()
     keys = [token.key for token in question.get_tokens(previous.end, span.start)[:12]]
     if not span.is_name:
         span.owner = head if _is_attribute(previous, gap, keys) else None
     elif previous.kind == "address" and gap in (" ", ", ", " in ") and not span.is_person:
         span.add_cues(Cue(4, Role.SETTING, "home"))
-    elif head.is_name and len(keys) < 4:
-        _link_names(head, gap.lower(), keys, span)
-
-
-def _link_names(head: Span, gap: str, keys: list[str], span: Span) -> None:
-    if WORDS["alias"].intersection(keys) or keys[-2:] in (["known", "as"], ["goes", "by"]):
+    elif not head.is_name or len(keys) > 3:
+        return
+    elif WORDS["alias"].intersection(keys) or keys[-2:] in (["known", "as"], ["goes", "by"]):
         span.owner = span.first_peer = head.first_peer = head
         span.add_cues(*head.cues)
         head.add_cues(span.cue)
     elif _LIST_GAP.fullmatch(gap) and (span.tokens[1:] or keys or not head.tokens[1:]):
         span.noun = span.noun or head.noun
         span.add_cues(head.cue.inherit("list", 2 if span.noun != head.noun else 5))
-    elif gap in (" of ", ", of ", " from ", " at ", " with ", ", ") and span.is_organization:
+    elif link in (" of ", ", of ", " from ", " at ", " with ", ", ") and span.is_organization:
         span.owner = head
         span.add_cues(head.cue.inherit("employer", 3))
-    elif gap in (" of ", ", of ", " from ", " at ", " in ", ", ") and not span.is_person:
+    elif link in (" of ", ", of ", " from ", " at ", " in ", ", ") and not span.is_person:
         span.owner = head
         span.add_cues(Cue(4, Role.SETTING, "home"))
 

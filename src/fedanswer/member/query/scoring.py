@@ -119,7 +119,9 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
     is_marked = before and first.word.is_capitalized and before[0].text.islower()
     is_prose = question.text[0].isupper() and question.keys & {"a", "an"}
     # The nouns that the candidate modifies: "Norton renewal scam".
-    modified = list(takewhile(_is_modified, span.after[: 3 * ("'s" not in span.tokens[-1].text)]))
+    following = span.after[: 3 * ("'s" not in span.tokens[-1].text)]
+    nouns = [t for t in following if not ("grammar" in t.tags or t.key.endswith(("ed", "ing")))]
+    modified = list(takewhile(lambda token: token.gap == " " and token in nouns, following))
     return {
         "always": True,
         f"stated_{min(role, Role.BYSTANDER).name.lower()}": weight >= 3 and position != "form",
@@ -142,7 +144,3 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
         "modifies_scheme": any(token.tags & {"scheme", "offense"} for token in modified),
         "beside_value": follows_value or any(token.is_consumed for token in span.after[:2]),
     }
-
-
-def _is_modified(token: Token) -> bool:
-    return token.gap == " " and not ("grammar" in token.tags or token.key.endswith(("ed", "ing")))

@@ -88,8 +88,7 @@ def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason |
 
 def _find_role_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
     weight, role, _ = span.cue
-    is_word = span.is_name or span.value.isalpha()
-    if role is Role.PARTY or (is_word and not span.confidence and not span.noun):
+    if role is Role.PARTY or not (span.confidence or span.noun):
         return None
     if role >= Role.VICTIM and weight >= STATED_WEIGHT:
         return Reason[role.name]

@@ -17,9 +17,8 @@ _TABLES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text(encoding="
 
 def _get_cue_key(position: str, entry: str) -> str:
     """Verbs are stemmed. Nouns are not, since "officer" and "office" have one stem."""
-    if position in ("noun", "modifier", "after"):
-        return entry
-    return "_".join(map(stem_word, entry.split("_")))
+    is_verb = position not in ("noun", "modifier", "after")
+    return "_".join(map(stem_word, entry.split("_"))) if is_verb else entry
 
 
 CUES = {

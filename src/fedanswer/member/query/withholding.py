@@ -2,21 +2,19 @@
 
 import re
 from bisect import bisect
-from collections.abc import Sequence
 from dataclasses import replace
 from typing import cast
 
 from fedanswer.common.protocol.query import MASKED_KINDS
 from fedanswer.member.disclosure import find_redactions
 from fedanswer.member.disclosure.concepts import TOPICS
+from fedanswer.member.disclosure.pipeline import Span as Redaction
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.query.spans import Confidence, Reason, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import OFFENDERS, WORDS
 from fedanswer.member.text.labels import get_label_words
 from fedanswer.member.text.scanning import Scan
-
-Redaction = tuple[int, int, str, bool]  # Its start, end and rule, and whether it withholds.
 
 MIN_MASKED_LENGTH = 5
 CERTAIN_LOG_ODDS = 3
@@ -31,7 +29,7 @@ _HOST = re.compile(r"[@.][a-z]{2}")  # "fincen-refund.example" is a scammer's.
 _GROUPED_NUMBER = re.compile(r"\d{3,4}(?:[- ]\d{3,4}){2,}")
 
 
-def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redaction]:
+def _list_redactions(question: Question, scan: Scan | None) -> list[Redaction]:
     """Return the redactions to apply, and mark the sentences that are withheld only on suspicion.
 
     Such a sentence gives no pattern terms, but its subjects are sent. It is not withheld if it is
@@ -56,9 +54,9 @@ def _list_redactions(question: Question, scan: Scan | None) -> Sequence[Redactio
             token.is_suspected = not is_certain
         for token in _list_topic_names(question, tokens) if has_party else ():
             token.is_secret = token.is_consumed = True
-        is_own_case = is_certain and is_statement and not (is_scheme and redaction[0] == 0)
+        is_own_case = is_certain and is_statement and not (is_scheme and redaction.start == 0)
         words = [] if has_party or is_own_case else _list_topic_words(tokens)
-        applied += [(word.start, word.end, redaction.rule, True) for word in words] or [redaction]
+        applied += [Redaction(w.start, w.end, redaction.rule, True) for w in words] or [redaction]
     return applied
 
 
