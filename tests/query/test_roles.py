@@ -225,3 +225,19 @@ def test_victim_of_a_short_note_is_not_sent_in_any_case(note, set_case):
     query = parse_text(set_case(f"{note} Who has seen account 61720394?"))
     assert [subject.label for subject in query.subjects] == ["61720394"]
     assert "brisk" not in query.pattern
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        "A client named Doris Whitcombe sent funds to",
+        "A customer, Doris Whitcombe, received a check from",
+    ],
+)
+def test_customer_with_an_indefinite_article_is_not_sent(opening):
+    text = (
+        f"{opening} Brightway Holdings LLC. The activity began with a text message about a locked "
+        "account, followed by several phone calls over two weeks, and the money was moved out the "
+        "same afternoon before a recall could be attempted."
+    )
+    assert format_subjects(text) == "Brightway Holdings LLC"

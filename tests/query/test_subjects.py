@@ -301,3 +301,16 @@ def test_subject_has_exactly_its_own_parts(question, expected_subjects):
 )
 def test_subjects_of_a_form_or_heading(question, expected_subjects):
     assert format_subjects(question) == expected_subjects
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["usc1019@mail.example", "sec88@mail.example", "SEC4471", "$sec202", "Section 31 Holdings LLC"],
+)
+def test_subject_that_resembles_a_citation_is_searched(value):
+    assert format_subjects(f"Who has seen {value} or 5501288170?") == f"{value} | 5501288170"
+
+
+def test_word_that_names_a_pattern_is_not_dropped():
+    query = parse_text("Has anyone seen this lavozak pattern: small credits then large debits?")
+    assert "lavozak" in query.pattern.split()

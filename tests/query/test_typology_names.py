@@ -45,3 +45,17 @@ def test_withheld_name_that_is_also_a_word_is_not_sent(opening, name, mention):
 )
 def test_position_tells_a_customers_name_from_a_typology(question, is_sent):
     assert ("ponzi" in parse_text(question).pattern.split()) == is_sent
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_term"),
+    [
+        ("Victim: Romance Scam", "romance"),
+        ("Elderly Victim Romance Scam", "romance"),
+        ("our customer wire instructions were altered", "wire"),
+        ("Our customer Zelle transfers are being reversed", "zelle"),
+        ("Our customer, BEC victim, wired funds abroad", "compromise"),
+    ],
+)
+def test_description_after_a_withheld_role_is_searched(question, expected_term):
+    assert expected_term in parse_text(question).pattern.split()

@@ -79,8 +79,12 @@ def _is_candidate(span: Span, shape: str, has_jargon: bool) -> bool:
 
 def _is_own_name(question: Question, span: Span, shape: str) -> bool:
     """Return whether a withheld role makes a name of any word: "our customer Ponzi reported"."""
-    is_possessed = any("'" in token.text for token in span.before[:1])  # "our customer's Zelle"
-    if is_possessed or not any(token.word.noun for token in span.before[:6] + span.after[:6]):
+    before, after = span.before[:6], span.after[:6]
+    has_noun = any(token.word.noun for token in before + after)
+    # "Our customer's Zelle", "our customer wire logs were" and "Victim: Romance Scam" name nobody.
+    is_modifier = after[1:] and after[0].key.endswith("s") and after[1].key in ("are", "were")
+    is_thing = is_modifier or span.tokens[-1].tags & {"scheme", "offense", "abbreviation"}
+    if is_thing or (before and "'" in before[0].text) or not has_noun:
         return False
     word, cue = span.tokens[0].word, max(list_cues(question, span), default=NO_CUE)
     is_named = bool(cue.is_binding or word.frequencies.name or not word.is_english)
@@ -136,11 +140,6 @@ def find_phrases(question: Question) -> Iterator[Span]:
             yield span
 
 
-def _is_reference_word(token: Token) -> bool:
-    is_past_verb = token.word.is_verb and token.text.endswith("ed")
-    return not (is_past_verb or token.tags & {"grammar", "request", "label"})
-
-
 def _read_reference(question: Question, label: Token) -> Span | None:
     """Return the unquoted words after `label`. In a long clause they end at a grammar word."""
     link = _REFERENCE_LINK.match(question.text, label.end)
@@ -151,7 +150,9 @@ def _read_reference(question: Question, label: Token) -> Span | None:
     tokens = list(takewhile(lambda token: not token.is_consumed, clause))
     is_prose = any(t.tags & {"grammar", "request"} and not t.word.may_be_name for t in tokens)
     if len(tokens) > 4 if link["colon"] else len(tokens) > MIN_PHRASE_WORDS or is_prose:
-        tokens = list(takewhile(_is_reference_word, tokens))
+        ends = [t for t in tokens if t.word.is_verb and t.text.endswith("ed")]
+        ends += [token for token in tokens if token.tags & {"grammar", "request", "label"}]
+        tokens = list(takewhile(lambda token: token not in ends, tokens))
     while tokens and question.text.startswith((":", "="), tokens[-1].end):
         tokens.pop()  # The next field's label.
     if not (1 if link["colon"] else 2) <= len(tokens) <= MAX_REFERENCE_WORDS:

@@ -17,7 +17,7 @@ _REFERRING_WORDS = frozenset(["this", "these", "similar", "same", "such"])
 # These only announce the description that follows them.
 FRAME_PHRASE = re.compile(
     r"(?:^Our fraud team|(?:call transcripts|suspicious activity)(?= (?:about|consistent))"
-    r"|this( \S+){1,3} pattern:)(?=( \w+){3})"
+    r"|this( mule| fraud| account)+ pattern:)(?=( \w+){3})"
 )
 _NUMBER_AFTER_SIGN = re.compile(r"[.:#] ?\w?\d| [\d-]{5}")  # "no. 4471", "acct no 55012881"
 _LABEL_LINKS = frozenset(["no", "date", "digits", "is", "was", "are", "in", "on", "of", "with"])

@@ -18,10 +18,10 @@ from fedanswer.member.text.values import list_values
 
 # The numbers of a pasted table or of a cited law identify nobody.
 _BOILERPLATE = re.compile(
-    r"(?i)(?=[\dusf\u00a7])(?<!\w)(?:\d\d?(?: \d\d?\b){34,}"
-    r"|(?:\d\d? ?(?:u\.? ?s\.? ?c(?:ode|s|a)?|c\.? ?f\.? ?r)"
-    r"|u\.?s\.? ?c(?:ode)?|sec(?:tion)?s?|fcra|fdcpa|\u00a7)[ .,\u00a7$]{0,4}(?:part |section )?"
-    r"\d{1,4}(?:[a-z]{1,2}\d?)?(?:[-.]\d{1,3}[a-z]?)?\b(?![- ]?\d\d|-\w)(?: [a-h]\b(?!'))?)"
+    r"(?i)(?=[\dusf\u00a7])(?<![\w$@#-])(?:\d\d?(?: \d\d?\b){34,}|(?:\d\d? ?(?:c\.? ?f\.? ?r"
+    r"|u\.? ?s\.? ?c(?:ode|s|a)?)[ .,\u00a7$]{1,4}(?:part |section )?\d{1,4}"
+    r"|(?:(?:u\.?s\.? ?c(?:ode)?|sec(?:tion)?s?|fcra|fdcpa)\.? |\u00a7 ?)1?\d{3})"
+    r"(?:[a-z]{1,2}\d?)?(?:[-.]\d{1,3}[a-z]?)?\b(?![- ]?\d\d|[-@.]\w)(?-i: [A-H]\b(?!'))?)"
 )
 # Between spans of equal length, any other kind is more specific than these.
 _GENERALITY = {"date": 1, "identifier": 2}
@@ -66,20 +66,16 @@ def _separate_quoted_names(
         whole = next((span for span in inner if span.tokens == words), None)
         is_message = len(words) > MAX_REFERENCE_WORDS - (phrase.confidence < Confidence.CERTAIN)
         is_message |= " " not in phrase.value  # "tel:+1-415-555-0134"
+        has_name = any(s.is_name and s.tokens[1:] and not s.value.islower() for s in inner)
+        has_value = any(s.confidence == Confidence.CERTAIN and s.kind != "date" for s in inner)
         if whole and whole in names:
             quoted_names[whole] = phrase.confidence
-        elif not (whole or (is_message and any(map(_may_be_subject, inner)))):
+        elif not (whole or (is_message and (has_name or has_value))):
             phrases.append(phrase)
             is_titled = phrase.confidence < Confidence.CERTAIN and "title" in phrase.tokens[0].tags
             for span in [s for s in inner if is_titled and s in names and s.tokens == words[1:]]:
                 phrase.partial_reading = [Part("name", span.value)] * span.is_person
     return phrases, quoted_names
-
-
-def _may_be_subject(span: Span) -> bool:
-    if span.is_name:
-        return len(span.tokens) > 1 and not span.value.islower()
-    return span.confidence == Confidence.CERTAIN and span.kind != "date"
 
 
 def _remove_overlaps(question: Question, proposals: list[Span]) -> list[Span]:

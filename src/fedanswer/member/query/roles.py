@@ -122,6 +122,8 @@ def _modify_cue(cue: Cue, modifiers: list[str]) -> Cue:
             return Cue(8, Role.STAFF if is_staff else max(cue.role, Role.CUSTOMER), "own")
         if key == "not" and cue.role is Role.PARTY:  # "X is not a suspect"
             return Cue(7, Role.BYSTANDER, "noun")
+        if key == "a" and cue.role is Role.CUSTOMER:  # "X, a customer of ours"
+            return cue._replace(weight=cue.weight + 1)
         if ("modifier", key) in CUES and "our" not in modifiers and cue.role is not Role.VICTIM:
             return CUES["modifier", key]
         if (key in ("a", "an") and "not" not in modifiers) or (
@@ -222,6 +224,7 @@ def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
     """Give "her account 123" the role of "her", and another identifier to its sentence's party."""
     keys, first = span.list_keys_before(6), span.tokens[0]
     pronoun = next((key for key in keys if key not in WORDS["link"]), "")
+    names = [name for name in names if name.cue.role is not Role.SETTING]
     if pronoun in GENDERS and "gave" not in keys:
         span.add_cues(_resolve_pronouns(question, span, names).get(GENDERS[pronoun], NO_CUE))
         if "home" in keys[:3]:  # Where a suspect visits.

@@ -41,8 +41,8 @@ _SIGN_OFF = re.compile(
 # The start of a clause that asks for a search.
 _REQUEST = re.compile(
     r"\b(?=[hdiacwplr])(?:(?=[hdiac])(?<!there |never )(?<!\bi )(?<!not |n't )"
-    r"(?P<verb>ha[sd]|have|d(?:o|oes|id)|is|are|can|could) "
-    r"(?:any\w*|others?|members|(?P<you>you))\b"
+    r"(?:(?<!\b(?:we|he|to) )(?<!\bshe )(?<!they |even )(?<!still )|(?=.{0,200}\?))"
+    r"(?:ha[sd]|have|d(?:o|oes|id)|is|are|can|could) (?:any\w*|others?|members|(?P<you>you))\b"
     r"|any(?:one|body) (?:else|seen?|seeing|ha[dsv]e?|got|know)\b|(?:which|what) (?:other )?"
     r"(?:members?|banks?|institutions?)\b(?! with| at| here)|who (?:else|has seen)\b"
     r"|any (?:hits|matches|records|info|history)\b|(?:^|(?<=\d ))anything (?:on|for|about)\b"

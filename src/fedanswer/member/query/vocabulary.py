@@ -36,9 +36,8 @@ _DESCRIBING_LABELS = {"checking", "savings", "chk", "mobile", "transit", "websit
 WORDS["label"] |= get_label_words(*_LABEL_KINDS) - _DESCRIBING_LABELS
 WORDS["negating"] = WORDS["excluding"] | lexicon.NEGATIONS
 WORDS["negating"] -= {"denied", "denies", "deny", "unable", "sin", "pas"}
-WORDS["grammar"] = (
-    WORDS["preposition"] | WORDS["negating"] | lexicon.FUNCTION_WORDS | {"one", "ones", "&"}
-)
+WORDS["grammar"] = {"one", "ones", "&", *lexicon.FUNCTION_WORDS}
+WORDS["grammar"] |= WORDS["preposition"] | WORDS["negating"]
 WORDS["naming"] |= WORDS["honorific"] | WORDS["alias"]
 WORDS["introducing"] |= WORDS["field"]
 WORDS["copula"] |= WORDS["naming"]
