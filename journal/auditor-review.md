@@ -163,3 +163,39 @@ None was deleted, and each replacement is as strict.
 | Documented answer fields | `__annotations__` instead of `__struct_fields__` | The same fields. |
 | Three tests of the load generator's grading | `dataclasses.replace` | The same assertions. |
 | `StoreGroup` | One shared policy chain | No assertion changed. |
+
+# The fourth review: secrets, receipts and the smaller parser
+
+This model-written review read the source changes from `3a7113f` to `0407424`. It ran 189 records and 619 questions in process, on the code
+of both `232aa4a` and the changes. They aim at suspected weaknesses, so their counts are not error rates. Nothing ran on a cluster.
+
+## Findings
+
+| Severity | Finding | Cause and state |
+|---|---|---|
+| High | A narrative sends the customer of `A member named X transferred her savings to Y`. Of 108 narratives, 26 sent a name that is no party's, and 11 at `232aa4a`. | The simplification deleted the weight of `a` before a customer's noun. Open. |
+| High | `usc2019@mail.example or 5501288170` searches only the account, without notice. `SEC4471` and `Section 31 Holdings LLC` lose their subject too. | The shorter expression for legal citations consumes parts of identifiers. Open. |
+| High | `Phone used for 2FA: 4155550134` and `The account with the compromised PIN is 483920174` are missed without notice. `232aa4a` found both. | A secret may now have 12 digits, but the notice covers 8. Open. |
+| High | `got the OTP then wired $9,000 to beneficiary 48392017` and `PIN reset for member 48392017` are no longer found. | Up to 8 digits near a secret's label left the index. An answer has a notice, but a screening has no row. Open. |
+| Medium | 18 of 49 secrets are quoted or confirmed, all as before: `PIN changed from 4839 to 771204`, `Old PIN 4839, new 7712`, `mPIN 483920`, `PIN# 483920174`. | Most are a label's second value, or have an unknown label or separator. Open. |
+| Medium | `this lavozak pattern: ...` neither searches nor lists `lavozak`. | It is consumed as the request's frame. Open. |
+| Medium | `Our customer ACH files were altered` searches only `altered`, and says so. `Victim: Romance Scam` is refused. | Any capitalized word after a withheld role is now a name. Open. |
+| Low | A repeat replaces the first answer although a first contributor now reports `policy_mismatch`. The answer lists that silo, so P3 holds. | The outcome stands both for a silo's refusal and for a removed member. Shown with `extends_answer` alone. Open. |
+
+## What held
+
+- `swapped her old PIN for 483920`, a changed PIN of 8 digits and a password of an SSN's shape are no longer confirmed.
+- P7: a withheld sentence that labels a number as a secret changed none of 15 answers.
+- By reading: a receipt's policies are verified before export, and the cache of verified steps now covers the signatures. No other key, policy, attestation or ledger code changed.
+
+## Changed tests
+
+The checks of `3bd0829` were tried on 13 constructed histories.
+
+| Test | Change | Check |
+|---|---|---|
+| `second_answers` | A repeat may omit a retracted document. | As P4 requires, and stricter than before. It fails if the document was not retracted or only later, if late replies omit it, or if no fault caused the repeat. |
+| `late_replies` | The first answer may stand after a repeat. | It fails without a service fault, a contributor's outage or a second attempt. It is too lenient in time: outages that ended before the first answer also count, as does an archive's. Open. |
+| Overload | The silos' CPU share falls until calls are shed. | Stricter: every phase must shed. |
+| Two tests of accounts that are read as PINs | Not found, instead of found | They follow the documented change, and so encode the fourth finding. |
+| A statement with a code | Its other words only rank. | It follows `docs/questions.md`. The test's input changed too. |
