@@ -188,3 +188,12 @@ def test_large_roster_sends_each_turn_as_one_batch_however_long_batches_take():
         queue.record_duration(0.3 + 0.2 * bool(rotation), 30)
     assert sizes == [30] * 10
     assert not queue.is_saturated(now_s)
+
+
+def test_old_backlog_that_drains_is_not_shed():
+    queue = AdmissionQueue(1)
+    for _ in range(300):
+        queue.add_entry(create_query())
+    for _ in range(3):
+        queue.pop_batch(1, 0, 120)
+    assert (queue.pop_expired(1.1), len(queue.entries)) == ([], 108)

@@ -410,3 +410,21 @@ def test_retry_avoids_an_aggregator_that_only_an_earlier_report_shows_as_down(ha
     for turn in range(6):
         route, _ = harness.table.choose_route(harness.table.routes, first.routes[:1], turn * TURN_S)
         assert (route.coordinator, route.aggregator) == (second, "c")
+
+
+def test_recurring_stalls_extend_a_deadline_only_once(monkeypatch):
+    now_s = 0
+    monkeypatch.setattr(transport, "time", SimpleNamespace(monotonic=lambda: now_s))
+    clock, stops_s = transport.LoopClock(), []
+    for gap_s in [0.05, 1.3] * 3 + [0.05] * 60 + [1.3]:
+        now_s += gap_s
+        stops_s.append(clock.record_tick(calls.TICK_INTERVAL_S))
+    assert stops_s == pytest.approx([0, 1] + [0] * 64 + [1])
+
+
+def test_retry_keeps_a_coordinator_whose_report_explains_the_failure(harness):
+    harness.add_calls(1)
+    first = harness.attempts.pop()
+    harness.send_reports(**{first.route.aggregator: State.DOWN})
+    harness.scheduler.handle_failure(first, Cause.RETURNED, calls.TIMED_OUT, 0)
+    assert harness.attempts.pop().route.coordinator is first.route.coordinator

@@ -27,6 +27,10 @@ def test_requirements_hold(scenario, seed):
         ("lost_batches", 6),
         ("lost_batches", 9),
         ("lost_batches", 318),
+        ("faults", 1_500_717),
+        ("lost_batches", 1_501_888),
+        ("slow_silos", 1_501_122),
+        ("outage", 1_500_775),
     ],
 )
 def test_requirements_hold_in_runs_that_once_failed(scenario, seed):

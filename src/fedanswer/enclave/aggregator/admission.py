@@ -142,7 +142,10 @@ class AdmissionQueue(Generic[E]):
         expired = [entry for entry in self.entries if entry.deadline_s < now_s + needed_s]
         if len(expired) == len(self.entries):  # Otherwise no batch would correct the estimate.
             self._last_duration_s /= 2
-        if self.get_wait_s(now_s) > STANDING_QUEUE_S and now_s > self._stalled_at_s + BACKLOG_S:
+        # A queue that holds less work than its wait is draining, as after a short pause of silos.
+        is_standing = self.get_wait_s(now_s) > STANDING_QUEUE_S
+        is_standing &= self.entries.cost > STANDING_QUEUE_S * self._get_cost_per_s(now_s)
+        if is_standing and now_s > self._stalled_at_s + BACKLOG_S:
             self._overflowed_at_s = now_s
         return [*map(self.entries.remove_item, expired), *self._pop_excess(now_s)]
 

@@ -8,7 +8,7 @@ from itertools import islice
 
 from fedanswer.common.protocol.relay import AggregatorState
 from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, Refusal
-from fedanswer.member.client.routes import TRANSIT_MARGIN_S, Route, RouteTable
+from fedanswer.member.client.routes import PING_DELAY_S, TRANSIT_MARGIN_S, Route, RouteTable
 from fedanswer.member.client.window import (
     DEADLINE_S,
     MAX_CALLS_IN_FLIGHT,
@@ -203,6 +203,7 @@ class CallScheduler:
                 return
             is_serving = self._table.get_best_state() <= AggregatorState.SLOW
             is_serving &= not call.has_met_outage or self._is_congested()
+            is_serving &= call.lost_count < MAX_LOST_ATTEMPTS - 1  # Else failures used its time.
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:
                 refusal = self._outage_refusal
@@ -248,15 +249,13 @@ class CallScheduler:
 
     def _is_lost(self, attempt: Attempt, now_s: float) -> bool:
         """A report can overtake a response through another coordinator, so both get a margin."""
-        if self._table.is_overdue(
-            attempt.route, attempt.sent_at_s, attempt.call.waits_for_all, now_s
-        ):
-            attempt.overdue_since_s = min(attempt.overdue_since_s, now_s)
-        else:
+        call = attempt.call
+        if not self._table.is_overdue(attempt.route, attempt.sent_at_s, call.waits_for_all, now_s):
             attempt.overdue_since_s = math.inf
             return False
+        attempt.overdue_since_s = min(attempt.overdue_since_s, now_s)
         is_busy = self._table.get_best_state() is AggregatorState.CONGESTED
-        is_busy &= not attempt.call.is_urgent(now_s)
+        is_busy &= not call.is_urgent(now_s)
         return now_s - attempt.overdue_since_s >= (BUSY_MARGIN_S if is_busy else TRANSIT_MARGIN_S)
 
     def _can_succeed(self, call: Call, can_send: bool) -> bool:
@@ -277,8 +276,9 @@ class CallScheduler:
         if not (call.tried_at_s or call.aggregator):
             return self._table.routes
         overloaded_count = [*call.refusing_aggregators.values()].count(Cause.OVERLOADED)
-        # The last attempt waits, so that one wave of failures cannot take them all.
-        is_backing_off = call.lost_count == MAX_LOST_ATTEMPTS - 1 and not call.is_urgent(now_s)
+        # The last attempt waits for a later report, so one wave of failures cannot take them all.
+        heard_at_s = max(now_s - PING_DELAY_S, *(c.heard_at_s for c in self._table.coordinators))
+        is_backing_off = call.lost_count == MAX_LOST_ATTEMPTS - 1 and not call.is_urgent(heard_at_s)
         if is_backing_off or overloaded_count > 1 or call.cause is Cause.FINAL:
             return []
         routes = [

@@ -41,8 +41,7 @@ class Coordinator:
 
     def add_clock_offset(self, offset_s: float, min_offset_s: float) -> None:
         """Samples below `min_offset_s` are of requests that spanned a stop of the client clock."""
-        offsets_s = self.clock_offsets_s
-        offsets_s.append(offset_s)
+        (offsets_s := self.clock_offsets_s).append(offset_s)
         if min(offsets_s) < min_offset_s:
             valid_offsets_s = [each for each in offsets_s if each >= min_offset_s]
             self.clock_offsets_s = deque(valid_offsets_s or [min_offset_s], offsets_s.maxlen)
@@ -104,8 +103,7 @@ class RouteTable:
 
         The one that has been quiet longest is asked, so no coordinator alone vouches for itself.
         """
-        connected = [each for each in self.coordinators if each.routes]
-        idle = [each for each in connected if each.pinged_at_s == math.inf]
+        idle = [each for each in self.coordinators if each.routes and each.pinged_at_s == math.inf]
         if not idle or now_s - self._pinged_at_s < MIN_PING_INTERVAL_S:
             return None
         chosen = min(idle, key=lambda each: each.heard_at_s)
@@ -142,8 +140,9 @@ class RouteTable:
         connected = [each for each in self.coordinators if each.routes]
         min_lag_s = min(each.report.lag_s for each in connected)
         min_transit_s = min(each.transit_s for each in connected)
-        # Either end of a failed route may be at fault, so a retry avoids both.
+        # A retry avoids both ends of a failed route, unless its report blames the aggregator.
         tried_aggregators = [route.aggregator for route in tried]
+        suspects = [route.coordinator for route in tried if route.state < AggregatorState.SLOW]
         # It also checks every report, because a coordinator's first one after a pause is stale.
         worst_states = {
             route.aggregator: max(each.report.get_state(route.aggregator) for each in connected)
@@ -154,7 +153,7 @@ class RouteTable:
                 each.is_silent(now_s),
                 now_s - each.silent_since_s > SILENCE_S,
                 each.is_silent(now_s, each.transit_s + TRANSIT_MARGIN_S),
-                sum(route.coordinator is each for route in tried),
+                suspects.count(each),
                 is_far_slower(each.report.lag_s, min_lag_s),
                 is_far_slower(each.transit_s, min_transit_s),
                 now_s - each.silent_since_s > TRANSIT_MARGIN_S,
@@ -166,7 +165,7 @@ class RouteTable:
             (
                 max(state := route.state, AggregatorState.SLOW),
                 penalties[route.coordinator],
-                newest.get_state(route.aggregator) > AggregatorState.SLOW,
+                newest.get_state(route.aggregator) >= AggregatorState.SLOW,
                 route.aggregator in tried_aggregators,
                 now_s < route.breaker.open_until_s,
                 worst_states.get(route.aggregator, state),

@@ -46,6 +46,7 @@ from fedanswer.member.client.profile import Profile
 from fedanswer.member.client.routes import MIN_PING_INTERVAL_S, Route, RouteTable
 from fedanswer.member.client.session import RequestSession
 from fedanswer.member.client.verification import AggregatorVerifier, VerifiedAggregator
+from fedanswer.member.client.window import DEADLINE_S
 
 T = TypeVar("T")
 
@@ -80,12 +81,12 @@ class _Caller:
 class LoopClock:
     """Monotonic time that stops while the caller blocks its event loop, and so all requests.
 
-    A stall that directly follows another counts in full: that caller is overloaded.
+    A stall within DEADLINE_S of another counts in full: that caller is overloaded.
     """
 
     def __init__(self) -> None:
         self._stops_at_s = math.inf
-        self._stopped_s = 0.0
+        self._stopped_s, self._stalled_at_s = 0.0, -math.inf
         self._ticked_at_s = time.monotonic()
 
     def read_time(self) -> float:
@@ -95,9 +96,11 @@ class LoopClock:
         """Return how long the clock has just stood still. The next tick is in `interval_s`."""
         now_s = time.monotonic()
         self._stopped_s += (stopped_s := max(now_s - self._stops_at_s, 0))
-        is_timely = now_s - self._ticked_at_s < MAX_TICK_GAP_S
+        if now_s - self._ticked_at_s >= MAX_TICK_GAP_S:
+            self._stalled_at_s = now_s
+        can_stop = now_s > self._stalled_at_s + DEADLINE_S
         self._ticked_at_s = now_s + interval_s
-        self._stops_at_s = self._ticked_at_s + MAX_TICK_GAP_S if is_timely else math.inf
+        self._stops_at_s = self._ticked_at_s + MAX_TICK_GAP_S if can_stop else math.inf
         return stopped_s
 
 
