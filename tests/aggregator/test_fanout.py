@@ -33,7 +33,7 @@ class Harness:
         members = [replace(policy.members[0], name=f"bank-{n}") for n in range(member_count)]
         quorum = 2 * member_count // 3
         policy = replace(policy, members=tuple(members), quorum=quorum, grace_period_ms=60_000)
-        self.chain = SimpleNamespace(current=policy, listeners=[])
+        self.chain = SimpleNamespace(current=policy, listeners=[], get_policy=lambda _: policy)
         self.peers = mock.Mock(slot=0)
         dependencies = mock.Mock(), mock.Mock(), mock.Mock(), self.peers, mock.Mock()
         self.fan_out = FanOut(self.chain, mock.Mock(), RevocationSet(), *dependencies)
