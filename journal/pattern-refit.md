@@ -130,3 +130,17 @@ All five sets were visible during this choice, so none is held out from it.
 The third and fourth rows score better and are worse. The labelled records almost never name their typology, and complaints that do, such as `I have been a victim of a romance scam`, count as wrong.
 So we wrote 30 notes like `Confirmed check kiting. Loss $4,200`, among 6,000 passages of complaints. The fourth rule demoted 16 of them, and the chosen one none.
 One complaint is 12 wrong members at this size, so a new set can still fall below 40%.
+
+## Narratives that still miss a holder
+
+These are single runs in one process, on 120 silos with a mean of 10,000 long documents (`Consortium`, seed 0).
+
+| Questions | That miss a holder |
+|---|---|
+| `case_narrative`, which names counterparties | 0 of 4,000 |
+| `narrative`, a real complaint with one sentence about a ring; with word vectors | 26 of 2,400 |
+
+The silos had released the ring's record for 44 of the 44 missed holders. The enclave's model gave them log odds of -0.1 to -3.0, below the threshold of 0.
+In 25 of the 26 the complaint is a form letter about the Fair Credit Reporting Act, whose phrases fill most of the 32 terms and occur throughout the corpus.
+The ring's record lacks those phrases. The `missing_*` features probably read that as another scheme, but no ablation confirmed it. In the other question,
+misspellings such as `accoutn` counted as rare words and displaced `sailors` and `greenhouse`. Neither is fixed. The first needs a refit with such letters.
