@@ -449,7 +449,8 @@ A dense invented name still lists about 117 possible members. Dropping the estab
 
 ## What the last unseen sets found
 
-A second writer's sets were kept from all development, and run once ([figures](../docs/quality.md#unseen-questions)). The development writer's questions had scored 91%, and
+A second writer's sets were kept from all development, and run once. They are now `investigator_questions_6.json`, `case_narratives_varied.json` and `patterns/h.json`.
+The patterns first gave 44/77, 33/29 and 30/32 as matches at the three sizes. The development writer's questions had scored 91%, and
 its narratives 91 / 9 by cross-validation. These scored 87% and 84 / 11, so one writer's style is worth several points.
 
 - **A typology was read as a party.** `Sextortion` became a name, which silos matched to `extortion` at one edit: 53 of the 74 distinct wrong passages. Trying every name of the glossary showed
@@ -458,3 +459,99 @@ its narratives 91 / 9 by cross-validation. These scored 87% and 84 / 11, so one 
 - **A note's date was read as a filter.** `Cust came in 10/2 ...` was refused as ambiguous, and `10/22` would have limited the search to that day. Narration was recognized by a pronoun or a regular
   past tense. A text of several sentences is now narration too.
 - Not fixed: `POB 7719` and `STONE MTN` in records were missed, and four short notes did not send a party.
+
+## Back under the size of 0.2.0
+
+### Problem
+
+The package had about 3,870 lines with its two tables, against 3,557 at 0.2.0. It now has 3,555. Each step was compared with the one before on 12,283 inputs:
+all labelled questions and narratives, the tests' texts, generated questions, public names and real complaints.
+
+| Step | Lines after it |
+|---|---|
+| A first attempt: notices in `Question`, the resolver as functions, and many rarely used rules deleted | 3,694 |
+| Most of those rules restored. `Word` computes its own attributes, and periods are functions over named groups. | 3,678 |
+| Withheld names that are also words (below) | 3,701 |
+| One relation for aliases and account lists, one constructor for all text, a period as a date with bounds, wrappers inlined | 3,609 |
+| The party score with 500 terms and not 800, without six rows of weak cues; small helpers inlined | 3,556 |
+| The regressions below fixed, after the cross-validation, timing and unseen runs; two more helpers inlined | 3,555 |
+
+Of the first attempt's deletions, the rules for general prose stayed deleted. They had made lookups such as `Bob Tregarthen, roofer, Tulsa area` list pattern matches too.
+
+| Measure | Before | After |
+|---|---|---|
+| Labelled short questions with exact subjects, of 892 | 874 | 874 |
+| Right answers in investigator sets 1 to 5; in set 6 | Equal; 108 | Equal; 109 |
+| All narratives, five-fold: parties searched; sent names that are wrong | 84.2%; 12.3% | 84.9%; 12.7% |
+| The 270 blind-written ones among them | 89.5%; 9.4% | 90.4%; 10.0% |
+| The unseen narratives: parties searched, of 122; wrong names | 95; 15 | 94; 13 |
+
+On 108 probes of one sentence's wording, 13 send a name that is no party, against 11. `Officer X took the police report` moved across the threshold for two names.
+In three pairs of runs that shared a core, short questions took 0.99-1.05 of the earlier CPU time, case narratives 1.00 and complaints 1.01-1.03.
+A profile of complaints puts the difference in the check for withheld names. Account lookups gave 0.90, 1.15 and 1.35, which does not resolve a difference.
+
+### A smaller party score
+
+Log loss by five-fold cross-validation. The order of tied features alone moves it by 0.003.
+
+| Fit | Log loss |
+|---|---|
+| Unpruned | 0.266 |
+| Pruned once to 800; 400 terms | 0.283; 0.291 |
+| Pruned in rounds to 600; **500**; 400; 300 | 0.285; **0.285**; 0.287; 0.290 |
+| 400 terms fitted to the unpruned score's probabilities | 0.292-0.298 |
+
+No single group of features mattered at 400 terms. Dropping three of them together did: through the whole parser it sent 228 wrong names and not 205, at equal recall.
+The smaller score is more cautious, so its threshold is 0 and not 0.3.
+
+### What failed
+
+- **Deleting what an ablation calls dead.** Of 952 mutations of single statements, 60 changed none of 6,950 inputs. Of about ten rules that were then deleted,
+  five broke on the first question written for them: `Victims:` above a list sent the victims. A sixth passed that check and every test, and sent `a client named X`
+  until a review compared versions. These six now have tests. A silent rule means a gap in the inputs far more often than dead code.
+- **The first attempt's deletions.** `both A and B, plus account C` became one conjunction. `last summer` was dropped without a notice, `Monday through Friday` became a filter,
+  `Xiuying` was English for its suffix, and `d.o.o.` was cut from names. A shorter expression for citations swallowed `sec88@mail.example`, and `this X pattern:` dropped X.
+- **Classifying long numbers like words.** No result changed, but account lookups took a quarter longer.
+- **One rule for jargon and not two.** Generated descriptions gained subjects again.
+
+## Withheld names that are also words
+
+`Our customer Ponzi reported ...` sent the term `ponzi`. The guess was the glossary's filter. The cause was wider: roles were read only for candidates, and a lone
+English word was no candidate. Now a rejected candidate is kept if a noun gives it a withheld role, and a title makes a name of a role (`Mrs. Sellers`).
+
+| Census surnames that are English or glossary words, and left the machine, of 8,242 | Before | After |
+|---|---|---|
+| `Our customer X reported` | 3,746 | 23 |
+| `The victim, X, reported` | 3,955 | 26 |
+| `Our customer Mrs. X reported` | 128 | 19 |
+| `our customer x reported` | 126 | 127 |
+
+The rest are labels (`Born`), general words for fraud (`Gang`) and lower-case roles. Accepting any uncommon lower-case surname after a role withheld `loan` from `student loan`, so lower case needs `our`.
+The first version also withheld `Victim: Romance Scam` and `our customer Zelle transfers`. Not fixed: `Kite was scammed`, and the second name of `our customers Kite and Sellers`.
+
+## Wrong names have no general cause
+
+The 31 wrong names of the 270 blind-written narratives were 14 victims or customers, 8 staff or bystanders, 7 businesses, brands or places, and 2 phrases that are no name.
+No wording accounted for more than three, so no rule was added. Even the unpruned score sends 10% wrong names at 85% of the parties.
+
+## Two more rounds of blind sets
+
+All are model-labelled, and each figure is a first run. The third round was run at about `abd2e90` with the first attempt above, and its sets were not kept.
+The fourth is `data/unseen`, at `0407424`.
+
+| Measure | Third | Fourth | Target |
+|---|---|---|---|
+| Right answers; those to pattern questions | 90%; 44% | 84%; 72% | 85% |
+| Patterns as full matches, at the three sizes | 56/93; 37/87; 27/51 | 40/94; 26/78; 21/61 | 35/70; 25/50; 15/40 |
+| At 120 members: wrong members; holders listed | 2.9; 66% | 2.8; 52% | 6; 45% |
+| Parties searched | 122 of 135 | 94 of 122 | 90% |
+| Sent names that are no party | 20 of 142 | 13 of 107 | 5% |
+
+The fourth round's missed parties were often in numbered lists, chats and forms, or were relatives and professionals whom only the story makes suspects.
+Eleven of its 16 wrong answers were not to pattern questions. None is fixed, so that the sets stay unseen.
+
+| Cause | Count |
+|---|---|
+| The disclosure rules withheld the record's sentence. Two were about a subpoena or a freeze request, and five were ordinary: `filed 5th Reg E claim`, `each w/ scam reports`. | 7 |
+| The subject was listed as not searched: two parties, and `callback number X on a suspicious application` | 3 |
+| A card's mask took in the amount after it: `card ..., 999 ea` | 1 |
