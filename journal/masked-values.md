@@ -138,4 +138,5 @@ The test no longer lists lookups. It generates two texts that differ only in the
 
 The phrasings were written with sight of the rules. The first row drew no secret that starts with 0, 1 or 2. The overlap rule also covers `Her password is 483920174`,
 which was indexed as a tax ID. Its cost is an unlabelled card whose half follows a PIN's label and precedes an interruption. Before the last step, 8,000 documents
-of `test_completeness.py` with a new seed had no fault. Nine digits further from a PIN's label are still a tax ID by shape, and a lookup confirms them.
+of `test_completeness.py` with a new seed had no fault. Nine digits after a PIN's label are still a tax ID by shape, which a lookup confirms, and 10 to 12 are shown.
+Masking those was withdrawn, because it silently hid `Phone used for 2FA: 4155550134`.

@@ -79,9 +79,6 @@ def test_index_does_not_depend_on_the_digits_of_a_secret(template):
         ("Her password is {}.", ["4539148803436467"]),
         ("Her password is tulip#{}.", ["483920174"]),
         ("The passcode was changed to {}.", ["483920174"]),
-        ("Her PIN is {}.", ["483920174"]),
-        ("Her PIN number was {}.", ["4839201745"]),
-        ("OTP: {}", ["483920174455"]),
         ("The security answer is {}.", ["483920174"]),
         ("Her password is {0}. The next day the suspect entered {0}.", ["483920174"]),
         ("Her backup codes are {}, {}.", ["4839-2017", "5501-2880"]),
@@ -130,6 +127,8 @@ def test_number_with_its_own_account_label_is_found(template):
         ("She gave him her PIN along with {}.", "tax_id", "536-22-8174"),
         ("We reset the PIN for {}.", "account", "483920174"),
         ("We reset the PIN on {}.", "account", "4839201745"),
+        ("Phone used for 2FA: {}", "phone", "4155550134"),
+        ("The account with the compromised PIN is {}.", "account", "483920174"),
         ("Her SSN is {0}. Her password is {0}.", "tax_id", "536228174"),
     ],
 )

@@ -44,7 +44,7 @@ _FORMAT_2_OMISSION_TEXTS: dict[int, str] = {
 OUTDATED_RECORDS = "some older records"  # The text of an omission that concerns every subject.
 _OUTDATED_REASON = "After an upgrade, their files must be imported again."
 # A PIN's shape, as of format 3. It must not follow later changes of the scanner.
-_SECRET_SHAPE = re.compile(r"(?:\d[ -]?){3,8}")
+_SECRET_SHAPE = re.compile(r"0*(?:\d[ -]?){3,8}")
 _SECRET_REASON = "A number that a record may give as such a secret is masked, and never found."
 _OMISSION_TEXTS: dict[int, str] = {
     Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",

@@ -127,8 +127,6 @@ _RULES = [
         ("pin",),
         rf"(?:{_ANY_CONNECTION}|,? )(?P<token>(?-i:(?=\d*[A-Z]+\d)[A-Z\d]{{5,8}}))(?!-?\w)",
     ),
-    # ISO 9564 allows 12 digits. Further from its label, so long a number is an account or a phone.
-    _Rule(("pin",), r"(?: number)?(?: is| was|:)? (?P<token>\d{9,12})(?!-?\w)"),
     _Rule(
         ("password", "pin", "security_answer"),
         rf"{_ANY_CONNECTION}{_PARAPHRASE}",
