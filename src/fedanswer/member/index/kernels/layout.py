@@ -130,7 +130,6 @@ _QUERY_BITMAPS = MAX_PATTERN_TERMS * MAX_TERM_BITMAPS
 
 WORKSPACE_DTYPE = define_struct(
     scores=("u2", CHUNK_PASSAGES),  # First, so that vector loads are aligned.
-    tile_scores=("u2", TILE_PASSAGES),
     query=define_struct(
         term_count="i8",
         is_rescored="i8",
@@ -198,7 +197,8 @@ WORKSPACE_DTYPE = define_struct(
                 list_bit="u4",  # Of the term's list, if this is its last bitmap.
                 weight="i4",
                 low="i4",  # It stands for the rise from frequency `low` to `high`.
-                high="i4",
+                high="i2",
+                coarse_increment="u1",
                 increment="i4",
                 bound="i4",  # Of its increment and those of all later bitmaps.
             ),

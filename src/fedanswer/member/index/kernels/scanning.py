@@ -43,12 +43,14 @@ from fedanswer.member.index.kernels.layout import (
 )
 from fedanswer.member.index.kernels.query import bind_query
 from fedanswer.member.index.kernels.tiles import (
+    MAX_COARSE_SCORE,
     add_masked,
+    add_to_scores,
+    clear_tile,
     convert_postings,
-    find_words_above,
-    has_score_above,
-    store_tile,
-    take_tile,
+    find_words_at_least,
+    has_score_at_least,
+    load_tile,
 )
 
 # A list is deferred if its share of the passages, times this, exceeds its share of the threshold.
@@ -222,37 +224,57 @@ def _scan_postings(
 
 
 @subroutine
+def _coarsen_increments(scorer: Struct, bitmap_count: int, cutoff: int) -> int:
+    """Set each `coarse_increment`, and return the shift with which `cutoff` fits in a byte.
+
+    They are rounded up, so a score above `cutoff` has a coarse score of at least `cutoff >> shift`.
+    """
+    shift = 0
+    while cutoff >> shift > MAX_COARSE_SCORE:
+        shift += 1
+    for slot in range(bitmap_count):
+        bitmap = scorer.bitmaps[np.uint64(slot)]
+        bitmap.coarse_increment = min(-(-bitmap.increment >> shift), MAX_COARSE_SCORE)
+    return shift
+
+
+@subroutine
 def _scan_tiles(
     workspace: Struct, segment: Struct, bounds: tuple[int, int, int], bitmap_count: int, cutoff: int
 ) -> int:
     """Add bitmaps to tiles until they leave too many candidates. Return the next passage or ABSENT.
 
-    `bounds` is the passage of `workspace.scores[0]`, and the range to scan.
+    `bounds` is the passage of `workspace.scores[0]`, and the range to scan. Coarse scores select
+    the words of 64 passages that get exact ones.
     """
     scorer, bitmaps, (first, start, stop) = workspace.scorer, get_columns(segment).bitmaps, bounds
     max_count = scorer.candidate_count + _MAX_EXCESS_CANDIDATES
+    shift = _coarsen_increments(scorer, bitmap_count, cutoff)
+    scores = get_pointer(workspace.scores, -first)
     for tile_start in range(start & -TILE_PASSAGES, stop, TILE_PASSAGES):
-        tile = take_tile(get_pointer(workspace.scores, tile_start - first))
+        tile = load_tile(get_pointer(scores, tile_start), shift)
         for slot in range(bitmap_count):
             bitmap = scorer.bitmaps[np.uint64(slot)]
             bits = get_pointer(bitmaps, bitmap.offset + (tile_start >> 6))
             prefetch_line(get_pointer(bits, _PREFETCHED_TILES * TILE_WORDS))
-            tile = add_masked(tile, bits, bitmap.increment)
-        if not has_score_above(tile, cutoff):
+            tile = add_masked(tile, bits, bitmap.coarse_increment)
+        if not has_score_at_least(tile, cutoff >> shift):
+            clear_tile(get_pointer(scores, tile_start))
             continue
-        scores, words = (
-            get_pointer(workspace.tile_scores, -tile_start),
-            find_words_above(tile, cutoff),
-        )
-        store_tile(get_pointer(scores, tile_start), tile)
+        words = find_words_at_least(tile, cutoff >> shift)
         while words:
             word, words = (tile_start >> 6) + find_lowest_bit(words), words & words - 1
-            passages = find_in_range(get_pointer(scores, 64 * word), cutoff + 1, MAX_SCORE)
+            word_scores = get_pointer(scores, 64 * word)
+            for slot in range(bitmap_count):
+                bitmap = scorer.bitmaps[np.uint64(slot)]
+                add_to_scores(word_scores, bitmaps[bitmap.offset + word], bitmap.increment)
+            passages = ~find_in_range(word_scores, 0, cutoff)
             passages &= _filter_passages(workspace.query, segment, word)
             while passages:
                 passage, passages = 64 * word + find_lowest_bit(passages), passages & passages - 1
                 if start <= passage < stop:
                     _add_passage(workspace, segment, passage, scores[passage], bitmap_count)
+        clear_tile(get_pointer(scores, tile_start))
         if scorer.candidate_count > max_count + (tile_start - start) // _CANDIDATE_INTERVAL:
             return tile_start + TILE_PASSAGES
     return ABSENT

@@ -1,7 +1,7 @@
 # mypy: allow-untyped-calls
 """The vector operations of ranking, as target-independent LLVM IR.
 
-LLVM lowers them to the widest instructions of the machine: one masked addition for 32 passages
+LLVM lowers them to the widest instructions of the machine: one masked addition for 64 passages
 with AVX-512, and a short sequence with AVX2 or NEON.
 """
 
@@ -27,15 +27,16 @@ from fedanswer.member.index.kernels.layout import (
     TILE_WORDS,
 )
 
-_LANE_COUNT = 32
-_I1, _I16, _I32, _I64 = (ir.IntType(bit_count) for bit_count in (1, 16, 32, 64))
-_VECTOR = ir.VectorType(_I16, _LANE_COUNT)
-_TILE = ir.ArrayType(_VECTOR, TILE_PASSAGES // _LANE_COUNT)
+MAX_COARSE_SCORE = 255
+
+_I1, _I8, _I16, _I32, _I64 = (ir.IntType(bit_count) for bit_count in (1, 8, 16, 32, 64))
+_MASK, _BYTES, _SCORES = (ir.VectorType(element, 64) for element in (_I1, _I8, _I16))
+_TILE = ir.ArrayType(_BYTES, TILE_WORDS)
 _GROUP = ir.VectorType(_I32, POSTING_GROUP_SIZE)
 
 
 class _TileType(types.Type):  # type: ignore[misc]
-    """TILE_PASSAGES uint16 scores, held in vector registers."""
+    """TILE_PASSAGES coarse scores of one byte, held in vector registers."""
 
 
 tile_type = _TileType("Tile")
@@ -44,84 +45,99 @@ extending.register_model(_TileType)(
 )
 
 
-def _is_any_above(builder: Any, tile: Any, indexes: range, cutoff: Any) -> Any:
-    """Return whether a score in the vectors `indexes` of `tile` exceeds `cutoff`."""
-    vectors = [builder.extract_value(tile, index) for index in indexes]
+def _is_any_at_least(builder: Any, tile: Any, words: range, minimum: Any) -> Any:
+    """Return whether a coarse score in the vectors `words` of `tile` is at least `minimum`."""
+    vectors = [builder.extract_value(tile, word) for word in words]
     while len(vectors) > 1:
-        vectors = [*vectors[2:], call_function(builder, "llvm.umax.v32i16", _VECTOR, *vectors[:2])]
-    lanes = builder.icmp_unsigned(">", vectors[0], broadcast_scalar(builder, cutoff, _VECTOR))
-    return builder.icmp_unsigned("!=", builder.bitcast(lanes, _I32), _I32(0))
+        vectors = [*vectors[2:], call_function(builder, "llvm.umax.v64i8", _BYTES, *vectors[:2])]
+    lanes = builder.icmp_unsigned(">=", vectors[0], broadcast_scalar(builder, minimum, _BYTES))
+    return builder.icmp_unsigned("!=", builder.bitcast(lanes, _I64), _I64(0))
 
 
 @intrinsic
-def take_tile(_: Any, scores: Any) -> Any:
-    """Return the tile at the pointer `scores`, and write zeros there."""
+def load_tile(_: Any, scores: Any, shift: Any) -> Any:
+    """Return the tile of `min(score >> shift, MAX_COARSE_SCORE)` for the uint16 at `scores`."""
 
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        pointer = index_pointer(builder, arguments[0], _TILE, 0)
-        tile = builder.load(pointer, align=2)
-        # The empty assembly hides the constant, whose stores LLVM would turn into `memset`.
-        zero = builder.asm(ir.FunctionType(_I64, [_I64]), "", "=r,0", [_I64(0)], False)
-        for index in range(_TILE.count):
-            target = index_pointer(builder, pointer, _VECTOR, index)
-            builder.store(broadcast_scalar(builder, zero, _VECTOR), target, align=2)
+        tile, limits = _TILE(None), _SCORES(MAX_COARSE_SCORE)
+        shifts = broadcast_scalar(builder, arguments[1], _SCORES)
+        for word in range(TILE_WORDS):
+            vector = builder.load(index_pointer(builder, arguments[0], _SCORES, word), align=2)
+            vector = builder.lshr(vector, shifts)
+            vector = call_function(builder, "llvm.umin.v64i16", _SCORES, vector, limits)
+            tile = builder.insert_value(tile, builder.trunc(vector, _BYTES), word)
         return tile
 
-    return tile_type(scores), generate
+    return tile_type(scores, types.int64), generate
 
 
 @intrinsic
-def store_tile(_: Any, scores: Any, tile: Any) -> Any:
-    """Write `tile` to the pointer `scores`."""
+def clear_tile(_: Any, scores: Any) -> Any:
+    """Write TILE_PASSAGES uint16 zeros to the pointer `scores`."""
 
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        builder.store(arguments[1], index_pointer(builder, arguments[0], _TILE, 0), align=2)
+        # The empty assembly hides the constant, whose stores LLVM would turn into `memset`.
+        zero = builder.asm(ir.FunctionType(_I64, [_I64]), "", "=r,0", [_I64(0)], False)
+        for word in range(TILE_WORDS):
+            target = index_pointer(builder, arguments[0], _SCORES, word)
+            builder.store(broadcast_scalar(builder, zero, _SCORES), target, align=2)
         return context.get_dummy_value()
 
-    return types.none(scores, tile), generate
+    return types.none(scores), generate
 
 
 @intrinsic
 def add_masked(_: Any, tile: Any, bitmap: Any, increment: Any) -> Any:
-    """Return `tile` with `increment` added to each score whose bit at `bitmap` is set."""
+    """Return `tile` with the byte `increment` added where `bitmap` has a set bit. Sums saturate."""
 
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        result = arguments[0]
-        increments = broadcast_scalar(builder, arguments[2], _VECTOR)
-        for index in range(_TILE.count):
-            bits = builder.load(index_pointer(builder, arguments[1], _I32, index))
-            mask = builder.bitcast(bits, ir.VectorType(_I1, _LANE_COUNT))
-            vector = builder.extract_value(result, index)
-            vector = builder.select(mask, builder.add(vector, increments), vector)
-            result = builder.insert_value(result, vector, index)
+        result, increments = arguments[0], broadcast_scalar(builder, arguments[2], _BYTES)
+        for word in range(TILE_WORDS):
+            mask = builder.load(index_pointer(builder, arguments[1], _MASK, word), align=8)
+            vector = builder.extract_value(result, word)
+            sums = call_function(builder, "llvm.uadd.sat.v64i8", _BYTES, vector, increments)
+            result = builder.insert_value(result, builder.select(mask, sums, vector), word)
         return result
 
     return tile_type(tile, bitmap, types.int64), generate
 
 
 @intrinsic
-def has_score_above(_: Any, tile: Any, cutoff: Any) -> Any:
-    """Return whether a score in `tile` exceeds `cutoff`, which is from 0 to MAX_SCORE."""
+def has_score_at_least(_: Any, tile: Any, minimum: Any) -> Any:
+    """Return whether a coarse score in `tile` is at least the byte `minimum`."""
 
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        return _is_any_above(builder, arguments[0], range(_TILE.count), arguments[1])
+        return _is_any_at_least(builder, arguments[0], range(TILE_WORDS), arguments[1])
 
     return types.boolean(tile, types.int64), generate
 
 
 @intrinsic
-def find_words_above(_: Any, tile: Any, cutoff: Any) -> Any:
-    """Return a bitmap of the groups of 64 scores in `tile` in which one exceeds `cutoff`."""
+def find_words_at_least(_: Any, tile: Any, minimum: Any) -> Any:
+    """Return a bitmap of the groups of 64 scores in `tile` in which one is at least `minimum`."""
 
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        words, size = _I64(0), _TILE.count // TILE_WORDS
+        words = _I64(0)
         for word in range(TILE_WORDS):
-            indexes = range(size * word, size * (word + 1))
-            bit = builder.zext(_is_any_above(builder, arguments[0], indexes, arguments[1]), _I64)
-            words = builder.or_(words, builder.shl(bit, _I64(word)))
+            bit = _is_any_at_least(builder, arguments[0], range(word, word + 1), arguments[1])
+            words = builder.or_(words, builder.shl(builder.zext(bit, _I64), _I64(word)))
         return words
 
     return types.int64(tile, types.int64), generate
+
+
+@intrinsic
+def add_to_scores(_: Any, scores: Any, bits: Any, increment: Any) -> Any:
+    """Add `increment` to those of the 64 uint16 at the pointer `scores` that `bits` selects."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        pointer = index_pointer(builder, arguments[0], _SCORES, 0)
+        vector, mask = builder.load(pointer, align=2), builder.bitcast(arguments[1], _MASK)
+        sums = builder.add(vector, broadcast_scalar(builder, arguments[2], _SCORES))
+        builder.store(builder.select(mask, sums, vector), pointer, align=2)
+        return context.get_dummy_value()
+
+    return types.none(scores, types.int64, types.int64), generate
 
 
 @intrinsic
