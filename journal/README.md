@@ -25,6 +25,7 @@ In each area, entries about replaced designs come last.
 | | [document-store](document-store.md) | Storing documents in the index's segments |
 | | [name-dictionary](name-dictionary.md) | Looking names up without reading records, and when a typing error is another name |
 | | [ranking-stages](ranking-stages.md) | Scanning a few bitmaps and probing the others, and why scores keep 16 bits |
+| | [coarse-scores](coarse-scores.md) | Scores of one byte as a filter, and the profile of a whole silo process |
 | | [subject-lookups](subject-lookups.md) | Overlapping the cache misses of a subject, huge pages, and the sizes of blocks and segments |
 | | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 (partly replaced) |
 | | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents (replaced) |

@@ -99,7 +99,7 @@ and the quality sets were not run with them. Even a ranking that is seven times 
 about half of the heavy mix, and that is [their subjects](subject-lookups.md). Typologies and frequent words are about half of the standard mix.
 
 Compiled for AVX2 and run at once on one core, a typology takes 597 µs instead of 344, frequent words 475 instead of 236, and a name 158 instead of 156.
-The standard mix takes 231 instead of 148. The tiles have never been tuned for AVX2, whose 16 registers cannot hold one.
+The standard mix takes 231 instead of 148. AVX2's 16 registers could not hold a tile, before [coarse scores](coarse-scores.md) halved it.
 
 ## Not built
 

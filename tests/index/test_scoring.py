@@ -106,6 +106,17 @@ def test_ties_of_a_template_are_ranked_by_location(tmp_path):
         assert find_ids(collection, "zccc zfff")[:4] == ["2", "4", "6", "8"]
 
 
+def test_last_passage_wins_by_less_than_the_rounding_of_coarse_scores(tmp_path):
+    words = WORDS[:12].tolist()
+    best_text, *texts = map(" ".join, itertools.combinations(words, 6))
+    # Single words make each word slightly more frequent than the previous one.
+    single_words = [word for index, word in enumerate(words) for _ in range(5 * index)]
+    texts = [*single_words, *texts * 10, best_text]
+    with open_collection(tmp_path) as collection:
+        collection.add_documents([Document(f"{i}", text) for i, text in enumerate(texts)])
+        assert find_ids(collection, " ".join(words))[0] == f"{len(texts) - 1}"
+
+
 def test_ranking_is_within_quantization_error_of_bm25(tmp_path):
     generator = np.random.default_rng(1)
     documents = [item for item in generate_documents(generator, 3000) if len(item.text) < 500]
