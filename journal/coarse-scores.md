@@ -19,6 +19,7 @@ A tile takes 8 AVX-512 registers instead of 16.
 |---|---|---|
 | Standard mix | 331, 342, 402 | 0.95, 0.94, 0.94 |
 | The same, in a second series | 338, 322, 370 | 0.93, 0.91, 0.96 |
+| Heavy mix | 523, 544, 564 | 0.97, 0.97, 0.97 |
 | Frequent words | 587, 481, 587 | 0.89, 0.92, 0.91 |
 | Typology | 736, 622, 848 | 0.91, 0.91, 0.91 |
 | Pattern with rare words | 176, 113, 193 | 0.98, 1.03, 1.03 |
@@ -28,7 +29,7 @@ A tile takes 8 AVX-512 registers instead of 16.
 | Its typology | 1,713, 1,605, 2,046 | 0.71, 0.73, 0.74 |
 | 5,000 documents: standard mix | 20, 28, 24 | 1.05, 1.04, 1.04 |
 
-The price is 38 lines, and about 1 µs of a small silo's 180. We had expected more from halving the additions. But narrowing the postings' sums takes a fifth of the new scan,
+The price is 36 lines, and about 1 µs of a small silo's 180. We had expected more from halving the additions. But narrowing the postings' sums takes a fifth of the new scan,
 and waiting for each bitmap's line about a seventh.
 
 ## Kernel changes that were not kept
@@ -71,3 +72,24 @@ and 0.99 times after the same on its mapped files. The heap then held 112 MiB, i
 Fresh copies of four segments, with 100%, took 0.95 to 0.97 times as long on both mixes. Evicting a random fifth of a segment three times left 48 to 57%, because a page fault reads
 small pages. With `MADV_HUGEPAGE` on the mapping, it left 97 to 98%. But each major fault then reads at least 2 MiB while a query waits, and we did not measure that on a slow disk.
 Check `FilePmdMapped` in `/proc/PID/smaps_rollup` before comparing two silos.
+
+## The whole process
+
+Coarse scores should save about 3% of the large silo's process, which **alternating runs could not show**. The figures are CPU µs a query, in runs of 6 s of the standard mix.
+The scan is 1% of a small silo's time, so its figures mostly show the machine's varying speed.
+
+| Series | Large silo, before | After | Small silo, before | After |
+|---|---|---|---|---|
+| With line tables, old version first | 530, 523, 593 | 645, 660, 637 | 185, 166, 191 | 218, 215, 208 |
+
+| Percent of `perf`'s samples after the change, in one run of each mix | Standard mix | Heavy mix | 5,000 documents, standard mix |
+|---|---|---|---|
+| The search kernel | 57 | 60 | 15 |
+| Of those: tiles; postings; candidates | 14; 5; 5 | 8; 3; 3 | 1; 1; 1 |
+| CPython | 19 | 15 | 39 |
+| Linux | 12 | 14 | 24 |
+| Decompression | 3 | 3 | |
+
+**Distance from the roofline.** Scaled to this silo, the [memory time of frequent words](ranking-stages.md#roofline) is about 135 µs, and they take 3 to 4.5 times that.
+A person's name takes 370 to 450 µs, about three times its [estimate](subject-lookups.md#a-second-pass-at-3m-documents).
+The target needs 40% less time in the whole process. A search kernel that is three times faster, and so at its roofline, would give 38%. The cost of each batch must therefore fall too.

@@ -32,7 +32,6 @@ from fedanswer.member.index.kernels.layout import (
     FREQUENCY_BITS,
     LENGTH_CLASS_COUNT,
     MAX_FREQUENCY,
-    MAX_SCORE,
     MAX_TERM_BITMAPS,
     POSTING_GROUP_SIZE,
     SCORE_BITS,

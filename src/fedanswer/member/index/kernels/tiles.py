@@ -23,7 +23,6 @@ from fedanswer.member.index.kernels.layout import (
     MAX_SCORE,
     POSTING_GROUP_SIZE,
     SCORE_BITS,
-    TILE_PASSAGES,
     TILE_WORDS,
 )
 
