@@ -166,20 +166,21 @@ None was deleted, and each replacement is as strict.
 
 # The fourth review: secrets, receipts and the smaller parser
 
-This model-written review read the source changes from `3a7113f` to `0407424`. It ran 189 records and 619 questions in process, on the code
+This model-written review read the source changes from `3a7113f` to `68ee5c5`. It ran 190 records and 619 questions in process, on the code
 of both `232aa4a` and the changes. They aim at suspected weaknesses, so their counts are not error rates. Nothing ran on a cluster.
 
 ## Findings
 
 | Severity | Finding | Cause and state |
 |---|---|---|
-| High | A narrative sends the customer of `A member named X transferred her savings to Y`. Of 108 narratives, 26 sent a name that is no party's, and 11 at `232aa4a`. | The simplification deleted the weight of `a` before a customer's noun. Open. |
-| High | `usc2019@mail.example or 5501288170` searches only the account, without notice. `SEC4471` and `Section 31 Holdings LLC` lose their subject too. | The shorter expression for legal citations consumes parts of identifiers. Open. |
-| High | `Phone used for 2FA: 4155550134` and `The account with the compromised PIN is 483920174` are missed without notice. `232aa4a` found both. | A secret may now have 12 digits, but the notice covers 8. Open. |
+| High | A narrative sends the customer of `A member named X transferred her savings to Y`. Of 108 narratives, 26 sent a name that is no party's, and 11 at `232aa4a`. | The simplification deleted the weight of `a` before a customer's noun. Fixed, with a test. 13 remain, such as `Officer X took the police report` and `Y called X and told her to buy gift cards`. |
+| High | `usc2019@mail.example or 5501288170` searches only the account, without notice. `SEC4471` and `Section 31 Holdings LLC` lose their subject too. | The shorter expression for legal citations consumes parts of identifiers. Fixed, with a test. |
+| High | `Phone used for 2FA: 4155550134` and `The account with the compromised PIN is 483920174` are missed without notice. `232aa4a` found both. | A PIN could have 12 digits, but the notice covers 8. Fixed by removing that rule, so `Her PIN is 4839201745` is quoted again. `The account whose password was reset is 483920174` is still missed without notice. |
 | High | `got the OTP then wired $9,000 to beneficiary 48392017` and `PIN reset for member 48392017` are no longer found. | Up to 8 digits near a secret's label left the index. An answer has a notice, but a screening has no row. Open. |
-| Medium | 18 of 49 secrets are quoted or confirmed, all as before: `PIN changed from 4839 to 771204`, `Old PIN 4839, new 7712`, `mPIN 483920`, `PIN# 483920174`. | Most are a label's second value, or have an unknown label or separator. Open. |
-| Medium | `this lavozak pattern: ...` neither searches nor lists `lavozak`. | It is consumed as the request's frame. Open. |
-| Medium | `Our customer ACH files were altered` searches only `altered`, and says so. `Victim: Romance Scam` is refused. | Any capitalized word after a withheld role is now a name. Open. |
+| Medium | 20 of 50 secrets are quoted or confirmed, all as before: `PIN changed from 4839 to 771204`, `Old PIN 4839, new 7712`, `mPIN 483920`, `PIN# 483920174`. | Most are a label's second value, or have an unknown label or separator. Open. |
+| Medium | `this lavozak pattern: ...` neither searches nor lists `lavozak`. | It is consumed as the request's frame. Fixed, with a test. |
+| Medium | `Our customer ACH files were altered` searches only `altered`, and says so. `Victim: Romance Scam` is refused. | Any capitalized word after a withheld role was a name. Fixed, with a test. |
+| Medium | A narrative in lower or upper case with `several phone calls over two weeks` sends `two weeks` as a subject. | New after `d51676f`; the cause was not traced. Open. |
 | Low | A repeat replaces the first answer although a first contributor now reports `policy_mismatch`. The answer lists that silo, so P3 holds. | The outcome stands both for a silo's refusal and for a removed member. Shown with `extends_answer` alone. Open. |
 
 ## What held
@@ -198,4 +199,5 @@ The checks of `3bd0829` were tried on 13 constructed histories.
 | `late_replies` | The first answer may stand after a repeat. | It fails without a service fault, a contributor's outage or a second attempt. It is too lenient in time: outages that ended before the first answer also count, as does an archive's. Open. |
 | Overload | The silos' CPU share falls until calls are shed. | Stricter: every phase must shed. |
 | Two tests of accounts that are read as PINs | Not found, instead of found | They follow the documented change, and so encode the fourth finding. |
+| Three PINs of 9 to 12 digits | Removed | They went with their rule. The docs now promise 8 digits. |
 | A statement with a code | Its other words only rank. | It follows `docs/questions.md`. The test's input changed too. |
