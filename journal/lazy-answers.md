@@ -15,7 +15,7 @@ On the peers' workload an answer lists all 120 members, and a client spent [a th
 
 The response is still authenticated, decoded and decompressed before `ask` returns. Two traps:
 
-- msgspec omits a dataclass's field if reading it raises any exception. `to_json` therefore reads all fields first. The gateway encodes answers directly, and has no such check.
+- msgspec omits a dataclass's field if reading it raises any exception. `to_json` therefore reads all fields first. The gateway and receipts encode answers inside other values, so listing a lazy answer's fields now builds them too; msgspec then raises `TypeError`.
 - A caller could sort or filter `matches` before it reads `text`. The text is therefore written from private lists.
 
 200 answers of a cluster, with 0 to 3 subjects, had the same JSON in the old and the new client.

@@ -338,3 +338,61 @@ The fault scenarios ran once each at `67c6f49`, before the last change of the li
 
 No answer was wrong. In the overload scenarios, all silos and the service shared one CPU, and tests and simulations ran beside the generator, so they do not compare with the runs on 14 CPUs.
 All five light calls ended at their deadline, and none was shed early by the client. The likely cause is unchanged: priority ends at the admission queue, and the window does not see the time to compose and save.
+
+## The four failing seeds
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1500717 | A returned request moved from the coordinator that had just responded to a paused one | A retry keeps a coordinator whose report explains the failure |
+| The same | The last attempt went to an aggregator that the newest report showed as `SLOW`, and was returned | That state ranks before having been tried |
+| 1501888 | The last attempt waited for half of the deadline, but then chose by a report from before its wait | It also waits up to 0.6 s for a new report |
+| 1501122 | A batch met only 0.59 s of a pause, which is no stall. Its queue was cut at a wait of 1 s, with 48 queries and a free window of 45. | A queue stands only if it also holds 1 s of work |
+| 1500775 | Two of three aggregators paused, so neither was an outlier and no outage was reported | A call that lost three attempts does not say `overloaded` |
+
+The client's four files have 685 lines before and after, and no new constant. They had grown from 649 in the previous changes.
+
+| 200 runs of `faults` and `lost_batches` with 120 clients | Calls that lost two attempts; three |
+|---|---|
+| Before | 2,111; 18 |
+| **With these changes** | 1,277; 22 |
+| Retries also avoid an aggregator whose `settled_until_s` trails the median by 0.1 s; dropped | 1,178; 21 |
+
+**The first run of 2,000 unused seeds (from 4,000,000, at `7a4e69e`) had one failure:** `faults` 4001987 refuses one call.
+By mistake, 2,000 others (from 3,000,000) first ran without these changes, and had none. So the old code failed 4 of 4,000, and these samples cannot show a lower rate.
+
+## A client's own CPU time at 120 silos
+
+    python -m benchmarks.main_job.run --directory DIR --text-file COMPLAINTS.csv.gz --document-count 1000 --prepare-only --keep-running
+    python -m benchmarks.clients DIR
+
+One client asks the main job's mix without narratives for 10 s. It checks no answer, and reads no lazy field. It shares 10 CPUs with the cluster, beside other work on the machine.
+At 400 questions a second it used **1.33, 1.38 and 1.24 ms** a question, and at 40 a second 2.88 ms. The goal of 1 ms is missed.
+Of the event loop's samples, parsing has 40%, the socket write 13%, expansion 9%, encryption 5% and the choice of a route 3%. No evident waste was found, and nothing was changed.
+
+## Repeats and fetches
+
+| Fault, found by the [independent check](independent-check.md) | Change |
+|---|---|
+| After its aggregator died, a repeated search could miss a silo that had matched, and the second answer lost that match | A second answer must keep every contributor that is still valid. Otherwise the result is the first. |
+| A repeat that returned the first answer started its 5 s of retention again, so a later call searched a third time | Only an original call is retained |
+| A throttled client shed fetches, which cause no search. This is the probable cause of finding 41, which was not reproduced. | A fetch has no cost in the window |
+
+## The overload's onset on 10 CPUs
+
+20 silos of 2,000 documents. In the overload scenarios the cluster has 3 CPUs, and the generator 7. Other work used the machine's other CPUs, and a few simulations ran beside the first runs.
+
+| Scenario | Commit | Passed rate; answered, a second | Slowest call, ms | A light member's refusals |
+|---|---|---|---|---|
+| Standard | `232aa4a` | 1,476; 1,666 | **3,538** | **10** of 154 |
+| Costly | `232aa4a` | 1,035; 1,317 | **4,166** | 0 of 148 |
+| Standard | `7a4e69e` | 1,476; 1,770 | **3,759** | **1** of 158 |
+
+**Both scenarios still fail.** In the first two runs, all but one of the calls over 3 s were sent in the first 3 s. Three light calls timed out in the first 4 s, and their client then shed seven more, each of which renewed its throttle.
+An instrumented onset at 4,428 queries/s showed why:
+
+- The load has 540 clients, and each must be refused before it sheds. The first refusals take over 2 s, so for about 4 s nearly every question is parsed and sent.
+- That saturates the generator's 7 CPUs. It sent up to 2 s late, and its timers cannot end calls on time either.
+- `LoopClock` excused each stall that followed one timely tick, so calls lasted up to 5.8 s. It now excuses one stall in a deadline. The scenario shows no gain from that.
+- An aggregator's ping took up to 0.4 s, and its oldest request was often 1 s older than its queue. So the time after the queue matters, but a window that follows it was not tried.
+
+`race_retractions` passed, with an acknowledgment p99 of 33.9 ms at `232aa4a`, and 25.8 ms at `7a4e69e`.

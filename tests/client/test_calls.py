@@ -428,3 +428,11 @@ def test_retry_keeps_a_coordinator_whose_report_explains_the_failure(harness):
     harness.send_reports(**{first.route.aggregator: State.DOWN})
     harness.scheduler.handle_failure(first, Cause.RETURNED, calls.TIMED_OUT, 0)
     assert harness.attempts.pop().route.coordinator is first.route.coordinator
+
+
+def test_fetches_neither_start_nor_meet_a_throttle(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    for cost, expected_count in ((0, 20), (1, 20), (0, 20), (1, 1)):
+        harness.add_calls(20, cost=cost)
+        assert len(harness.attempts) == expected_count
+        harness.refuse_attempts(OVERLOADED)

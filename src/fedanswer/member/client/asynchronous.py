@@ -216,7 +216,7 @@ class AsyncClient:
         """
         answer_id = validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
         operation: Fetch = validate_argument("owner", Fetch(answer_id, owner), Fetch)
-        call = Call(self._validate_investigator(investigator))
+        call = Call(self._validate_investigator(investigator), cost=0)
         async with self._fetch_slots:
             return await self._request_answer(operation, call)
 

@@ -24,7 +24,7 @@ LIGHT_COST, LIGHT_COST_PER_S = 3, 2  # The leaky bucket that a light investigato
 class WindowEntry:
     investigator: str
     _: KW_ONLY
-    cost: int = 1  # In short questions.
+    cost: int = 1  # In short questions. A fetch has 0, so it neither meets nor starts a throttle.
     deadline_s: float = 0.0
     is_light: bool = False
 
@@ -57,8 +57,8 @@ class CallWindow(Generic[E]):
         entry.is_light = level < LIGHT_COST
         self._update_burst(now_s)
         is_throttled = self._get_flow(entry, now_s) in self._throttled_until_s
-        size = self._size if is_throttled or self.held.get_cost(name) else MAX_CALLS_IN_FLIGHT
-        if len(self._admitted) < size:
+        is_limited = entry.cost and (is_throttled or self.held.get_cost(name))
+        if len(self._admitted) < (self._size if is_limited else MAX_CALLS_IN_FLIGHT):
             self._admitted.add(entry)
         else:
             self.held.add_item(entry, (name,))
@@ -84,9 +84,9 @@ class CallWindow(Generic[E]):
     def record_overload(self, entry: E, now_s: float) -> bool:
         """Record that `entry` met `overloaded`. Return whether it is held again, as in a burst."""
         flow = self._get_flow(entry, now_s)
-        if not self.has_priority(entry, now_s):  # One failure says little of all light calls.
+        if entry.cost and not self.has_priority(entry, now_s):  # One light failure says little.
             self._throttled_until_s[flow] = now_s + DEADLINE_S
-        if not flow:
+        if entry.cost and not flow:
             self._light_refused_at_s = now_s
         if entry not in self._admitted:
             return False
