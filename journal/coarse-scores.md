@@ -81,6 +81,7 @@ The scan is 1% of a small silo's time, so its figures mostly show the machine's 
 | Series | Large silo, before | After | Small silo, before | After |
 |---|---|---|---|---|
 | With line tables, old version first | 530, 523, 593 | 645, 660, 637 | 185, 166, 191 | 218, 215, 208 |
+| Without, in changing order | 566, 670, 532 | 576, 580, 608 | 179, 205, 152 | 162, 199, 185 |
 
 | Percent of `perf`'s samples after the change, in one run of each mix | Standard mix | Heavy mix | 5,000 documents, standard mix |
 |---|---|---|---|
