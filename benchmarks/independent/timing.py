@@ -2,6 +2,8 @@
 
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from benchmarks.independent.expectations import (
     IDLE_TIMEOUT_S,
     TRANSIENT_CODES,
@@ -76,11 +78,12 @@ def check_late_replies(history: History) -> Cases:
 
 def _may_discard_repeat(history: History, wait: Wait) -> bool:
     """The first answer stands if the call was repeated while one of its contributors was down."""
-    down = find_possibly_down(history, wait)
+    service_nodes = [*history.list_nodes("replica"), *history.list_nodes("coordinator")]
+    repeat = replace(wait, start_s=wait.called_s)
     return (
         not wait.has_second_answer
-        and bool(down - set(history.texts))
-        and not down.isdisjoint(wait.answer["contributed"])
+        and not find_possibly_down(history, wait).isdisjoint(service_nodes)
+        and not find_possibly_down(history, repeat).isdisjoint(wait.answer["contributed"])
         and any(len(releases.get(wait.purpose, ())) > 1 for releases in history.releases.values())
     )
 
