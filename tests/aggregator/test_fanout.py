@@ -194,5 +194,6 @@ async def test_reply_is_rechecked_before_each_answer(harness, change):
     harness.chain.current = replace(batch.policy, **fields.get(change, {}))
     fences = {last.name: Boot(2, bytes(32))} if change == "superseded" else {}
     store = SimpleNamespace(writer=SimpleNamespace(fences=fences))
-    outcomes = Completer(harness, store, None, None)._get_valid_outcomes(batch)[:, 0]
+    received = batch.collector.get_outcomes()
+    outcomes = Completer(harness, store, None, None)._get_valid_outcomes(batch, received)[:, 0]
     assert (outcomes == Outcome.CONTRIBUTED).tolist() == [change != "top_k"] * 2 + [False]

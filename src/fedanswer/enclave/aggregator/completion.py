@@ -55,9 +55,6 @@ _LIMITS = {
     Outcome.LOOKUP_LIMIT_EXCEEDED: ("lookup_limit_exceeded", "limit on card and ID lookups"),
 }
 _IS_OVER_LIMIT = np.isin(np.arange(256), list(_LIMITS))
-_IS_CONTRIBUTED_OR_REJECTED = np.isin(
-    np.arange(256), [Outcome.CONTRIBUTED, Outcome.SUPERSEDED, Outcome.POLICY_MISMATCH]
-)
 
 
 def compute_record_capacity(policy: Policy, query: AdmittedQuery) -> int:
@@ -126,9 +123,9 @@ class Completion:
 
 
 def extends_answer(
-    previous: SavedAnswer, chain: PolicyChain, policy: Policy, outcomes: Outcomes
+    previous: SavedAnswer, chain: PolicyChain, policy: Policy, received: Outcomes, valid: Outcomes
 ) -> bool:
-    """Whether `outcomes` add a contributor to `previous`, and keep each one that is still valid.
+    """Whether `valid` adds a contributor to `previous`, and `received` has each earlier one.
 
     A repeated search can miss a silo that contributed before, and so lose that silo's matches.
     """
@@ -136,8 +133,8 @@ def extends_answer(
     previous_names = chain.get_policy(record.policy_version).member_names
     had_contributed = np.frombuffer(record.outcomes, np.uint8) == Outcome.CONTRIBUTED
     previous_contributors = set(compress(previous_names, had_contributed))
-    contributors = set(compress(policy.member_names, outcomes == Outcome.CONTRIBUTED))
-    missed = compress(policy.member_names, ~_IS_CONTRIBUTED_OR_REJECTED[outcomes])
+    contributors = set(compress(policy.member_names, valid == Outcome.CONTRIBUTED))
+    missed = compress(policy.member_names, received != Outcome.CONTRIBUTED)
     return bool(contributors - previous_contributors) and previous_contributors.isdisjoint(missed)
 
 
@@ -185,9 +182,9 @@ class Completer:
         if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
             await asyncio.sleep(batch.sent_at_s + MIN_SMALL_BATCH_DURATION_S - time.monotonic())
 
-    def _get_valid_outcomes(self, batch: Batch) -> Outcomes:
-        """Return the outcomes, without the replies that a fence or the current policy rejects."""
-        outcomes, fences = batch.collector.get_outcomes(), self._store.writer.fences
+    def _get_valid_outcomes(self, batch: Batch, received: Outcomes) -> Outcomes:
+        """Return `received`, without the replies that a fence or the current policy rejects."""
+        outcomes, fences = received.copy(), self._store.writer.fences
         policy, now_s = self._enclave.chain.current, time.time()
         members = policy.members_by_name if batch.policy.top_k <= policy.top_k else {}
         for silo, boot in batch.boots.items():
@@ -201,14 +198,16 @@ class Completer:
         return outcomes
 
     async def _save_answers(self, batch: Batch, group: dict[int, Completion]) -> None:
-        policy, outcomes = batch.policy, self._get_valid_outcomes(batch)
+        policy, received = batch.policy, batch.collector.get_outcomes()
+        outcomes = self._get_valid_outcomes(batch, received)
         first_indexes = [index for index, each in group.items() if not each.previous]
         self._metrics.count_outcomes(policy.member_names, outcomes[:, first_indexes])
         started_at_s, refusals = time.monotonic(), find_refusals(policy, outcomes)
         for index, completion in list(group.items()):
             result: SavedAnswer | Refusal | None = refusals.get(index)
             if previous := completion.previous:
-                if not extends_answer(previous, self._enclave.chain, policy, outcomes[:, index]):
+                columns = received[:, index], outcomes[:, index]
+                if not extends_answer(previous, self._enclave.chain, policy, *columns):
                     result = result or previous
                 elif (outcomes[:, index] == Outcome.CONTRIBUTED).sum() >= policy.quorum:
                     result = None  # A late silo's limit must not discard another's charged reply.
