@@ -10,10 +10,12 @@ from benchmarks.quality.in_process import evaluate_in_process
 from benchmarks.quality.metrics import compute_metrics
 from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
 from benchmarks.quality.scale import add_statistics
+from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import Query, validate_query
 from fedanswer.member.glossary.cues import add_cues
 from fedanswer.member.glossary.typologies import find_typologies, load_typologies
 from fedanswer.member.query import prepare_query
+from fedanswer.member.screening.results import SubjectResult, record_answer
 from fedanswer.workload.grading import find_defect
 from fedanswer.workload.questions import Question
 from tests.answering.support import (
@@ -431,7 +433,12 @@ def test_possible_pin_is_reported_as_not_searched_whether_or_not_a_record_has_it
         for value in (number, "771204")
     )
     assert get_grades(present) == {}
-    assert [item.text for item in present.not_searched] == [f"{number} as a PIN or one-time code"]
+    [subject], [notice] = present.query.subjects, present.not_searched
+    assert notice.text == subject.label
+    assert "PIN or one-time code" in notice.reason
+    record_answer({encode_message(subject): (result := SubjectResult(subject))}, present)
+    [row] = result.list_rows()
+    assert (row.status, row.not_searched) == ("not_searched", present.contributed)
     assert present.text.startswith("No match was found at other members for the part")
     assert present.text == absent.text
 

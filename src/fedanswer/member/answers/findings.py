@@ -45,7 +45,7 @@ OUTDATED_RECORDS = "some older records"  # The text of an omission that concerns
 _OUTDATED_REASON = "After an upgrade, their files must be imported again."
 # A PIN's shape, as of format 3. It must not follow later changes of the scanner.
 _SECRET_SHAPE = re.compile(r"0*(?:\d[ -]?){3,8}")
-_SECRET_REASON = "A number that a record may give as such a secret is masked, and never found."
+_SECRET_REASON = "Where a record may give that number as a PIN or one-time code, it is never found."
 _OMISSION_TEXTS: dict[int, str] = {
     Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",
     Omission.WORK_LIMIT: "Too many records resemble it. Add a birth date, an identifier or dates.",
@@ -282,10 +282,12 @@ def _list_possible_secrets(record: AnswerRecord, policy: Policy, member: str) ->
     if record.format_version == 2 or record.page > 1:
         return []
     return [
-        NotSearched(f"{part.label} as a PIN or one-time code", _SECRET_REASON)
+        NotSearched(subject.label, _SECRET_REASON)
         for index, subject in enumerate(record.query.subjects, 1)
-        for part in subject.list_parts()
-        if part.kind in ("account", "identifier", "phone") and _SECRET_SHAPE.fullmatch(part.value)
+        if any(
+            part.kind in ("account", "identifier", "phone") and _SECRET_SHAPE.fullmatch(part.value)
+            for part in subject.list_parts()
+        )
         if all(
             grade < _POSSIBLE or policy.member_names[silo] == member
             for silo, grade in _unpack_grades(record, index, index + 1)[0].items()

@@ -278,6 +278,7 @@ class Watches:
         updates = (
             await self._replay_updates(person, watch_id, ChangeTracker(first)) if unread else []
         )
+        unsent_items = last.query.not_searched if last.query else ()
         return Watch(
             answer=first,
             until=date.fromisoformat(row.until),
@@ -285,7 +286,7 @@ class Watches:
             missed_silos=missed_silos,
             error_code=row.error_code,
             updates=[update for update in updates if update.sequence in unread],
-            not_searched=[item for item in last.not_searched or () if item.silos],
+            not_searched=[item for item in last.not_searched or () if item not in unsent_items],
         )
 
     async def _replay_updates(

@@ -89,7 +89,8 @@ def record_answer(results: dict[bytes, SubjectResult], answer: Answer) -> None:
         omissions[item.text].append(item)
     for result in filter(None, group):
         for item in omissions[result.subject.label] + omissions[OUTDATED_RECORDS]:
-            silos = list(filter(result.lacks_silo, item.silos)) if result.answer_id else item.silos
+            silos = item.silos or answer.contributed
+            silos = list(filter(result.lacks_silo, silos)) if result.answer_id else silos
             result.omissions.append((item.reason, silos))
         result.missed_silos, result.excluded_silos = (
             list(filter(result.lacks_silo, answer.missed_deadline)),
