@@ -357,7 +357,8 @@ The client's four files have 685 lines before and after, and no new constant. Th
 | **With these changes** | 1,277; 22 |
 | Retries also avoid an aggregator whose `settled_until_s` trails the median by 0.1 s; dropped | 1,178; 21 |
 
-**The first run of 2,000 unused seeds (from 4,000,000, at `7a4e69e`) had one failure:** `faults` 4001987 refuses one call.
+**The first run of 2,000 unused seeds (from 4,000,000, at `7a4e69e`) had one failure:** `faults` 4001987 refuses one call, whose four attempts meet four separate faults.
+The last is an aggregator that was cut off 0.6 s earlier, and that the client's report still showed as `READY`. It is not fixed.
 By mistake, 2,000 others (from 3,000,000) first ran without these changes, and had none. So the old code failed 4 of 4,000, and these samples cannot show a lower rate.
 
 ## A client's own CPU time at 120 silos
@@ -386,6 +387,8 @@ Of the event loop's samples, parsing has 40%, the socket write 13%, expansion 9%
 | Standard | `232aa4a` | 1,476; 1,666 | **3,538** | **10** of 154 |
 | Costly | `232aa4a` | 1,035; 1,317 | **4,166** | 0 of 148 |
 | Standard | `7a4e69e` | 1,476; 1,770 | **3,759** | **1** of 158 |
+| Costly | `7a4e69e` | 1,035; 1,070 | **4,435** | 0 of 149 |
+| Standard | `7a4e69e` | 1,476; 1,490 | **4,196** | **2** of 159 |
 
 **Both scenarios still fail.** In the first two runs, all but one of the calls over 3 s were sent in the first 3 s. Three light calls timed out in the first 4 s, and their client then shed seven more, each of which renewed its throttle.
 An instrumented onset at 4,428 queries/s showed why:
@@ -395,4 +398,4 @@ An instrumented onset at 4,428 queries/s showed why:
 - `LoopClock` excused each stall that followed one timely tick, so calls lasted up to 5.8 s. It now excuses one stall in a deadline. The scenario shows no gain from that.
 - An aggregator's ping took up to 0.4 s, and its oldest request was often 1 s older than its queue. So the time after the queue matters, but a window that follows it was not tried.
 
-`race_retractions` passed, with an acknowledgment p99 of 33.9 ms at `232aa4a`, and 25.8 ms at `7a4e69e`.
+`race_retractions` passed, with an acknowledgment p99 of 33.9 ms at `232aa4a`, and of 25.8 and 31 ms at `7a4e69e`.
