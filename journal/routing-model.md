@@ -391,6 +391,7 @@ Of the event loop's samples, parsing has 40%, the socket write 13%, expansion 9%
 | Standard | `7a4e69e` | 1,476; 1,490 | **4,196** | **2** of 159 |
 
 **Both scenarios still fail.** In the first two runs, all but one of the calls over 3 s were sent in the first 3 s. Three light calls timed out in the first 4 s, and their client then shed seven more, each of which renewed its throttle.
+In the last run, two refusals had a code other than `overloaded`. That was not traced, and the new rule for three lost attempts may have caused it.
 An instrumented onset at 4,428 queries/s showed why:
 
 - The load has 540 clients, and each must be refused before it sheds. The first refusals take over 2 s, so for about 4 s nearly every question is parsed and sent.
