@@ -175,9 +175,9 @@ of both `232aa4a` and the changes. They aim at suspected weaknesses, so their co
 |---|---|---|
 | High | A narrative sends the customer of `A member named X transferred her savings to Y`. Of 108 narratives, 26 sent a name that is no party's, and 11 at `232aa4a`. | The simplification deleted the weight of `a` before a customer's noun. Fixed, with a test. 13 remain, such as `Officer X took the police report` and `Y called X and told her to buy gift cards`. |
 | High | `usc2019@mail.example or 5501288170` searches only the account, without notice. `SEC4471` and `Section 31 Holdings LLC` lose their subject too. | The shorter expression for legal citations consumes parts of identifiers. Fixed, with a test. |
-| High | `Phone used for 2FA: 4155550134` and `The account with the compromised PIN is 483920174` are missed without notice. `232aa4a` found both. | A PIN could have 12 digits, but the notice covers 8. Fixed by removing that rule, so `Her PIN is 4839201745` is quoted again. `The account whose password was reset is 483920174` is still missed without notice. |
-| High | `got the OTP then wired $9,000 to beneficiary 48392017` and `PIN reset for member 48392017` are no longer found. | Up to 8 digits near a secret's label left the index. An answer has a notice, but a screening has no row. Open. |
-| Medium | 20 of 50 secrets are quoted or confirmed, all as before: `PIN changed from 4839 to 771204`, `Old PIN 4839, new 7712`, `mPIN 483920`, `PIN# 483920174`. | Most are a label's second value, or have an unknown label or separator. Open. |
+| High | `Phone used for 2FA: 4155550134` and `The account with the compromised PIN is 483920174` are missed without notice. `232aa4a` found both. | A PIN could have 12 digits, but the notice covers 8. Fixed, with tests: only a direct statement, such as `Her PIN is 4839201745`, makes so long a number a PIN. `The account whose password was reset is 483920174` is found too. |
+| High | `got the OTP then wired $9,000 to beneficiary 48392017` and `PIN reset for member 48392017` are no longer found. | Up to 8 digits near a secret's label left the index. Fixed, with tests: an owner's noun is the number's [own label](masked-values.md#owners-replacements-and-long-pins). A screening still has no row for the notice. |
+| Medium | 20 of 50 secrets are quoted or confirmed, all as before: `PIN changed from 4839 to 771204`, `Old PIN 4839, new 7712`, `mPIN 483920`, `PIN# 483920174`. | Most are a label's second value, or have an unknown label or separator. These kinds are fixed, with tests. The 50 were not run again, and [some leaks remain](masked-values.md#owners-replacements-and-long-pins). |
 | Medium | `this lavozak pattern: ...` neither searches nor lists `lavozak`. | It is consumed as the request's frame. Fixed, with a test. |
 | Medium | `Our customer ACH files were altered` searches only `altered`, and says so. `Victim: Romance Scam` is refused. | Any capitalized word after a withheld role was a name. Fixed, with a test. |
 | High | A narrative in lower or upper case with `several phone calls over two weeks` sends `two weeks` as a subject, and every member with those words is a full match. | New after `d51676f`; the cause was not traced. Open. |

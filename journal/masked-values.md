@@ -140,3 +140,26 @@ The phrasings were written with sight of the rules. The first row drew no secret
 which was indexed as a tax ID. Its cost is an unlabelled card whose half follows a PIN's label and precedes an interruption. Before the last step, 8,000 documents
 of `test_completeness.py` with a new seed had no fault. Nine digits after a PIN's label are still a tax ID by shape, which a lookup confirms, and 10 to 12 are shown.
 Masking those was withdrawn, because it silently hid `Phone used for 2FA: 4155550134`.
+
+## Owners, replacements and long PINs
+
+The [fourth review](auditor-review.md) found accounts that the rules above hid, and secrets that they quoted. Each new rule was written with counter-examples, which narrowed it.
+
+| Rule | Counter-example | Limit |
+|---|---|---|
+| An owner's noun labels the next number: `member 48392017` | `OTP provided by customer 48392017`, `told member 48392017`, `PINs sent to member 4839 7712` | It needs 7 digits or a `#`, and the noun is neither an agent nor an indirect object. The nouns are listed, because any noun would include `to default 12345678`. |
+| A password's label in a modifier of the subject: `the account whose password was reset is` | `The account whose password is 483920174 was closed` | The relative clause has its own verb first. With `PIN` and 8 digits, the counter-example had been quoted. |
+| A secret's replacement: `from 4839 to 771204`, `new 7712` | `new balance 7712`, `now 500 is missing`, `and wired it to 77120455` | No other noun or verb intervenes, and it has 4 digits or more. |
+| A label ends a word in camel case: `newPin=` | `McAlpin: 48392017`, `pinAttempts=100` | The label starts with a capital, and is the last part of a word before `=`, `:` or a quote. |
+| A PIN of 9 to 12 digits | `We closed the account with the compromised PIN: 4839201745` | The label is `PIN`, and is its clause's subject or directly precedes the number. |
+| A telephone's first group is no secret | `The PIN that she chose was 415 555 0134`, an existing test, which the first version failed | It follows `to`. |
+| A card ends at a comma: `card ..., 999 ea` | A card of 19 digits | The digits stay together if only their whole has a checksum. Valid cards never had this fault. |
+
+Disclosed text and index terms were compared before and after on 105,324 texts: 66,766 complaints, 1,432 robocalls, 7,126 strings of the benchmarks' data and 30,000 generated ones (seed 28).
+One differs, the record with `999 ea`, so that record of the [unseen questions](question-parsing.md) is now seen. The complaints' publisher redacts most numbers, so they are weak evidence here.
+
+| Still wrong, as before | Outcome |
+|---|---|
+| `PIN for account 48392017: 7316`, `PIN 4839 -> 771204` | The last number is quoted. Groups that only punctuation divides are one number, with one label. |
+| `OTP was redirected to 07700 900123` | The first group is masked, so the telephone is missed without notice. |
+| `card 4539 9991 0343 6467, 999 ea` | The amount is masked, because it repeats hidden digits. |

@@ -134,3 +134,77 @@ def test_number_with_its_own_account_label_is_found(template):
 )
 def test_number_that_is_too_long_for_a_nearby_pin_label_is_found(template, kind, value):
     assert is_match(kind, value, template.format(value))
+
+
+@pytest.mark.parametrize(
+    ("template", "kind", "value"),
+    [
+        ("The account whose password was reset is {}.", "account", "483920174"),
+        ("The account with the stolen password is {}.", "account", "483920174"),
+        ("The account where the password had been changed was {}.", "account", "4839201745"),
+        ("The phone whose passcode was stolen is {}.", "phone", "4155550134"),
+        ("He got the OTP then wired $9,000 to beneficiary {}.", "account", "48392017"),
+        ("He got the OTP then wired $9,000 to the beneficiary {}.", "account", "48392017"),
+        ("He used the OTP to add payee {}.", "account", "4839-2017"),
+        ("PIN reset for member {}.", "account", "48392017"),
+        ("PIN reset for member #{}.", "account", "483920"),
+        ("PIN changed to 4839, new account {}.", "account", "77120455"),
+        ("PIN changed to 4839 for {}.", "account", "77120455"),
+        ("He reset PIN 4839 and wired it to {}.", "account", "77120455"),
+        ("We think the account that needed a new PIN is {}.", "account", "4839201745"),
+        ("We closed the account with the compromised PIN: {}.", "account", "4839201745"),
+        ("McAlpin: {}", "account", "48392017"),
+        ("2FA number: {}", "phone", "4155550134"),
+        ("The text said to call for a new PIN {}.", "phone", "415-555-0134"),
+        ("OTP was redirected to {}.", "phone", "415 555 0134"),
+        ("OTP was redirected to {}.", "phone", "020 7946 0958"),
+        ("Three charges on card {}, 999 ea.", "card", "4539 1488 0343 6468"),
+        ("Three charges on card {}, 999 ea.", "card", "9539148803436466"),
+    ],
+)
+def test_value_is_not_absorbed_by_a_nearby_mask(template, kind, value):
+    for convert_case in (str, str.upper):
+        assert is_match(kind, value, convert_case(template.format(value)))
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "The account whose password is %%%%%%%%% was closed.",
+        "The account whose password was changed to %%%%%%%%% was closed.",
+        "The password of the account whose password was reset is %%%%%%%%%.",
+        "For the account with the bank the password is %%%%%%%%%.",
+        "The account whose PIN is %%%%%%%% was closed.",
+        "After the PIN reset we told member %%%%%%%%.",
+        "Asked for the OTP, she gave the merchant %%%%%%%%.",
+        "OTP provided by customer %%%%%%%%.",
+        "OTP sent to customer %%%%%%.",
+        "PINs sent to member %%%% %%%%.",
+        "Agent: What is the OTP?\nCustomer: %%%%%%%%.",
+        "PIN for member 48392017 changed to %%%%.",
+        "PIN changed from %%%% to %%%%%%.",
+        "She changed her PIN from %%%%%% to %%%% on Friday.",
+        "PIN %%%% was changed to %%%%%% and then to %%%%%.",
+        "Old PIN %%%%, new %%%%.",
+        "New PIN: %%%%; Old: %%%%%%.",
+        "Her PIN was %%%% and the new one is %%%%%%.",
+        "Old password Tulip#%%, new Rose!%%%%.",
+        "mPIN %%%%%%",
+        "Her TPIN is %%%%.",
+        "newPin=%%%%&oldPin=%%%%%%",
+        '{"smsOTP": "%%%%%%", "pinCode": "%%%%", "newPassword": "Tulip#%%"}',
+        "PIN# %%%%%%%%%",
+        "Her PIN is %%%%%%%%%%.",
+        "Her PIN is %%%% %%%% %%%%.",
+        "Name: Ann Lee; PIN: %%%%%%%%%%%; Account: 48392017.",
+        "He logged in with PIN %%%%%%%%%%.",
+    ],
+)
+def test_index_does_not_depend_on_the_digits_at_each_percent_sign(template):
+    generator, digit_count = random.Random(template), template.count("%")
+    first, *others = (
+        template.replace("%", "%s") % tuple(create_digits(generator, digit_count))
+        for _ in range(50)
+    )
+    for text in others:
+        assert get_indexed_content(text) == get_indexed_content(first), text

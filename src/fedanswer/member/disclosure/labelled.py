@@ -82,7 +82,7 @@ _DOCUMENT_NUMBER = (
 _PASSPORT_NUMBER = r"\b(?P<code>(?-i:[A-Z]\d{7,14}|[A-Z]{2}\d{7}))\b"
 # A word with a digit or symbol that is no address, handle, ordinal, hexadecimal code or wallet.
 _PASSWORD = (
-    r"(?<![\w@$#%!&*.-])(?![@$]|[\da-f]+\b|0x)(?=\S{0,24}?[a-z]{2})(?=[A-Za-z]*[\d#%&*$@])"
+    r"(?<![\w@$#%!&*.-])(?![@$]|[\da-f]+\b|0x)(?=\S{0,24}?[a-z]{2})(?=[A-Za-z]*!?[\d#%&*$@])"
     r"(?P<password>[\w@$#%!&*]{6,24})(?![\w@$#%!&*]|[./-]\w)"
 )
 
@@ -176,6 +176,18 @@ _DESCRIBED_SUBJECT = (
     r"(?:(?!\b(?:and|but|is|was|ha[sd]|said|says)\b)[\w' ]){0,40}\Z"
 )
 _SUBJECT_VERB = r"(?: (?!which|that|number)\w+)? (?:is|was) "
+# The label is in a modifier of the sentence's first noun, and the value follows the main verb.
+_OPENING_SUBJECT = (
+    r"(?i)(?:^|[.,;:!?] |\n|\bthat )(?:the|an?|her|his|their) (?P<noun>\w+(?: \w+)?) "
+)
+_SUBJECT_FORMS = [  # The patterns before the label, and between it and the value.
+    (_DESCRIBED_SUBJECT, _SUBJECT_VERB),
+    (rf"{_OPENING_SUBJECT}with (?:the|an?|that|this) (?:\w+ )?\Z", r"(?i) (?:is|was) "),
+    (
+        rf"{_OPENING_SUBJECT}(?:whose|where|\w+ which) (?:\w+ ){{0,2}}\Z",
+        r"(?i) (?:was|got|ha[sd] been) \w+ (?:is|was) ",
+    ),
+]
 _IN_URL = re.compile(r"://[^\s/:@]{1,64}:(?P<password>[^\s/]{1,64})@")
 _compile_pattern = cache(re.compile)  # On demand, because most questions have no label.
 
@@ -219,10 +231,13 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
 def _is_value_of_subject(match: re.Match[str], label_start: int) -> bool:
     """Return whether the value of `match` has the kind of a subject that its label describes."""
     text, (start, end) = match.string, match.span(match.lastgroup or 0)
-    if not _compile_pattern(_SUBJECT_VERB).fullmatch(text, match.start(), start):
-        return False
     window = max(0, label_start - MAX_LABEL_DISTANCE), label_start
-    if not (subject := _compile_pattern(_DESCRIBED_SUBJECT).search(text, *window)):
+    subjects = (
+        _compile_pattern(before).search(text, *window)
+        for before, after in _SUBJECT_FORMS
+        if _compile_pattern(after).fullmatch(text, match.start(), start)
+    )
+    if not (subject := next(filter(None, subjects), None)):
         return False
     if get_heading_kind(subject["noun"]) in ("account", "phone"):
         return canonicalize_value(text[start:end]).isdigit()

@@ -34,6 +34,7 @@ MAX_ITEM_GROUPS = 3
 MIN_TABLE_GROUPS = 60
 
 _SECRET_LENGTHS = {"pin": range(3, 9), "code": range(3, 7)}
+_LONG_PIN_LENGTHS = range(9, 13)  # ISO 9564 allows 12 digits.
 _CARD_LAYOUTS = ([4, 4, 4, 4], [4, 6, 5], [4, 6, 4], [4, 4, 4, 4, 3])
 _VALUE_LENGTHS = (16, 15, 14, TAX_ID_LENGTH)
 _SSN_LAYOUTS = ([3, 2, 4], [3, 6], [5, 4])
@@ -58,6 +59,16 @@ _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
 TURN = re.compile(r"\w: ")
 # These introduce a secret's account or location. "To" can introduce its new value.
 _PREPOSITION = re.compile(r"\b(?:for|at|from|on) \Z", re.IGNORECASE)
+_PIN_LABEL = r"pin(?: ?(?:number|code|no\.?))?"
+_ATTACHED_PIN_LABEL = re.compile(rf"{_PIN_LABEL}[ #=]{{0,3}}\Z", re.IGNORECASE)
+# The label is the subject of its clause, unlike that of "the account with the stolen PIN is".
+_PIN_STATEMENT = re.compile(
+    r"(?:^|[.,;:!?|] |\n|\b(?:and|but|said|says) )"
+    rf"(?:(?:the|my|his|her|their|your) )?(?:(?:new|old|card|atm|temporary|\w+'s) )?\w*{_PIN_LABEL}"
+    r"(?: ?#)?(?: is| was|:) ?\Z",
+    re.IGNORECASE,
+)
+_DESTINATION_TELEPHONE = re.compile(r"(?i)(?<= to )(?:\d{3} \d{3}[ -]|0\d{1,3} \d{3,4} )\d{4}\b")
 _SSN = re.compile(r"(?<![\w-])\d{3}(?:([-.])\d\d\1\d{4}| \d\d \d{4}(?! \d{3}))(?!-?\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
@@ -196,6 +207,10 @@ def _match_secrets(text: str, number: Number, value_starts: set[int]) -> list[Ma
     if len(digits) in lengths or (is_repeated and len(groups) > 1):
         return [Mask(start, end, "secret")]
     items = split_items(text, groups)
+    if number.is_certain and _is_long_pin(text, items[0]):
+        return [Mask(start, items[0][-1].end, "secret")]
+    if _DESTINATION_TELEPHONE.match(text, start):
+        return []
     if len(join_digits(items[0])) not in lengths:
         is_masked_whole = start in value_starts and len(items[0]) > 2
         if is_masked_whole or (may_be_other_value and _starts_grouped_number(text, groups)):
@@ -204,6 +219,16 @@ def _match_secrets(text: str, number: Number, value_starts: set[int]) -> list[Ma
     length = len(join_digits(items[0]))
     secrets = takewhile(lambda item: len(join_digits(item)) == length and length in lengths, items)
     return [Mask(item[0].start, item[-1].end, "secret") for item in secrets]
+
+
+def _is_long_pin(text: str, groups: list[DigitGroup]) -> bool:
+    """Return whether `groups` are stated to be a PIN, though they have an account's length."""
+    lengths, start = [len(group.digits) for group in groups], groups[0].start
+    if sum(lengths) not in _LONG_PIN_LENGTHS or max(lengths[1:], default=0) >= MIN_WHOLE_LENGTH:
+        return False
+    window = max(0, start - 60), start
+    is_attached = len(groups) == 1 and _ATTACHED_PIN_LABEL.search(text, *window)
+    return bool(is_attached or _PIN_STATEMENT.search(text, *window))
 
 
 def _is_house_number(text: str, group: DigitGroup) -> bool:
@@ -230,8 +255,19 @@ def _match_number(text: str, number: Number) -> Iterator[Mask]:
             yield _create_mask(text, groups, "tax_id", "")
     elif len(digits) >= TAX_ID_LENGTH and label != "public":
         eins = [[a, b] for a, b in pairwise(groups) if _EIN.fullmatch(text, a.start, b.end)]
-        for run in [groups, *eins, *([group] for group in groups if len(groups) > 1)]:
+        singles = [[group] for group in groups if len(groups) > 1]
+        for run in [_remove_trailing_item(text, groups), *eins, *singles]:
             yield from _match_run(text, run, label)
+
+
+def _remove_trailing_item(text: str, groups: list[DigitGroup]) -> list[DigitGroup]:
+    """Return `groups` without a number that a comma divides from a whole card: "..., 999 ea"."""
+    if len(groups) == 1 or text[groups[-2].end : groups[-1].start] not in (", ", "; "):
+        return groups
+    card, digits = join_digits(groups[:-1]), join_digits(groups)
+    is_whole = len(card) in (15, 16) and len(split_items(text, groups)) == 2
+    is_card = has_card_checksum(card) or not has_card_checksum(digits)
+    return groups[:-1] if is_whole and is_card and len(digits) in CARD_LENGTHS else groups
 
 
 def _match_run(text: str, groups: list[DigitGroup], label: str | None) -> Iterator[Mask]:

@@ -61,6 +61,7 @@ _WORDS: dict[int, Iterable[str]] = {
         wire wired withdraw withdrew zelle"""
     ),
     layout.CHANGE: parse_words("change changed changing reset set switched updated"),
+    layout.REPLACEMENT: parse_words("current new now old previous"),
     layout.APPROXIMATION: parse_words("about abt approx approximately around c ca circa"),
     layout.SPEAKER: parse_words("caller client cust customer member speaker victim"),
     layout.FILLER: parse_words(
@@ -86,6 +87,7 @@ def build_dictionary() -> bytes:
         **{1 << bit: labels[kind] for bit, kind in enumerate(layout.LABEL_KINDS)},
         **_NUMBERS,
         **_WORDS,
+        layout.OWNER: read_phrases("labels.toml")["nouns"]["owner"],
         layout.PHRASE_PREFIX: [
             phrase[: word.end()]
             for phrases in labels.values()

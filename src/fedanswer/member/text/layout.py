@@ -33,8 +33,10 @@ LABEL_KINDS = (
 )
 ACCOUNT_LABEL, ROUTING_LABEL, PHONE_LABEL, BIRTH_LABEL, LAST_FOUR_LABEL = (1 << i for i in range(5))
 REFERENCE_LABEL, CARD_LABEL, TAX_ID_LABEL, PIN_LABEL, CODE_LABEL = (1 << i for i in range(5, 10))
+PASSWORD_LABEL = 1 << LABEL_KINDS.index("password")
 PUBLIC_LABELS = ACCOUNT_LABEL | ROUTING_LABEL | PHONE_LABEL | REFERENCE_LABEL
 ANY_LABEL = (1 << len(LABEL_KINDS)) - 1
+REPLACEMENT = 1 << 23  # It stands for the previous label: "old PIN 4839, new 7712".
 PHRASE_PREFIX = 1 << 24  # A longer entry starts with it.
 LABEL_LINK = 1 << 25  # It may stand between a label and its value.
 COPULA = 1 << 26
@@ -66,6 +68,7 @@ SPELLED_PERIOD = 1 << 51
 TRANSFER = 1 << 52  # What follows it, or follows its "to", is an amount or a destination.
 CHANGE = 1 << 53  # What follows its "to" is a new value.
 DIRECTION = 1 << 54
+OWNER = 1 << 55  # A number directly after it may identify it: "member 48392017".
 # Flags of a word's occurrence.
 DIGITS = 1 << 56
 OTHER_FORMAT = 1 << 57  # Its digits are in a date, an amount or the like.

@@ -29,6 +29,7 @@ from fedanswer.member.text.scanner.words import count_labels, match_word
 MAX_INTERRUPTION_LENGTH = 120
 _MAX_PAUSE_LENGTH = 40
 _MIN_CARD_GROUP_DIGITS = 4
+_MIN_PIN_DIGITS = 4  # A card's security code has 3, and its holder cannot change it.
 _MAX_DICTATION_GAP = len(", uh, double ")
 _MAX_SPOKEN_GAP = len(", ")
 _GROUP_STARTERS = layout.NUMBER_WORD | layout.REPETITION
@@ -108,7 +109,9 @@ def _get_category(kinds: int) -> int:
     return sensitive & -sensitive if sensitive else REFERENCE_LABEL
 
 
-def _label_number(scan: Workspace, first: int, stop: int, previous_end: int) -> None:
+def _label_number(
+    scan: Workspace, first: int, stop: int, previous_end: int, previous_label: int
+) -> None:
     """Set the label of the number that is links `first` to `stop`."""
     link, size, total = scan.links[first], 0, 0
     for index in range(first, stop):
@@ -130,6 +133,10 @@ def _label_number(scan: Workspace, first: int, stop: int, previous_end: int) -> 
         is_relevant = kinds & (clauses.SENSITIVE_LABELS | layout.PUBLIC_LABELS) != 0
         if clauses.fits_label(kinds, total) or (is_relevant and link.label == 0):
             link.label = _get_category(kinds)
+    secret = previous_label & clauses.SECRET_LABELS
+    may_replace = total >= _MIN_PIN_DIGITS and clauses.fits_label(secret, size) and not link.label
+    if may_replace and clauses.introduces_replacement(scan, previous_end, link.start):
+        link.label = secret
 
 
 def _is_listed(scan: Workspace, start: int, end: int) -> bool:
@@ -154,7 +161,7 @@ def _continues_chain(scan: Workspace, head: Link, previous: Link, link: Link, en
         return False
     is_alike = get_length(link) == get_length(previous)
     if previous.label == layout.PIN_LABEL and is_listed and is_alike:
-        link.label = layout.PIN_LABEL  # "PIN changed from 7316 to 5530"
+        link.label = layout.PIN_LABEL  # "PIN 7316 or 5530"
     return not clauses.starts_field(scan.text, end, link.start, b";|")
 
 
@@ -187,7 +194,7 @@ def _build_chains(scan: Workspace, boundary: int) -> None:
     while first < scan.link_count:
         stop = _find_boundary(scan, first, layout.NEW_NUMBER)
         end = links[first - 1].end if first > start else 0
-        _label_number(scan, first, stop, end)
+        _label_number(scan, first, stop, end, links[previous].label)
         if (
             first == start
             or not _continues_chain(scan, links[head], links[previous], links[first], end)

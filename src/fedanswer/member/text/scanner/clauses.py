@@ -17,6 +17,7 @@ from fedanswer.member.text.layout import (
     Workspace,
 )
 from fedanswer.member.text.scanner.characters import (
+    equals_literal,
     has_any,
     has_letter,
     has_literal,
@@ -40,6 +41,7 @@ MAX_CLAUSE_LENGTH = 160
 
 _MAX_HEADING_LENGTH = 40
 _MAX_TRAILING_WORDS = 5
+_MAX_VERB_DISTANCE = 4  # In words before a label: "changed her debit card PIN".
 
 
 def _get_reach(kinds: int) -> int:
@@ -239,7 +241,51 @@ def choose_label(scan: Workspace, start: int, previous_end: int, size: int, tota
     label, subject = scan.labels[index], find_harmless_subject(scan, index, start)
     if subject >= 0 and size >= MIN_WHOLE_LENGTH:
         return subject
-    return -1 if _is_transferred(scan, label, start) else index
+    is_owned = size == total and _follows_owner(scan, start, size)
+    return -1 if is_owned or _is_transferred(scan, label, start) else index
+
+
+def _follows_owner(scan: Workspace, start: int, size: int) -> bool:
+    """Return whether the `size` digits at `start` identify the noun before them: "payee 48392017".
+
+    A person can also say or receive a secret: "read by customer 483920", "told member 48392017".
+    """
+    text, index = scan.text, find_word(scan, start) - 1
+    noun = scan.words[index]
+    if not noun.flags & layout.OWNER or skip_any(text, noun.end, b" #", 3) != start:
+        return False
+    if has_any(text, noun.end, start, b"#"):
+        return True
+    has_determiner = index > 1 and scan.words[index - 1].flags & layout.DETERMINER != 0
+    previous = scan.words[index - 1 - has_determiner]
+    if size < MIN_WHOLE_LENGTH or equals_literal(text, previous.start, previous.end, b"by"):
+        return False
+    if not (has_determiner or noun.flags & layout.SPEAKER):
+        return True
+    is_object = not previous.flags & layout.FUNCTION_WORD and text[previous.end] not in b","
+    return not is_object and match_digits(text, start, size, size) > 0
+
+
+def introduces_replacement(scan: Workspace, previous_end: int, start: int) -> bool:
+    """Return whether the number at `start` replaces the secret that ends at `previous_end`.
+
+    The words between them name nothing else: "changed from 4839 to", "4839 and the new one is".
+    """
+    label_index = count_labels(scan, previous_end) - 1
+    if label_index < 0 or start - scan.labels[label_index].end > MAX_CLAUSE_LENGTH:
+        return False
+    first = max(find_word(scan, scan.labels[label_index].start) - _MAX_VERB_DISTANCE, 0)
+    is_change = _has_word(scan, scan.words[first].start, start, layout.CHANGE)
+    is_introduced = False
+    for index in range(find_word(scan, previous_end), find_word(scan, start)):
+        word = scan.words[index]
+        if word.flags & layout.REPLACEMENT:
+            is_introduced = True
+        elif not word.flags & (layout.COPULA | layout.NUMBER_WORD):
+            if not word.flags & (layout.FUNCTION_WORD | layout.CHANGE):
+                return False
+            is_introduced = is_change and equals_literal(scan.text, word.start, word.end, b"to")
+    return is_introduced
 
 
 def find_harmless_subject(scan: Workspace, index: int, start: int) -> int:
@@ -247,6 +293,8 @@ def find_harmless_subject(scan: Workspace, index: int, start: int) -> int:
     if index == 0 or not _is_introduced(scan, start, layout.COPULA):
         return -1
     subject, end = scan.labels[index - 1], scan.labels[index].start
+    if has_literal(scan.text, end - 6, b"whose ") and is_adjacent(scan, scan.labels[index], start):
+        return -1  # The verb is that of the relative clause.
     first = find_word(scan, subject.start)
     first -= first > 0 and scan.words[first - 1].flags & layout.DETERMINER != 0
     if first > 0 and not has_boundary(scan, scan.words[first - 1].end, subject.start, b",;|\n"):

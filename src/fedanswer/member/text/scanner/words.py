@@ -7,6 +7,8 @@ from fedanswer.member.text.scanner.characters import (
     is_alphanumeric,
     is_digit,
     is_letter,
+    is_lower,
+    is_upper,
     skip_digits,
     skip_letters,
 )
@@ -87,6 +89,8 @@ def find_labels(scan: Workspace) -> None:
             ended_count += 1  # At most one label ends with each word.
         word.label_count = ended_count
         if not word.flags & (layout.ANY_LABEL | layout.PHRASE_PREFIX):
+            if scan.text[word.end] in b'=:"':
+                _add_compound_label(scan, word.start, word.end, previous_end)
             continue
         if not is_alphanumeric(scan.text[word.start - 1]):
             _read_label(scan, index)
@@ -96,6 +100,21 @@ def find_labels(scan: Workspace) -> None:
                 previous_end = label.end
                 scan.label_kinds |= label.kinds
                 scan.label_count += 1
+
+
+def _add_compound_label(scan: Workspace, word_start: int, end: int, previous_end: int) -> None:
+    """Add the secret's label that ends a field's name in camel case: "newPin", "smsOTP"."""
+    text, start = scan.text, end - len(b"pin")
+    while start > word_start and not (is_upper(text[start]) and is_lower(text[start - 1])):
+        start -= 1
+    if start <= max(word_start, previous_end):
+        return
+    kinds = find_word_entry(scan, start, end).flags & (layout.PIN_LABEL | layout.PASSWORD_LABEL)
+    if kinds:
+        label = scan.labels[scan.label_count]
+        label.start, label.end, label.kinds, label.is_used = word_start, end, kinds, False
+        scan.label_kinds |= kinds
+        scan.label_count += 1
 
 
 def _read_label(scan: Workspace, index: int) -> None:
