@@ -157,6 +157,10 @@ The [fourth review](auditor-review.md) found accounts that the rules above hid, 
 
 Disclosed text and index terms were compared before and after on 105,324 texts: 66,766 complaints, 1,432 robocalls, 7,126 strings of the benchmarks' data and 30,000 generated ones (seed 28).
 One differs, the record with `999 ea`, so that record of the [unseen questions](question-parsing.md) is now seen. The complaints' publisher redacts most numbers, so they are weak evidence here.
+The 667 complaints with a secret's label and a redaction were therefore also compared with random digits in its place, four times each. None differs.
+
+`experiments/import_turns.py` compared the CPU time of batches with `232aa4a`, three times in each order on one core of a shared machine. The ratio was 0.97 to 1.03 on 15,000 complaints,
+and 0.99 to 1.06 (median 1.02) on 30,000 generated documents. Against the preceding commit, it was 0.95 to 1.02 on the latter.
 
 | Still wrong, as before | Outcome |
 |---|---|
