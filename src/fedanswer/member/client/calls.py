@@ -202,8 +202,8 @@ class CallScheduler:
             if call.lost_count < MAX_LOST_ATTEMPTS and self._window.record_overload(call, now_s):
                 return
             is_serving = self._table.get_best_state() <= AggregatorState.SLOW
-            is_serving &= not call.has_met_outage or self._is_congested()
-            is_serving &= call.lost_count < MAX_LOST_ATTEMPTS - 1  # Else failures used its time.
+            has_met_failures = call.has_met_outage or call.lost_count >= MAX_LOST_ATTEMPTS - 1
+            is_serving &= not has_met_failures or self._is_congested()
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:
                 refusal = self._outage_refusal
