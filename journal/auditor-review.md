@@ -180,7 +180,7 @@ of both `232aa4a` and the changes. They aim at suspected weaknesses, so their co
 | Medium | 20 of 50 secrets are quoted or confirmed, all as before: `PIN changed from 4839 to 771204`, `Old PIN 4839, new 7712`, `mPIN 483920`, `PIN# 483920174`. | Most are a label's second value, or have an unknown label or separator. These kinds are fixed, with tests. The 50 were not run again, and [some leaks remain](masked-values.md#owners-replacements-and-long-pins). |
 | Medium | `this lavozak pattern: ...` neither searches nor lists `lavozak`. | It is consumed as the request's frame. Fixed, with a test. |
 | Medium | `Our customer ACH files were altered` searches only `altered`, and says so. `Victim: Romance Scam` is refused. | Any capitalized word after a withheld role was a name. Fixed, with a test. |
-| High | A narrative in lower or upper case with `several phone calls over two weeks` sends `two weeks` as a subject, and every member with those words is a full match. | New after `d51676f`; the cause was not traced. Open. |
+| High | A narrative in lower or upper case with `several phone calls over two weeks` sends `two weeks` as a subject, and every member with those words is a full match. | The score of parties could promote a run that is unlikely to be a name, and its refit promoted this one. Fixed, with a test. Other phrases are still sent, but less often. |
 | Low | A repeat replaces the first answer although a first contributor now reports `policy_mismatch`. The answer lists that silo, so P3 holds. | The outcome stands both for a silo's refusal and for a removed member. Shown with `extends_answer` alone. Open. |
 
 ## What held

@@ -527,7 +527,7 @@ English word was no candidate. Now a rejected candidate is kept if a noun gives 
 | `our customer x reported` | 126 | 127 |
 
 The rest are labels (`Born`), general words for fraud (`Gang`) and lower-case roles. Accepting any uncommon lower-case surname after a role withheld `loan` from `student loan`, so lower case needs `our`.
-The first version also withheld `Victim: Romance Scam` and `our customer Zelle transfers`. Not fixed: `Kite was scammed`, and the second name of `our customers Kite and Sellers`.
+The first version also withheld `Victim: Romance Scam` and `our customer Zelle transfers`. Not fixed: `Kite was scammed`.
 
 ## Wrong names have no general cause
 
@@ -555,3 +555,43 @@ Eleven of its 16 wrong answers were not to pattern questions. None is fixed, so 
 | The disclosure rules withheld the record's sentence. Two were about a subpoena or a freeze request, and five were ordinary: `filed 5th Reg E claim`, `each w/ scam reports`. | 7 |
 | The subject was listed as not searched: two parties, and `callback number X on a suspicious application` | 3 |
 | A card's mask took in the amount after it: `card ..., 999 ea` | 1 |
+
+## Comparing the parsers before and after the simplification
+
+A review found regressions one at a time, so `232aa4a` and its successor both parsed 18,424 inputs: 6,602 questions, narratives, test strings and real complaints,
+each also in lower and upper case. 3,128 results differed, and samples of each kind were read. Each cell counts the subjects that only the newer / only the older parser sends.
+The narratives are model-labelled, and all but 36 are training data.
+
+| Subjects | Before the fixes | After |
+|---|---|---|
+| Narratives: parties | 57 / 55 | 57 / 58 |
+| The asker's own people and bystanders | 27 / 20 | 27 / 20 |
+| Other wrong subjects | 18 / 14 | 18 / 16 |
+| Narratives without case: parties | 81 / 118 | 73 / 258 |
+| The asker's own people and bystanders | 69 / 51 | 71 / 60 |
+| Other wrong subjects | 63 / 56 | 30 / 118 |
+| Complaints | 56 / 68 | 46 / 78 |
+| Complaints without case | 366 / 519 | 121 / 1,178 |
+
+Three kinds had a rule as their fix: `15USC1635` was an identifier, `DAYTON` before `OH 45402` was a name, and `dana from alder bank here` sent the asker.
+A plural noun now also withholds its whole list: `our customers Kite and Sellers`. The other changes among people appear to come from the refit and its lower threshold, and remain.
+So do 28 subjects of narratives without case that are now neither sent nor listed, against 10 in the other direction before the fixes.
+
+### Common words as names
+
+Both parsers proposed `two weeks` as a run, and the score of parties could promote a run however unlikely it was to be a name.
+These options were fitted to half of the narratives, and run in lower case on the other half and on 1,000 complaints. A phrase is a sent name that the complaint itself writes in lower case.
+
+| Option | Parties searched, of 1,401 | Not even listed | Wrong names | Phrases |
+|---|---|---|---|---|
+| Score of runs, refitted | 1,246 | 25 | 101 | 274 |
+| With word frequencies and collocations | 1,241 | 31 | 104 | 248 |
+| With complaints' sentences as negative examples | 1,213 | 50 | 89 | 122 |
+| Score of parties, refitted | 1,138 | 25 | 204 | 247 |
+| With 800 terms and a threshold of 0.3 | 1,110 | 25 | 170 | 202 |
+| Never promoting common words below a probability of 0.5 | 1,121 | 25 | 183 | 129 |
+| With those negative examples, and features for common words | 1,102 | 25 | 166 | 43 |
+
+The last was best here, but its full fit changed narratives with case too. At a threshold of 0 it sent the name of `Referred by X`. At 0.3 it searched 89% of the held-out parties,
+and still sent `three different women`. So the weights stay, and a run's score as a party is reduced by what its log odds as a name lack to 0, or to 2 if all its words are common.
+It costs about 150 parties over both cases of the 1,229 narratives. Bounds of 0 and 3 cost 37 more for 61 fewer subjects of complaints, and 1 and 3 cost 131 more for 301 fewer.

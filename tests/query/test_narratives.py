@@ -166,6 +166,7 @@ def test_general_purpose_is_accepted(purpose):
         ("The money went to her neighbor, Nina Calloway.", "Nina Calloway"),
         ("Deposits by day:" + " 35 47 5 11 60" * 10, "-"),
         ("They violated FCRA 609a and section 611, and 15 USC 1681b.", "-"),
+        ("They violated 15USC1681b and 16CFR433.1.", "-"),
     ],
 )
 def test_bystanders_counts_and_statutes_are_not_subjects(sentence, expected):

@@ -241,3 +241,49 @@ def test_customer_with_an_indefinite_article_is_not_sent(opening):
         "same afternoon before a recall could be attempted."
     )
     assert format_subjects(text) == "Brightway Holdings LLC"
+
+
+@pytest.mark.parametrize("set_case", [str.lower, str.upper])
+@pytest.mark.parametrize(
+    "phrase",
+    [
+        "several phone calls over two weeks",
+        "a request for online banking credentials",
+        "a dispute about a monthly statement fee",
+        "deposits of six counterfeit checks",
+        "a visit with three different women",
+    ],
+)
+def test_common_words_without_case_are_not_sent_as_a_name(phrase, set_case):
+    text = (
+        "A client named Doris Whitcombe sent funds to Brightway Holdings LLC. The activity began "
+        f"with a text message about a locked account, followed by {phrase}, and the money was "
+        "moved out the same afternoon before a recall could be attempted."
+    )
+    assert format_subjects(set_case(text)) == set_case("Brightway Holdings LLC")
+
+
+@pytest.mark.parametrize(
+    "names", ["Kite and Sellers", "Kite or Sellers", "Ann Lee and Kite", "Sellers, Kite and Ponzi"]
+)
+def test_no_name_in_a_list_of_customers_is_a_term(names):
+    query = parse_text(f"Our customers {names} reported stolen checks")
+    assert not query.subjects
+    assert query.pattern.removeprefix("reported ") == "stolen checks"
+    assert names.endswith(query.not_searched[-1].text)
+
+
+def test_party_after_a_list_of_customers_is_sent():
+    text = "We refunded our customers Ann Lee and Bob Ray, and Tavira Okolanti is the suspect."
+    assert format_subjects(text) == "Tavira Okolanti"
+
+
+@pytest.mark.parametrize("set_case", [str, str.lower, str.upper])
+def test_introduction_of_the_asker_is_not_sent_in_any_case(set_case):
+    query = parse_text(set_case("Dana from Alder Bank here. Anyone seen Devon Pike?"))
+    assert [subject.label for subject in query.subjects] == [set_case("Devon Pike")]
+    assert "dana" not in query.pattern
+
+
+def test_town_before_a_state_code_is_not_a_subject():
+    assert "DAYTON" not in format_subjects("LAMAR TIBBETS, 34, OF DAYTON OH 45402")

@@ -85,6 +85,8 @@ class Word:
         self.may_be_name = self.word_class == "name" or key in ("will", "may")
         self.may_be_name |= frequencies.name > max(2e-6, frequencies.word / _MAX_WORD_TO_NAME_RATIO)
         self.is_given_name = self.may_be_name and frequencies.given_name > frequencies.surname / 2
+        self.is_plain = (self.is_english or frequencies.word > 1e-5) and self.word_class != "name"
+        self.is_plain &= not (self.is_given_name or self.is_legal_form or "business" in self.tags)
         self.is_unpronounceable = not any(frequencies) and bool(_UNPRONOUNCEABLE.search(key))
         # The rarest words weigh no more than well-known ones, since many are typing errors.
         frequency = _NUMBER_FREQUENCY if word_class == "number" else frequencies.word

@@ -79,12 +79,11 @@ def _is_candidate(span: Span, shape: str, has_jargon: bool) -> bool:
 
 def _is_own_name(question: Question, span: Span, shape: str) -> bool:
     """Return whether a withheld role makes a name of any word: "our customer Ponzi reported"."""
-    before, after = span.before[:6], span.after[:6]
-    has_noun = any(token.word.noun for token in before + after)
+    before, after = span.before, span.after
     # "Our customer's Zelle", "our customer wire logs were" and "Victim: Romance Scam" name nobody.
     is_modifier = after[1:] and after[0].key.endswith("s") and after[1].key in ("are", "were")
     is_thing = is_modifier or span.tokens[-1].tags & {"scheme", "offense", "abbreviation"}
-    if is_thing or (before and "'" in before[0].text) or not has_noun:
+    if is_thing or (before and "'" in before[0].text):
         return False
     word, cue = span.tokens[0].word, max(list_cues(question, span), default=NO_CUE)
     is_named = bool(cue.is_binding or word.frequencies.name or not word.is_english)

@@ -5,11 +5,7 @@ from datetime import UTC, date, datetime
 from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
-from fedanswer.common.protocol.query import (
-    NotSearched,
-    Query,
-    validate_query,
-)
+from fedanswer.common.protocol.query import NotSearched, Query, validate_query
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.glossary.cues import add_cues
 from fedanswer.member.query.patterns import list_terms

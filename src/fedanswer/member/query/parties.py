@@ -11,6 +11,7 @@ from fedanswer.member.query.spans import NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 
 MIN_LOG_ODDS = 0  # A higher one sends fewer wrong names, and misses more parties.
+_NAME_LOG_ODDS = 0, 2  # Required of a run without case; the second if no word suggests a name.
 _CONTEXT_WORDS = 6
 
 Item = tuple[str, str]  # A word's stem and `Word.category`. Other text has one symbol for both.
@@ -22,14 +23,20 @@ _PADDING = [_END] * (_CONTEXT_WORDS + 1)
 def decide_parties(question: Question, spans: list[Span]) -> None:
     """Make each name among `spans` a party or not, in all of its mentions."""
     for mentions, features in list_candidates(question, spans):
-        role = mentions[0].cue.role
-        role = Role(compute_log_odds("party", features) > MIN_LOG_ODDS) if features else role
+        log_odds = compute_log_odds("party", features) - min(map(_compute_penalty, mentions))
+        role = Role(log_odds > MIN_LOG_ODDS) if features else mentions[0].cue.role
         for span in mentions:
             span.cue = max([cue for cue in span.cues if cue.role is not Role.PARTY], default=NO_CUE)
             if role is Role.PARTY:
                 is_full = span.tokens[1:] and span.confidence
                 least = Confidence.CERTAIN if is_full else Confidence.LIKELY
                 span.confidence, span.cue = max(span.confidence, least), Cue(3, role, "score")
+
+
+def _compute_penalty(span: Span) -> float:
+    """Return the log odds that `span` lacks to be a name, if `caseless` has delimited it."""
+    is_plain = all(token.word.is_plain for token in span.tokens)
+    return 0 if span.log_odds is None else max(0, _NAME_LOG_ODDS[is_plain] - span.log_odds)
 
 
 def list_candidates(question: Question, spans: list[Span]) -> Iterator[tuple[list[Span], set[str]]]:

@@ -20,7 +20,7 @@ FRAME_PHRASE = re.compile(
     r"|this( mule| fraud| account)+ pattern:)(?=( \w+){3})"
 )
 _NUMBER_AFTER_SIGN = re.compile(r"[.:#] ?\w?\d| [\d-]{5}")  # "no. 4471", "acct no 55012881"
-_LABEL_LINKS = frozenset(["no", "date", "digits", "is", "was", "are", "in", "on", "of", "with"])
+_LINKS = frozenset(["no", "date", "digits", "is", "was", "are", "in", "on", "of", "with"])
 _CLAUSE_ENDS = CLAUSE_OPENERS | {"and"}
 
 
@@ -69,20 +69,16 @@ def _is_modifier(sentence: list[Token], index: int) -> bool:
 def _is_label(sentence: list[Token], index: int) -> bool:
     """Return whether the word at `index` only introduces a subject: "account number is 123"."""
     for token in sentence[index + 1 : index + 5]:
-        if token.is_consumed:
-            return True
-        if token.word.word_class != "request" and token.key not in _LABEL_LINKS:
-            break
+        if token.is_consumed or not (token.word.word_class == "request" or token.key in _LINKS):
+            return token.is_consumed
     return False
 
 
 def list_negations(question: Question, content: list[Token]) -> list[tuple[Token, list[Token]]]:
     """Return each negating word, with the content tokens that follow it in its clause."""
     negations: list[tuple[Token, list[Token]]] = []
-    if question.keys.isdisjoint(WORDS["negating"]):
-        return negations
     content_set, scope = set(content), None
-    for token in question.tokens:
+    for token in question.tokens if question.keys & WORDS["negating"] else ():
         key, has_punctuation = token.key, token.gap.strip(" \"'$")
         if has_punctuation or key in _CLAUSE_ENDS or (scope and key in WORDS["preposition"]):
             scope = None

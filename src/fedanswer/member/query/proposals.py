@@ -19,7 +19,7 @@ from fedanswer.member.text.values import list_values
 # The numbers of a pasted table or of a cited law identify nobody.
 _BOILERPLATE = re.compile(
     r"(?i)(?=[\dusf\u00a7])(?<![\w$@#-])(?:\d\d?(?: \d\d?\b){34,}|(?:\d\d? ?(?:c\.? ?f\.? ?r"
-    r"|u\.? ?s\.? ?c(?:ode|s|a)?)[ .,\u00a7$]{1,4}(?:part |section )?\d{1,4}"
+    r"|u\.? ?s\.? ?c(?:ode|s|a)?)[ .,\u00a7$]{0,4}(?:part |section )?\d{1,4}"
     r"|(?:(?:u\.?s\.? ?c(?:ode)?|sec(?:tion)?s?|fcra|fdcpa)\.? |\u00a7 ?)1?\d{3})"
     r"(?:[a-z]{1,2}\d?)?(?:[-.]\d{1,3}[a-z]?)?\b(?![- ]?\d\d|[-@.]\w)(?-i: [A-H]\b(?!'))?)"
 )

@@ -6,7 +6,7 @@ spread to attributes, list items and other mentions. `scoring` weighs a name's c
 
 import re
 from collections.abc import Iterator
-from itertools import pairwise, takewhile
+from itertools import dropwhile, pairwise, takewhile
 
 from fedanswer.member.query.spans import NO_CUE, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
@@ -23,7 +23,7 @@ _CONTACT_WORDS = set(re.findall("[a-z]+", _CONTACT_REQUEST.pattern)) - WORDS["li
 _REFUSALS = {f"{word} {verb}" for verb in ("search", "run", "send") for word in ("not", "dont")}
 _LIST_GAP = re.compile(r"""(?i)[\s,;/&)"-]*(?:\.?\n\d\d?[.)] |\., )?(?:(?:and|or) )?"?""")
 _ADVANCED_AGE = re.compile(r"(?:,| is an?)? \(?(?:aged? )?(?:7[5-9]|[89]\d)(?:[,)]|.year)")
-_INTRODUCTION = re.compile(r"(?: (?:from|at)(?: [A-Z]\w*){1,4})? here(?:[.,]| from)")
+_INTRODUCTION = re.compile(r"(?i)(?: (?:from|at)(?! the| a )(?: \w+){1,4})? here(?:[.,]| from)")
 
 
 def assign_roles(question: Question, spans: list[Span]) -> None:
@@ -89,6 +89,11 @@ def _list_noun_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
             # The noun of a label or of a copula need not be adjacent: "The payee on it is X".
             label_words = takewhile(lambda token: token.word.word_class != "name", phrase[:6])
             phrase = next((phrase[i:] for i, t in enumerate(label_words) if t.word.noun), [])
+        elif (is_last := span.get_key_before() in ("and", "or")) or span.tokens[0].gap == ", ":
+            # A plural noun withholds every item of its list: "our customers X and Y".
+            rest = list(dropwhile(lambda t: t.index and t.text.istitle(), before[is_last:]))
+            noun = rest[0].text.lower()[:-1] if rest and rest != before[is_last:] else ""
+            phrase = rest if get_cue("noun", noun).role >= Role.CUSTOMER else phrase
     elif "and" in keys or span.kind == "phrase":
         return
     elif label in ("case", "ticket", "alert") or (label in WORDS["case"] and len(before) < 3):
@@ -253,14 +258,12 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
 
 def _share_cues(names: list[Span]) -> None:
     """Give each mention the cues of all mentions of its name: "Ann Lee", "Mrs. Lee"."""
-    mentions: dict[Span, list[Span]] = {}
+    cues: dict[Span | None, set[Cue]] = {}
     full_names = {key: span for span in reversed(names) if span.tokens[1:] for key in span.keys}
     first_mentions: dict[frozenset[str], Span] = {}
     for span in names:
         first = first_mentions.setdefault(keys := span.keys, span)
         span.first_mention = first if span.tokens[1:] else full_names.get(min(keys), first)
-        mentions.setdefault(span.first_mention, []).append(span)
-    for spans in mentions.values():
-        cues = {cue for span in spans for cue in span.cues}
-        for span in spans if spans[1:] else ():
-            span.add_cues(*cues)
+        cues.setdefault(span.first_mention, set()).update(span.cues)
+    for span in names:
+        span.add_cues(*cues[span.first_mention])

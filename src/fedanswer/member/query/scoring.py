@@ -12,6 +12,7 @@ from fedanswer.member.query.vocabulary import WORDS
 
 _DESCRIBING_TAGS = frozenset(["banking", "abbreviation", "jargon", "setting"])
 _PLAIN_FEATURES = {"has_banking", "has_jargon", "collocation", "activity_head", "one_word"}
+_STATE_CODE = re.compile(r", [A-Z]{2}\b(?! ?[A-Z#])| [A-Z]{2} \d{5}\b")
 _INNER_CAPITAL = re.compile("[A-Z](?<!Mc.)(?<=[A-Za-z].)[a-z]")
 
 
@@ -143,4 +144,5 @@ def _describe_context(question: Question, span: Span, content: set[Token]) -> di
         "modifies_noun": content.intersection(modified[:1]),
         "modifies_scheme": any(token.tags & {"scheme", "offense"} for token in modified),
         "beside_value": follows_value or any(token.is_consumed for token in span.after[:2]),
+        "before_region": _STATE_CODE.match(question.text, span.end),
     }

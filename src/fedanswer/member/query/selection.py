@@ -81,9 +81,8 @@ def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason |
         return Reason.IN_RESTRICTED
     reason = _find_role_reason(question, span, is_requested)
     is_masked = span.is_masked or span.kind in MASKED_KINDS
-    if is_masked and (reason or (question.is_narrative and not is_requested)):
-        return Reason.MASKED
-    return reason
+    is_unasked = reason or (question.is_narrative and not is_requested)
+    return Reason.MASKED if is_masked and is_unasked else reason
 
 
 def _find_role_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:
@@ -94,11 +93,9 @@ def _find_role_reason(question: Question, span: Span, is_requested: bool) -> Rea
         return Reason[role.name]
     if is_requested or (role <= Role.SETTING and not span.is_name):
         return None
-    if question.is_narrative:
-        return Reason[role.name]
     # Whom a short question names, it asks about, unless it gives them another role.
     is_stated = weight > STATED_WEIGHT or (role > Role.SETTING and len(question.sentences) > 1)
-    return Reason[role.name] if is_stated else None
+    return Reason[role.name] if is_stated or question.is_narrative else None
 
 
 def _select_confident_spans(question: Question, spans: list[Span]) -> list[Span]:
@@ -140,8 +137,6 @@ def _grade_amount(span: Span, context: list[Token]) -> Confidence:
 
 def _is_list(question: Question, first: Span, second: Span) -> bool:
     """Return whether two adjacent spans are items of one list: "Price or account 123"."""
-    if first.confidence == second.confidence == Confidence.CERTAIN:
-        return False
     between = question.get_tokens(first.end, second.start)
     if any(token.word.is_content and not token.text.isdigit() for token in between):
         return bool(_AFFILIATE.fullmatch(question.text, first.end, second.start))
