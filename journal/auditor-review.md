@@ -176,12 +176,12 @@ of both `232aa4a` and the changes. They aim at suspected weaknesses, so their co
 | High | A narrative sends the customer of `A member named X transferred her savings to Y`. Of 108 narratives, 26 sent a name that is no party's, and 11 at `232aa4a`. | The simplification deleted the weight of `a` before a customer's noun. Fixed, with a test. 13 remain, such as `Officer X took the police report` and `Y called X and told her to buy gift cards`. |
 | High | `usc2019@mail.example or 5501288170` searches only the account, without notice. `SEC4471` and `Section 31 Holdings LLC` lose their subject too. | The shorter expression for legal citations consumes parts of identifiers. Fixed, with a test. |
 | High | `Phone used for 2FA: 4155550134` and `The account with the compromised PIN is 483920174` are missed without notice. `232aa4a` found both. | A PIN could have 12 digits, but the notice covers 8. Fixed, with tests: only a direct statement, such as `Her PIN is 4839201745`, makes so long a number a PIN. `The account whose password was reset is 483920174` is found too. |
-| High | `got the OTP then wired $9,000 to beneficiary 48392017` and `PIN reset for member 48392017` are no longer found. | Up to 8 digits near a secret's label left the index. Fixed, with tests: an owner's noun is the number's [own label](masked-values.md#owners-replacements-and-long-pins). A screening still has no row for the notice. |
+| High | `got the OTP then wired $9,000 to beneficiary 48392017` and `PIN reset for member 48392017` are no longer found. | Up to 8 digits near a secret's label left the index. Fixed, with tests: an owner's noun is the number's [own label](masked-values.md#owners-replacements-and-long-pins). A screening now has a row for the notice. |
 | Medium | 20 of 50 secrets are quoted or confirmed, all as before: `PIN changed from 4839 to 771204`, `Old PIN 4839, new 7712`, `mPIN 483920`, `PIN# 483920174`. | Most are a label's second value, or have an unknown label or separator. These kinds are fixed, with tests. The 50 were not run again, and [some leaks remain](masked-values.md#owners-replacements-and-long-pins). |
 | Medium | `this lavozak pattern: ...` neither searches nor lists `lavozak`. | It is consumed as the request's frame. Fixed, with a test. |
-| Medium | `Our customer ACH files were altered` searches only `altered`, and says so. `Victim: Romance Scam` is refused. | Any capitalized word after a withheld role was a name. Fixed, with a test. |
+| Medium | `Our customer ACH files were altered` searches only `altered`, and says so. `Victim: Romance Scam` is refused. | Any capitalized word after a withheld role was a name. The second is fixed, with a test. The first is open: `ACH` is still only listed. |
 | High | A narrative in lower or upper case with `several phone calls over two weeks` sends `two weeks` as a subject, and every member with those words is a full match. | The score of parties could promote a run that is unlikely to be a name, and its refit promoted this one. Fixed, with a test. Other phrases are still sent, but less often. |
-| Low | A repeat replaces the first answer although a first contributor now reports `policy_mismatch`. The answer lists that silo, so P3 holds. | The outcome stands both for a silo's refusal and for a removed member. Shown with `extends_answer` alone. Open. |
+| Low | A repeat replaces the first answer although a first contributor now reports `policy_mismatch`. The answer lists that silo, so P3 holds. | The outcome stands both for a silo's refusal and for a removed member. Shown with `extends_answer` alone. Fixed in `ca38773`, with a test. |
 
 ## What held
 
@@ -196,8 +196,45 @@ The checks of `3bd0829` were tried on 13 constructed histories.
 | Test | Change | Check |
 |---|---|---|
 | `second_answers` | A repeat may omit a retracted document. | As P4 requires, and stricter than before. It fails if the document was not retracted or only later, if late replies omit it, or if no fault caused the repeat. |
-| `late_replies` | The first answer may stand after a repeat. | It fails without a service fault, a contributor's outage or a second attempt. It is too lenient in time: outages that ended before the first answer also count, as does an archive's. Open. |
+| `late_replies` | The first answer may stand after a repeat. | It fails without a service fault, a contributor's outage or a second attempt. It was too lenient in time: outages that ended before the first answer also counted, as did an archive's. [Mostly fixed](#the-fourth-reviews-tests) in `5110600`. |
 | Overload | The silos' CPU share falls until calls are shed. | Stricter: every phase must shed. |
 | Two tests of accounts that are read as PINs | Not found, instead of found | They follow the documented change, and so encode the fourth finding. |
 | Three PINs of 9 to 12 digits | Removed | They went with their rule. The docs now promise 8 digits. |
 | A statement with a code | Its other words only rank. | It follows `docs/questions.md`. The test's input changed too. |
+
+# The fifth review: the fixes of the fourth
+
+This model-written review read the source changes from `68ee5c5` to `be9ab92`. It ran about 100 records and 40 questions in process, with the text and question code
+of both commits. They aim at suspected weaknesses, so they give no error rate. It also repeated the fourth review's examples, and the states above are the result.
+
+## Findings
+
+All were open at `be9ab92`. *New* means that `68ee5c5` was right.
+
+| Severity | Finding | Cause |
+|---|---|---|
+| High, new | The telephone in `{"action":"sendOtp","to":"415 555 0134"}`, the address in `resetPassword: mule77@mail.example` and the user in `ChangePassword: success from 203.0.113.9 by jdoe77x` are missed without notice. | An event's name in camel case is read as a secret's label. `send_otp` and `reset_password` already had this fault. |
+| High, new | `Parcel PIN 1234567890` and the telephone in `asked to reset PIN 4155550134` are missed without notice. | A PIN can again have 12 digits, and the notice covers 8. |
+| High, new | `plate 7USC123 or phone 415-555-0134` reports no match although a member holds the plate, and does not list it. `invoice 24CFR1182` is no subject either. | A legal citation no longer needs a separator. |
+| High | `After defrauding our customer Ann Lee, Devon Pike fled. Who has seen him?` sends the customer, and only lists the suspect. | Not traced. |
+| Medium, new | `Asked for her passcode, she told employee 48392017` is quoted and confirmed. `He asked for the OTP and she gave sender 48392017` is quoted. | An owner's noun can be an indirect object only if it has a determiner or names a speaker, like `customer`. |
+| Medium | `Card and CVV: 4539148803436467, 123` and `Card 4539148803436467, 123, 12/27` quote the security code. So does `Card/CVV 4539 1488 0343 6468, 123`, which is new. The cards are masked. | The new case is a card without a checksum, which now ends at the comma. The others were not traced. |
+| Medium | `newPin = 483920`, `NEWPIN=483920`, `PIN for member 48392017: 7316` and `We reset the PIN for member 48392017 and she chose 7316` quote the PIN. | A compound label needs camel case and no space. The last two have another number between the label and the PIN. |
+| Low, new | `Check Devon Pike from account 5501288170 here.` lists the name as not searched. | The asker's introduction now accepts any words between `from` and `here`. |
+| Low, new | A screening lists the asker's own silo as both `match` and `not_searched` for a short account. | The notice's row names every contributor. |
+
+## What held
+
+- Coarse scores, by reading: weights sum to at most 65,535, so the cutoff fits 16 bits and the shift is at most 8. Increments are rounded up and sums saturate, so no word with a score
+  above the cutoff is skipped. The exact pass reads only its own tile, bitmaps are padded to whole tiles, and every path clears the tile.
+- `python -m verification.kernels --seeds 9100 9106` passed, with bounds checks and guard pages. Vector accesses to the workspace have neither, and were only read.
+- P7: in 30 records, a withheld sentence with a secret's label changed nothing that stayed indexed. A first probe reported 10 violations wrongly: the next sentence had been withheld too.
+- A screening's row is the same whether a record masks the number or lacks it. Watches were only read, and their change has no test.
+- By reading: a repeat replaces the first answer only if every earlier contributor replied again. No key, policy, attestation or ledger code changed.
+
+## The fourth review's tests
+
+| Test | Change | Check |
+|---|---|---|
+| `late_replies` (`5110600`) | The contributor must be down during `wait_for_missed`, and the fault must be a replica's or a coordinator's. | Of 10 constructed histories, the 2 valid ones pass and 7 invalid ones fail, among them an archive's outage and a contributor's early one. A replica's outage that ended before `wait_for_missed` still counts. That is right if it ended after the first answer, and slightly lenient otherwise. |
+| The notice of a possible PIN (`05c0c03`) | It expects the subject's label, and the PIN in the reason. | As strict: still one notice, no match, and equal text with and without the secret. It also requires the screening's row, which the old code lacks. |

@@ -6,8 +6,8 @@ listed the promises, added a second recorder and checker, and read the trusted c
     .venv/bin/python -m benchmarks.independent OUTPUT_DIRECTORY [SCENARIO]...
 
 Exit code 1 means a broken promise. Exit code 3 means that every result was right, but one was late, incomplete or
-unavailable, which a busy machine can cause. The last four sections cover releases [0.2.0](#release-020) and [0.3.0](#release-030), and the others 0.1.0.
-The [latest run](#the-next-run) is of 3bd0829.
+unavailable, which a busy machine can cause. The last five sections cover releases [0.2.0](#release-020) and [0.3.0](#release-030), and the others 0.1.0.
+The [latest run](#the-final-run-of-030) is of be9ab92, and passed.
 
 ## Promises
 
@@ -535,4 +535,17 @@ Healthy silos were missed in 150 of 216,195 cases, and the recorders stalled for
 
 Five more runs each had **one CPU** for the cluster and the recorder: `late-replies` twice, `edge-cases`, `silos` and `starvation`. Their recorders stalled for 370 s, and only `starvation` passed.
 No second answer was invalid, and no answer wrong, but 672 deadline and 404 availability cases missed. One run **failed** `p2_fetches`, because three fetches were `overloaded`.
-That is finding 41, which remains open. They were refused after 0.48 s, of which the recorder stalled for 0.45, so the client probably shed them from its own window. Each answer was fetched later.
+That is finding 41, which was still open. They were refused after 0.48 s, of which the recorder stalled for 0.45, so the client probably shed them from its own window. Each answer was fetched later.
+
+## The final run of 0.3.0
+
+A ninth independent, model-written review ran the whole check once on be9ab92, with the same command. **It passed, with no broken promise and no timing miss.**
+The 18 scenarios took 582 s on 12 CPUs of a shared 32-CPU machine, beside the review's own probes. The load average was 10 at the start and 5 at the end.
+
+There were 578 node outages, 38,494 first and 2,830 second answers, 47,910 fetch cases, 2,485 retractions and 1,143 shed calls. All 864 falsified histories were detected.
+Healthy silos were missed in 114 of 214,631 cases, and the recorders stalled for 20 s. The scope is unchanged, and `late_replies` is [stricter](auditor-review.md#the-fourth-reviews-tests).
+
+Finding 41 has a probable fix in 68813e5, which exempts fetches from the client's throttle. Only a unit test shows it. No fetch was `overloaded` here, but the fault
+had needed a starved recorder, and the runs on one CPU were not repeated. The fix does not cover that finding's asks.
+
+The check's corpus does not test how prose is parsed or masked. The [review of the same source](auditor-review.md#the-fifth-review-the-fixes-of-the-fourth) found missed matches and quoted secrets there.
