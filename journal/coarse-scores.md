@@ -94,3 +94,16 @@ The scan is 1% of a small silo's time, so its figures mostly show the machine's 
 **Distance from the roofline.** Scaled to this silo, the [memory time of frequent words](ranking-stages.md#roofline) is about 135 µs, and they take 3 to 4.5 times that.
 A person's name takes 370 to 450 µs, about three times its [estimate](subject-lookups.md#a-second-pass-at-3m-documents).
 The target needs 40% less time in the whole process. A search kernel that is three times faster, and so at its roofline, would give 38%. The cost of each batch must therefore fall too.
+
+## On an idle machine
+
+3.4M documents on 4 cores without AVX-512, at 400 queries/s for 15 s. The versions of a row alternated. Figures are the whole process's CPU ms a query.
+
+| Versions | Mix | Old | New |
+|---|---|---|---|
+| `232aa4a`, and `05c0c03` with coarse scores | Standard | 0.77, 0.86, 0.91 | 0.76, 0.77, 0.69 |
+| | Heavy | 0.95, 0.92, 1.01 | 0.83, 1.02, 0.87 |
+| `28f1b5c`, and `6f24017` | Standard | 1.32, 1.40, 1.42 | 0.64, 0.65, 0.71 |
+| | Heavy | 1.74, 1.80, 1.80 | 0.80, 0.79, 0.90 |
+
+The medians fell by about a tenth, to below the old range, so coarse scores stay. In the last two rows, `28f1b5c` gave 114 wrong answers, and `6f24017` none.

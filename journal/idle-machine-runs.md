@@ -127,3 +127,20 @@ and at least three of the words were rare. The thousands of documents with one w
 | First answer's p50, ms | 63, 61, 78 | 52, 56, 60 |
 | Its p99, ms | 141, 128, 342 | 88, 101, 107 |
 | Wrong answers | 2, 0, 1 | 0, 0, 0 |
+
+## The main job at `be9ab92`
+
+| 120 silos of 5,000 documents | First answer's p50, ms | Its p99, ms | Right and complete within 3 s, % |
+|---|---|---|---|
+| `5182248` with faults; 64.4, 64.1 and 63.0 CPU ms in the silos | 1,263, 1,580, 1,467 | Infinite | 65, 52, 62 |
+| With faults; 17.8, 20.7 and 19.1 CPU ms | 47, 53, 49 | 76, 88, 83 | 100 |
+| No fault | 48, 51, 50 | 88, 79, 73 | 100 |
+| Five starved silos | 49, 52, 57 | 78, 96, 100 | 100 |
+| A starved coordinator | 47, 51, 51 | 283, 121, 77 | 100 |
+| A starved replica | 50, 50, 56 | 82, 79, 127 | 100 |
+| Five silos with 1.2 times their CPU use, and jitter | 56, 53, 70 | 109, 81, 186 | 43, 43, 29 |
+| During a screening of 27.4, 27.5 and 27.8 s | | 82, 72, 82 | 100 |
+
+The machine's CPUs waited 23, 9 and 102 s for their host in the three rounds. Since the runs at `66536a5`, the harness charges a throttled node for all its CPU time, so these faults are harder.
+
+Beside OpenSearch's 510, 460 and 456 queries/s, `232aa4a` answered 1,632, 1,655 and 1,671. At 400 queries/s, their p99s were 24, 40 and 46 ms, and 72, 72 and 71.

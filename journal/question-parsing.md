@@ -595,3 +595,5 @@ These options were fitted to half of the narratives, and run in lower case on th
 The last was best here, but its full fit changed narratives with case too. At a threshold of 0 it sent the name of `Referred by X`. At 0.3 it searched 89% of the held-out parties,
 and still sent `three different women`. So the weights stay, and a run's score as a party is reduced by what its log odds as a name lack to 0, or to 2 if all its words are common.
 It costs about 150 parties over both cases of the 1,229 narratives. Bounds of 0 and 3 cost 37 more for 61 fewer subjects of complaints, and 1 and 3 cost 131 more for 301 fewer.
+
+Requiring a separator in a citation finds `plate 7USC123`, but sends `15USC1681b` as an identifier, so it was not kept. A value's own label should decide.

@@ -400,3 +400,19 @@ An instrumented onset at 4,428 queries/s showed why:
 - An aggregator's ping took up to 0.4 s, and its oldest request was often 1 s older than its queue. So the time after the queue matters, but a window that follows it was not tried.
 
 `race_retractions` passed, with an acknowledgment p99 of 33.9 ms at `232aa4a`, and of 25.8 and 31 ms at `7a4e69e`.
+
+## Overload on 26 CPUs
+
+Congestion itself loses attempts, so three lost attempts no longer turn `overloaded` into `unavailable` while the service is congested (`bc6b260`). That is the suspected cause of the two wrong codes above.
+It has no test of its own. Each scenario then ran once at each size, with 2,000 documents a silo. All passed, with no wrong answer, no other code and no refusal of the light member.
+
+| Scenario | Silos | Passed rate; answered, a second | Slowest call, ms | The light member's slowest call, ms |
+|---|---|---|---|---|
+| Standard | 60 | 1,476; 2,321 | 2,843 | 1,554 |
+| Costly | 60 | 1,035; 1,314 | 2,850 | 1,321 |
+| Standard | 120 | 1,054; 1,363 | 2,851 | 1,697 |
+| Costly | 120 | 739; 731 | 2,856 | 1,785 |
+
+These runs have more CPUs, so they do not show that the failure on 10 is fixed. A client that lacks CPU time still ends its calls late.
+
+The first run of another 2,000 unused seeds (from 5,000,000, at `be9ab92`) again had one failure: `faults` 5000537 wrongly refuses one call. It was not traced.

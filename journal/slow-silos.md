@@ -164,3 +164,21 @@ Three runs at `232aa4a` had p99s of 84, 111 and 121. All but one of the slow ans
 The slowest took 157 ms. After that, no second's slowest answer took over 94 ms, against 86 without the fault.
 So in a run of 20 s, p99 only says whether the onset delays more than 80 questions. Judging a silo by its first late batch would shorten the onset,
 but would drop a healthy silo from first answers after any single delay, so we did not try it.
+
+## A silo with just enough CPU time falls behind
+
+With the corrected harness, five of 120 silos that are held to 1.2 times their mean use leave only [29 to 43% of the answers complete](idle-machine-runs.md#the-main-job-at-be9ab92). The earlier 100% came from a harness that
+undercharged them. **This is not fixed.** These single runs at `be9ab92` have five such silos among 24 of 2,000 documents, on 32 CPUs for 12 or 14 s.
+
+| Fault and variant | Complete within 3 s |
+|---|---|
+| Jitter alone | 100% |
+| 1.2 times their use; with jitter | 32%; 25% and 31% |
+| 1.6 times; with jitter | 91%; 43% |
+| 1.2 times with jitter, and no slow group moves batches to threads (`MAX_DURATION_S = 20`) | 97% and 67% |
+| The same fault, with 2 worker threads instead of 32 | 82% |
+| The same fault, with the old harness | 84% |
+
+A throttled silo gets costlier: at 1.6 times with jitter it used 0.30 to 0.37 ms a query, and the others 0.22. The probable cause is that `InlineBudget` counts the log write's elapsed time,
+so a stop during a write looks like a slow disk. Batches then move to threads, which cost more and form smaller groups. That explains only a part: the quota also forfeits what a period
+leaves unused, and the 3 to 5 s that measure a silo's use can lack its merges.
