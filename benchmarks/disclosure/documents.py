@@ -58,15 +58,18 @@ class PlantedValue(NamedTuple):
     value: str
 
 
-def create_value(generator: random.Random, kind: str, label: str = "") -> PlantedValue:
-    labels, layouts = (choices.split("|") for choices in KINDS[kind])
-    layout = generator.choice(layouts)
-    # The words of a layout are literal.
+def fill_layout(generator: random.Random, layout: str) -> str:
+    """Return a random value of `layout`, whose words are literal."""
     pieces = re.split(r"(example|Avenue| N )", layout)
-    value = "".join(
+    return "".join(
         piece if index % 2 else "".join(generator.choice(_ALPHABETS.get(c, c)) for c in piece)
         for index, piece in enumerate(pieces)
     )
+
+
+def create_value(generator: random.Random, kind: str, label: str = "") -> PlantedValue:
+    labels, layouts = (choices.split("|") for choices in KINDS[kind])
+    value = fill_layout(generator, generator.choice(layouts))
     if kind == "card":
         value += luhn.calc_check_digit(value.replace(" ", ""))
     return PlantedValue(kind, label or generator.choice(labels), value)

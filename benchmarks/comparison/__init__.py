@@ -1,0 +1,1 @@
+"""Compares, input by input, what two checkouts disclose, send, find and import."""
