@@ -1,7 +1,8 @@
 import pytest
 
 from fedanswer.common.crypto.keys import PrivateKeys
-from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol import policy
+from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from tests.consortium import MemoryConsortium
 from tests.support import expect_error
 
@@ -52,3 +53,23 @@ def test_genesis_must_match_the_pinned_service_id():
 def test_policy_expires():
     with expect_error("policy_expired"):
         CONSORTIUM.chain.get_unexpired(CONSORTIUM.chain.current.expires_at_s)
+
+
+def test_unsigned_successor_is_rejected_before_it_is_decoded(monkeypatch):
+    chain, signed, bodies = CONSORTIUM.copy_chain(), CONSORTIUM.sign_successor(), []
+    decode_policy = policy.decode_policy
+    monkeypatch.setattr(policy, "decode_policy", lambda b: bodies.append(b) or decode_policy(b))
+    for signatures in ({}, dict.fromkeys(signed.signatures, bytes(64))):
+        with expect_error("invalid_policy", "invalid_signature"):
+            chain.extend([SignedPolicy(signed.body, signatures)])
+    assert bodies == []
+    chain.extend([signed])
+    assert bodies == [signed.body]
+
+
+def test_chain_keeps_only_the_signatures_and_shares_that_it_verified():
+    chain, signed = CONSORTIUM.copy_chain(), CONSORTIUM.sign_successor()
+    padding = {"bank-2": bytes(2**20), "nobody": bytes(2**20)}
+    chain.extend([SignedPolicy(signed.body, signed.signatures | padding, padding)])
+    expected_signatures = {name: signed.signatures[name] for name in ("bank-0", "bank-1")}
+    assert chain.signed_policies[-1] == SignedPolicy(signed.body, expected_signatures)

@@ -16,7 +16,7 @@ from fedanswer.common.attestation.enclave import EnclaveClaims
 from fedanswer.common.attestation.nitro import read_own_document
 from fedanswer.common.config import parse_address
 from fedanswer.common.crypto.keys import PrivateKeys
-from fedanswer.common.errors import FedanswerError, ProtocolError
+from fedanswer.common.errors import FedanswerError, ProtocolError, RefusalError
 from fedanswer.common.logs import log_error, log_event, run_service
 from fedanswer.common.network.links import Link, LinkHandler, Network
 from fedanswer.common.network.session import Identity
@@ -33,6 +33,7 @@ from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES, answer_exchange
 from fedanswer.common.protocol.requests import REQUEST_CAPACITIES, SESSION_HEADER_BYTES
+from fedanswer.common.work_pacer import WorkPacer
 
 EVIDENCE_CHECK_INTERVAL_S = 0.5
 LISTEN_BACKLOG = 4096
@@ -44,6 +45,8 @@ MAX_LINKS_PER_PEER = 16
 LARGE_BUFFER_BYTES = 16 * 1024
 MAX_LARGE_CONNECTIONS = 128
 MAX_BUFFER_BYTES = 2 * MAX_POLICY_MESSAGE_BYTES
+MAX_QUEUED_POLICY_BYTES = 8 * MAX_POLICY_MESSAGE_BYTES
+MAX_UNPACED_POLICY_BYTES = 256  # Such a request holds no policy.
 _POLICY_KINDS = (HostKind.EXCHANGE_POLICIES, HostKind.CREATE_STORAGE_KEY)
 
 
@@ -67,6 +70,33 @@ class HostRequest:
 HostHandlers = Mapping[int, Callable[[HostRequest], None]]
 
 
+class _PolicyQueue:
+    """Anyone can send a policy, so its handler runs only in a bounded share of the event loop."""
+
+    def __init__(self) -> None:
+        self._pacer = WorkPacer()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._queued_bytes = 0
+
+    def add_request(self, handler: Callable[[HostRequest], None], request: HostRequest) -> None:
+        if self._queued_bytes + len(request.payload) > MAX_QUEUED_POLICY_BYTES:
+            raise RefusalError("overloaded", f"Policies exceed {MAX_QUEUED_POLICY_BYTES=}")
+        self._queued_bytes += len(request.payload)
+        task = asyncio.create_task(self._run_handler(handler, request))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _run_handler(
+        self, handler: Callable[[HostRequest], None], request: HostRequest
+    ) -> None:
+        try:
+            await self._pacer.run_job(partial(handler, request))
+        except FedanswerError as error:
+            request.send_error(error)
+        finally:
+            self._queued_bytes -= len(request.payload)
+
+
 @dataclass(slots=True)
 class _ListenerState:
     """What the connections of one listener share."""
@@ -76,6 +106,7 @@ class _ListenerState:
     # The replays of each encrypted request in progress, by its tag.
     replays: dict[bytes, list[HostRequest]] = field(default_factory=dict)
     link_counts: Counter[bytes] = field(default_factory=Counter)  # By the peer's signing key.
+    policies: _PolicyQueue = field(default_factory=_PolicyQueue)
 
 
 class _InboundConnection(Link):
@@ -169,10 +200,13 @@ class _InboundConnection(Link):
                 return
             request.tag, self._state.replays[tag] = tag, []
         try:
-            if len(body) > MAX_REQUEST_BYTES and kind not in _POLICY_KINDS:
+            if kind in _POLICY_KINDS and len(body) > MAX_UNPACED_POLICY_BYTES:
+                self._state.policies.add_request(self._host_handlers[kind], request)
+            elif len(body) > MAX_REQUEST_BYTES:
                 message = f"size={len(body)} exceeds MAX_REQUEST_BYTES={MAX_REQUEST_BYTES}"
                 raise ProtocolError("message_too_large", message)
-            self._host_handlers[kind](request)
+            else:
+                self._host_handlers[kind](request)
         except FedanswerError as error:
             request.send_error(error)
 

@@ -74,7 +74,7 @@ class Identity:
 class Hello(msgspec.Struct, frozen=True):
     service_id: str
     policy_version: int
-    protocol_version: Literal[3] = 3
+    protocol_version: Literal[4] = 4
 
 
 class Offer(msgspec.Struct, frozen=True):

@@ -64,7 +64,7 @@ class SignedPolicy(msgspec.Struct, frozen=True, omit_defaults=True):
 def decode_policy(body: bytes) -> Policy:
     try:
         return msgspec.msgpack.decode(body, type=Policy)
-    except (msgspec.DecodeError, ValueError) as error:
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise VerificationError("invalid_policy", f"The policy is malformed: {error}") from None
 
 
@@ -123,8 +123,9 @@ class PolicyChain(PolicyHistory):
             for signed in signed_policies:
                 digest = compute_digest(signed.body)
                 if digest not in self.digests:
-                    self.policies.append(self._verify_successor(signed))
-                    self.signed_policies.append(signed)
+                    policy, verified = self._verify_successor(signed)
+                    self.policies.append(policy)
+                    self.signed_policies.append(verified)
                     self.digests.append(digest)
         finally:
             if self.version > old_version:
@@ -153,18 +154,27 @@ class PolicyChain(PolicyHistory):
     def _verify_signatures(self, signed: SignedPolicy, authority: Policy) -> None:
         verify_signatures(signed, authority)
 
-    def _verify_successor(self, signed: SignedPolicy) -> Policy:
-        policy = self.validate_successor(signed.body)
-        authority = self.current if self.policies else policy
-        self._verify_signatures(signed, authority)
+    def _verify_successor(self, signed: SignedPolicy) -> tuple[Policy, SignedPolicy]:
+        """Return the policy, and `signed` with only the signatures and shares that were verified.
+
+        Anyone can send `signed`, so a successor's body is not decoded before its signatures pass.
+        """
+        if self.policies:
+            self._verify_signatures(signed, authority := self.current)
+            policy = self.validate_successor(signed.body)
+        else:
+            authority = policy = self.validate_successor(signed.body)
+            self._verify_signatures(signed, authority)
+        names, shares = _select_signers(signed, authority), {}
         manifest = policy.key_manifest
         if manifest and manifest.policy_digest == policy.previous_digest:
-            names = _select_signers(signed, authority) if manifest.approval_shares else []
-            shares = [signed.approval_shares.get(name, b"") for name in names]
-            for name, share in zip(names, shares, strict=True):
+            if manifest.approval_shares:
+                shares = {name: signed.approval_shares.get(name, b"") for name in names}
+            for name, share in shares.items():
                 check_rule(
                     is_valid_share(manifest.approval_shares, name, share),
                     f"The signature of member={name!r} lacks its share of the approval key",
                 )
-            self.approval_shares = shares
-        return policy
+            self.approval_shares = list(shares.values())
+        signatures = {name: signed.signatures[name] for name in names}
+        return policy, SignedPolicy(signed.body, signatures, shares)

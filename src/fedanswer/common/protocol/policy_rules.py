@@ -10,6 +10,8 @@ from fedanswer.common.protocol.policy_types import KeyManifest, Member, Policy, 
 
 Holder = tuple[str, bytes]  # A member's name and encryption key.
 
+MAX_ADDED_MEMBERS = 200  # Anyone can send a draft, and each added member costs a key exchange.
+
 _PROBE_KEY = X25519PrivateKey.generate()  # Its shared secrets are discarded.
 
 
@@ -75,6 +77,16 @@ def check_policy(chain: PolicyHistory, policy: Policy) -> None:
         )
 
 
+def check_draft_roster(current: Policy, draft: Policy) -> None:
+    """Raise VerificationError unless the roster of the unsigned `draft` may follow `current`."""
+    added_count = len(_list_holders(draft.members) - _list_holders(current.members))
+    check_rule(
+        added_count <= MAX_ADDED_MEMBERS,
+        f"One proposal can add at most {MAX_ADDED_MEMBERS} members or keys",
+    )
+    _check_roster(draft)
+
+
 def check_key_succession(old: KeyManifest | None, new: KeyManifest) -> None:
     """Require that `new` wraps the key of `old`, without which saved answers are unreadable."""
     expected_epoch, expected_digest = (old.epoch + 1, old.key_digest) if old else (0, b"")
@@ -100,10 +112,13 @@ def find_key_exposure(chain: PolicyHistory, policy: Policy) -> str:
             return "revoked code could have read it"
         if not set(earlier.platform_roots) <= set(policy.platform_roots):
             return "a removed platform could have read it"
-    if not _find_holders(chain, policy, manifest) <= _list_holders(policy.members):
+    holders, members = _find_holders(chain, policy, manifest), _list_holders(policy.members)
+    if not holders <= members:
         return "a removed member or a replaced key holds a share"
-    if manifest.threshold <= len(policy.members) // 2:
-        return f"{manifest.threshold} of {len(policy.members)} members can rebuild it"
+    if manifest.threshold <= len(members) // 2:
+        return f"{manifest.threshold} of {len(members)} members can rebuild it"
+    if holders != members or manifest.threshold > len(members) // 2 + 1:
+        return f"not every majority of the {len(members)} members can rebuild it"
     return ""
 
 

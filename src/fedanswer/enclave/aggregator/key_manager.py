@@ -14,13 +14,12 @@ from fedanswer.common.network.links import REJECTED_REDIAL_DELAY_S, Dialer, Link
 from fedanswer.common.network.session import VerifiedMember
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.policy import AttestedManifest, KeyManifest, Policy, decode_policy
-from fedanswer.common.protocol.policy_rules import compute_holders_digest
+from fedanswer.common.protocol.policy_rules import check_draft_roster, compute_holders_digest
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.keyring import Keyring
 from fedanswer.enclave.runtime import Enclave, HostRequest
 
-# Anyone can request a key for any roster, so these bound the size and the rate of that work.
-MAX_ADDED_MEMBERS = 200
+# Anyone can request a key for any roster, so these bound the rate of that work.
 MAX_CREATION_DUTY_CYCLE = 0.05
 CREATION_BURST_S = 0.5
 
@@ -96,11 +95,11 @@ class KeyManager(Keyring):
         if draft.previous_digest != chain.digests[-1]:
             message = f"The proposal does not follow this enclave's policy_version={chain.version}"
             raise FedanswerError("invalid_policy", message)
-        if len(draft.members) > len(chain.current.members) + MAX_ADDED_MEMBERS:
-            message = f"One proposal can add at most {MAX_ADDED_MEMBERS} members"
-            raise FedanswerError("invalid_policy", message)
-        # Members reject a key from an enclave that the proposal revokes.
-        verify_recorded_enclave(self._enclave.identity.evidence, chain.service_id, draft)
+        check_draft_roster(chain.current, draft)  # A key is cached by the set of its holders.
+        # Members reject a key from an enclave that is retired, or that the proposal revokes.
+        enclave = verify_recorded_enclave(self._enclave.identity.evidence, chain.service_id, draft)
+        for policy in (chain.current, draft):
+            enclave.check_approval(policy, now_s=time.time())
 
     async def _create_key(self, request: HostRequest, job: Callable[[], KeyManifest]) -> None:
         started_at_s = time.monotonic()

@@ -96,6 +96,6 @@ class CoordinatorApi:
                         return msgspec.json.decode(response.read(MAX_FRAME_BYTES), type=result_type)
                     message = response.read(MAX_ERROR_BYTES).decode(errors="replace")
                     failures.append(f"{url}: {message!r}")
-            except (OSError, HTTPException, ValueError) as error:
+            except (OSError, HTTPException, ValueError, RecursionError) as error:
                 failures.append(f"{url}: {error}")
         raise FedanswerError("unavailable", f"No coordinator succeeded: {'; '.join(failures)}")

@@ -1,6 +1,8 @@
 """Build the genesis policy, and each next policy from a set of changes."""
 
 import math
+import time
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -73,8 +75,31 @@ def _update_items(
     return tuple(item for item in dict.fromkeys((*items, *added)) if item not in removed)
 
 
-def _update_members(policy: Policy, changes: PolicyChanges) -> tuple[Member, ...]:
-    members = dict(policy.members_by_name)
+def _merge_update(chain: PolicyChain, update: Member) -> Member:
+    """Return the entry for `update`. New keys do not undo a renewal that applied meanwhile.
+
+    `rotate-key` copies the other fields from the entry that was current when it ran.
+    """
+    current = chain.current.members_by_name[update.name]
+    entries = (policy.members_by_name.get(update.name) for policy in chain.policies)
+    earlier_fields = {(each.contact, each.registered_until_s) for each in entries if each}
+    is_copy = (update.contact, update.registered_until_s) in earlier_fields
+    if is_copy and update.signing_key != current.signing_key:
+        return replace(
+            current, signing_key=update.signing_key, encryption_key=update.encryption_key
+        )
+    return replace(update, is_suspended=current.is_suspended)
+
+
+def _require_distinct(*name_lists: Iterable[str]) -> None:
+    counts = Counter(name for names in name_lists for name in names)
+    if repeated := sorted(name for name, count in counts.items() if count > 1):
+        message = f"members={repeated} have two conflicting changes; propose one after the other"
+        raise UsageError("invalid_change", message)
+
+
+def _update_members(chain: PolicyChain, changes: PolicyChanges) -> tuple[Member, ...]:
+    members = dict(chain.current.members_by_name)
     suspensions = {
         **dict.fromkeys(changes.reinstated_members, False),
         **dict.fromkeys(changes.suspended_members, True),
@@ -82,8 +107,10 @@ def _update_members(policy: Policy, changes: PolicyChanges) -> tuple[Member, ...
     updated_names = [member.name for member in changes.updated_members]
     if unknown := {*updated_names, *changes.removed_members, *suspensions} - members.keys():
         raise UsageError("invalid_change", f"members={sorted(unknown)} are not on the roster")
+    _require_distinct(updated_names, set(changes.removed_members))
+    _require_distinct(set(changes.reinstated_members), set(changes.suspended_members))
     for member in changes.updated_members:
-        members[member.name] = replace(member, is_suspended=members[member.name].is_suspended)
+        members[member.name] = _merge_update(chain, member)
     for member in changes.added_members:
         if members.setdefault(member.name, member) is not member:
             raise UsageError("invalid_change", f"member={member.name!r} is already on the roster")
@@ -113,18 +140,24 @@ def _compute_threshold(old: Policy, member_count: int) -> int:
     return min(max(old.signature_threshold, majority), member_count)
 
 
+def _count_active(members: Iterable[Member]) -> int:
+    now_s = time.time()
+    return sum(member.is_active(now_s) for member in members)
+
+
 def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
     """Return the next policy. The quorum changes only if `changes.values` sets it."""
     old = chain.current
-    members = _update_members(old, changes)
+    members = _update_members(chain, changes)
     threshold = _compute_threshold(old, len(members))
     quorum = changes.values.get("quorum", old.quorum)
-    active_count = sum(not member.is_suspended for member in members)
-    if quorum > active_count:
+    active_count = _count_active(members)
+    # After several registrations have lapsed, each can still be renewed in a proposal of its own.
+    if quorum - active_count > max(0, old.quorum - _count_active(old.members)):
         raise UsageError(
             "invalid_change",
-            f"quorum={quorum} exceeds the {active_count} members that are not suspended, so every "
-            "query would be refused; lower the quorum in the same proposal",
+            f"quorum={quorum} exceeds the {active_count} members that are not suspended or lapsed, "
+            "so every query would be refused; lower the quorum in the same proposal",
         )
     measurements = _update_items(
         "measurement", old.measurements, changes.approved_measurements, changes.revoked_measurements

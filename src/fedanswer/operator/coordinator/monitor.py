@@ -27,7 +27,7 @@ from fedanswer.common.protocol.host import (
 )
 from fedanswer.common.protocol.host_client import call_enclave, fetch_enclave_status
 from fedanswer.common.protocol.launch import EnclaveRole
-from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.policy_exchange import PolicyPage, exchange_policies, get_page
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 
@@ -66,10 +66,11 @@ class Monitor(Collector):
         )
         return Directory(aggregators, stores, policies)
 
-    async def apply_policies(self, signed_policies: list[SignedPolicy]) -> int:
-        """Send `signed_policies` to every enclave. One that accepts them spreads them."""
-        chain = self.chain or await self._exchange_with_all()
-        chain.extend(signed_policies)
+    async def load_chain(self) -> PolicyChain:
+        return self.chain or await self._exchange_with_all()
+
+    async def spread_policies(self) -> int:
+        """Send `chain` to every enclave, and return its version. One that accepts it spreads it."""
         return (await self._exchange_with_all()).version
 
     def collect(self) -> Iterator[Metric]:

@@ -4,7 +4,8 @@ from contextlib import suppress
 
 from fedanswer.common.errors import VerificationError
 from fedanswer.common.protocol.credentials import verify_member_signature
-from fedanswer.common.protocol.policy import Policy, PolicyChain, is_valid_share
+from fedanswer.common.protocol.policy import Policy, PolicyChain, decode_policy, is_valid_share
+from fedanswer.common.protocol.policy_rules import check_draft_roster
 from fedanswer.common.protocol.proposals import Approval, Ballot, Proposal
 
 MAX_PENDING_PROPOSALS = 8
@@ -33,6 +34,7 @@ class ProposalRegistry:
     def merge_ballot(self, ballot: Ballot, chain: PolicyChain) -> Ballot:
         """Add `ballot`, and return it with every known approval. Raises VerificationError."""
         self.list_ballots(chain)
+        check_draft_roster(chain.current, decode_policy(ballot.proposal.policy))
         policy = chain.validate_successor(ballot.proposal.policy)
         approvals = dict(self._approvals.get(ballot.proposal, {}))
         digest = ballot.proposal.digest

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import sys
 import time
+from collections.abc import Callable
 from functools import cache, partial
-from typing import cast
+from typing import TypeVar, cast
 
 import msgspec
 from aiohttp import web
@@ -26,16 +27,21 @@ from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES
 from fedanswer.common.protocol.proposals import Ballot, combine_approvals
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.websocket_bridge import MAX_CHUNK_BYTES, bridge_stream
+from fedanswer.common.work_pacer import WorkPacer
+from fedanswer.operator.coordinator.bodies import BodyBuffers
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.operator.coordinator.monitor import Monitor
 from fedanswer.operator.coordinator.proposals import ProposalRegistry
 from fedanswer.operator.coordinator.relay import Relay
 from fedanswer.operator.coordinator.upstreams import CONNECT_TIMEOUT_S, Upstreams
 
+T = TypeVar("T")
+Result = TypeVar("Result")
+
 DRAIN_TIMEOUT_S = 3.0
 KEY_CREATION_TIMEOUT_S = 240.0
 MAX_HTTP_CONNECTIONS = 1024  # Beside the relays.
-MAX_CONCURRENT_POSTS = 32
+MAX_CONCURRENT_CALLS = 32  # Of each kind that a POST makes to the enclaves.
 MAX_VETO_LIST_BYTES = 2**16
 RESERVED_DESCRIPTORS = 128
 
@@ -50,7 +56,12 @@ class _PooledConnection(web.RequestHandler):
 
     def __init__(self, server: web.Server, pool: ConnectionPool) -> None:
         loop = asyncio.get_running_loop()
-        super().__init__(server, loop=loop, access_log=None)  # type: ignore[arg-type]
+        super().__init__(
+            server,
+            loop=loop,
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+        )
         self._pool = pool
         self._pooled_transport: asyncio.Transport | None = None
 
@@ -81,7 +92,10 @@ class Coordinator:
         self._get_request_counter = cache(
             lambda kind: self._request_counter.labels(HostKind(kind).name.lower())
         )
-        self._post_slots = asyncio.Semaphore(MAX_CONCURRENT_POSTS)
+        self._bodies = BodyBuffers()
+        self._pacer = WorkPacer()
+        self._exchange_slots = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
+        self._key_request_slots = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
         # A tunnel has a second descriptor, for its connection to the enclave.
         capacity = (get_descriptor_limit() - RESERVED_DESCRIPTORS) // 2
         self._pool = ConnectionPool(min(config.max_connections + MAX_HTTP_CONNECTIONS, capacity))
@@ -119,9 +133,7 @@ class Coordinator:
         ProcessCollector(registry=registry)
         connections = Gauge("fedanswer_coordinator_connections", "Open relays", registry=registry)
         connections.set_function(lambda: len(self._relays))
-        application = web.Application(
-            client_max_size=MAX_POLICY_MESSAGE_BYTES, middlewares=[self._limit_request]
-        )
+        application = web.Application(middlewares=[self._handle_request])
         application.add_routes(
             [
                 web.get("/healthz", self._get_health),
@@ -141,17 +153,23 @@ class Coordinator:
         return application
 
     @web.middleware
-    async def _limit_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+    async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         self._pool.mark_active(request.transport)
         if request.method != "POST":
             return await handler(request)
-        if self._post_slots.locked():
-            raise web.HTTPServiceUnavailable(text="MAX_CONCURRENT_POSTS is reached")
-        async with self._post_slots:
-            try:
-                return await handler(request)
-            except (ValueError, FedanswerError) as error:
-                raise web.HTTPBadRequest(text=str(error)) from None
+        try:
+            return await handler(request)
+        except (ValueError, RecursionError, FedanswerError) as error:
+            raise web.HTTPBadRequest(text=str(error)) from None
+
+    async def _process_body(
+        self, request: web.Request, body_type: type[T], process: Callable[[T], Result]
+    ) -> Result:
+        """Decode and process a body that can be as costly as a policy, in its turn."""
+        async with self._bodies.read_body(request, MAX_POLICY_MESSAGE_BYTES) as body:
+            return await self._pacer.run_job(
+                lambda: process(msgspec.json.decode(body, type=body_type))
+            )
 
     async def _get_health(self, request: web.Request) -> web.Response:
         return _respond_with_json({"state": "ready"})
@@ -238,28 +256,41 @@ class Coordinator:
         return _respond_with_json(self._proposals.list_ballots(self._get_chain()))
 
     async def _add_ballot(self, request: web.Request) -> web.Response:
-        ballot, chain = msgspec.json.decode(await request.read(), type=Ballot), self._get_chain()
-        if ballot.proposal.digest not in chain.digests:
+        chain = self._get_chain()
+
+        def merge_ballot(ballot: Ballot) -> bool:
+            """Return whether `ballot` has completed a policy."""
+            if ballot.proposal.digest in chain.digests:
+                return False
             ballot = self._proposals.merge_ballot(ballot, chain)
-            if len(ballot.approvals) >= chain.current.signature_threshold:
-                signed = combine_approvals(ballot.proposal, ballot.approvals)
-                await self._monitor.apply_policies([signed])
+            if is_complete := len(ballot.approvals) >= chain.current.signature_threshold:
+                chain.extend([combine_approvals(ballot.proposal, ballot.approvals)])
+            return is_complete
+
+        if await self._process_body(request, Ballot, merge_ballot):
+            await self._monitor.spread_policies()
         return _respond_with_json(chain.version)
 
     async def _apply_policies(self, request: web.Request) -> web.Response:
-        signed_policies = msgspec.json.decode(await request.read(), type=list[SignedPolicy])
-        return _respond_with_json(await self._monitor.apply_policies(signed_policies))
+        async with self._exchange_slots:
+            chain = await self._monitor.load_chain()
+        await self._process_body(request, list[SignedPolicy], chain.extend)
+        async with self._exchange_slots:
+            return _respond_with_json(await self._monitor.spread_policies())
 
     async def _add_veto_list(self, request: web.Request) -> web.Response:
-        body = await request.clone(client_max_size=MAX_VETO_LIST_BYTES).read()
-        self._vetoes.add_list(msgspec.json.decode(body, type=Signed), self._get_chain().current)
+        async with self._bodies.read_body(request, MAX_VETO_LIST_BYTES) as body:
+            self._vetoes.add_list(msgspec.json.decode(body, type=Signed), self._get_chain().current)
         return _respond_with_json(None)
 
     async def _create_storage_key(self, request: web.Request) -> web.Response:
-        draft = encode_message(msgspec.json.decode(await request.read(), type=Policy))
+        draft = await self._process_body(request, Policy, encode_message)
+        if self._key_request_slots.locked():
+            raise web.HTTPServiceUnavailable(text="MAX_CONCURRENT_CALLS is reached")
         self._pool.discard(request.transport)  # KEY_CREATION_TIMEOUT_S applies instead.
         try:
-            return _respond_with_json(await self._request_manifest(draft))
+            async with self._key_request_slots:
+                return _respond_with_json(await self._request_manifest(draft))
         finally:
             self._pool.mark_active(request.transport)
 
