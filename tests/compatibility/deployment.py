@@ -47,7 +47,12 @@ class Deployment:
         return self.run_command(*arguments, *options, "--json")
 
     def relocate_paths(self, old_directory, new_directory):
-        for pattern in ("cluster.json", "nodes/*/replica.toml", "data/*/last-backup-parent"):
+        for pattern in (
+            "cluster.json",
+            "nodes/*/replica.toml",
+            "data/*/last-backup-parent",
+            "archives/*/identity.json",
+        ):
             for path in self.directory.glob(pattern):
                 path.write_text(path.read_text().replace(str(old_directory), str(new_directory)))
 

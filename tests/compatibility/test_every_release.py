@@ -27,7 +27,7 @@ from tests.compatibility.release import (
 ADDRESS_PATTERN = re.compile(r"127\.0\.0\.1:\d+")
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "0.2.0"])
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0"])
 def release(request):
     return Release(request.param)
 
@@ -88,11 +88,12 @@ def test_references_resolve_after_retraction(cluster):
 
 
 def assert_rows_keep_their_fields(lines, expected_lines):
-    """An export may have more columns than the release's. Its only findings were its citations."""
+    """An export may have more columns than the release's. Before 0.3.0, all findings were cited."""
     for line, expected_line in zip(lines, expected_lines, strict=True):
         row = json.loads(line)
         assert row.items() >= json.loads(expected_line).items()
-        assert set(row["findings"]) == set(row["references"])
+        if "findings" not in json.loads(expected_line):
+            assert set(row["findings"]) == set(row["references"])
 
 
 def test_release_logs_keep_saved_records_before_new_ones(cluster, expected):
@@ -172,12 +173,11 @@ def test_empty_store_disk_recovers_saved_answers(stopped_cluster):
         assert_answers_are_unchanged(cluster)
 
 
-def test_backup_restores_without_undoing_a_later_retraction(release, stopped_cluster, expected):
+def test_backup_restores_without_undoing_a_later_retraction(stopped_cluster, expected):
     shutil.rmtree(stopped_cluster.directory / "data" / ALDER)
     stopped_cluster.run_silo_command(ALDER, "restore", "backup")
-    # Since 0.2.0 a log is verified against the ledger, which the backup has only in part.
-    exit_code = int(release.version != "0.1.0")
-    release_log = stopped_cluster.export_release_log(ALDER, expected_exit_code=exit_code)
+    # The backup lacks later releases, and no store runs that could rule them out.
+    release_log = stopped_cluster.export_release_log(ALDER, expected_exit_code=1)
     assert_rows_keep_their_fields(
         release_log.splitlines(), expected["backup_release_log"].splitlines()
     )

@@ -1,9 +1,10 @@
-"""Write release-VERSION.tar.xz with the interpreter of 0.1.0 (commit 28f1b5c) or 0.2.0 (5182248):
+"""Write release-VERSION.tar.xz with a release's interpreter:
 
     RELEASE/.venv/bin/python -m tests.compatibility.write_fixture
 
-The cluster runs twice. The first run uses a copy of the release with SOURCE_OVERRIDES, and the
-second uses the unmodified release. All keys and documents in the archive are generated test data.
+0.1.0 is commit 28f1b5c, 0.2.0 is 5182248, and 0.3.0 is c38a45d. The cluster's first run uses a copy
+of the release with SOURCE_OVERRIDES, and the second uses the unmodified release. From 0.3.0, a
+third writes release-VERSION-recovering.tar.xz. All keys and documents are generated test data.
 Never write the archive with later code to make a test pass.
 """
 
@@ -32,6 +33,7 @@ from tests.compatibility.release import Release
 
 VERSION = version("fedanswer")
 IS_FIRST_RELEASE = VERSION == "0.1.0"
+HAS_RECOVERY_FIXTURE = VERSION not in ("0.1.0", "0.2.0")
 LIFETIME_DAYS = "36500"
 CHECKPOINT_TIMEOUT_S = 60
 
@@ -216,6 +218,11 @@ def write_final_state(deployment):
     assert answers["no-match"]["matches"] == []
     assert answers["excluded-silo"]["excluded"] == [BIRCH]
     expected = {} if IS_FIRST_RELEASE else write_additions(deployment)
+    if HAS_RECOVERY_FIXTURE:
+        from tests.compatibility.additions_0_3_0 import DERIVED_DIRECTORY, write_derived_records
+
+        expected["derived_ids"] = write_derived_records(deployment)
+        expected["later_imports"][BIRCH].append(DERIVED_DIRECTORY)
     expected |= {
         "addresses": {name: node["addresses"] for name, node in deployment.get_nodes().items()},
         "backup_release_log": backup_release_log,
@@ -239,14 +246,17 @@ def write_final_state(deployment):
 
 def write_archive(directory, archive_file):
     def remove_owner(entry):
-        return entry.replace(uid=0, gid=0, uname="", gname="", deep=False)
+        entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+        return entry
 
     for name in ("logs", "run"):
         shutil.rmtree(directory / name)
+    Deployment(directory).relocate_paths(directory, DIRECTORY_PLACEHOLDER)
     for path in filter(Path.is_file, directory.rglob("*")):
         assert bytes(directory.parent) not in path.read_bytes(), f"{path} has an absolute path"
     with tarfile.open(archive_file, "w:xz", dereference=True) as archive:
         archive.add(directory, ".", filter=remove_owner)
+    Deployment(directory).relocate_paths(DIRECTORY_PLACEHOLDER, directory)
 
 
 def main():
@@ -264,8 +274,15 @@ def main():
                 write_state(deployment)
             finally:
                 deployment.run_cluster_command("down")
-        deployment.relocate_paths(directory, DIRECTORY_PLACEHOLDER)
         write_archive(directory, Release(VERSION).fixture_file)
+        if HAS_RECOVERY_FIXTURE:
+            from tests.compatibility.additions_0_3_0 import write_recovery_in_progress
+
+            try:
+                write_recovery_in_progress(deployment)
+            finally:
+                deployment.run_cluster_command("down")
+            write_archive(directory, Release(f"{VERSION}-recovering").fixture_file)
 
 
 if __name__ == "__main__":

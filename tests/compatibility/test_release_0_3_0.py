@@ -1,0 +1,69 @@
+"""The current code opens what release 0.3.0 stored (see additions_0_3_0.py)."""
+
+import json
+import shutil
+
+import pytest
+
+from tests.compatibility.additions_0_3_0 import (
+    DERIVED_DIRECTORY,
+    KEPT_ACCOUNT,
+    RECOVERY_ACCOUNTS,
+    RECOVERY_FILES,
+    RETRACTED_ACCOUNT,
+)
+from tests.compatibility.deployment import ALDER, BIRCH, CEDAR
+from tests.compatibility.release import Release, run_upgraded_cluster
+from tests.compatibility.structured_files import FILE_RECORDS
+from tests.compatibility.test_release_0_2_0 import (  # noqa: F401  They also run on this release.
+    ask_account,
+    test_blocks_and_vetoes_hold,
+    test_command_resumes_a_screening_from_its_saved_answers,
+    test_gateway_keeps_cases_shares_colleagues_and_watches,
+    test_gateway_resumes_finished_and_stopped_screenings,
+    test_references_of_imported_files_resolve,
+    test_repeated_request_returns_its_saved_answer,
+    test_shares_keep_their_scopes,
+)
+
+
+@pytest.fixture(scope="module")
+def release():
+    return Release("0.3.0")
+
+
+def test_files_stay_searchable_without_another_import(cluster):
+    for account in (KEPT_ACCOUNT, *(record.account for record in FILE_RECORDS.values())):
+        answer = ask_account(cluster, account)
+        assert [match["silo"] for match in answer["matches"]] == [BIRCH], account
+        assert answer["not_searched"] == []
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_next_export_undoes_no_retraction_of_a_derived_id(stopped_cluster, expected, is_disk_lost):
+    if is_disk_lost:
+        shutil.rmtree(stopped_cluster.directory / "data" / BIRCH)
+    with run_upgraded_cluster(stopped_cluster) as cluster:
+        lost_imports = (f"corpus/{BIRCH}.jsonl", *expected["later_imports"][BIRCH])
+        for path in lost_imports if is_disk_lost else ():
+            cluster.run_silo_command(BIRCH, "import", path)
+        output = cluster.run_silo_command(BIRCH, "import", DERIVED_DIRECTORY, "--json")
+        assert json.loads(output)["retracted_count"] == len(expected["derived_ids"]["retracted"])
+        cluster.run_cluster_command("start", BIRCH)  # Waits until it is ready.
+        assert cluster.find_cited_documents(f"account {RETRACTED_ACCOUNT}") == {}
+        document_count = cluster.get_silo_status(BIRCH)["document_count"]
+        assert document_count == expected["document_counts"][BIRCH]
+
+
+def test_recovery_in_progress_and_a_pause_continue(tmp_path):
+    with run_upgraded_cluster(Release("0.3.0-recovering").extract_deployment(tmp_path)) as cluster:
+        assert cluster.get_silo_status(ALDER)["state"] == "paused"
+        cluster.run_silo_command(ALDER, "resume")
+        status = cluster.get_silo_status(CEDAR)
+        assert status["state"] == "recovering"
+        [missing_import] = status["missing_imports"]
+        assert missing_import["source"].endswith(RECOVERY_FILES[-1])
+        cluster.run_silo_command(CEDAR, "import", RECOVERY_FILES[-1])
+        cluster.run_cluster_command("start", CEDAR)
+        holders = [list(cluster.find_cited_documents(f"account {a}")) for a in RECOVERY_ACCOUNTS]
+        assert holders == [[], [], [CEDAR]]
