@@ -55,7 +55,7 @@ class Scenario(MemoryConsortium):
     def add_revocation(self, issuer="bank-0", **subject):
         revocation = Revocation("bank-0", self.now_s, **subject)
         signed = self.keys[issuer].sign_message("revocation", revocation)
-        return self.revocations.add([signed], self.chain.current)
+        return self.revocations.add([signed], self.chain)
 
 
 @pytest.mark.parametrize(
@@ -119,7 +119,7 @@ def test_revocation_inflated_by_a_duplicate_key_is_not_stored():
     body = encode_message(Revocation("bank-0", scenario.now_s, "alice"))
     inflated = bytes([body[0] + 1]) + body[1:] + encode_message("member") + encode_message("bank-0")
     signed = [scenario.keys["bank-0"].sign_bytes("revocation", each) for each in (inflated, body)]
-    assert scenario.revocations.add(signed, scenario.chain.current) == signed[1:]
+    assert scenario.revocations.add(signed, scenario.chain) == signed[1:]
 
 
 def test_session_forwarded_by_another_enclave_is_refused():

@@ -14,11 +14,12 @@ from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.replication.messages import encode_store_message
 from fedanswer.common.replication.writer import Writer
 from fedanswer.member.silo import durable_ledger
+from fedanswer.member.silo.controls import PAUSE, Controls
 from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.ledger import AccountRecord, Reservation, Retraction
 from fedanswer.member.silo.ledger_files import create_codec
 from fedanswer.member.silo.record_log import RecordLog
-from fedanswer.member.silo.trust import PAUSE, Controls, TrustDirectory
+from fedanswer.member.silo.trust import TrustDirectory
 from tests.consortium import MemoryConsortium
 from tests.replication.test_replica import MEMBER, ScriptedGroup
 from tests.silo.damage import damage_file

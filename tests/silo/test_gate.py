@@ -123,3 +123,10 @@ def test_unknown_kind_of_part_is_never_searched_without_it():
     decode_batch(encode_message(replace(BATCH, plans=plan)))
     with pytest.raises(ProtocolError):
         decode_batch(encode_message(replace(BATCH, plans=plan[:-4] + b"\x7f" + plan[-3:])))
+
+
+def test_nothing_is_released_after_the_lease_ends(consortium):
+    gate = open_gate(consortium)
+    gate.lease_end_s = 12
+    outcomes = [gate.find_rejection(BATCH, 1000, monotonic_s) for monotonic_s in (12, 13)]
+    assert outcomes == [None, Outcome.RECOVERING]

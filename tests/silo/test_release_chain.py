@@ -1,5 +1,6 @@
 import math
 import random
+import shutil
 from contextlib import closing
 
 import pytest
@@ -13,11 +14,15 @@ from tests.silo.damage import damage_file
 from tests.support import expect_error
 
 
+def encode_record(timestamp_s, purpose="fraud"):
+    fields = (1, "measurement", ["bank/alice"], [purpose], b"\0", b"\1", b"reference-12")
+    return encode_message((1, float(timestamp_s), *fields))
+
+
 def write_log(directory, timestamps_s, purpose="fraud"):
     """Write records of format 1, and return the file with its anchors."""
-    fields = (1, "measurement", ["bank/alice"], [purpose], b"\0", b"\1", b"reference-12")
     with closing(ChainedLog(directory)) as log:
-        log.append_records(encode_message((1, float(value), *fields)) for value in timestamps_s)
+        log.append_records(encode_record(value, purpose) for value in timestamps_s)
     return list_log_files(directory)[-1], log.get_anchors()
 
 
@@ -60,3 +65,23 @@ def test_records_beyond_the_last_anchor_are_anchored_at_a_restart(tmp_path):
     with closing(ChainedLog(tmp_path)) as log:
         log.anchor_earlier_file()
     assert log.get_anchors() == expected_anchors
+
+
+@pytest.mark.parametrize("is_archive_longer", [False, True])
+def test_longest_copy_of_a_file_is_read(tmp_path, is_archive_longer):
+    with closing(ChainedLog(tmp_path / "long")) as log:
+        log.append_records([encode_record(1)])
+        shutil.copytree(tmp_path / "long", tmp_path / "short")
+        log.append_records([encode_record(2)])
+    directory, archive = sorted(tmp_path.iterdir(), reverse=is_archive_longer)
+    assert len(list(read_releases(directory, 0, 9, log.get_anchors(), [archive]))) == 2
+
+
+def test_record_after_the_deletion_of_the_open_file_reaches_a_new_file(tmp_path):
+    with closing(ChainedLog(tmp_path / "log")) as log:
+        log.append_records([encode_record(1)])
+        shutil.copytree(tmp_path / "log", tmp_path / "archive")
+        shutil.rmtree(tmp_path / "log")
+        log.append_records([encode_record(2)])
+    releases = read_releases(tmp_path / "log", 0, 9, log.get_anchors(), [tmp_path / "archive"])
+    assert len(list(releases)) == 2

@@ -1,6 +1,5 @@
 """Issue and revoke the credentials of a member's investigators and auditors."""
 
-import time
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
@@ -55,6 +54,12 @@ def issue_credential(
     settings = read_config(config, SiloConfig)
     trust = TrustDirectory(settings.trust_directory)
     chain = trust.read_chain(settings.get_service_id())
+    controls = trust.read_controls()
+    revoked_at_s = [
+        each.revoked_at_s
+        for each in controls.list_revocations().values()
+        if each.subject == (settings.member, investigator)
+    ]
     credential = issue_profile(
         output,
         member=settings.member,
@@ -66,7 +71,8 @@ def issue_credential(
         lifetime_s=timedelta(days=lifetime_days).total_seconds(),
         minimum_policy_version=chain.version,
         https_proxy=https_proxy or remove_credentials(settings.https_proxy or "") or None,
-        vetoed_measurements=trust.read_controls().vetoed_measurements,
+        vetoes=controls.create_veto_list(settings.member) if controls.vetoed_measurements else None,
+        not_before_s=max(revoked_at_s, default=0) + 0.001,
     )
     record_credential(settings, credential)
     print(f"Wrote {output} with public key {credential.public_key.hex()}")
@@ -108,6 +114,7 @@ def revoke_credential(
 ) -> None:
     """Revoke a person, or one profile. An unknown one is revoked too, but the exit code is 1."""
     from fedanswer.common.crypto.keys import PrivateKeys
+    from fedanswer.member.silo.issued_credentials import choose_revocation_time
 
     if (investigator is None) == (public_key is None):
         raise UsageError("invalid_argument", "Pass either --investigator or --public-key")
@@ -117,7 +124,8 @@ def revoke_credential(
     except ValueError:
         raise UsageError("invalid_argument", "--public-key is not 64 hexadecimal digits") from None
     admin = SiloAdmin.from_config(config)
-    revocation = Revocation(admin.member, time.time(), investigator, key)
+    revoked_at_s = choose_revocation_time(admin.config, investigator)
+    revocation = Revocation(admin.member, revoked_at_s, investigator, key)
     signed = PrivateKeys.read(admin.config.key_file).sign_message("revocation", revocation)
     aggregator_count = admin.add_revocation(signed)
     if not allow_unknown:

@@ -12,6 +12,7 @@ from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import open_output, print_json
 from fedanswer.common.config import read_config
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.admin.control_changes import is_silo_running
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.release_log import Release
 from fedanswer.member.spreadsheets import create_csv_writer, escape_for_terminal
@@ -73,16 +74,23 @@ def export_release_log(
             write_row(" ".join(field) if isinstance(field, list) else field for field in fields)
 
 
+def _report_change(config: Path, message: str) -> None:
+    print(message)
+    if not is_silo_running(read_config(config, SiloConfig)):
+        notice = "No silo runs here. Other machines learn of the change once this one has started."
+        typer.echo(notice, err=True)
+
+
 def pause_releases(config: ConfigPath) -> None:
     """Release nothing until `resume`, even after a restart. Answers list the silo as missed."""
     SiloAdmin.from_config(config).set_paused(True)
-    print("Paused.")
+    _report_change(config, "Paused.")
 
 
 def resume_releases(config: ConfigPath) -> None:
     """Undo `pause`."""
     SiloAdmin.from_config(config).set_paused(False)
-    print("Resumed.")
+    _report_change(config, "Resumed.")
 
 
 def block_member(
@@ -92,7 +100,7 @@ def block_member(
 ) -> None:
     """Stop answering MEMBER's investigators, at once and without a vote."""
     SiloAdmin.from_config(config).set_block(member, not remove)
-    print("Removed the block." if remove else "Blocked.")
+    _report_change(config, "Removed the block." if remove else "Blocked.")
 
 
 def veto_measurement(
@@ -102,4 +110,4 @@ def veto_measurement(
 ) -> None:
     """Refuse enclaves that run MEASUREMENT, even if the policy approves it."""
     SiloAdmin.from_config(config).set_veto(measurement, not remove)
-    print("Removed the veto." if remove else "Vetoed.")
+    _report_change(config, "Removed the veto." if remove else "Vetoed.")

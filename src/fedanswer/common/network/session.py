@@ -68,7 +68,6 @@ class Identity:
     member: str | None = None
     evidence: bytes = b""
     vetoed_measurements: set[str] = field(default_factory=set)
-    has_current_controls: bool = False  # A silo has applied the vetoes in its ledger.
 
 
 class Hello(msgspec.Struct, frozen=True):

@@ -1,6 +1,9 @@
 """Member-signed credentials of investigators and auditors, revocations, and vetoes."""
 
+import math
+from collections import defaultdict
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Annotated, Literal
 
 import msgspec
@@ -8,12 +11,14 @@ import msgspec
 from fedanswer.common.errors import ProtocolError, VerificationError
 from fedanswer.common.protocol.encoding import Bytes32, decode_message, encode_message
 from fedanswer.common.protocol.policy import Measurement, Policy
+from fedanswer.common.protocol.policy_types import PolicyHistory
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 
-MAX_REVOCATIONS_PER_MEMBER = 1000  # All members' revocations travel in one frame.
+MAX_REVOCATIONS_PER_MEMBER = 1000  # Of distinct subjects. All members' travel in one frame.
 
 InvestigatorName = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f]+\Z", max_length=128)]
 CredentialRole = Literal["investigator", "auditor"]
+Subject = tuple[str, str | bytes | None]  # A member, and a person or a public key.
 
 
 class Credential(msgspec.Struct, frozen=True):
@@ -44,14 +49,26 @@ class Revocation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     public_key: Bytes32 | None = None
     format_version: Literal[1] = 1
 
+    @property
+    def subject(self) -> Subject:
+        return self.member, self.public_key or self.investigator
+
 
 class VetoList(msgspec.Struct, frozen=True):
-    """All the code that `member` refuses. A later list replaces an earlier one."""
+    """All the code that `member` refuses. A later list replaces an earlier one.
+
+    `issued_at_s` is the time of its newest veto, and `change_count` orders the lists of one time.
+    """
 
     member: str
     issued_at_s: float
     measurements: frozenset[Measurement]
     format_version: Literal[1] = 1
+    change_count: int = 0
+
+    @property
+    def order_key(self) -> tuple[float, int]:
+        return self.issued_at_s, self.change_count
 
 
 def verify_member_signature(policy: Policy, name: str, context: str, signed: Signed) -> None:
@@ -63,7 +80,7 @@ def verify_member_signature(policy: Policy, name: str, context: str, signed: Sig
 
 
 class RevocationSet:
-    """A grow-only set of all members' revocations, which silos and aggregators exchange.
+    """The newest revocation of each subject, of all members, which silos and aggregators exchange.
 
     Every silo stores the whole set, so an operator cannot hide a revocation from a new aggregator
     by disconnecting the member that issued it.
@@ -71,31 +88,35 @@ class RevocationSet:
 
     def __init__(self) -> None:
         self.signed_revocations: set[Signed] = set()
-        self._counts: dict[bytes, int] = {}  # By signing key, because a new key signs all again.
-        self._revoked_at_s: dict[tuple[str, str | bytes | None], float] = {}
+        # By signing key, because a new key signs all again.
+        self._newest: defaultdict[bytes, dict[Subject, tuple[float, Signed]]] = defaultdict(dict)
+        self._revoked_at_s: dict[Subject, float] = {}
 
-    def add(self, signed_revocations: Iterable[Signed], policy: Policy) -> list[Signed]:
-        """Add and return those that are new and valid. A former member's are not valid."""
+    def add(self, signed_revocations: Iterable[Signed], chain: PolicyHistory) -> list[Signed]:
+        """Add and return those that are new and valid. A former member's are: it may return."""
         added = []
         for signed in signed_revocations:
-            if signed in self.signed_revocations:
-                continue
-            try:
-                revocation = decode_message(signed.body, Revocation)
-                verify_member_signature(policy, revocation.member, "revocation", signed)
-            except (ProtocolError, VerificationError):
-                continue
-            signing_key = policy.members_by_name[revocation.member].signing_key
-            count = self._counts.get(signing_key, 0)
-            is_canonical = signed.body == encode_message(revocation)  # This bounds its size.
-            if is_canonical and count < MAX_REVOCATIONS_PER_MEMBER:
-                self._counts[signing_key] = count + 1
-                subject = (revocation.member, revocation.public_key or revocation.investigator)
-                previous_s = self._revoked_at_s.get(subject, 0)
-                self._revoked_at_s[subject] = max(previous_s, revocation.revoked_at_s)
-                self.signed_revocations.add(signed)
-                added.append(signed)
+            if signed not in self.signed_revocations:
+                with suppress(ProtocolError, VerificationError):
+                    added += [signed] * self._add_revocation(signed, chain)
         return added
+
+    def _add_revocation(self, signed: Signed, chain: PolicyHistory) -> bool:
+        revocation = decode_message(signed.body, Revocation)
+        member = chain.find_last_entry(revocation.member)
+        if member is None or signed.body != encode_message(revocation):  # This bounds its size.
+            return False
+        newest, subject = self._newest[member.signing_key], revocation.subject
+        previous_s, previous = newest.get(subject, (-math.inf, None))
+        is_full = previous is None and len(newest) >= MAX_REVOCATIONS_PER_MEMBER
+        if is_full or not revocation.revoked_at_s > previous_s:
+            return False
+        verify_signature(member.signing_key, "revocation", signed)
+        newest[subject] = revocation.revoked_at_s, signed
+        self.signed_revocations.discard(previous or signed)
+        self.signed_revocations.add(signed)
+        self._revoked_at_s[subject] = max(self._revoked_at_s.get(subject, 0), newest[subject][0])
+        return True
 
     def is_revoked(self, credential: Credential, investigator: str) -> bool:
         if (credential.member, credential.public_key) in self._revoked_at_s:
@@ -117,7 +138,7 @@ class VetoRegistry:
         """Keep `signed` if it is the newest, or raise FedanswerError if it is invalid."""
         vetoes = decode_message(signed.body, VetoList)
         known = self._lists.get(vetoes.member)
-        if known is None or vetoes.issued_at_s > known.issued_at_s:
+        if known is None or vetoes.order_key > known.order_key:
             verify_member_signature(policy, vetoes.member, "veto list", signed)
             self._lists[vetoes.member], self.signed_lists[vetoes.member] = vetoes, signed
 

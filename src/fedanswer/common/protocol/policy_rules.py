@@ -84,7 +84,7 @@ def check_draft_roster(current: Policy, draft: Policy) -> None:
         added_count <= MAX_ADDED_MEMBERS,
         f"One proposal can add at most {MAX_ADDED_MEMBERS} members or keys",
     )
-    _check_roster(draft)
+    _check_distinct_members(draft)
 
 
 def check_key_succession(old: KeyManifest | None, new: KeyManifest) -> None:
@@ -122,11 +122,16 @@ def find_key_exposure(chain: PolicyHistory, policy: Policy) -> str:
     return ""
 
 
-def _check_roster(policy: Policy) -> None:
+def _check_distinct_members(policy: Policy) -> None:
     count = len(policy.members)
     check_rule(len(policy.members_by_name) == count, "Two members have the same name")
     keys = {member.signing_key for member in policy.members}
     check_rule(len(keys) == count, "Two members have the same signing_key")
+
+
+def _check_roster(policy: Policy) -> None:
+    _check_distinct_members(policy)
+    count = len(policy.members)
     check_rule(1 <= policy.quorum <= count, f"quorum={policy.quorum} is not in 1..{count}")
     # Two majorities intersect, so the chain cannot fork unless a member signs both branches.
     check_rule(

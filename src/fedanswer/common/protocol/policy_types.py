@@ -153,6 +153,11 @@ class PolicyHistory:
             raise VerificationError("unknown_policy", f"policy_version={version} is unknown")
         return self.policies[version - 1]
 
+    def find_last_entry(self, name: str) -> Member | None:
+        """Return the newest roster entry of a current or former member."""
+        entries = (policy.members_by_name.get(name) for policy in reversed(self.policies))
+        return next(filter(None, entries), None)
+
     def get_unexpired(self, now_s: float) -> Policy:
         """Return the current policy, or raise VerificationError if it has expired."""
         policy = self.current

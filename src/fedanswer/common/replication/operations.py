@@ -30,6 +30,7 @@ class FencedError(FedanswerError):
 
     def __init__(self, fence: Boot) -> None:
         super().__init__("fenced", f"A later silo boot with counter={fence.counter} has taken over")
+        self.fence = fence
 
 
 class Operation:

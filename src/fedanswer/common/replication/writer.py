@@ -1,6 +1,6 @@
 """The sans-IO state of one aggregator or silo boot: its stream, and the fences that it has seen."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import count
 
 from fedanswer.common.errors import ProtocolError
@@ -28,6 +28,7 @@ class Writer:
         self._previous_digest = streams.FIRST_PREVIOUS_DIGEST
         self._head_versions: dict[int, tuple[bytes, int]] = {}
         self.create_request_id = count().__next__
+        self.check_fence: Callable[[Boot], None] = lambda fence: None  # May refuse a takeover.
 
     def observe_reply(self, slot: int, reply: Reply) -> None:
         """Merge the fences in `reply`. Call it before the reply's operation sees it."""
@@ -71,10 +72,12 @@ class Writer:
     def start_boot(self, ledger_key: bytes, unix_time_s: float, known_boot: Boot = NO_BOOT) -> None:
         """Choose a boot above `known_boot` and the fences of a completed `create_fence_read`.
 
-        Safety does not depend on the clock. It orders this boot after a dead predecessor whose
+        Safety does not depend on `unix_time_s`, the process's start. It tells other processes
+        which start is the latest, and orders this boot after a dead predecessor whose
         fence reached only a minority, which would otherwise fence this boot once it is repaired.
         """
         fence = max([known_boot, *self.fences.values()])
+        self.check_fence(fence)
         self.boot = Boot(max(fence.counter + 1, int(unix_time_s * 1000)), self._boot_key)
         self.stream = streams.get_ledger_stream(self._member or "", self.boot)
         self._ledger_key = ledger_key

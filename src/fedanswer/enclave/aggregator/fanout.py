@@ -238,7 +238,7 @@ class FanOut:
         self._freshness.set_link(member, active.link if sessions and active.boot else None)
 
     def _add_revocations(self, revocations: list[Signed]) -> None:
-        if added := self._revocations.add(revocations, self._chain.current):
+        if added := self._revocations.add(revocations, self._chain):
             payload = encode_message(added)
             for link in self._sessions:
                 link.send(FanoutKind.REVOCATIONS, payload)

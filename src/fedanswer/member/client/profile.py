@@ -1,7 +1,6 @@
 """A profile: one self-contained private file that lets its holder use the service."""
 
 import time
-from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -59,15 +58,16 @@ def issue_profile(
     lifetime_s: float = DEFAULT_CREDENTIAL_LIFETIME_S,
     minimum_policy_version: int = 1,
     https_proxy: str | None = None,
-    vetoed_measurements: Collection[str] = (),
+    vetoes: VetoList | None = None,
+    not_before_s: float = 0,
 ) -> Credential:
     """Write a new profile to `path`. With no `investigator`, it may act for anyone at `member`."""
     keys = PrivateKeys.generate()
     now_s = time.time()
+    issued_at_s = max(now_s, not_before_s)  # It must follow the person's revocations.
     credential = Credential(
-        service_id, member, keys.signing_key, role, investigator, now_s, now_s + lifetime_s
+        service_id, member, keys.signing_key, role, investigator, issued_at_s, now_s + lifetime_s
     )
-    vetoes = VetoList(member, now_s, frozenset(vetoed_measurements))
     profile = Profile(
         service_id=service_id,
         coordinators=coordinators,
@@ -75,7 +75,7 @@ def issue_profile(
         minimum_policy_version=minimum_policy_version,
         private_seed=keys.seed,
         credential=member_keys.sign_message("credential", credential),
-        veto_list=member_keys.sign_message("veto list", vetoes) if vetoed_measurements else None,
+        veto_list=member_keys.sign_message("veto list", vetoes) if vetoes else None,
     )
     write_config(path, profile, PRIVATE_MODE)
     return credential

@@ -18,7 +18,6 @@ from fedanswer.common.protocol.signatures import verify_signature
 
 def _check_member_history(chain: PolicyChain, policy: Policy) -> None:
     """A replaced key may be compromised, and saved answers belong to their member's name."""
-    last_entries = {each.name: each for old in chain.policies for each in old.members}
     used_keys = {
         key
         for old in chain.policies
@@ -26,7 +25,7 @@ def _check_member_history(chain: PolicyChain, policy: Policy) -> None:
         for key in (each.signing_key, each.encryption_key)
     }
     for member in policy.members:
-        keys, last = {member.signing_key, member.encryption_key}, last_entries.get(member.name)
+        keys, last = {member.signing_key, member.encryption_key}, chain.find_last_entry(member.name)
         new_keys = keys - {last.signing_key, last.encryption_key} if last else keys
         check_rule(
             not new_keys & used_keys,

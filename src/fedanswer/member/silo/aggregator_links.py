@@ -47,7 +47,6 @@ class AggregatorLinks:
     def announce_boot(self, boot: Boot) -> None:
         """Call this once the ledger's vetoes and revocations are in effect."""
         self.boot = boot
-        self._identity.has_current_controls = True
         for link in self.measurements:
             self._send_hello(link)
         self._repeat_share_releases()
@@ -69,7 +68,7 @@ class AggregatorLinks:
 
     def _spread_revocations(self, revocations: Iterable[Signed]) -> bool:
         """Send the new and valid `revocations` to every aggregator, and return whether any was."""
-        added = self.revocations.add(revocations, self._identity.chain.current)
+        added = self.revocations.add(revocations, self._identity.chain)
         for link in self.measurements if added else ():
             link.send(FanoutKind.REVOCATIONS, encode_message(added))
         return bool(added)

@@ -12,7 +12,7 @@ from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication.client import StoreClient
-from fedanswer.common.replication.operations import Operation
+from fedanswer.common.replication.operations import FencedError, Operation
 from fedanswer.member.silo.ledger import Entry, LedgerState, Segment, split_by_size
 from fedanswer.member.silo.ledger_files import LedgerFiles, create_codec
 from fedanswer.member.silo.ledger_migration import read_unmigrated_entries
@@ -61,11 +61,11 @@ class DurableLedger:
         self._progressed = asyncio.Event()
         self._appends: set[asyncio.Task[None]] = set()
 
-    async def recover_state(self) -> Boot:
+    async def recover_state(self, started_at_s: float = 0) -> Boot:
         """Fence all earlier boots, and wait until `session.state` has every confirmed entry."""
         while True:
             try:
-                await self._run_steps(self.session.recover_ledger(time.time()))
+                await self._run_steps(self.session.recover_ledger(started_at_s or time.time()))
                 break
             except IncompleteLedgerError as error:
                 self._report_incomplete(error)
@@ -102,6 +102,13 @@ class DurableLedger:
         except TimeoutError:
             message = f"No majority of stores confirmed the change within timeout_s={timeout_s}"
             raise RefusalError("unavailable", f"{message}; repeat the command") from None
+
+    async def confirm_fence(self, timeout_s: float) -> None:
+        """Return once a majority of stores has shown that no later boot has taken over."""
+        writer = self._store.writer
+        await self._store.run_operation(writer.create_fence_read(), time.monotonic() + timeout_s)
+        if (fence := max(writer.fences.values())) > writer.boot:
+            raise FencedError(fence)
 
     async def maintain_copies(self) -> None:
         """Check the fence, and repair the stores or write a checkpoint if either is due."""

@@ -19,6 +19,7 @@ class Gate:
         self.is_paused = False
         self.is_recovering = True
         self.awaits_import = False
+        self.lease_end_s = math.inf  # Monotonic. The stores' confirmations extend it.
         self.blocked_members: set[str] = set()
         self.word_vector_digest: str | None = None  # Of the model that searches use.
         self.clock_difference_s = 0.0  # Between this machine and the latest batch.
@@ -60,6 +61,8 @@ class Gate:
         if self.is_paused:
             return Outcome.PAUSED
         if self.is_recovering or self.awaits_import or self.lacks_word_vectors:
+            return Outcome.RECOVERING
+        if monotonic_s > self.lease_end_s:
             return Outcome.RECOVERING
         self.clock_difference_s = now_s - batch.timestamp_s
         if not abs(self.clock_difference_s) <= MAX_CLOCK_DIFFERENCE_S:

@@ -1,17 +1,22 @@
 """Whom a member has issued profiles to or has seen asking, so that a mistyped revocation fails."""
 
 import math
+import time
 from collections.abc import Iterator
+from contextlib import suppress
 from difflib import get_close_matches
 from itertools import islice
 from pathlib import Path
 
 from fedanswer.common.config import PRIVATE_MODE, read_json, write_json
+from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.credentials import Credential
 from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.record_log import list_log_files
 from fedanswer.member.silo.release_log import read_last_records
+from fedanswer.member.silo.trust import TrustDirectory
 
 MAX_SEARCHED_LOG_FILES = 256  # Each has at most 64 MiB.
 MAX_DECODED_RECORDS = 50_000
@@ -23,6 +28,25 @@ def record_credential(config: SiloConfig, credential: Credential) -> None:
 
 def is_issued_key(config: SiloConfig, public_key: bytes) -> bool:
     return _get_credential_file(config, public_key).exists()
+
+
+def choose_revocation_time(config: SiloConfig, investigator: str | None) -> float:
+    """Return a time after the issue of every profile of `investigator`, on any tolerated clock.
+
+    A profile that followed a revocation is dated just after it, so the time also passes those.
+    """
+    revocations = TrustDirectory(config.trust_directory).read_controls().list_revocations()
+    subject = config.member, investigator
+    times_s = [
+        time.time() + 2 * MAX_CLOCK_DIFFERENCE_S,
+        *[each.revoked_at_s + 1 for each in revocations.values() if each.subject == subject],
+        *[
+            each.issued_at_s
+            for each in _iterate_credentials(config)
+            if each.investigator == investigator
+        ],
+    ]
+    return max(times_s)
 
 
 def is_known_investigator(config: SiloConfig, investigator: str) -> bool:
@@ -46,6 +70,12 @@ def _get_credential_file(config: SiloConfig, public_key: bytes) -> Path:
     return config.trust_directory / f"issued/{public_key.hex()}.json"
 
 
+def _iterate_credentials(config: SiloConfig) -> Iterator[Credential]:
+    """A damaged record is skipped, so that it prevents no revocation."""
+    for path in config.trust_directory.glob("issued/*.json"):
+        with suppress(UsageError):
+            yield read_json(path, Credential)
+
+
 def _iterate_profile_holders(config: SiloConfig) -> Iterator[str]:
-    paths = config.trust_directory.glob("issued/*.json")
-    return filter(None, (read_json(path, Credential).investigator for path in paths))
+    return filter(None, (each.investigator for each in _iterate_credentials(config)))

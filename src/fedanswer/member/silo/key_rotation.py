@@ -1,5 +1,6 @@
 """Replace a member's keys. The new ones wait beside `key_file` until a policy lists them."""
 
+import os
 from pathlib import Path
 
 import msgspec
@@ -21,6 +22,10 @@ def create_next_keys(config: SiloConfig) -> Member:
     _, member = read_membership(config)
     if not (path := get_next_key_file(config)).exists():
         PrivateKeys.read(config.key_file).generate_successor().write(path)
+    if os.geteuid() == 0:  # The silo's user must be able to read it.
+        status = config.key_file.stat()
+        os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
+    sync_directory(path.parent)  # An earlier call may have failed at this step.
     keys = PrivateKeys.read(path)
     return msgspec.structs.replace(
         member, signing_key=keys.signing_key, encryption_key=keys.encryption_key

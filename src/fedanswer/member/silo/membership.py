@@ -11,7 +11,8 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import UsageError, VerificationError
 from fedanswer.common.protocol.policy import Member, Policy, PolicyChain
 from fedanswer.member.silo.config import Disclosures, SiloConfig
-from fedanswer.member.silo.trust import AWAIT_IMPORT, TrustDirectory
+from fedanswer.member.silo.controls import AWAIT_IMPORT
+from fedanswer.member.silo.trust import TrustDirectory
 
 CONFIG_NAME = "silo.toml"
 JOIN_REQUEST_NAME = "join-request.json"

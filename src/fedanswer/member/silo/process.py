@@ -3,7 +3,8 @@
 import asyncio
 import ctypes
 import os
-from contextlib import AsyncExitStack, suppress
+import time
+from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 
 from fedanswer.common.crypto.keys import PrivateKeys
@@ -11,14 +12,17 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.common.logs import log_event, run_service
 from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.operations import FencedError
 from fedanswer.member.index.collection import Collection
+from fedanswer.member.silo.admin.listener import SocketOwner
 from fedanswer.member.silo.admin.server import serve_admin
 from fedanswer.member.silo.backup import remove_abandoned_copies
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.key_rotation import activate_next_keys
-from fedanswer.member.silo.locks import lock_data_directory
+from fedanswer.member.silo.locks import ServingLock, lock_data_directory
 from fedanswer.member.silo.service import Silo
+from fedanswer.member.silo.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.silo.upgrade import upgrade_store
 from fedanswer.member.silo.word_vectors import follow_word_vectors
@@ -42,15 +46,17 @@ def _limit_retained_heap() -> None:
 def run_silo(config: SiloConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises RefusalError if a standby takes over."""
     _limit_retained_heap()
+    start = ProcessStart(time.time())
     while True:
         with suppress(_DamagedCollectionError):
-            _run_boot(config)
+            _run_boot(config, start)
             break
     log_event("silo_stopped")
 
 
-def _run_boot(config: SiloConfig) -> None:
-    chain = TrustDirectory(config.trust_directory).read_chain(config.get_service_id())
+def _run_boot(config: SiloConfig, start: ProcessStart) -> None:
+    trust = TrustDirectory(config.trust_directory)
+    chain = trust.read_chain(config.get_service_id())
     keys = activate_next_keys(config, chain.current) or PrivateKeys.read(config.key_file)
     identity = Identity(keys, chain, config.member)
     with (
@@ -69,8 +75,10 @@ def _run_boot(config: SiloConfig) -> None:
         _apply_policy(chain, collection)
         remove_abandoned_copies(config)
         try:
-            run_service(partial(_serve_silo, config, identity, collection))
+            run_service(partial(_serve_silo, config, identity, collection, start))
         except FencedError as error:  # A distinct exit code, so that no supervisor restarts it.
+            with suppress(OSError):
+                trust.record_fence(error.fence)
             raise RefusalError(error.code, error.message) from None
 
 
@@ -79,10 +87,15 @@ def _apply_policy(chain: PolicyChain, collection: Collection) -> None:
 
 
 async def _serve_silo(
-    config: SiloConfig, identity: Identity, collection: Collection, stop: asyncio.Event
+    config: SiloConfig,
+    identity: Identity,
+    collection: Collection,
+    start: ProcessStart,
+    stop: asyncio.Event,
 ) -> None:
-    silo = Silo(config, identity, collection)
+    silo = Silo(config, identity, collection, start)
     async with AsyncExitStack() as resources:
+        lock = resources.enter_context(closing(ServingLock(config.trust_directory)))
         resources.callback(silo.close)
         loader = follow_word_vectors(
             identity.chain, config.word_vector_directory, collection, silo.gate
@@ -94,7 +107,16 @@ async def _serve_silo(
             )
 
             await resources.enter_async_context(serve_monitoring(silo, config.monitoring_address))
-        await resources.enter_async_context(serve_admin(silo))
+        listeners = await resources.enter_async_context(AsyncExitStack())
+        socket_owner = SocketOwner(
+            config.admin_socket,
+            lambda: listeners.enter_async_context(serve_admin(silo)),
+            lock.has_other_holder,
+            lambda: silo.store.writer.boot != NO_BOOT,
+        )
+        await socket_owner.review_path()
+        lock.acquire()  # A command that finds no holder has stored its change before this.
+        resources.callback(asyncio.create_task(socket_owner.review_forever()).cancel)
         log_event("silo_started", member=config.member)
         await _serve_until_damaged(silo, stop)
 

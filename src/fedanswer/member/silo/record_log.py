@@ -110,6 +110,9 @@ class RecordLog:
             self._open_file()
         records = [HEADER.pack(MAGIC, len(p), zlib.crc32(p)) + p for p in payloads]
         self._write_content(b"".join([self._tail, *records]))
+        if not os.fstat(self._descriptor).st_nlink:  # It was deleted, or moved to another volume.
+            self._open_file()
+            self._write_content(b"".join(records))
 
     def _write_content(self, content: bytes) -> None:
         size = len(content) + -len(content) % BLOCK_BYTES
@@ -131,6 +134,7 @@ class RecordLog:
         self._close_file()
         if self._is_closed:
             raise OSError(errno.EBADF, "The log is closed")
+        create_directory(self._directory, 0o700)
         path = self._directory / format_file_name(time.time())
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_DSYNC, PRIVATE_MODE)
         with suppress(OSError):  # O_DSYNC alone is as durable, where O_DIRECT is not supported.

@@ -1,5 +1,6 @@
 """The member's record of who asked, why, which documents were found, and for which measurement."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
@@ -81,6 +82,18 @@ def decode_record(payload: bytes) -> ReleaseRecord:
     return ReleaseRecord(**header, batch_key=b"", findings=findings, waived_indexes=b"")
 
 
+def _read_copy(path: Path, anchor: LogAnchor) -> tuple[str, list[bytes]]:
+    """Return what is wrong with a copy of the file of `anchor`, if anything, and its records."""
+    payloads = list(parse_records(path.read_bytes()))
+    intact = list(filter(None, payloads))
+    if len(intact) < anchor.record_count:
+        return f"has {len(intact)} of record_count={anchor.record_count} records", intact
+    if None in payloads:
+        return "has damaged records", intact
+    actual = extend_anchor(create_empty_anchor(anchor.file_name), intact[: anchor.record_count])
+    return "" if actual == anchor else "was altered", intact
+
+
 def read_releases(
     directory: Path,
     start_s: float,
@@ -89,20 +102,18 @@ def read_releases(
     archive_directories: Iterable[Path] = (),
 ) -> Iterator[Release]:
     """Yield every intact release in the half-open interval, then raise if any can be missing."""
-    directories = (*archive_directories, directory)
-    paths = {path.name: path for each in directories for path in list_log_files(each)}
+    paths = defaultdict[str, list[Path]](list)
+    for each in (directory, *archive_directories):
+        for path in list_log_files(each):
+            paths[path.name].append(path)
     expected = {a.file_name: a for a in sorted(anchors) if a.start_s < end_s and start_s <= a.end_s}
     problems = dict.fromkeys(expected.keys() - paths.keys(), "is missing")
-    for name, path in sorted(paths.items()):
-        payloads = list(parse_records(path.read_bytes()))
-        intact, empty_anchor = list(filter(None, payloads)), create_empty_anchor(name)
-        anchor = expected.get(name, empty_anchor)
-        if len(intact) < anchor.record_count:
-            problems[name] = f"has {len(intact)} of record_count={anchor.record_count} records"
-        elif None in payloads:
-            problems[name] = "has damaged records"
-        elif extend_anchor(empty_anchor, intact[: anchor.record_count]) != anchor:
-            problems[name] = "was altered"
+    for name, copy_paths in sorted(paths.items()):
+        anchor = expected.get(name) or create_empty_anchor(name)
+        copies = (_read_copy(path, anchor) for path in copy_paths)
+        problem, intact = max(copies, key=lambda copy: (len(copy[1]), not copy[0]))
+        if problem:
+            problems[name] = problem
         for payload in intact:
             if start_s <= (record := decode_record(payload)).timestamp_s < end_s:
                 yield from _expand_record(record)

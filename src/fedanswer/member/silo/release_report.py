@@ -10,19 +10,31 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.fence_check import is_latest_boot
 from fedanswer.member.silo.finding_references import resolve_finding_references
 from fedanswer.member.silo.ledger import LogAnchor
 from fedanswer.member.silo.ledger_files import create_codec, read_local_ledger
 from fedanswer.member.silo.release_log import Release, read_releases
 
 
-def _read_anchors(config: SiloConfig) -> list[LogAnchor] | None:
-    """Ask the silo, or else read the local ledger. Return None if that is incomplete."""
+def _read_anchors(config: SiloConfig) -> tuple[list[LogAnchor], str]:
+    """Ask the silo, or else read the local ledger. Also return why anchors may be missing."""
     with suppress(FedanswerError):
-        return SiloAdmin(config).get_log_anchors()
+        return SiloAdmin(config).get_log_anchors(), ""
     codec = create_codec(PrivateKeys.read(config.key_file))
     state, is_complete = read_local_ledger(config.ledger_directory, config.trust_directory, codec)
-    return state.get_entries(LogAnchor) if is_complete else None
+    anchors = state.get_entries(LogAnchor)
+    if not is_complete:
+        return anchors, "The local ledger is incomplete, so rows may be missing. Start the silo"
+    try:
+        if is_latest_boot(config):
+            return anchors, ""
+    except FedanswerError as error:
+        return anchors, f"The stores cannot confirm that no standby has released since: {error}"
+    return (
+        anchors,
+        "A later silo has started, so rows may be missing. Export the log on its machine",
+    )
 
 
 def _require_known_document(config: SiloConfig, document: str, references: set[str]) -> None:
@@ -56,14 +68,13 @@ def report_releases(
         document = document.encode(errors="replace").decode()
         references = {document.lower(), create_reference_function(key)(document).hex()}
         references = set(resolve_finding_references(config.release_log_directory, list(references)))
-    anchors, is_empty = _read_anchors(config), True
+    (anchors, doubt), is_empty = _read_anchors(config), True
     directory = config.release_log_directory
-    for release in read_releases(directory, start_s, end_s, anchors or (), archive_directories):
+    for release in read_releases(directory, start_s, end_s, anchors, archive_directories):
         if document is None or references.intersection(release.findings + release.skipped):
             is_empty = False
             yield release
-    if anchors is None:
-        message = "The local ledger is incomplete, so rows may be missing. Start the silo"
-        raise FedanswerError("unverified_release_log", message)
+    if doubt:
+        raise FedanswerError("unverified_release_log", doubt)
     if is_empty and document is not None:
         _require_known_document(config, document, references)

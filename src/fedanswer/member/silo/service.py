@@ -5,25 +5,24 @@ import os
 import random
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from functools import partial
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from fedanswer.common.crypto.symmetric import KEY_BYTES
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error, log_event
-from fedanswer.common.network.links import Network, OpenTunnel
+from fedanswer.common.network.links import Network
 from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.operations import FencedError
-from fedanswer.member.client.proxy import open_proxy_tunnel
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.aggregator_links import AggregatorLinks
 from fedanswer.member.silo.budgets import Budgets
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.connections import Connections
-from fedanswer.member.silo.durable_ledger import DurableLedger
+from fedanswer.member.silo.connections import Connections, create_tunnel_opener
+from fedanswer.member.silo.controls import Controls
+from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S, DurableLedger
 from fedanswer.member.silo.gate import TICK_INTERVAL_S, Gate
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.inline_budget import InlineBudget
@@ -36,11 +35,15 @@ from fedanswer.member.silo.release_log import read_last_records
 from fedanswer.member.silo.releasing import Releaser
 from fedanswer.member.silo.retraction_groups import RetractionGroups
 from fedanswer.member.silo.retraction_replay import RetractionReplayer
+from fedanswer.member.silo.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
 
 MAINTENANCE_INTERVAL_S = 3.0
 # Every silo's upkeep reaches every store, so a larger roster stretches and staggers it.
 MAX_UNSTRETCHED_MEMBERS = 600
+LEASE_INTERVAL_COUNT = 4  # A lease lasts this many maintenance intervals.
+LEASE_RETRY_DELAY_S = 0.1
+CONTROLS_POLL_INTERVAL_S = 0.5
 SCRUB_INTERVAL_S = 6 * 3600.0
 TOP_UP_RETRY_DELAY_S = 1.0
 NEW_ACCOUNT_INTERVAL_S = 3.0
@@ -50,18 +53,12 @@ FINAL_APPEND_TIMEOUT_S = 2.0
 LOCAL_APPEND_TIMEOUT_S = 0.1
 
 
-def _create_tunnel_opener(config: SiloConfig) -> OpenTunnel | None:
-    if config.uses_websocket:
-        from fedanswer.member.silo.tunnels import WebSocketTunnels  # Others need no aiohttp.
-
-        return WebSocketTunnels(config.coordinators, config.https_proxy).open_tunnel
-    return partial(open_proxy_tunnel, config.https_proxy) if config.https_proxy else None
-
-
 class Silo:
     """Create it, and call its methods, on the event loop."""
 
-    def __init__(self, config: SiloConfig, identity: Identity, collection: Collection) -> None:
+    def __init__(
+        self, config: SiloConfig, identity: Identity, collection: Collection, start: ProcessStart
+    ) -> None:
         chain = identity.chain
         self.config = config
         self.identity = identity
@@ -76,9 +73,12 @@ class Silo:
         self.release_log = ChainedLog(config.release_log_directory)
         self._stored_anchors: set[LogAnchor] = set()
         self._controls_lock = asyncio.Lock()
-        self.store = StoreClient(
-            chain.current.store_slot_count, os.urandom(KEY_BYTES), config.member
-        )
+        self._controls = Controls()  # Those in effect, which outlast the loss of their file.
+        self._controls_changed = asyncio.Event()
+        self._start = start
+        start.own_boot_keys.add(boot_key := os.urandom(KEY_BYTES))
+        self.store = StoreClient(chain.current.store_slot_count, boot_key, config.member)
+        self.store.writer.check_fence = start.check_fence
         self.ledger = DurableLedger(config.ledger_directory, self.trust, identity.keys, self.store)
         self._retraction_groups = RetractionGroups(self.ledger, collection)
         self._replayer = RetractionReplayer(self.ledger, collection)
@@ -94,7 +94,7 @@ class Silo:
             self._review_quota,
         )
         self.aggregators = AggregatorLinks(identity, self.releaser, self._trust_changed.set)
-        self._network = Network(identity, _create_tunnel_opener(config))
+        self._network = Network(identity, create_tunnel_opener(config))
         self.connections = Connections(
             config, self._network, {"store": self.store, "aggregator": self.aggregators}
         )
@@ -102,10 +102,17 @@ class Silo:
 
     async def serve_until(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Raises FencedError if a standby takes over."""
+        stamp = self.trust.get_controls_stamp()
+        self._load_controls()
         self._apply_controls()
         coroutines = (
             stop.wait(),
-            self.connections.poll_coordinators(),
+            self.connections.poll_coordinators(
+                lambda: self._controls.create_veto_list(self.config.member)
+            ),
+            self._poll_controls(stamp),
+            self._store_control_changes(),
+            self._renew_lease(),
             self._recover_and_top_up(),
             self._record_new_accounts(),
             self._store_trust_changes(),
@@ -146,19 +153,25 @@ class Silo:
         Raises RefusalError if they are only in effect. A recovering silo appends them later.
         """
         is_ledger_open = self.ledger.recovered.is_set()
+        self._load_controls()
         self._apply_controls(defers_vetoes=is_ledger_open)
         await self.releaser.wait_for_releases()
-        if is_ledger_open:
-            async with self._controls_lock:
-                try:
-                    with self.trust.edit_controls() as controls:
-                        state = self.ledger.session.state
-                        entries = merge_controls(controls, state, self.config.member)
-                    await self.ledger.append_entries(entries)
-                finally:
-                    self._apply_controls()
+        async with self._controls_lock:
+            try:
+                with self._edit_controls() as controls:
+                    if not is_ledger_open:
+                        return
+                    state = self.ledger.session.state
+                    entries = merge_controls(controls, state, self.config.member)
+                self._apply_controls(defers_vetoes=True)
+                await self.ledger.append_entries(entries)
+                with self._edit_controls() as confirmed:
+                    confirmed.confirm_changes(controls.pending)
+            finally:
+                self._apply_controls()
 
     async def read_log_anchors(self) -> list[LogAnchor]:
+        await self.ledger.confirm_fence(APPEND_TIMEOUT_S)
         state = await self.ledger.read_history()
         return [*state.get_entries(LogAnchor), *self.release_log.get_anchors()]
 
@@ -166,9 +179,65 @@ class Silo:
         is_ready = self.recovered.is_set() and self.imports.is_complete and not self.is_stopping
         self.gate.is_recovering = not is_ready
 
+    def _load_controls(self) -> None:
+        controls = self.trust.read_controls()
+        controls.restore_from(self._controls)
+        self._controls = controls
+
+    @contextmanager
+    def _edit_controls(self) -> Iterator[Controls]:
+        with self.trust.edit_controls() as controls:
+            controls.restore_from(self._controls)
+            yield controls
+            self._controls = controls
+
+    async def _poll_controls(self, stamp: object) -> None:
+        """Obey a change whose command did not reach this process, and replace a deleted file."""
+        while True:
+            await asyncio.sleep(CONTROLS_POLL_INTERVAL_S)
+            if stamp != (stamp := self.trust.get_controls_stamp()):
+                try:
+                    self._load_controls()
+                except FedanswerError as error:
+                    log_error("controls_unreadable", error)
+                else:
+                    self._apply_controls(defers_vetoes=self.ledger.recovered.is_set())
+                    self._controls_changed.set()
+
+    async def _store_control_changes(self) -> None:
+        while await self._controls_changed.wait():
+            self._controls_changed.clear()
+            try:
+                await self.reload_controls()
+            except FencedError:
+                raise
+            except (FedanswerError, OSError) as error:  # The next lease repeats it.
+                log_error("controls_not_stored", error)
+                self._apply_controls()
+
+    async def _renew_lease(self) -> None:
+        """A silo that the stores do not hear may be superseded, and cannot anchor its log."""
+        await self.recovered.wait()
+        while True:
+            started_at_s = time.monotonic()
+            interval_s = self._stretch_interval(MAINTENANCE_INTERVAL_S)
+            try:
+                await self.ledger.confirm_fence(interval_s)
+            except RefusalError:
+                await asyncio.sleep(LEASE_RETRY_DELAY_S)
+                continue
+            self._extend_lease(started_at_s)
+            if self._controls.pending:
+                self._controls_changed.set()
+            await asyncio.sleep(interval_s)
+
+    def _extend_lease(self, confirmed_at_s: float) -> None:
+        duration_s = LEASE_INTERVAL_COUNT * self._stretch_interval(MAINTENANCE_INTERVAL_S)
+        self.gate.lease_end_s = confirmed_at_s + duration_s
+
     def _apply_controls(self, defers_vetoes: bool = False) -> None:
         """A new veto may close the store links. While it is deferred, it acts as a pause."""
-        controls = self.trust.read_controls()
+        controls = self._controls
         vetoes = controls.vetoed_measurements
         deferred = vetoes - self.identity.vetoed_measurements if defers_vetoes else set()
         self.gate.is_paused = controls.is_paused or bool(deferred)
@@ -179,7 +248,7 @@ class Silo:
         self.aggregators.add_revocations(controls.revocations)
 
     async def _recover_and_top_up(self) -> None:
-        recovery = asyncio.create_task(self.ledger.recover_state())
+        recovery = asyncio.create_task(self.ledger.recover_state(self._start.started_at_s))
         try:
             await self._replayer.follow_download(recovery)
         finally:
@@ -204,6 +273,7 @@ class Silo:
         await self._commit_top_up()
         with suppress(RefusalError):  # The append continues in the background.
             await self.reload_controls()
+        self._extend_lease(time.monotonic())
         self.recovered.set()
         self.review_gate()
         self.aggregators.announce_boot(boot)
@@ -266,7 +336,7 @@ class Silo:
                 if keys := activate_next_keys(self.config, self.identity.chain.current):
                     self.identity.keys = keys
                     self._apply_controls()
-            except OSError as error:
+            except (FedanswerError, OSError) as error:
                 log_error("trust_write_failed", error)
                 self._trust_changed.set()
                 await asyncio.sleep(TRUST_RETRY_DELAY_S)

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import time
 
 from fedanswer.member.silo.admin.messages import (
     MAX_OUTDATED_IMPORTS,
@@ -54,6 +55,11 @@ def get_state(silo: Silo) -> tuple[SiloState, str]:
     if silo.gate.is_limit_below_minimum:
         minimum = silo.identity.chain.current.minimum_daily_limit
         return "paused", f"a daily_limit of at least minimum_daily_limit={minimum}"
+    if time.monotonic() > silo.gate.lease_end_s:
+        return (
+            "recovering",
+            f"a majority of stores (connected_slots={sorted(silo.store.connected_slots)})",
+        )
     if not silo.aggregators.measurements:
         return "recovering", "a verified aggregator"
     if silo.gate.awaits_import:

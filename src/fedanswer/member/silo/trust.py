@@ -6,9 +6,8 @@ silo merges them with those in its ledger, which a standby shares.
 
 import copy
 import threading
-import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -18,74 +17,25 @@ import msgspec
 from fedanswer.common.config import create_directory, read_json, write_file, write_json
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, ProtocolError, UsageError, VerificationError
-from fedanswer.common.protocol.policy import Measurement, PolicyChain, SignedPolicy
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.common.protocol.signatures import Signed
-from fedanswer.common.replication.streams import FIRST_KEY, RecordKey
-from fedanswer.member.silo.ledger import Control
-
-# Names of Controls. Every other is named after a measurement.
-PAUSE = "pause"
-AWAIT_IMPORT = "await-import"  # Set from a silo's creation until its first import is complete.
-BLOCK_PREFIX = "block/"  # Followed by a member's name.
-
-_FLAG_FIELDS = {PAUSE: "is_paused", AWAIT_IMPORT: "awaits_import"}
+from fedanswer.common.replication.messages import NO_BOOT
+from fedanswer.common.replication.streams import FIRST_KEY, RecordKey, get_ledger_boot
+from fedanswer.member.silo.controls import AWAIT_IMPORT as AWAIT_IMPORT
+from fedanswer.member.silo.controls import Controls
 
 
-class _CheckedFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    """Version 1 had no `checksum`."""
+class _LedgerMark(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """The key after the last ledger record that this machine has reported as durable."""
 
     format_version: Literal[1, 2] = 2
     checksum: int | None = None
-
-
-FileType = TypeVar("FileType", bound=_CheckedFile)
-
-
-class _LedgerMark(_CheckedFile):
-    """The key after the last ledger record that this machine has reported as durable."""
-
     end: RecordKey
 
 
-class Controls(_CheckedFile):
-    """`revocations` holds those of all members. `versions` is by the name of each Control."""
-
-    is_paused: bool = False
-    vetoed_measurements: set[Measurement] = set()
-    revocations: set[Signed] = set()
-    versions: dict[str, int] = {}
-    blocked_members: set[str] = set()
-    awaits_import: bool = False
-
-    def change_control(self, name: str, is_set: bool) -> None:
-        """The clock orders this change after those of other machines that are not known here."""
-        version = max(time.time_ns(), self.versions.get(name, 0) + 1)
-        self.merge_entries([Control(name, version, is_set)])
-
-    def merge_entries(self, entries: Iterable[Control]) -> None:
-        for entry in entries:
-            if entry > self._get_entry(entry.name):
-                self.versions[entry.name] = entry.version
-                if entry.name in _FLAG_FIELDS:
-                    setattr(self, _FLAG_FIELDS[entry.name], entry.is_set)
-                else:
-                    values, value = self._locate_control(entry.name)
-                    (values.add if entry.is_set else values.discard)(value)
-
-    def list_entries(self) -> list[Control]:
-        return list(
-            map(self._get_entry, sorted({PAUSE, *self.versions, *self.vetoed_measurements}))
-        )
-
-    def _locate_control(self, name: str) -> tuple[set[str], str]:
-        """Return the set that holds a block or a veto, and its element."""
-        values = self.blocked_members if name.startswith(BLOCK_PREFIX) else self.vetoed_measurements
-        return values, name.removeprefix(BLOCK_PREFIX)
-
-    def _get_entry(self, name: str) -> Control:
-        values, value = self._locate_control(name)
-        is_set = getattr(self, _FLAG_FIELDS[name]) if name in _FLAG_FIELDS else value in values
-        return Control(name, self.versions.get(name, 0), is_set)
+# Version 1 of each had no `checksum`.
+FileType = TypeVar("FileType", bound=_LedgerMark | Controls)
 
 
 def _compute_checksum(content: dict[str, object]) -> int:
@@ -110,8 +60,8 @@ def _read_checked_file(path: Path, file_type: type[FileType]) -> FileType | None
     raise FedanswerError("corrupt_trust_file", f"{cause}. {remedy}")
 
 
-def _write_checked_file(path: Path, value: _CheckedFile) -> None:
-    content = msgspec.to_builtins(value) | {"format_version": 2}
+def _write_checked_file(path: Path, value: _LedgerMark | Controls, format_version: int) -> None:
+    content = msgspec.to_builtins(value) | {"format_version": format_version}
     write_json(path, content | {"checksum": _compute_checksum(content)})
 
 
@@ -124,6 +74,7 @@ class TrustDirectory:
         self._controls_path = directory / "controls.json"
         self._mark_path = directory / "ledger-mark.json"
         self._store_loss_path = directory / "store-loss"
+        self._fence_path = directory / "fence.json"
         self._mark_lock = threading.Lock()
         self._requested_mark = FIRST_KEY
 
@@ -150,6 +101,14 @@ class TrustDirectory:
     def read_controls(self) -> Controls:
         return _read_checked_file(self._controls_path, Controls) or Controls()
 
+    def get_controls_stamp(self) -> object:
+        """Return a value that changes whenever the stored controls do."""
+        try:
+            status = self._controls_path.stat()
+        except OSError:
+            return None
+        return status.st_ino, status.st_ctime_ns, status.st_size
+
     @contextmanager
     def edit_controls(self) -> Iterator[Controls]:
         """Yield the stored controls, and store the caller's changes durably."""
@@ -158,7 +117,7 @@ class TrustDirectory:
             stored_controls = copy.deepcopy(controls)
             yield controls
             if controls.checksum is None or controls != stored_controls:
-                _write_checked_file(self._controls_path, controls)
+                _write_checked_file(self._controls_path, controls, Controls().format_version)
 
     def set_control(self, name: str, is_set: bool) -> None:
         with self.edit_controls() as controls:
@@ -172,13 +131,27 @@ class TrustDirectory:
         mark = _read_checked_file(self._mark_path, _LedgerMark)
         return mark.end if mark else None
 
+    def read_marked_boot(self) -> Boot:
+        """Return the last boot on this machine that wrote to the ledger."""
+        mark = self.read_mark()
+        return get_ledger_boot(mark.stream) if mark else NO_BOOT
+
+    def record_fence(self, fence: Boot) -> None:
+        write_json(self._fence_path, fence)
+
+    @property
+    def is_superseded(self) -> bool:
+        """Whether the last boot here ended because another machine took over."""
+        has_fence = self._fence_path.exists()
+        return has_fence and read_json(self._fence_path, Boot) > self.read_marked_boot()
+
     def write_mark(self, mark: RecordKey) -> None:
         """Raise the high-water mark to at least `mark`. Concurrent calls share one write."""
         with self._mark_lock:
             self._requested_mark = max(self._requested_mark, mark)
         with self._lock_files():
             if (self.read_mark() or FIRST_KEY) < mark:
-                _write_checked_file(self._mark_path, _LedgerMark(self._requested_mark))
+                _write_checked_file(self._mark_path, _LedgerMark(end=self._requested_mark), 2)
 
     @property
     def has_store_loss(self) -> bool:

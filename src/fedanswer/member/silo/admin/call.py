@@ -45,6 +45,9 @@ class Call:
     @_report_socket_errors()
     def receive_result(self, result_type: type[T]) -> T:
         response = decode_message(receive_frame(self._connection), Response)
+        if response.error_code == "malformed_message" and str(Request) in response.error_message:
+            message = "The running silo is of another release; use that release's `fedanswer`"
+            raise FedanswerError("wrong_release", message)
         if response.error_code:
             raise FedanswerError(response.error_code, response.error_message)
         return decode_message(response.result, result_type)

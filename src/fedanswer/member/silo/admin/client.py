@@ -31,11 +31,13 @@ from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.batching import create_batches
 from fedanswer.member.silo.admin.call import open_call
+from fedanswer.member.silo.admin.control_changes import edit_controls, notify_silo
 from fedanswer.member.silo.admin.feed import Feed
 from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.controls import AWAIT_IMPORT, BLOCK_PREFIX, PAUSE
 from fedanswer.member.silo.ledger import LogAnchor
-from fedanswer.member.silo.trust import AWAIT_IMPORT, BLOCK_PREFIX, PAUSE, TrustDirectory
+from fedanswer.member.silo.trust import TrustDirectory
 
 if TYPE_CHECKING:
     from fedanswer.importers import ImportOptions, RejectedRow
@@ -215,39 +217,37 @@ class SiloAdmin:
 
     def set_paused(self, is_paused: bool) -> None:
         """Stop or resume all releases. Answers list a paused silo as missed."""
-        self._trust.set_control(PAUSE, is_paused)
-        self._reload_controls()
+        self._change_control(PAUSE, is_paused)
 
     def accept_empty_collection(self) -> None:
         """Let a new silo contribute without any document. A first import does the same."""
-        self._trust.set_control(AWAIT_IMPORT, False)
-        self._reload_controls()
+        self._change_control(AWAIT_IMPORT, False)
 
     def set_veto(self, measurement: str, is_vetoed: bool = True) -> None:
         """Refuse, or accept again, enclaves with `measurement`, whatever the policy approves."""
         [name] = _convert_strings("measurement", [measurement.lower()], Measurement)
-        self._trust.set_control(name, is_vetoed)
-        self._reload_controls()
+        self._change_control(name, is_vetoed)
 
     def set_block(self, member: str, is_blocked: bool = True) -> None:
         """Stop, or resume, answering `member`. Its answers list this silo as `blocked`."""
         roster = self._trust.read_chain(self.config.get_service_id()).current.members_by_name
         if is_blocked and (member not in roster or member == self.member):
             raise UsageError("unknown_silo", f"{member=} is not another member of the roster")
-        self._trust.set_control(BLOCK_PREFIX + member, is_blocked)
-        self._reload_controls()
+        self._change_control(BLOCK_PREFIX + member, is_blocked)
 
     def add_revocation(self, revocation: Signed) -> int:
         """Store a member-signed Revocation, and return how many aggregators it was sent to."""
-        with self._trust.edit_controls() as controls:
-            stored = {decode_message(each.body, Revocation) for each in controls.revocations}
-            if sum(each.member == self.member for each in stored) >= MAX_REVOCATIONS_PER_MEMBER:
+        with edit_controls(self.config) as controls:
+            subjects = {each.subject for each in controls.list_revocations().values()}
+            subjects.add(decode_message(revocation.body, Revocation).subject)
+            if sum(member == self.member for member, _ in subjects) > MAX_REVOCATIONS_PER_MEMBER:
                 message = (
                     f"Nothing was revoked: this member has reached {MAX_REVOCATIONS_PER_MEMBER=}"
                 )
                 raise FedanswerError("invalid_request", message)
             controls.revocations.add(revocation)
-        return self._reload_controls()
+            controls.discard_replaced_revocations()
+        return notify_silo(self.config, self._timeout_s)
 
     def _send_documents(
         self,
@@ -290,13 +290,13 @@ class SiloAdmin:
         report_results()
         return ImportCounts(*map(sum, zip(*totals, strict=True)))
 
-    def _reload_controls(self) -> int:
-        try:
-            return self._send_command(messages.ReloadControls(), int)
-        except FedanswerError as error:
-            if error.code == "silo_not_running":  # A silo reads the controls after it listens.
-                return 0
-            raise
+    def _change_control(self, name: str, is_set: bool) -> None:
+        with edit_controls(self.config) as controls:
+            controls.change_control(name, is_set)
+        notify_silo(self.config, self._timeout_s)
+        if not is_set and self._trust.read_controls().is_set(name):
+            message = f"The silo had a later {name!r} than this command saw. Repeat it to lift that"
+            raise FedanswerError("unavailable", message)
 
     def _send_command(self, command: Any, result_type: type[T], has_timeout: bool = True) -> T:
         with open_call(self.config, command, self._timeout_s if has_timeout else None) as call:

@@ -107,7 +107,7 @@ class Request(msgspec.Struct, frozen=True):
         | Compact
         | Backup
     )
-    protocol_version: Literal[2] = 2
+    protocol_version: Literal[3] = 3  # Each release that reads or marks files anew raises it.
 
 
 class Response(msgspec.Struct, frozen=True):

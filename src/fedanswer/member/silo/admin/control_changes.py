@@ -1,0 +1,72 @@
+"""A command's change of the controls. It succeeds only if the silo that runs here obeys it."""
+
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.member.silo.admin import messages
+from fedanswer.member.silo.admin.call import open_call
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.controls import Controls
+from fedanswer.member.silo.locks import ServingLock
+from fedanswer.member.silo.trust import TrustDirectory
+
+RECONNECT_INTERVAL_S = 0.1
+RECONNECT_TIMEOUT_S = 10.0
+RELEASE_CHECK_TIMEOUT_S = 5.0
+
+
+def is_silo_running(config: SiloConfig) -> bool:
+    if not config.trust_directory.is_dir():
+        return False
+    with closing(ServingLock(config.trust_directory)) as lock:
+        return lock.has_other_holder()
+
+
+def _reload_controls(config: SiloConfig, timeout_s: float) -> int:
+    with open_call(config, messages.ReloadControls(), timeout_s) as call:
+        return call.receive_result(int)
+
+
+@contextmanager
+def edit_controls(config: SiloConfig) -> Iterator[Controls]:
+    """Edit the stored controls, unless a silo of another release, which cannot read them, runs."""
+    if not is_silo_running(config):
+        try:
+            _reload_controls(config, RELEASE_CHECK_TIMEOUT_S)
+        except FedanswerError as error:
+            if error.code == "wrong_release":
+                raise
+    with TrustDirectory(config.trust_directory).edit_controls() as controls:
+        yield controls
+
+
+def notify_silo(config: SiloConfig, timeout_s: float) -> int:
+    """Have the silo apply the stored controls, and return its number of aggregators.
+
+    A silo takes its ServingLock before it reads the controls, so a stopped one needs no notice.
+    """
+    deadline_s = time.monotonic() + min(timeout_s, RECONNECT_TIMEOUT_S)
+    while True:
+        try:
+            return _reload_controls(config, timeout_s)
+        except FedanswerError as error:
+            if error.code != "silo_not_running":
+                raise
+        if not is_silo_running(config):
+            break
+        if time.monotonic() >= deadline_s:
+            message = (
+                "The change is stored, but the running silo does not listen on "
+                f"admin_socket={config.admin_socket}, and may not obey it. Restart the silo"
+            )
+            raise FedanswerError("unavailable", message)
+        time.sleep(RECONNECT_INTERVAL_S)
+    if TrustDirectory(config.trust_directory).is_superseded:
+        message = (
+            "The change is stored here, but the silo of another machine has taken over and does "
+            "not know it. Repeat the command there"
+        )
+        raise FedanswerError("fenced", message)
+    return 0

@@ -1,0 +1,73 @@
+"""Keeps the path of the administration socket with the silo that serves."""
+
+import asyncio
+import os
+import socket
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+
+from fedanswer.common.directories import shorten_socket_path
+from fedanswer.common.logs import log_error
+
+REVIEW_INTERVAL_S = 0.1
+RETRY_DELAY_S = 5.0
+
+
+def _has_listener(path: Path) -> bool:
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.setblocking(False)
+        try:
+            with shorten_socket_path(path) as address:
+                connection.connect(address)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)  # The listener's backlog is full.
+    return True
+
+
+def _identify_file(path: Path) -> tuple[int, int] | None:
+    with suppress(OSError):
+        status = os.lstat(path)
+        return status.st_dev, status.st_ino
+    return None
+
+
+class SocketOwner:
+    """Calls `listen` whenever this silo should take `path`, which it may have lost.
+
+    A standby on the same machine leaves the path to the serving silo until it has taken over.
+    """
+
+    def __init__(
+        self,
+        path: Path,
+        listen: Callable[[], Awaitable[None]],
+        has_other_silo: Callable[[], bool],
+        has_taken_over: Callable[[], bool],
+    ) -> None:
+        self._path = path
+        self._listen = listen
+        self._has_other_silo = has_other_silo
+        self._has_taken_over = has_taken_over
+        self._own_file: tuple[int, int] | None = None
+        self._has_held_since_takeover = False
+
+    async def review_path(self) -> None:
+        has_taken_over = self._has_taken_over()
+        if self._own_file is None or _identify_file(self._path) != self._own_file:
+            is_due = has_taken_over and not (
+                self._has_held_since_takeover and _has_listener(self._path)
+            )
+            if is_due or not self._has_other_silo():
+                await self._listen()
+                self._own_file = _identify_file(self._path)
+        self._has_held_since_takeover = has_taken_over
+
+    async def review_forever(self) -> None:
+        while True:
+            await asyncio.sleep(REVIEW_INTERVAL_S)
+            try:
+                await self.review_path()
+            except OSError as error:
+                log_error("admin_socket_failed", error)
+                await asyncio.sleep(RETRY_DELAY_S)
