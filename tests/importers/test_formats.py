@@ -134,7 +134,13 @@ def test_text_file_loses_no_sentence_above_a_table_silently(read_file):
     note = "He sent these wires in May.\n\nDate\tType\t{}\n4 May\twire\t71100050"
     [document], rejections = read_file("a.txt", note.format("Account"))
     assert (document.text, rejections) == (note.format("Account"), [])
-    assert read_file("a.txt", note.format("Notes"))[1][0].code == "ambiguous_layout"
+    documents, rejections = read_file(
+        "a.txt", note.format("Notes").replace("Type", "Kind").replace("4 May", "2026-05-04")
+    )
+    assert ([each.text for each in documents], rejections) == (
+        ["71100050", "He sent these wires in May."],
+        [],
+    )
 
 
 def test_text_file_keeps_the_markings_of_its_rows(read_file):

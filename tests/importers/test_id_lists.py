@@ -75,3 +75,28 @@ def test_filtered_workbook_retracts_nothing(tmp_path):
     workbook.save(path := tmp_path / "ids.xlsx")
     with expect_error("hidden_cells"):
         read_id_list(path, STORED_IDS.intersection)
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("ids.txt", "Document ID\nCASE-1, CASE-2, CASE-3\n"),
+        ("ids.txt", "".join(f"OTHER-{n}\n" for n in range(1501)) + "CASE-1,CASE-2\nCASE-3\n"),
+        ("ids.txt", "CASE-1\nCASE-2 CASE-3\n"),
+        ("ids.csv", "Requested,Reason,Document ID\n2026-03-14,error,CASE-1\nCASE-2\n"),
+        ("ids.csv", "Note ID,Call ID\nCASE-1,\n,CASE-2\n"),
+        ("ids.csv", "By,Remark,Document ID\nAnn Lee,,CASE-1\nLee, Ann,,CASE-2\n"),
+        ("ids.csv", "Document ID,Remark\nCASE-1,and also CASE-2\n"),
+        ("ids.json", '[{"note_id": "CASE-1"}, {"call_id": "CASE-2"}]'),
+        ("ids.json", '["CASE-1", ["CASE-2", "CASE-3"]]'),
+    ],
+    ids=lambda value: value[:30],
+)
+def test_list_with_a_stored_id_outside_its_ids_is_refused(tmp_path, name, content):
+    with expect_error("ambiguous_column"):
+        read_content(tmp_path, content, name)
+
+
+def test_remark_may_repeat_a_listed_id_or_hold_a_count(tmp_path):
+    content = "ID,Remark\nCASE-1,1 duplicate\nCASE-2,Same as CASE-1\n"
+    assert read_content(tmp_path, content) == IDS[:2]

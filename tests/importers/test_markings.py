@@ -167,14 +167,14 @@ def test_line_of_a_quoted_cell_is_no_legend(read_file):
     assert list(map(get_marking, documents)) == [UNMARKED, UNMARKED]
 
 
-def test_legend_in_a_pipe_stops_the_import():
+def test_legend_in_a_pipe_marks_the_rows_above_it():
     read_descriptor, write_descriptor = os.pipe()
     with os.fdopen(read_descriptor):
         with os.fdopen(write_descriptor, "w") as writer:
             writer.write(write_csv(ROWS_WITH_LEGEND[:5]))
         options = ImportOptions(file_format="csv")
-        document, rejection = read_documents([f"/dev/fd/{read_descriptor}"], options)
-    assert (document.id, rejection.row, rejection.code) == ("1", None, "ambiguous_layout")
+        documents = list(read_documents([f"/dev/fd/{read_descriptor}"], options))
+    assert list(map(get_marking, documents)) == [RESTRICTED] * 3
 
 
 def test_marked_rows_of_an_attached_table_are_apart_from_the_others(read_file):
@@ -187,7 +187,8 @@ def test_marked_rows_of_an_attached_table_are_apart_from_the_others(read_file):
 
 @pytest.mark.parametrize(("name", "expected"), [("SARs", SAR), ("Privileged", RESTRICTED)])
 def test_no_option_removes_the_reported_marking_of_a_path(tmp_path, name, expected):
-    (path := tmp_path / "a.zip").write_bytes(create_zip({f"{name}/a.csv": CSV, "b.csv": CSV}))
+    files = {f"{name}/a.csv": CSV, "b.csv": write_csv([ROWS[0], ["2", TEXT]])}
+    (path := tmp_path / "a.zip").write_bytes(create_zip(files))
     column_map, notices = (("type", ""), ("is_restricted", "")), []
     options = ImportOptions(default_type="case_note", column_map=column_map)
     documents = read_documents([path], options, report_notice=notices.append)

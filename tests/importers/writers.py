@@ -10,6 +10,7 @@ import docx
 import openpyxl
 import pyarrow
 import pyarrow.parquet
+import pypdf
 from reportlab import platypus
 from reportlab.lib.styles import getSampleStyleSheet
 from reportlab.pdfgen.canvas import Canvas
@@ -124,3 +125,42 @@ def create_mail(text="Details are attached.", markup=None, attachments=(), subje
         types = () if isinstance(content, str) else ("application", "octet-stream")
         message.add_attachment(content, *types, filename=name)
     return message
+
+
+def edit_workbook(rows, edit_sheet):
+    workbook = openpyxl.load_workbook(io.BytesIO(write_xlsx(rows)))
+    edit_sheet(workbook.active)
+    return serialize(workbook.save)
+
+
+def write_text_box(rows, text):
+    """Return a workbook with a shape that shows `text`, which openpyxl cannot write."""
+    schemas = "http://schemas.openxmlformats.org"
+    with zipfile.ZipFile(io.BytesIO(write_xlsx(rows))) as archive:
+        parts = {name: archive.read(name) for name in archive.namelist()}
+    parts["xl/worksheets/_rels/sheet1.xml.rels"] = (
+        f'<Relationships xmlns="{schemas}/package/2006/relationships"><Relationship Id="rId1" '
+        f'Type="{schemas}/officeDocument/2006/relationships/drawing" '
+        'Target="../drawings/drawing1.xml"/></Relationships>'
+    )
+    parts["xl/drawings/drawing1.xml"] = (
+        f'<wsDr xmlns:a="{schemas}/drawingml/2006/main"><sp><txBody><a:p><a:r><a:t>'
+        f"{html.escape(text)}</a:t></a:r></a:p></txBody></sp></wsDr>"
+    )
+    return create_zip(parts)
+
+
+def add_stamp(content, text):
+    """Return the PDF `content` with a stamp that has `text` only in its appearance."""
+    writer = pypdf.PdfWriter(clone_from=io.BytesIO(content))
+    name, page = pypdf.generic.NameObject, writer.pages[0]
+    box = pypdf.generic.RectangleObject([0, 0, 400, 40])
+    appearance = pypdf.generic.DecodedStreamObject()
+    appearance.set_data(f"BT /F1 12 Tf 5 10 Td ({text}) Tj ET".encode())
+    appearance.update({name("/BBox"): box, name("/Resources"): page["/Resources"]})
+    appearances = pypdf.generic.DictionaryObject({name("/N"): writer._add_object(appearance)})
+    entries = {"/Subtype": name("/Stamp"), "/Rect": box, "/AP": appearances}
+    writer.add_annotation(
+        0, pypdf.generic.DictionaryObject({name(k): v for k, v in entries.items()})
+    )
+    return serialize(writer.write)

@@ -7,13 +7,8 @@ from itertools import zip_longest
 from fedanswer.importers.columns import format_cell
 from fedanswer.importers.content import convert_table
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.markings import (
-    UNMARKED,
-    Marking,
-    find_marking_columns,
-    normalize_name,
-    read_nested_marking,
-)
+from fedanswer.importers.marking_columns import find_marking_columns, read_nested_marking
+from fedanswer.importers.markings import UNMARKED, Marking
 from fedanswer.importers.source import InputError, Rows, Source, check_text_length
 from fedanswer.member.text.grids import join_paragraphs
 
@@ -25,7 +20,7 @@ def read_attached_table(
     rows: Iterable[tuple[int, Sequence[object] | InputError]],
 ) -> Rows:
     """Yield one document for the rows of each marking."""
-    columns = find_marking_columns(list(map(normalize_name, header)), ())
+    columns = find_marking_columns(header)
     tables: dict[Marking, list[list[str]]] = defaultdict(lambda: [list(map(format_cell, header))])
     length = 0
     for number, row in rows:

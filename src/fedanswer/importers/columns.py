@@ -1,21 +1,23 @@
 """Decide which columns or JSON keys hold a document's fields."""
 
+import math
 from collections.abc import Sequence
 from itertools import chain
 from typing import NamedTuple
 
-from fedanswer.importers.markings import (
+from fedanswer.importers.marking_columns import (
     MarkingColumns,
     find_marking_columns,
-    normalize_name,
     read_nested_marking,
 )
+from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.parties import PARTY_FIELDS, format_party
 from fedanswer.importers.source import InputError
 from fedanswer.member.text.grids import CellKind, classify_cell, format_record, has_heading_words
 
-CASE_ID_NAMES = ("caseid", "casenumber", "caseno")
+# The values of these columns may recur with other records.
+SHARED_ID_NAMES = ("caseid", "casenumber", "caseno", "jobname")
 # Field -> groups of normalized column names, by descending priority.
 _NAME_GROUPS = {
     "id": (
@@ -77,8 +79,13 @@ class Layout(NamedTuple):
         used_indexes = {*chain(*self.indexes.values(), self.labels)}
         return [i for i, name in enumerate(self.names) if not name and i not in used_indexes]
 
-    def select_fields(self, cells: Sequence[object]) -> dict[str, object]:
-        """Return one row's values by field. Several text columns become paragraphs."""
+    def select_fields(
+        self, cells: Sequence[object], unread_keys: list[str] | None = None
+    ) -> dict[str, object]:
+        """Return one row's values by field. Several text columns become paragraphs.
+
+        `unread_keys` receives the keys of objects in those columns that are not text.
+        """
         fields = {field: cells[indexes[0]] for field, indexes in self.indexes.items()}
         text_indexes = self.indexes.get("text", ())
         if len(text_indexes) > 1:
@@ -87,12 +94,14 @@ class Layout(NamedTuple):
             values = ((label, format_cell(cells[index])) for index, label in self.labels.items())
             fields["text"] = format_record(values)
         if self.other_text_indexes:
-            others = [cells[index] for index in self.other_text_indexes]
-            fields["other_text"] = _join_paragraphs(
-                [text for text in others if isinstance(text, str) and text != fields["text"]]
-            )
+            keys = [] if unread_keys is None else unread_keys
+            others = [_format_value(cells[index], keys) for index in self.other_text_indexes]
+            fields["other_text"] = _join_paragraphs([t for t in others if t != fields["text"]])
+        if len(text_indexes) > 1:
+            fields["text_columns"] = [str(cells[i]) for i in text_indexes if cells[i]]
         if not fields.keys().isdisjoint(PARTY_FIELDS):
             party = format_party((field, fields.get(field)) for field in PARTY_FIELDS)
+            fields["own_title"] = fields.get("title")
             fields["title"] = _join_paragraphs([fields.get("title"), party])
         fields |= self.markings.read_markings(cells, fields.get("type"))
         if nested := [cell for cell in cells if isinstance(cell, dict | list)]:
@@ -100,6 +109,27 @@ class Layout(NamedTuple):
             fields["is_restricted"] = is_restricted or fields.get("is_restricted")
             fields["type"] = "sar" if is_sar else fields.get("type")
         return fields
+
+
+def _format_value(value: object, unread_keys: list[str]) -> str:
+    """Return the text of a further text column, which may be a number or a list of comments.
+
+    An object gives its text fields. Its other keys are added to `unread_keys`.
+    """
+    texts, pending = [], [value]
+    while pending:
+        if isinstance(item := pending.pop(), dict):
+            for key, child in reversed(item.items()):
+                field, _ = _FIELD_AND_PRIORITY.get(normalize_name(key), ("", 0))
+                if field == "text" or isinstance(child, list):
+                    pending.append(child)
+                else:
+                    unread_keys.append(str(key))
+        elif isinstance(item, list):
+            pending += reversed(item)
+        elif not isinstance(item, bool) and not (isinstance(item, float) and math.isnan(item)):
+            texts.append(item)
+    return _join_paragraphs(texts)
 
 
 def _join_paragraphs(values: Sequence[object]) -> str:
@@ -125,7 +155,7 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
             other_text_indexes += matches
     indexes = {field: matches for field, matches in indexes.items() if matches}
     id_name = names[indexes["id"][0]] if "id" in indexes and "id" not in dict(column_map) else None
-    markings = find_marking_columns(names, column_map)
+    markings = find_marking_columns(header, column_map)
     labels = (
         {} if "text" in indexes else _find_labels(header, {*chain(*indexes.values(), *markings)})
     )

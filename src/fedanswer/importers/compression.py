@@ -1,13 +1,15 @@
-"""Streams of decompressed bytes. Nothing is extracted to a disk."""
+"""Streams of decompressed bytes, and their second reading."""
 
 import copy
 import gzip
 import io
+import shutil
+import tempfile
 import zipfile
 import zlib
 from collections import deque
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import BinaryIO, cast
 
@@ -50,8 +52,17 @@ def open_gzip(stream: BinaryIO, budget: ExpansionBudget) -> BinaryIO:
     return io.BufferedReader(_ChunkStream(read_chunks(budget)))
 
 
+@contextmanager
+def spool_stream(stream: BinaryIO) -> Iterator[BinaryIO]:
+    """Yield a seekable copy of `stream`, in an unlinked temporary file."""
+    with tempfile.TemporaryFile() as file:
+        shutil.copyfileobj(stream, file)
+        file.seek(0)
+        yield file
+
+
 def reread_content(stream: BinaryIO, is_gzip: bool, budget: ExpansionBudget) -> BinaryIO:
-    """Return the content from its start, as far as any damage. It is empty for a pipe.
+    """Return the content from its start, as far as any damage.
 
     Reading it to its end restores the position of `stream`.
     """
@@ -64,7 +75,7 @@ def reread_content(stream: BinaryIO, is_gzip: bool, budget: ExpansionBudget) -> 
             yield from iter(partial(content.read1, _CHUNK_BYTES), b"")  # type: ignore[attr-defined]
         stream.seek(position)
 
-    return io.BufferedReader(_ChunkStream(read_chunks())) if stream.seekable() else io.BytesIO()
+    return io.BufferedReader(_ChunkStream(read_chunks()))
 
 
 def open_zip_member(archive: zipfile.ZipFile, member: zipfile.ZipInfo) -> BinaryIO:

@@ -1,17 +1,17 @@
 """The document of a file that holds one record."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import PurePath
 from unicodedata import normalize
 
-import msgspec
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.identity import compute_fingerprint, derive_id
-from fedanswer.importers.markings import read_legends
+from fedanswer.importers.markings import is_restricting_legend, read_legends
 from fedanswer.importers.source import InputError, Rows, Source, check_cell_count, check_text_length
 from fedanswer.member.text.grids import CellKind, classify_cell, format_table, join_paragraphs
 
@@ -24,12 +24,16 @@ _WORD = re.compile(r"[^\W_]+")
 class Content:
     """What a reader found. `margins` are headers, footers and stamps.
 
-    `unread_parts` have their page number, if any.
+    `unread_parts` have their page number, if any. `legends` mark the document and are not stored.
+    `additions` are stored, but are no part of its ID. A form `has_fields`.
     """
 
     paragraphs: list[str] = field(default_factory=list)
     margins: list[str] = field(default_factory=list)
     unread_parts: list[tuple[int | None, InputError]] = field(default_factory=list)
+    legends: list[str] = field(default_factory=list)
+    additions: list[str] = field(default_factory=list)
+    has_fields: bool = False
     _length: int = 0
 
     def count_text(self, text: str) -> str:
@@ -60,7 +64,10 @@ def convert_table(
     for paragraph in format_table(rows):
         check_text_length(length := length + len(paragraph))
         paragraphs.append(paragraph)
-    return paragraphs
+    # `format_table` omits a label that has no value, which may be a legend.
+    lone_cells = (values[0] for row in rows if len(values := [*filter(None, row)]) == 1)
+    legends = [cell for cell in dict.fromkeys(lone_cells) if is_restricting_legend(cell)]
+    return paragraphs + [cell for cell in legends if cell not in paragraphs]
 
 
 def format_link(text: str, target: str) -> str:
@@ -83,14 +90,31 @@ def convert_content(source: Source, content: Content, read_flat_text: Callable[[
     for page_number, error in content.unread_parts:
         yield source.reject_row(page_number, error)
     text, prefix = content.format_text(), get_id_prefix(source.path)
-    if text or not content.unread_parts:
-        marking = read_legends(content.margins, text)
-        document = build_document({"text": text}, source.options, prefix)
+    full_text = append_texts(text, content.additions)
+    if full_text or not content.unread_parts:
+        marking = read_legends([*content.margins, *content.legends], full_text)
+        document = build_document({"text": text or full_text}, source.options, prefix)
         if not source.is_attachment and (flat_text := read_flat_text()):
             flat_type = "sar" if source.marking.is_sar else document.type
             flat = Document(derive_id(prefix, flat_text, None, None), flat_text, flat_type)
             document = assign_flat_id(document, flat)
-        yield marking.mark_document(document)
+            if content.has_fields and document.id == flat.id:
+                # Every filled copy has the flat ID as an alias, so its retraction would block all.
+                form_id = derive_id(prefix, text, "blank form", None)
+                document = replace(document, id=form_id, alias_ids=(flat.id,))
+        check_text_length(len(full_text))
+        yield marking.mark_document(replace(document, text=full_text))
+
+
+def append_texts(text: str, additions: Iterable[str]) -> str:
+    """Return `text`, followed by each of `additions` that it lacks as a paragraph."""
+    additions = (each for each in dict.fromkeys(additions) if each.strip() and each not in text)
+    return "\n\n".join(filter(None, [text, *additions]))
+
+
+def add_alias_ids(document: Document, ids: Iterable[str]) -> Document:
+    alias_ids = dict.fromkeys([*document.alias_ids, *(each for each in ids if each != document.id)])
+    return replace(document, alias_ids=tuple(alias_ids))
 
 
 def list_words(text: str) -> list[str]:
@@ -102,10 +126,10 @@ def assign_flat_id(document: Document, flat: Document) -> Document:
 
     Two filled copies of one form have the same flat text. Its ID is then only their alias.
     """
-    document = msgspec.structs.replace(document, flat_fingerprint=compute_fingerprint(flat))
+    document = replace(document, flat_fingerprint=compute_fingerprint(flat))
     flat_words = list_words(flat.text)
     new_words = set(list_words(document.text)).difference(flat_words)
     joined = "".join(flat_words)  # The two texts may divide words differently.
     if len(new_words) <= _MAX_DIVIDED_WORDS and all(word in joined for word in new_words):
-        return msgspec.structs.replace(document, id=flat.id)
-    return msgspec.structs.replace(document, alias_ids=(flat.id,))
+        return replace(document, id=flat.id)
+    return replace(document, alias_ids=(flat.id,))

@@ -2,9 +2,11 @@
 
 import re
 from collections.abc import Mapping
+from datetime import datetime
 from decimal import Decimal
 from functools import lru_cache
-from typing import Any
+from itertools import permutations
+from typing import Any, cast
 from uuid import UUID
 
 from msgspec.structs import replace
@@ -16,14 +18,16 @@ from fedanswer.common.protocol.document import (
     Document,
     DocumentType,
 )
-from fedanswer.importers.columns import CASE_ID_NAMES, Layout, check_layout, find_layout
+from fedanswer.importers.columns import SHARED_ID_NAMES, Layout, check_layout, find_layout
 from fedanswer.importers.dates import parse_timestamp
-from fedanswer.importers.identity import derive_id
-from fedanswer.importers.markings import UNCERTAIN_TYPE, normalize_name
+from fedanswer.importers.identity import add_former_ids, derive_id
+from fedanswer.importers.marking_columns import UNCERTAIN_TYPE
+from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
 from fedanswer.importers.source import InputError, Source
 
 ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+")
+_MAX_PERMUTED_COLUMNS = 3
 _NULL_DATES = ("NULL", "null", "(null)", "\\N", "N/A", "NaT", "None")
 _TYPE_BY_NAME: dict[str, DocumentType] = {
     "casenote": "case_note",
@@ -70,6 +74,7 @@ def build_document(
         main_text, other_text = other_text, None
     text = _parse_string("text", main_text, MAX_DOCUMENT_LENGTH)
     title = created_at = None
+    former_ids: list[str] = []
     if not is_blank(value := fields.get("title")):
         title = _parse_string("title", _format_key(value), MAX_DOCUMENT_LENGTH)
     if not is_blank(value := fields.get("created_at")) and value not in _NULL_DATES:
@@ -82,13 +87,31 @@ def build_document(
         check_document_id(document_id)
     else:
         document_id = derive_id(id_prefix, text, title, created_at)
+        former_ids = _list_former_ids(fields, id_prefix, text, title, created_at)
     # Added after `derive_id`, so that an edited comment column cannot undo a retraction.
     if other_text:
         text = _parse_string("text", f"{text}\n\n{other_text}", MAX_DOCUMENT_LENGTH)
     document_type = _parse_type(fields.get("type"), options)
-    return Document(
-        document_id, text, document_type, title, created_at, bool(fields.get("is_restricted"))
-    )
+    is_restricted = bool(fields.get("is_restricted"))
+    document = Document(document_id, text, document_type, title, created_at, is_restricted)
+    return add_former_ids(document, former_ids) if former_ids else document
+
+
+def _list_former_ids(
+    fields: Mapping[str, object],
+    prefix: str,
+    text: str,
+    title: str | None,
+    created_at: datetime | None,
+) -> list[str]:
+    """Return the row's IDs in an export with fewer or reordered text or party columns."""
+    columns = cast(list[str], fields.get("text_columns", []))
+    if not columns and "own_title" not in fields:
+        return []
+    orders = permutations(columns) if len(columns) <= _MAX_PERMUTED_COLUMNS else ()
+    texts = dict.fromkeys([text, *columns, *map(" ".join, orders)])
+    titles = dict.fromkeys([title, str(fields.get("own_title", title) or "")])
+    return [derive_id(prefix, each, other, created_at) for each in texts for other in titles]
 
 
 def check_document_id(document_id: str) -> None:
@@ -103,18 +126,36 @@ def check_document_id(document_id: str) -> None:
 def register_document(source: Source, layout: Layout, document: Document) -> Document:
     """Return `document` with an ID that replaces no other record of this import by accident."""
     if "id" not in layout.indexes:
-        count, _ = source.id_registry.add_occurrence((source.path, source.sheet_number), document)
-        return document if count == 1 else replace(document, id=f"{document.id}-{count}")
+        table = f"{source.table_number}.{source.sheet_number}"
+        row_id = source.id_registry.assign_row_id(table, document)
+        return document if row_id == document.id else replace(document, id=row_id)
     if name := layout.inferred_id_name:
-        # A later file may update a note, but a case's ID recurs with each of its notes.
-        scope = None if name in CASE_ID_NAMES else source.path
-        if source.id_registry.add_occurrence(scope, document)[1]:
-            raise InputError(
-                "duplicate_id",
-                f"the inferred ID column {name!r} repeats an earlier row's value; set "
-                "--column id=COLUMN to keep the last row of each ID, or --column id= to derive IDs",
-            )
+        return register_inferred_id(source, name, document)
     return document
+
+
+def register_inferred_id(source: Source, name: str, document: Document) -> Document:
+    """Return `document` unless its ID, from the column `name`, is that of another record.
+
+    A later file may update a note. But a case's ID recurs with each of its notes, and notes and
+    calls are numbered separately.
+    """
+    registry, content = (
+        source.id_registry,
+        hash((document.text, document.title, document.created_at)),
+    )
+    _, first = registry.add_occurrence(("inferred", document.id), f"{name} {content}")
+    first_name, _, first_content = str(first).partition(" ")
+    is_update = name == first_name and name not in SHARED_ID_NAMES
+    scope = ("file", source.table_number, document.id)
+    is_repeated = registry.add_occurrence(scope, content)[1] != content
+    if is_repeated or (first_content != str(content) and not is_update):
+        raise InputError(
+            "duplicate_id",
+            f"the inferred ID column {name!r} repeats an earlier row's value; set "
+            "--column id=COLUMN to keep the last row of each ID, or --column id= to derive IDs",
+        )
+    return replace(document, id_column=name)
 
 
 def is_blank(value: object) -> bool:
@@ -143,7 +184,7 @@ def _parse_string(field: str, value: object, max_length: int) -> str:
             raise InputError(
                 "invalid_encoding", f"{field} is not valid Unicode; for a file, set --encoding"
             ) from None
-    return value
+    return str(value)  # A subclass, such as FormattedNumber, cannot be encoded.
 
 
 def _parse_type(value: object, options: ImportOptions) -> DocumentType:

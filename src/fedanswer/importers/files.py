@@ -17,8 +17,8 @@ from typing import BinaryIO, get_args
 from msgspec.structs import replace
 
 from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.document import Document
-from fedanswer.importers.compression import open_gzip, open_zip_member, reread_content
+from fedanswer.common.protocol.document import Document, remove_import_fields
+from fedanswer.importers.compression import open_gzip, open_zip_member, reread_content, spool_stream
 from fedanswer.importers.identity import IdRegistry
 from fedanswer.importers.markings import UNMARKED, Marking, read_name_marking, read_whole_marking
 from fedanswer.importers.options import DEFAULT_OPTIONS, FileFormat, ImportOptions
@@ -82,7 +82,8 @@ def read_documents(
         UsageError: before the first row, if a path does not exist.
         OSError: if a directory cannot be listed.
     """
-    return read_files(list_files(paths), options, report_progress, report_notice)
+    rows = read_files(list_files(paths), options, report_progress, report_notice)
+    return (remove_import_fields(row) if isinstance(row, Document) else row for row in rows)
 
 
 def read_files(
@@ -92,7 +93,10 @@ def read_files(
     report_notice: ReportNotice = lambda notice: None,
     skipped_formats: Collection[FileFormat] = (),
 ) -> Rows:
-    """Read the result of `list_files`. A file of `skipped_formats` is rejected unread."""
+    """Read the result of `list_files`, with the fields that guide an import.
+
+    A file of `skipped_formats` is rejected unread.
+    """
     with closing(IdRegistry()) as id_registry:
         for root, path in files:
             # A file name may hold bytes that are not UTF-8, which a report could not encode.
@@ -187,6 +191,16 @@ def _get_format(source: Source) -> FileFormat:
 
 def _read_source(source: Source) -> Rows:
     is_gzip = source.path.lower().endswith(".gz")
+    is_delimited = (source.options.file_format or get_suffix_format(source.path)) in (
+        "csv",
+        "tsv",
+        "txt",
+    )
+    if is_delimited and not source.stream.seekable():
+        # A legend below the rows marks them all, so a table is read twice.
+        with spool_stream(source.stream) as source.stream:
+            yield from _read_source(source)
+        return
     source.reread_content = partial(
         reread_content, source.stream, is_gzip, copy.copy(source.budget)
     )
@@ -203,9 +217,12 @@ def _read_source(source: Source) -> Rows:
         cause = f"its path marks every record as {name}; rename it if that is wrong"
         source.add_notice("marked_path", cause)
     source.options = replace(source.options, file_format=file_format)
+    source.table_number = next(source.id_registry.table_numbers)
     rows = import_module(f"{__package__}.{_MODULE_BY_FORMAT[file_format]}").read_rows(source)
     restricted_count = 0
     for row in mark_rows(rows, source.marking):
+        if isinstance(row, Document) and not source.is_attachment:
+            row = source.id_registry.combine_markings(row)
         restricted_count += isinstance(row, Document) and row.is_restricted
         yield row
     if restricted_count:
@@ -258,7 +275,8 @@ def _read_archive(source: Source) -> Rows:
         _check_expansion(archive, copy.copy(source.budget), source.depth + 1)
         source.budget.charge_bytes(_measure_archive(archive))
         for member in members:
-            if not (member.is_dir() or any(map(_is_hidden, PurePath(member.filename).parts))):
+            name = member.filename.replace("\\", "/")
+            if not (name.endswith("/") or any(map(_is_hidden, PurePath(name).parts))):
                 yield from _report_failure(f"{source.path}/{member.filename}", read_rows(member))
 
 

@@ -7,7 +7,7 @@ journal/import-identity.md. Each function returns "" for a file that its library
 import email
 import email.policy
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import Any, BinaryIO
 
@@ -52,9 +52,13 @@ def flatten_message(message: Any) -> str:
 
 def list_fragment_ids(content: bytes) -> tuple[str, ...]:
     """Return the IDs of the pieces into which `mailbox` cuts a message at unescaped From lines."""
+    return list_message_ids(re.split(rb"(?m)^From .*\n?", content))
+
+
+def list_message_ids(contents: Iterable[bytes]) -> tuple[str, ...]:
     ids = []
-    for fragment in re.split(rb"(?m)^From .*\n?", content):
-        message = email.message_from_bytes(fragment, policy=email.policy.default)
+    for content in contents:
+        message = email.message_from_bytes(content, policy=email.policy.default)
         with suppress(Exception):
             date = message["Date"] and parse_timestamp(message["Date"].datetime, None)
             if text := flatten_message(message):

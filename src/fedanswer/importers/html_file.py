@@ -2,14 +2,24 @@
 
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
 from selectolax.lexbor import LexborHTMLParser, LexborNode
 
-from fedanswer.importers.content import Content, convert_content, convert_table, format_link
+from fedanswer.common.protocol.document import Document
+from fedanswer.importers.content import (
+    Content,
+    add_alias_ids,
+    convert_content,
+    convert_table,
+    format_link,
+    get_id_prefix,
+)
 from fedanswer.importers.flat_text import flatten_html
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
+from fedanswer.importers.identity import derive_id
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
     MAX_MARKUP_BYTES,
@@ -49,11 +59,21 @@ def read_rows(source: Source) -> Rows:
     check_markup_size(markup)
     tree = parse_html(markup if source.encoding == "utf-8" else markup.decode(source.encoding))
     content = read_html(tree)
-    yield from convert_content(source, content, lambda: _flatten_file(tree))
+    alias_ids = [] if source.is_attachment else _list_undeclared_ids(source, markup, tree)
+    for row in convert_content(source, content, lambda: _flatten_file(tree.raw_html.decode())):
+        yield add_alias_ids(row, alias_ids) if isinstance(row, Document) else row
 
 
-def _flatten_file(tree: LexborHTMLParser) -> str:
-    return flatten_html(tree.raw_html.decode().replace("\r\n", "\n")).strip()
+def _list_undeclared_ids(source: Source, markup: bytes, tree: LexborHTMLParser) -> list[str]:
+    """Return the ID of release 0.2.0, which ignored the charset that a page declares."""
+    with suppress(UnicodeError):
+        if (text := markup.decode(source.encoding)) != tree.raw_html.decode():
+            return [derive_id(get_id_prefix(source.path), _flatten_file(text), None, None)]
+    return []
+
+
+def _flatten_file(markup: str) -> str:
+    return flatten_html(markup.replace("\r\n", "\n")).strip()
 
 
 def parse_html(markup: str | bytes) -> LexborHTMLParser:
@@ -164,6 +184,7 @@ class _TreeReader:
             link = format_link(node.text(), attributes.get("href") or "")
             self._pending.append(partial(self._add_text, link))
         elif tag in ("input", "select", "textarea"):
+            self._content.has_fields |= attributes.get("type") not in (*_SKIPPED_INPUTS, "search")
             self._add_field(_read_field(node))
             return False
         elif tag == "img":

@@ -2,13 +2,16 @@
 
 import hashlib
 import sqlite3
+from collections.abc import Iterable
 from datetime import datetime
+from itertools import count
 from unicodedata import normalize
 
 import msgspec
 
 from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
+from fedanswer.importers.marking_words import UNMARKED, Marking, get_marking
 
 
 def derive_id(prefix: str, text: str, title: str | None, created_at: datetime | None) -> str:
@@ -27,6 +30,18 @@ def compute_fingerprint(document: Document) -> bytes:
     return compute_digest(encode_message(document))[:FINGERPRINT_BYTES]
 
 
+def add_former_ids(document: Document, ids: Iterable[str]) -> Document:
+    """Return `document` with further `ids` whose retraction blocks it."""
+    former_ids = tuple(dict.fromkeys([*document.former_ids, *(i for i in ids if i != document.id)]))
+    return msgspec.structs.replace(document, former_ids=former_ids)
+
+
+def derive_variant_id(base_id: str, text: str, occurrence_count: int = 1) -> str:
+    """Return the ID of a row whose `base_id` another file's row has, with other further columns."""
+    digest = derive_id("", text, str(occurrence_count), None)
+    return f"{base_id}-{int(digest[-10:], 16)}"
+
+
 class IdRegistry:
     """The IDs of one import. SQLite spills their hashes to an unlinked temporary file."""
 
@@ -35,20 +50,53 @@ class IdRegistry:
         self._connection = sqlite3.connect("", check_same_thread=False)
         self._connection.executescript(
             "PRAGMA cache_size = -65536; PRAGMA journal_mode = OFF;"
-            "CREATE TABLE ids (key BLOB PRIMARY KEY, count INTEGER, first_hash INTEGER) "
-            "WITHOUT ROWID"
+            "CREATE TABLE ids (key BLOB PRIMARY KEY, count INTEGER, value) WITHOUT ROWID"
         )
+        self.table_numbers = count(1)
+        self._has_marked_document = False
 
-    def add_occurrence(self, scope: object, document: Document) -> tuple[int, bool]:
-        """Return how often the ID has occurred in `scope`, and whether first with other content."""
-        key = hashlib.sha256(msgspec.json.encode([scope, document.id])).digest()[:16]
+    def add_occurrence(self, key: object, value: int | str = 0) -> tuple[int, int | str]:
+        """Return how often `key` has occurred, and the `value` of its first occurrence."""
         cursor = self._connection.execute(
             "INSERT INTO ids VALUES (?, 1, ?) "
-            "ON CONFLICT (key) DO UPDATE SET count = count + 1 RETURNING count, first_hash",
-            (key, content_hash := hash(document)),
+            "ON CONFLICT (key) DO UPDATE SET count = count + 1 RETURNING count, value",
+            (_hash_key(key), value),
         )
-        count, first_hash = cursor.fetchone()
-        return count, first_hash != content_hash
+        return cursor.fetchone()  # type: ignore[no-any-return]
+
+    def assign_row_id(self, table: object, document: Document) -> str:
+        """Return the derived ID of `document`, with a suffix if another row has that ID.
+
+        The nth copy of a row gets one ID in every `table`, whatever the order of the rows.
+        """
+        base_id, content = document.id, hash(" ".join(normalize("NFC", document.text).split()))
+        copy_count, _ = self.add_occurrence(("copy", table, base_id, content))
+        row_count, first = self.add_occurrence(("row", base_id), f"{table} {content}")
+        first_table, _, first_content = str(first).rpartition(" ")
+        if first_table == str(table):
+            row_id = base_id if row_count == 1 else f"{base_id}-{row_count}"
+        else:
+            row_id = derive_variant_id(base_id, document.text, copy_count)
+        if (copy_count, str(content)) == (1, first_content):
+            return base_id
+        return str(self.add_occurrence(("id", base_id, content, copy_count), row_id)[1])
+
+    def combine_markings(self, document: Document) -> Document:
+        """Return `document` with the markings of its earlier copies, which it replaces."""
+        marking = get_marking(document)
+        if marking == UNMARKED and not self._has_marked_document:
+            return document
+        self._has_marked_document = True
+        key = _hash_key(("marking", document.id, hash(document.text)))
+        row = self._connection.execute("SELECT value FROM ids WHERE key = ?", (key,)).fetchone()
+        combined = marking.combine(Marking(*map(bool, row[0]))) if row else marking
+        if marking != UNMARKED:
+            self._connection.execute("REPLACE INTO ids VALUES (?, 1, ?)", (key, bytes(combined)))
+        return combined.mark_document(document)
 
     def close(self) -> None:
         self._connection.close()
+
+
+def _hash_key(key: object) -> bytes:
+    return hashlib.sha256(msgspec.json.encode(key)).digest()[:16]

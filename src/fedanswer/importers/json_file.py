@@ -7,13 +7,19 @@ import msgspec
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
-from fedanswer.importers.fields import build_document
+from fedanswer.importers.fields import build_document, register_inferred_id
+from fedanswer.importers.identity import add_former_ids
 from fedanswer.importers.json_lines import convert_object, decode_json
-from fedanswer.importers.markings import UNMARKED, Marking, read_name_marking, read_nested_marking
+from fedanswer.importers.marking_columns import find_marking_columns, read_nested_marking
+from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.markings import UNMARKED, Marking, read_legends, read_name_marking
 from fedanswer.importers.source import InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
 
 MAX_JSON_FILE_LENGTH = 128 * 2**20
+MAX_ENVELOPE_DEPTH = 5
+
+_TITLE_KEYS = ("title", "name", "subject", "header", "footer", "legend", "notice", "report")
 
 
 class _Transcript(msgspec.Struct):
@@ -41,8 +47,7 @@ def read_rows(source: Source) -> Rows:
         content = decode_json(source.read_text(MAX_JSON_FILE_LENGTH))
     except InputError as error:
         raise InputError(error.code, f"{error}; for JSON Lines, set --format jsonl") from None
-    records, marking = _list_records(content, source)
-    for number, record in enumerate(records, 1):
+    for number, (record, marking) in enumerate(_list_records(content, source), 1):
         try:
             yield marking.mark_document(_convert_record(record, source))
         except InputError as error:
@@ -53,25 +58,57 @@ def read_rows(source: Source) -> Rows:
             yield source.reject_row(number, InputError("invalid_document", cause))
 
 
-def _list_records(content: Any, source: Source) -> tuple[list[Any], Marking]:
-    """An object without text is an API's envelope if it has exactly one array of records."""
+def _list_records(content: Any, source: Source) -> list[tuple[Any, Marking]]:
+    """An object without text is an API's envelope if it has arrays of records, at any depth."""
+    column_map = source.options.column_map
 
     def has_text(value: Any) -> bool:
-        column_map = source.options.column_map
         return isinstance(value, dict) and "text" in find_layout(list(value), column_map).indexes
 
-    if isinstance(content, dict):
-        arrays = {
-            key: value
-            for key, value in content.items()
-            if key != "Transcript" and isinstance(value, list) and any(map(has_text, value[:100]))
-        }
-        if len(arrays) == 1 and not has_text(dict.fromkeys(content.keys() - arrays.keys())):
-            [(name, records)] = arrays.items()
-            return records, read_nested_marking(content | {name: []}).combine(
-                read_name_marking(name)
-            )
-    return content if isinstance(content, list) else [content], UNMARKED
+    def is_collection(key: str, value: Any) -> bool:
+        return key != "Transcript" and isinstance(value, list) and any(map(has_text, value[:100]))
+
+    def read_envelope(envelope: Any, depth: int) -> list[tuple[Any, Marking]]:
+        if not isinstance(envelope, dict) or depth > MAX_ENVELOPE_DEPTH:
+            return []
+        arrays = {key: value for key, value in envelope.items() if is_collection(key, value)}
+        others = {key: value for key, value in envelope.items() if key not in arrays}
+        if has_text(others) and not depth:
+            return []
+        nested = {key: read_envelope(value, depth + 1) for key, value in others.items()}
+        groups = {key: [(item, UNMARKED) for item in items] for key, items in arrays.items()}
+        groups |= {key: records for key, records in nested.items() if records}
+        properties = {key: value for key, value in others.items() if key not in groups}
+        if not groups:
+            return []
+        unread = [
+            key for key, value in properties.items() if value and isinstance(value, dict | list)
+        ]
+        source.report_unused_columns(unread)
+        marking = read_nested_marking(properties).combine(_read_titles(properties))
+        return [
+            (record, marking.combine(own_marking, key_marking))
+            for key, records in groups.items()
+            for key_marking in [read_name_marking(key)]
+            for record, own_marking in records
+        ]
+
+    is_job = isinstance(content, dict) and ("Transcript" in content or "jobName" in content)
+    records = [] if is_job else read_envelope(content, 0)
+    return records or [
+        (each, UNMARKED) for each in (content if isinstance(content, list) else [content])
+    ]
+
+
+def _read_titles(properties: dict[str, Any]) -> Marking:
+    """Return the marking of an envelope's title, and of any other value that is only a legend."""
+    fields = [*properties.items()]
+    fields += [
+        item for value in properties.values() if isinstance(value, dict) for item in value.items()
+    ]
+    texts = [(normalize_name(key), value) for key, value in fields if isinstance(value, str)]
+    titles = [value for key, value in texts if key.endswith(_TITLE_KEYS)]
+    return read_legends(titles, "\n".join(["", *(value for _, value in texts)]))
 
 
 def _convert_record(record: Any, source: Source) -> Document:
@@ -92,4 +129,17 @@ def _convert_record(record: Any, source: Source) -> Document:
         case _:
             return convert_object(source, record)
     fields = {"id": job_name, "text": text, "type": "call_transcript"}
-    return build_document(fields, source.options, None if job_name else get_id_prefix(source.path))
+    is_named = job_name and ("id", "") not in source.options.column_map
+    document = build_document(
+        fields, source.options, None if is_named else get_id_prefix(source.path)
+    )
+    if is_named and "id" not in dict(source.options.column_map):
+        document = register_inferred_id(source, "jobname", document)
+    elif job_name and not is_named:
+        document = add_former_ids(document, [str(job_name)])
+    properties = {
+        key: value for key, value in record.items() if key not in ("results", "Transcript")
+    }
+    columns = find_marking_columns(list(properties), source.options.column_map)
+    marking = columns.read_marking([*properties.values()])
+    return marking.combine(read_nested_marking(properties)).mark_document(document)

@@ -41,6 +41,9 @@ def convert_object(source: Source, record: Any) -> Document:
     document = parse_document(record, source.options)
     layout = get_layout(tuple(record), source.options.column_map)
     source.report_unused_columns(layout.unused_names)
+    if layout.other_text_indexes:
+        layout.select_fields(tuple(record.values()), unread_keys := list[str]())
+        source.report_unused_columns(unread_keys)
     if "" in layout.names:  # A key such as "#".
         source.report_unused_columns([*record][index] for index in layout.list_unnamed_indexes())
     return register_document(source, layout, document) if layout.inferred_id_name else document

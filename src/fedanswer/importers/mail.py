@@ -3,6 +3,7 @@
 Attachments are part of that document, but for those with a marking that the message lacks.
 """
 
+import binascii
 import copy
 import dataclasses
 import email
@@ -12,22 +13,22 @@ import mimetypes
 import quopri
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable
 from datetime import UTC
 from email.message import EmailMessage
-from itertools import chain, count, pairwise
+from itertools import count
 from typing import Any
 
 import webencodings  # type: ignore[import-untyped]
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.content import assign_flat_id, list_words
+from fedanswer.importers.content import add_alias_ids, append_texts, assign_flat_id, list_words
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
-from fedanswer.importers.flat_text import flatten_message, list_fragment_ids
+from fedanswer.importers.flat_text import flatten_message, list_fragment_ids, list_message_ids
 from fedanswer.importers.html_file import parse_html, read_html
-from fedanswer.importers.identity import derive_id
+from fedanswer.importers.identity import add_former_ids, derive_id
 from fedanswer.importers.markings import (
     Marking,
     get_marking,
@@ -35,6 +36,7 @@ from fedanswer.importers.markings import (
     read_name_marking,
     read_title_marking,
 )
+from fedanswer.importers.mbox import KNOWN_HEADER, MAX_MESSAGE_BYTES, split_messages
 from fedanswer.importers.options import ImportOptions
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
@@ -42,10 +44,10 @@ from fedanswer.importers.source import (
     RejectedRow,
     Rows,
     Source,
+    check_text_length,
     report_damage,
 )
 
-MAX_MESSAGE_BYTES = 64 * 2**20
 MAX_MESSAGE_LINES = 2_000_000
 MAX_MESSAGE_PARTS = 1000
 MAX_HEADER_LENGTH = 50_000
@@ -53,8 +55,9 @@ MAX_HEADER_LENGTH = 50_000
 _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
 _MARKING_HEADERS = ("Subject", "Sensitivity", "Keywords", "X-Classification")
 _SENSITIVITY_LABEL = re.compile("_Name=([^;]*)")  # Of Microsoft Purview.
-_ENVELOPE = re.compile(rb"From \S+ .*\d:\d\d.*\d{4}")
-_HEADER = re.compile(rb"(?:From|To|Date|Subject|Received|[A-Z]\w*-[\w-]+):", re.IGNORECASE)
+_UUENCODED_FILE = re.compile(r"^begin [0-7]{3,4} ([^\n]+)\n((?:[ -`]*\n)+?)end[ \t]*$", re.M)
+_BASE64_CHUNK = re.compile(rb"[^=]+=*")
+_IDENTIFIER = re.compile(r"\d{4}|@")
 _PADDED_BREAK = re.compile(rb"=[ \t]+\r?\n")
 _TRANSFER_ENCODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable", "x-uuencode")
 
@@ -67,26 +70,13 @@ def read_rows(source: Source) -> Rows:
             yield source.reject_row(number, error)
 
 
-def _read_messages(source: Source) -> Iterator[bytes]:
-    """Yield each message, truncated just past MAX_MESSAGE_BYTES."""
+def _read_messages(source: Source) -> Iterable[bytes]:
+    """Return each message, truncated just past MAX_MESSAGE_BYTES."""
     if source.options.file_format == "eml":
-        yield source.stream.read(MAX_MESSAGE_BYTES + 1).removeprefix(b"\xef\xbb\xbf").lstrip()
-        return
-    if source.first_bytes and not source.first_bytes.startswith(b"From "):
+        return [source.stream.read(MAX_MESSAGE_BYTES + 1)]
+    if source.first_bytes and not source.first_bytes.startswith((b"From ", b"From\n", b"From\r")):
         raise InputError("malformed_file", "the mbox file does not start with a From line")
-    message = bytearray()
-    lines = iter(lambda: source.stream.readline(MAX_MESSAGE_BYTES), b"")
-    for line, next_line in pairwise(chain(lines, [b""])):
-        # `mailbox` would also split at a sentence that starts with "From", if it is not escaped.
-        is_envelope = line.startswith(b"From ") and _HEADER.match(next_line)
-        if is_envelope and (not message or len(line.split()) == 2 or _ENVELOPE.match(line)):
-            if message:
-                yield bytes(message)
-            message.clear()
-        elif len(message) <= MAX_MESSAGE_BYTES:
-            message += line
-    if message:
-        yield bytes(message)
+    return split_messages(source.stream)
 
 
 def _parse_message(content: bytes) -> Any:
@@ -112,18 +102,22 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
     if len(content) > MAX_MESSAGE_BYTES or content.count(b"\n") > MAX_MESSAGE_LINES:
         cause = f"the message exceeds {MAX_MESSAGE_BYTES} bytes or {MAX_MESSAGE_LINES} lines"
         raise InputError("too_large", cause)
-    reader = _MessageReader(source, number)
+    reader, original = _MessageReader(source, number), content
+    if source.options.file_format == "eml":
+        content = content.removeprefix(b"\xef\xbb\xbf").lstrip()
     with report_damage("e-mail"):
         message = _parse_message(content)
         reader.read_message(message, source.marking, is_forwarded=False)
         title, date = str(message["Subject"] or ""), message["Date"]
     yield from reader.rejections
-    documents = []
+    documents, full_texts = [], []
     for marking, texts in sorted(reader.texts.items()):
         if text := "\n\n".join(filter(None, map(str.strip, texts))) or title:
             fields = {"text": text, "title": title, "created_at": date and (date.datetime or date)}
             document = build_document(fields, source.options, "mail")
+            check_text_length(len(text := append_texts(document.text, reader.additions[marking])))
             documents.append(marking.mark_document(document))
+            full_texts.append(text)
     if not documents:
         raise InputError("invalid_document", "text is missing or empty")
     flat_text = flatten_message(message)
@@ -132,32 +126,56 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
     flat = replace(documents[0], id=flat_id, text=flat_text, type=flat_type, is_restricted=False)
     is_fragmented = source.options.file_format == "mbox" and b"\nFrom " in content
     alias_ids = list_fragment_ids(content) if is_fragmented else (flat_id,)
-    for document in documents:
+    # Release 0.2.0 took the header for text if anything preceded it, and so derived another ID.
+    original_ids = () if original == content else list_message_ids([original])
+    # An mbox file escapes a line that starts with "From", and an eml file does not.
+    former_ids = [
+        derive_id("mail", text, flat.title, flat.created_at)
+        for text in (
+            flat_text.replace("\n>From ", "\nFrom "),
+            flat_text.replace("\nFrom ", "\n>From "),
+        )
+        if text != flat_text
+    ]
+    for document, text in zip(documents, full_texts, strict=True):
         if document.created_at and date.datetime and date.datetime.day != document.created_at.day:
             # A date filter means the day that the message shows, and the index has UTC days.
             document = replace(document, created_at=date.datetime.replace(tzinfo=UTC))
         if len(documents) > 1 or is_fragmented:
-            yield replace(document, alias_ids=alias_ids)
-        else:
-            yield assign_flat_id(document, flat) if flat_text else document
+            linked_ids = tuple(each.id for each in documents if each.id != document.id)
+            document = replace(document, alias_ids=alias_ids, linked_ids=linked_ids)
+        elif flat_text:
+            document = assign_flat_id(document, flat)
+        document = add_alias_ids(document, original_ids) if original_ids else document
+        yield add_former_ids(replace(document, text=text), former_ids)
 
 
 class _MessageReader:
-    """Collects the `texts` of one message by marking, and the `rejections` of its parts."""
+    """Collects the `texts` of one message by marking, and the `rejections` of its parts.
+
+    `additions` are the texts outside any MIME part, which are no part of an ID.
+    """
 
     def __init__(self, source: Source, number: int) -> None:
         self._source, self._number, self._part_count = source, number, 0
         self.texts: dict[Marking, list[str]] = defaultdict(list)
+        self.additions: dict[Marking, list[str]] = defaultdict(list)
         self.rejections: list[RejectedRow] = []
 
     def read_message(self, message: Any, marking: Marking, is_forwarded: bool) -> None:
         if message.get_content_subtype() in ("encrypted", "pkcs7-mime", "x-pkcs7-mime"):
             raise InputError("encrypted_file", "the message is encrypted")
         attachments: list[tuple[int, Any]] = []
-        body = self._read_body(message, attachments).strip()
+        body, outer_texts = (
+            self._read_body(message, attachments).strip(),
+            self._read_outer_texts(message),
+        )
         headers = [str(message[name] or "") for name in _MARKING_HEADERS]
         headers += _SENSITIVITY_LABEL.findall(str(message["msip_labels"] or ""))
-        marking = marking.combine(read_legends((), body), *map(read_title_marking, headers))
+        marking = marking.combine(
+            read_legends((), "\n".join([body, *outer_texts])), *map(read_title_marking, headers)
+        )
+        self.additions[marking] += outer_texts
         names = (*_ADDRESS_HEADERS, "Subject") if is_forwarded else _ADDRESS_HEADERS
         fields = [(name, value) for name in names for value in message.get_all(name, ())]
         self.texts[marking] += [*(f"{name}: {value}" for name, value in fields if value), body]
@@ -166,6 +184,24 @@ class _MessageReader:
                 self._read_attachment(part_number, part, marking)
             except InputError as error:
                 self._reject_part(part_number, error.code, error.message)
+
+    def _read_outer_texts(self, part: Any) -> list[str]:
+        """Return the texts before the first boundary and after the last, but for boilerplate."""
+        if part.get_content_maintype() != "multipart" or not part.is_multipart():
+            return []
+        preamble, epilogue = part.preamble or "", part.epilogue or ""
+        texts = [text for child in part.get_payload() for text in self._read_outer_texts(child)]
+        for text in (preamble * bool(_IDENTIFIER.search(preamble)), epilogue):
+            content = text.encode(errors="surrogateescape")
+            if sum(bool(KNOWN_HEADER.match(line)) for line in content.splitlines()) > 1:
+                cause = "another message follows its last MIME part without a separator line"
+                self.rejections.append(
+                    self._source.reject_row(self._number, InputError("malformed_file", cause))
+                )
+            elif re.search(r"\w", text):
+                encoding = self._source.options.encoding or "utf-8"
+                texts.append(content.decode(encoding, "replace").replace("\r\n", "\n").strip())
+        return texts
 
     def _reject_part(self, part_number: int, code: str, cause: str) -> None:
         """A part is named by its position, because its file name is content of the message."""
@@ -185,10 +221,16 @@ class _MessageReader:
             attachments.append((self._part_count, part))
             return ""
         try:
-            return self._read_text(part)
+            text = self._read_text(part)
         except UnicodeError:
             cause = "the text is invalid in its charset; set --encoding"
             raise InputError("invalid_encoding", cause) from None
+        for name, lines in _UUENCODED_FILE.findall(text):
+            file = EmailMessage()
+            content = b"".join(map(binascii.a2b_uu, filter(None, lines.split("\n"))))
+            file.set_content(content, "application", "octet-stream", filename=name.strip())
+            attachments.append((self._part_count, file))
+        return _UUENCODED_FILE.sub("", text)
 
     def _read_text(self, part: Any) -> str:
         payload, encoding = _decode_payload(part), self._get_encoding(part)
@@ -209,7 +251,11 @@ class _MessageReader:
         marking = marking.combine(read_name_marking(name))
         if part.is_multipart():
             for message in part.get_payload():
-                self.read_message(message, marking, is_forwarded=True)
+                self.read_message(
+                    _decode_message(message, _get_transfer_encoding(part)),
+                    marking,
+                    is_forwarded=True,
+                )
             return
         payload = _decode_payload(part)
         is_logo = content_type.startswith("image/") and len(payload) <= MAX_LOGO_BYTES
@@ -238,16 +284,39 @@ class _MessageReader:
                 self._reject_part(part_number, row.code, location + row.cause)
 
 
-def _decode_payload(part: Any) -> bytes:
-    """The library returns a payload undecoded unless its encoding is spelled exactly."""
+def _get_transfer_encoding(part: Any) -> str:
     name = "Content-Transfer-Encoding"
     if (encoding := str(part[name] or "").strip(" \t;").lower()) not in _TRANSFER_ENCODINGS:
         raise InputError("unsupported_format", f"a {name} is unknown")
-    part = copy.copy(part)
-    del part[name]
+    return encoding
+
+
+def _decode_message(message: Any, encoding: str) -> Any:
+    """The library parses an attached message without decoding it."""
+    if encoding not in ("base64", "quoted-printable"):
+        return message
+    encoded = message.as_bytes(policy=email.policy.compat32.clone(max_line_length=None))
+    return _parse_message(_decode_bytes(encoded.lstrip(), encoding))
+
+
+def _decode_bytes(payload: bytes, encoding: str) -> bytes:
     if encoding == "quoted-printable":  # RFC 2045: spaces at the end of a line are padding.
-        return quopri.decodestring(_PADDED_BREAK.sub(b"=\n", part.get_payload(decode=True)))
-    part[name] = encoding or "8bit"
+        return quopri.decodestring(_PADDED_BREAK.sub(b"=\n", payload))
+    # Some programs pad each chunk, and the library stops at the first padding.
+    chunks = _BASE64_CHUNK.findall(b"".join(payload.split()))
+    return b"".join(binascii.a2b_base64(chunk + b"==") for chunk in chunks)
+
+
+def _decode_payload(part: Any) -> bytes:
+    """The library returns a payload undecoded unless its encoding is spelled exactly."""
+    encoding, part = _get_transfer_encoding(part), copy.copy(part)
+    del part["Content-Transfer-Encoding"]
+    if encoding in ("base64", "quoted-printable"):
+        try:
+            return _decode_bytes(part.get_payload(decode=True), encoding)
+        except binascii.Error:
+            raise InputError("malformed_file", "the base64 data is damaged") from None
+    part["Content-Transfer-Encoding"] = encoding or "8bit"
     return bytes(part.get_payload(decode=True))
 
 

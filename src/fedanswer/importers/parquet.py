@@ -1,6 +1,8 @@
 """Parquet tables: one document per row."""
 
+import copy
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 import pyarrow  # type: ignore[import-untyped]
@@ -8,8 +10,9 @@ import pyarrow.compute  # type: ignore[import-untyped]
 from pyarrow import types
 from pyarrow.parquet import ParquetFile  # type: ignore[import-untyped]
 
+from fedanswer.importers.headers import Cells, find_header
 from fedanswer.importers.source import Rows, Source, report_damage
-from fedanswer.importers.tables import Cells, find_header, read_table
+from fedanswer.importers.tables import read_table
 
 BATCH_ROW_COUNT = 1024
 _VALUE_BYTES = 8  # The least memory that a decoded value takes.
@@ -31,7 +34,11 @@ def read_rows(source: Source) -> Rows:
         file = ParquetFile(stream, metadata=metadata, read_dictionary=sorted(paths))
         header = file.schema_arrow.names
         find_header([[header]], source)
-        yield from read_table(source, header, enumerate(_read_cells(source, file), 1))
+        copy_source = replace(source, budget=copy.copy(source.budget))
+        rows, reread_rows = (
+            enumerate(_read_cells(each, file), 1) for each in (source, copy_source)
+        )
+        yield from read_table(source, header, rows, (), reread_rows)
 
 
 def _read_cells(source: Source, file: Any) -> Iterator[Cells]:

@@ -11,8 +11,10 @@ import pypdfium2  # type: ignore[import-untyped]
 
 from fedanswer.importers.content import Content, convert_content, format_link
 from fedanswer.importers.flat_text import flatten_pdf
-from fedanswer.importers.markings import split_name
-from fedanswer.importers.pdf_layout import read_paragraphs, remove_margins
+from fedanswer.importers.marking_columns import is_flag_value
+from fedanswer.importers.marking_words import split_name
+from fedanswer.importers.markings import is_restricting_legend
+from fedanswer.importers.pdf_layout import MARGIN_SHARE, read_paragraphs, remove_margins
 from fedanswer.importers.pdf_lines import Line, find_lines
 from fedanswer.importers.pdf_words import (
     PDFIUM_LOCK,
@@ -24,7 +26,7 @@ from fedanswer.importers.pdf_words import (
     rotate_box,
 )
 from fedanswer.importers.source import InputError, Rows, Source, report_damage
-from fedanswer.member.text.grids import CellKind, classify_cell, format_record
+from fedanswer.member.text.grids import CellKind, classify_cell, format_record, is_header
 
 MAX_PAGES = 2000
 
@@ -45,7 +47,7 @@ def read_rows(source: Source) -> Rows:
         with PDFIUM_LOCK, closing(pypdfium2.PdfDocument(data)) as document:
             _read_pages(reader, document, content)
         _report_embedded_content(reader, content)
-    if not content.unread_parts and not content.format_text():
+    if not content.unread_parts and not (content.format_text() or any(content.additions)):
         raise InputError("no_text_layer", "the PDF has no text layer; if it is a scan, run OCR")
     yield from convert_content(source, content, lambda: flatten_pdf(reader))
 
@@ -74,11 +76,13 @@ def _read_pages(reader: Any, document: Any, content: Content) -> None:
                 box = _get_bounds(annotation["/Rect"])
                 if not is_hidden and not any(contains_center(each, box) for each in redactions):
                     notes += _read_annotation(annotation, text)
+                    _read_appearance(page, annotation, content)
                 if annotation.get("/Subtype") == "/FileAttachment":
                     cause = "an attached file is not read; save and import it as a file"
                     content.add_unread_part("unsupported_format", cause, number)
             content.margins += text.stamps
             pages.append(find_lines(text.words, text.box, number))
+            content.legends += [*text.faint_texts, *_list_edge_legends(pages[-1])]
         except InputError as error:
             content.unread_parts.append((number, error))
             continue
@@ -95,6 +99,52 @@ def _read_pages(reader: Any, document: Any, content: Content) -> None:
     content.paragraphs = [item for item in items if isinstance(item, str)]
     content.paragraphs += dict.fromkeys(notes)
     content.margins += margins
+
+
+def _list_edge_legends(lines: list[Line]) -> list[str]:
+    """A header or footer that is far from the page's edge is part of the body, and still marks."""
+    edge_lines = (
+        line
+        for line in (*lines[:1], *lines[-1:])
+        if min(line.position, 1 - line.position) < 2 * MARGIN_SHARE
+    )
+    return [
+        cell.text
+        for line in edge_lines
+        if not (is_header(texts := [each.text for each in line.cells]) or is_flag_value(texts[-1]))
+        for cell in line.cells
+        if is_restricting_legend(cell.text)
+    ]
+
+
+def _read_appearance(page: Any, annotation: Any, content: Content) -> None:
+    """Add what `annotation` shows and its `/Contents` or value need not repeat."""
+    subtype = annotation.get("/Subtype")
+    if subtype == "/Widget":
+        values = annotation.get_inherited("/V")
+        content.has_fields = True
+        selected = [
+            _convert_text(each) for each in (values if isinstance(values, list) else [values])
+        ]
+        for option in (each.get_object() for each in annotation.get_inherited("/Opt") or ()):
+            if (
+                isinstance(option, list)
+                and len(option) == 2
+                and _convert_text(option[0]) in selected
+            ):
+                content.additions.append(
+                    format_record([(_get_field_name(annotation), _convert_text(option[1]))])
+                )
+    elif subtype in ("/Stamp", "/Watermark", "/FreeText"):
+        appearance = _get_entry(_get_entry(annotation, "/AP") or {}, "/N")
+        if isinstance(appearance, pypdf.generic.StreamObject):
+            text = " ".join(page.extract_xform_text(appearance).split())
+            content.additions.append(content.count_text(text))
+            content.legends += [text] * (subtype != "/FreeText")
+
+
+def _get_field_name(widget: Any) -> str:
+    return split_name(_convert_text(widget.get_inherited("/TU") or widget.get_inherited("/T")))
 
 
 def _get_entry(dictionary: Any, key: str) -> Any:
@@ -143,7 +193,7 @@ def _read_annotation(annotation: Any, page: PageText) -> Iterator[str]:
 def _read_field(widget: Any, page: PageText) -> Iterator[str]:
     """Place a field's value among the words of `page`, where its printed label is."""
     value = _convert_text(widget.get_inherited("/V"))
-    name = split_name(_convert_text(widget.get_inherited("/TU") or widget.get_inherited("/T")))
+    name = _get_field_name(widget)
     if widget.get_inherited("/FT") == "/Btn":
         value = "[ ]" if widget.get("/AS", value) in ("/Off", "") else "[x]"
     elif not value or widget.get_inherited("/Ff", 0) & _PASSWORD_FIELD_FLAG:

@@ -8,7 +8,7 @@ import ctypes
 import math
 import threading
 from collections import Counter
-from itertools import compress, pairwise, starmap
+from itertools import compress, groupby, pairwise, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,6 +16,7 @@ import pypdfium2.raw as pdfium  # type: ignore[import-untyped]
 from numpy.typing import NDArray
 
 from fedanswer.importers.colors import MIN_CONTRAST
+from fedanswer.importers.markings import MAX_LEGEND_LENGTH
 from fedanswer.importers.pdf_glyphs import Boxes, Glyphs, Indexes, read_glyphs, rotate_boxes
 from fedanswer.importers.source import InputError
 
@@ -25,6 +26,7 @@ PIXELS_PER_POINT = 2
 MAX_LOGO_SHARE = 1 / 8  # Of a page's area.
 MAX_STAMP_WORDS = 25  # An image under more words than this is a background.
 MAX_UNMAPPED_SHARE = 0.1
+MIN_WATERMARK_HEIGHT = 18  # Points.
 
 Box = tuple[float, float, float, float]  # Left, bottom, right and top, in points.
 Pixels = NDArray[np.uint8]
@@ -53,7 +55,8 @@ class Word(NamedTuple):
 class PageText(NamedTuple):
     """`words` and `box` are rotated by `angle`, so that the words read from left to right.
 
-    `stamps` are the texts that run in other directions.
+    `stamps` are the texts that run in other directions. `faint_texts` are short and mostly
+    concealed, as a light watermark is.
     """
 
     words: list[Word]
@@ -61,6 +64,7 @@ class PageText(NamedTuple):
     box: Box
     angle: int
     has_unread_image: bool
+    faint_texts: list[str]
 
 
 def rotate_box(box: Box, angle: int) -> Box:
@@ -256,7 +260,27 @@ def read_page_text(page: Any, redactions: list[Box]) -> PageText:
         rotate_box(page.get_bbox(), angle),
         angle,
         has_unread_image or (not visible and rendering.has_drawing()),
+        _list_faint_texts(glyphs, is_kept, is_shown),
     )
+
+
+def _list_faint_texts(glyphs: Glyphs, is_kept: Flags, is_shown: Flags) -> list[str]:
+    """A watermark's letters that lie on other text pass for shown, so all of a run are joined."""
+    if (is_shown == is_kept).all():
+        return []
+    shown_counts = np.bincount(glyphs.word_indexes, is_shown)
+    words = _join_glyphs(glyphs, is_kept).items()
+    texts = []
+    for _, group in groupby(words, lambda item: (item[1].angle, round(item[1].height))):
+        run = dict(group)
+        text = " ".join(word.text for word in run.values())
+        if (
+            len(text) <= MAX_LEGEND_LENGTH
+            and shown_counts[list(run)].sum() < len(text) - len(run) + 1
+        ):
+            is_large = max(word.height for word in run.values()) >= MIN_WATERMARK_HEIGHT
+            texts += [text] * bool(is_large or not shown_counts[list(run)].any())
+    return texts
 
 
 def join_words(words: list[Word], separator: str = " ") -> Word:

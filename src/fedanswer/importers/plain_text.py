@@ -1,22 +1,40 @@
 """Plain text: one document per file."""
 
+import re
 from collections.abc import Iterator
 from itertools import product
 
-from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH
+from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.markings import Marking, find_marking_columns, normalize_name, read_legends
+from fedanswer.importers.headers import MAX_HEADER_ROW
+from fedanswer.importers.marking_columns import find_marking_columns
+from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.markings import Marking, read_legends
 from fedanswer.importers.source import Rows, Source
-from fedanswer.importers.tables import MAX_HEADER_ROW
 from fedanswer.member.text.grids import is_header
+
+_DATE_OR_TIME = re.compile(r"\b(?:\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\d\d?:\d\d(?::\d\d)?)\b")
+# A sentence, a label with a value, an identifier or an e-mail address.
+_CONTENT = re.compile(r" [a-z]+ \S+\.\s|:[ \t]*\w|\d(?:[-. ]?\d){6}|\d{5}|@")
+_MAX_TITLE_WORDS = 12
 
 
 def read_rows(source: Source) -> Rows:
-    text = source.read_text(MAX_DOCUMENT_LENGTH).strip()
+    yield build_text_document(source, source.read_text(MAX_DOCUMENT_LENGTH))
+
+
+def build_text_document(source: Source, text: str) -> Document:
+    text = text.strip()
     document = build_document({"text": text}, source.options, get_id_prefix(source.path))
-    yield read_legends((), text).combine(*set(_list_row_markings(text))).mark_document(document)
+    return read_legends((), text).combine(*set(_list_row_markings(text))).mark_document(document)
+
+
+def has_own_content(text: str) -> bool:
+    """Return whether the `text` above a table is a note, and not just the table's title."""
+    text = _DATE_OR_TIME.sub("", text)
+    return bool(_CONTENT.search(text)) or len(text.split()) > _MAX_TITLE_WORDS
 
 
 def is_table(source: Source) -> bool:
@@ -46,9 +64,6 @@ def _list_row_markings(text: str) -> Iterator[Marking]:
             if len(cells) != width:
                 width = len(cells)
                 is_start = width > 1 and is_header([cell.strip() for cell in cells])
-                columns = (
-                    find_marking_columns(list(map(normalize_name, cells)), ()) if is_start else None
-                )
+                columns = find_marking_columns(cells) if is_start else None
             elif columns and any(map(normalize_name, cells)):
-                fields = columns.read_markings(cells, None)
-                yield Marking(fields.get("type") == "sar", bool(fields.get("is_restricted")))
+                yield columns.read_marking(cells)

@@ -91,7 +91,8 @@ class Source:
     is_attachment: bool = False
     skipped_formats: Collection[str] = ()
     report_notice: ReportNotice = lambda notice: None
-    reread_content: Callable[[], BinaryIO] = io.BytesIO  # A pipe has no second reading.
+    reread_content: Callable[[], BinaryIO] = io.BytesIO
+    table_number: int = 0  # Distinguishes two readings of one path.
     reported_columns: set[str] = field(default_factory=set)
 
     @cached_property
@@ -100,7 +101,10 @@ class Source:
 
     @property
     def encoding(self) -> str:
-        return self.options.encoding or json.detect_encoding(self.first_bytes)
+        """A byte order mark overrides the option, which is for a directory's other files."""
+        detected = json.detect_encoding(self.first_bytes)
+        has_mark = detected in ("utf-8-sig", "utf-16", "utf-32")
+        return detected if has_mark else self.options.encoding or detected
 
     @cached_property
     def text_stream(self) -> TextIO:
@@ -141,7 +145,7 @@ class Source:
 
     def report_unused_columns(self, names: Iterable[str]) -> None:
         """Name each column once. Importing it unasked could disclose a member's own customers."""
-        new_names = [name for name in names if name not in self.reported_columns]
+        new_names = [name for name in dict.fromkeys(names) if name not in self.reported_columns]
         if new_names and len(self.reported_columns) < MAX_REPORTED_COLUMNS:
             self.reported_columns.update(new_names)
             cause = (

@@ -3,13 +3,18 @@
 import html
 import re
 from collections.abc import Iterator
+from itertools import pairwise
+
+from msgspec.structs import replace
 
 from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source
+from fedanswer.importers.markings import is_restricting_legend, read_legends
+from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source, check_text_length
 from fedanswer.importers.turns import join_turns
 
 _TIMING = re.compile(r"\s*[\d:.,]+\s*-->")
+_OTHER_BLOCK = re.compile(r"(?:NOTE|STYLE|REGION)(?:\s|$)")
 _VOICE = re.compile(r"<v(?:\.[^\s<>]*)?\s([^<>]*)>")
 _TAG = re.compile(r"</?(?:(?:[cibuv]|ruby|rt|lang)(?:[.\s][^<>]*)?|\d+:[\d:.]+)>")
 
@@ -18,19 +23,34 @@ def read_rows(source: Source) -> Rows:
     content = source.read_text(MAX_LINE_LENGTH).lstrip()
     if not content.startswith("WEBVTT"):
         raise InputError("malformed_file", "the file does not start with WEBVTT")
-    fields = {"text": join_turns(_read_cue_lines(content)), "type": "call_transcript"}
-    yield build_document(fields, source.options, get_id_prefix(source.path))
+    text, full_text = (join_turns(_read_cue_lines(content, flag)) for flag in (False, True))
+    fields = {"text": text or full_text, "type": "call_transcript"}
+    document = build_document(fields, source.options, get_id_prefix(source.path))
+    check_text_length(len(full_text))
+    # The header and the comments are not imported, and may have a legend.
+    comments = (line.removeprefix("NOTE").removeprefix("WEBVTT") for line in content.split("\n"))
+    header = content.partition("\n")[0].removeprefix("WEBVTT")
+    legends = [
+        line for line in comments if is_restricting_legend(line) and line.strip() not in full_text
+    ]
+    yield read_legends([header, *legends]).mark_document(replace(document, text=full_text))
 
 
-def _read_cue_lines(content: str) -> Iterator[tuple[str | None, str]]:
-    """Yield (speaker, text) for each line between a timing line and the next empty line."""
-    speaker, is_in_cue = None, False
-    for line in content.split("\n"):
+def _read_cue_lines(content: str, includes_stray_lines: bool) -> Iterator[tuple[str | None, str]]:
+    """Yield (speaker, text) for each line between a timing line and the next empty line.
+
+    Stray lines follow an empty line, and are neither a comment nor the next cue's identifier.
+    """
+    speaker, is_in_cue, is_in_text = None, False, False
+    lines = content.split("\n")
+    for line, next_line in pairwise([*lines, ""]):
         if _TIMING.match(line):
-            is_in_cue = True
+            is_in_cue = is_in_text = True
         elif not line:
             is_in_cue = False
-        elif is_in_cue:
+        elif not is_in_cue and _OTHER_BLOCK.match(line):
+            is_in_text = False
+        elif is_in_cue or (includes_stray_lines and is_in_text and not _TIMING.match(next_line)):
             if voice := _VOICE.search(line):
                 speaker = voice[1]
             yield speaker, html.unescape(_TAG.sub("", line))

@@ -7,26 +7,27 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import replace
 from datetime import date
-from itertools import chain, islice
+from functools import partial
+from itertools import chain, islice, pairwise
 from string import digits
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from xml.parsers import expat
 
 import openpyxl
-from openpyxl.utils import column_index_from_string, get_column_letter
+from lxml import etree  # type: ignore[import-untyped]
+from openpyxl.packaging.relationship import get_dependents, get_rels_path
+from openpyxl.utils import column_index_from_string, get_column_letter, range_boundaries
 from openpyxl.utils.escape import unescape
-from openpyxl.xml.constants import ARC_WORKBOOK, SHEET_MAIN_NS
+from openpyxl.xml.constants import ARC_WORKBOOK, DRAWING_NS, SHEET_MAIN_NS
 
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.fields import FormattedNumber
-from fedanswer.importers.markings import normalize_name, read_legends, read_name_marking
+from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, find_header
+from fedanswer.importers.marking_columns import ImpliedValue
+from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.markings import UNMARKED, read_legends, read_name_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
-from fedanswer.importers.tables import (
-    MAX_HEADER_ROW,
-    Cells,
-    find_header,
-    read_table,
-)
+from fedanswer.importers.tables import read_table
 
 # openpyxl streams worksheets, but keeps the other parts, such as shared strings, in memory.
 MAX_RESIDENT_BYTES = 2**30
@@ -39,6 +40,7 @@ _CELL_TAG, _FORMULA_TAG, _VALUE_TAG, _INLINE_TAG = (
 )
 _FORMULA_CAUSE = "a formula has no saved result; open and save the file in a spreadsheet program"
 _MARGINS_TAG, _EXTENSIONS_TAG = f"{SHEET_MAIN_NS} headerFooter", f"{SHEET_MAIN_NS} extLst"
+_MERGE_TAG = f"{SHEET_MAIN_NS} mergeCell"
 _MARGIN_CODE = re.compile(r'&(?:"[^"]*"|K.{6}|\d+|[A-Z])|_x000[AD]_')
 
 
@@ -46,14 +48,14 @@ class SheetView(NamedTuple):
     """What openpyxl omits from a worksheet's rows.
 
     `formula_indexes` has the columns of each row whose formulas were saved without a result.
-    `single_value_row_numbers` are the rows that have one value, as a legend does.
+    `merged_ranges` has the column index and last row of each merge of rows, by its first row.
     """
 
     hidden_row_numbers: set[int]
     hidden_column_indexes: list[range]
     margin_texts: list[str]
     formula_indexes: dict[int, list[int]]
-    single_value_row_numbers: set[int]
+    merged_ranges: dict[int, list[tuple[int, int]]]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -87,39 +89,75 @@ def open_worksheets(source: Source) -> Iterator[list[Any]]:
             yield book.worksheets
 
 
-def read_cells(worksheet: Any) -> Iterator[tuple[int, Cells]]:
-    """Yield the rows that are not empty, with their numbers."""
+def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[int, Cells]]:
+    """Yield the rows that are not empty, with their numbers.
+
+    With `view`, errors and the lower cells of a merge are an ImpliedValue instead of None.
+    """
     # Some exporters declare dimensions that omit rows.
     worksheet.reset_dimensions()
+    merges: dict[int, tuple[int, ImpliedValue]] = {}  # The last row and the value, by column.
     for number, row in enumerate(worksheet.iter_rows(), 1):
-        if any(cells := [_get_value(cell) for cell in row]):
+        cells = [
+            ImpliedValue(cell.value) if view and cell.data_type == "e" else _get_value(cell)
+            for cell in row
+        ]
+        merges = {index: merge for index, merge in merges.items() if number <= merge[0]}
+        for index, (_, value) in merges.items():
+            cells += [None] * (index + 1 - len(cells))
+            cells[index] = cells[index] or value
+        for index, last_number in view.merged_ranges.get(number, ()) if view else ():
+            if index < len(cells) and (first := cells[index]) is not None:
+                is_implied = isinstance(first, ImpliedValue)
+                merges[index] = (
+                    last_number,
+                    cast(ImpliedValue, first) if is_implied else ImpliedValue(first),
+                )
+        if any(cells):
             if worksheet.sheet_state != "visible":
                 raise InputError("hidden_sheet", "the sheet is hidden; unhide it to import it")
             yield number, cells
 
 
+def _read_text_boxes(worksheet: Any) -> list[str]:
+    """Return the paragraphs of the shapes that are drawn on `worksheet`."""
+    archive = worksheet.parent._archive
+    path = get_rels_path(worksheet._worksheet_path)  # type: ignore[no-untyped-call]
+    relationships = get_dependents(archive, path) if path in archive.namelist() else ()
+    parser = etree.XMLParser(resolve_entities=False)
+    return [
+        text
+        for item in relationships
+        if item.Type.endswith("/drawing")
+        for paragraph in etree.fromstring(archive.read(item.target), parser).iter(
+            f"{{{DRAWING_NS}}}p"
+        )
+        if (
+            text := "".join(
+                each.text or "" for each in paragraph.iter(f"{{{DRAWING_NS}}}t")
+            ).strip()
+        )
+    ]
+
+
 def read_sheet_view(worksheet: Any) -> SheetView:
     """Parse the worksheet again, because openpyxl discards these elements when it streams."""
-    view = SheetView(set(), [], [], {}, set())
-    row_number = column_number = width = 0
+    view = SheetView(set(), [], [], {}, {})
+    row_number = column_number = 0
     cell_type, has_formula, texts = "", False, list[str]()
     # A library that cannot calculate saves no result, or 0 and a request to calculate.
     is_uncalculated = b'fullCalcOnLoad="1"' in worksheet.parent._archive.read(ARC_WORKBOOK)
 
     def handle_end(tag: str) -> None:
-        nonlocal width
         if tag in (_VALUE_TAG, _INLINE_TAG):
             parser.CharacterDataHandler = None
         elif tag == _CELL_TAG:
-            width += bool(texts)
             has_result = (texts != ["0"] or not is_uncalculated) if texts else cell_type == "str"
             if has_formula and not has_result:
                 view.formula_indexes.setdefault(row_number, []).append(column_number - 1)
-        elif tag == _ROW_TAG and width == 1:
-            view.single_value_row_numbers.add(row_number)
 
     def handle_element(tag: str, attributes: dict[str, str]) -> None:
-        nonlocal row_number, column_number, width, cell_type, has_formula, texts
+        nonlocal row_number, column_number, cell_type, has_formula, texts
         if tag == _CELL_TAG:
             letters = attributes.get("r", "").rstrip(digits)
             column_number = column_index_from_string(letters) if letters else column_number + 1
@@ -129,7 +167,7 @@ def read_sheet_view(worksheet: Any) -> SheetView:
         elif tag == _FORMULA_TAG:
             has_formula = True
         elif tag == _ROW_TAG:
-            column_number = width = 0
+            column_number = 0
             row_number = int(float(attributes.get("r", row_number + 1)))
             if _is_hidden(attributes, "ht"):
                 view.hidden_row_numbers.add(row_number)
@@ -137,6 +175,10 @@ def read_sheet_view(worksheet: Any) -> SheetView:
             view.hidden_column_indexes.append(
                 range(int(attributes["min"]) - 1, int(attributes["max"]))
             )
+        elif tag == _MERGE_TAG:
+            column, first_number, _, last_number = range_boundaries(attributes["ref"])
+            if column and first_number and last_number and last_number > first_number:
+                view.merged_ranges.setdefault(first_number, []).append((column - 1, last_number))
         elif tag == _MARGINS_TAG:  # It follows all cells.
             parser.CharacterDataHandler = view.margin_texts.append
         elif tag == _EXTENSIONS_TAG:
@@ -171,11 +213,15 @@ def check_formulas(view: SheetView) -> None:
 
 
 def _read_worksheet(source: Source, worksheet: Any) -> Rows:
-    rows, view = read_cells(worksheet), read_sheet_view(worksheet)
+    view, text_boxes = read_sheet_view(worksheet), _read_text_boxes(worksheet)
+    if any(read_legends([text]) == UNMARKED for text in text_boxes):
+        cause = "a text box is not read; move its text to a column, or delete it"
+        yield source.reject_row(None, InputError("unsupported_format", cause))
+    rows = read_cells(worksheet, view)
     if not (first_rows := list(islice(rows, MAX_HEADER_ROW))):
         check_formulas(view)
         return
-    _, index = find_header([[[*cells, None] for _, cells in first_rows]], source)
+    index = _find_header_index(source, first_rows)
     *preamble, header = (cells for _, cells in first_rows[: index + 1])
     _check_hidden_columns(source, header, view)
     incomplete_numbers = _find_incomplete_rows(source, header, view, first_rows[index][0])
@@ -187,11 +233,20 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
         for number, cells in chain(first_rows[index + 1 :], rows)
         if number not in incomplete_numbers
     )
-    may_have_legend = max(view.single_value_row_numbers, default=0) > first_rows[index][0]
-    reread_rows = islice(read_cells(worksheet), index + 1, None) if may_have_legend else ()
-    margins = _MARGIN_CODE.split("".join(view.margin_texts))
+    reread_rows = islice(read_cells(worksheet), index + 1, None)
+    margins = [*_MARGIN_CODE.split("".join(view.margin_texts)), *text_boxes]
     marking = read_name_marking(worksheet.title).combine(read_legends(margins))
-    yield from mark_rows(read_table(source, header, body, preamble, reread_rows), marking)
+    check_header = partial(_check_hidden_columns, source, view=view)
+    documents = read_table(source, header, body, preamble, reread_rows, check_header)
+    yield from mark_rows(documents, marking)
+
+
+def _find_header_index(source: Source, first_rows: list[tuple[int, Cells]]) -> int:
+    """One empty row stands for each gap, which may separate a report's title from its table."""
+    reading: list[Cells] = []
+    for (previous_number, _), (number, cells) in pairwise([first_rows[0], *first_rows]):
+        reading += [[]] * (number > previous_number + 1) + [[*cells, None]]
+    return sum(map(bool, reading[: find_header([reading], source)[1]]))
 
 
 def _find_incomplete_rows(

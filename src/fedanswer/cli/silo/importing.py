@@ -57,7 +57,7 @@ class _RejectionReport:
 
     def add_blocked_id(self, document_id: str) -> None:
         """Name a skipped document, since a mistyped retraction also blocks its ID."""
-        message = f"id={document_id!r} was retracted, so it is not imported"
+        message = f"id={document_id!r} was retracted or repeats a retracted record, and is skipped"
         self._add_notice("retracted", message, "More IDs were retracted")
 
     def add_withheld_party_id(self, document_id: str) -> None:

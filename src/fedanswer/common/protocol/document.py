@@ -20,6 +20,10 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     A restricted record is stored, but never searched or quoted. The fields after INPUT_FIELDS are
     internal (journal/import-identity.md): a silo may know the record by one of `alias_ids`, and its
     ledger by `flat_fingerprint`. An upgrade sets `outdated_source` to the file to import again.
+
+    A retraction of one of `former_ids` blocks the record's import. `id_column` names the column
+    that was inferred to hold its ID. Neither is stored. `linked_ids` are the other documents of
+    its message, which are retracted with an alias that it has taken.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -31,6 +35,15 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     alias_ids: tuple[str, ...] = ()
     flat_fingerprint: bytes = b""
     outdated_source: str | None = None
+    former_ids: tuple[str, ...] = ()
+    linked_ids: tuple[str, ...] = ()
+    id_column: str = ""
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"
+
+
+def remove_import_fields(document: Document) -> Document:
+    if document.former_ids or document.linked_ids or document.id_column:
+        return msgspec.structs.replace(document, former_ids=(), linked_ids=(), id_column="")
+    return document

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Document, remove_import_fields
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.segment import Segment
@@ -58,43 +58,60 @@ class AliasResolver:
         self._owners: dict[str, str] = {}  # Of outdated IDs, whose batches may be uncommitted.
 
     def resolve_aliases(self, documents: Sequence[Document]) -> list[Document]:
-        """Return `documents` with their final IDs, and then placeholders for surplus aliases."""
+        """Return `documents` as they are stored, and then placeholders for surplus aliases."""
         ids = {name for item in documents if item.alias_ids for name in (item.id, *item.alias_ids)}
-        if not ids:
-            return list(documents)
+        former_ids = {name for item in documents for name in item.former_ids}
+        if not ids and not former_ids:
+            return list(map(remove_import_fields, documents))
         results, placeholders = [], []
         with self._lock:
             # In this order, a concurrent retraction cannot hide an ID from both lookups.
-            stored = self._find_documents(list(ids))
-            retracted = set(self._store.find_retracted(list(ids)))
+            stored = read_stored_documents(self._store, list(ids))
+            retracted = set(self._store.find_retracted(list(ids | former_ids)))
             self._owners |= {item.id: item.id for item in documents if item.id in stored}
-            for document in documents:
-                if blocked := retracted.intersection((document.id, *document.alias_ids)):
-                    results.append(replace(document, id=min(blocked)))
-                    continue
-                claimed = [
-                    replace(document, id=name, alias_ids=(document.id,))
-                    for name in document.alias_ids
-                    if name in stored and self._claim_id(stored[name], document.id)
+            for item in documents:
+                document = remove_import_fields(item)
+                names = [
+                    n for n in item.alias_ids if n in stored and self._claim_id(stored[n], item)
                 ]
-                results.append(
-                    claimed.pop(0) if claimed and document.id not in stored else document
-                )
-                placeholders += [replace(item, is_restricted=True) for item in claimed]
+                claimed = [_take_alias(item, name, names) for name in names]
+                if blocked := retracted.intersection((item.id, *item.alias_ids, *item.former_ids)):
+                    results.append(replace(document, id=min(blocked)))
+                else:
+                    results.append(
+                        claimed.pop(0) if claimed and item.id not in stored else document
+                    )
+                placeholders += [replace(each, is_restricted=True) for each in claimed]
         return results + placeholders
 
-    def _claim_id(self, stored: Document, document_id: str) -> bool:
-        if stored.outdated_source:
-            return self._owners.setdefault(stored.id, document_id) == document_id
-        return stored.alias_ids == (document_id,)
+    def _claim_id(self, stored: Document, document: Document) -> bool:
+        if stored.outdated_source or (not stored.alias_ids and stored.text == document.text):
+            return self._owners.setdefault(stored.id, document.id) == document.id
+        return stored.alias_ids == (document.id,)
 
-    def _find_documents(self, ids: list[str]) -> dict[str, Document]:
-        snapshot = self._store.snapshot
-        locations, _ = self._store.find_documents(
-            snapshot, pack_references(map(self._store.get_reference, ids))
-        )
-        return {
-            name: next(_read_documents(snapshot.views[index >> 32].segment, [index & INDEX_MASK]))
-            for name, index in zip(ids, locations.tolist(), strict=True)
-            if index != ABSENT
-        }
+
+def _take_alias(document: Document, alias_id: str, claimed_ids: list[str]) -> Document:
+    """An earlier release's ID stands for a whole message, which may now have several documents."""
+    others = (*(name for name in claimed_ids if name != alias_id), *document.linked_ids)
+    return replace(
+        remove_import_fields(document), id=alias_id, alias_ids=(document.id,), linked_ids=others
+    )
+
+
+def list_linked_ids(store: DocumentStore, document_ids: Sequence[str]) -> list[str]:
+    """Return the further IDs that a retraction of `document_ids` must cover."""
+    stored = read_stored_documents(
+        store, [each for each in document_ids if each.startswith("mail-")]
+    )
+    linked_ids = (name for item in stored.values() for name in item.linked_ids)
+    return [name for name in dict.fromkeys(linked_ids) if name not in stored]
+
+
+def read_stored_documents(store: DocumentStore, ids: list[str]) -> dict[str, Document]:
+    snapshot = store.snapshot
+    locations, _ = store.find_documents(snapshot, pack_references(map(store.get_reference, ids)))
+    return {
+        name: next(_read_documents(snapshot.views[index >> 32].segment, [index & INDEX_MASK]))
+        for name, index in zip(ids, locations.tolist(), strict=True)
+        if index != ABSENT
+    }

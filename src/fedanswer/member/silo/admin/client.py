@@ -141,10 +141,12 @@ class SiloAdmin:
         report_notice: Callable[["RejectedRow"], object] = lambda notice: None,
     ) -> ImportCounts:
         """Import the valid rows of files and directories, as `import_documents` does."""
-        from fedanswer.importers import ImportOptions, read_documents
+        from fedanswer.importers import ImportOptions
+        from fedanswer.importers.files import list_files, read_files
 
         def select_documents() -> Iterator[Document]:
-            rows = read_documents(paths, options or ImportOptions(), report_progress, report_notice)
+            files = list_files(paths)
+            rows = read_files(files, options or ImportOptions(), report_progress, report_notice)
             for row in rows:
                 if isinstance(row, Document):
                     yield row

@@ -1,0 +1,98 @@
+"""Find the header among the first rows of a table, and a further header among its records."""
+
+from collections.abc import Collection, Sequence
+
+from fedanswer.importers.columns import Layout, find_layout
+from fedanswer.importers.fields import is_blank
+from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.options import ColumnMap
+from fedanswer.importers.source import InputError, Source
+
+MAX_HEADER_ROW = 50
+MAX_HEADING_LENGTH = 80
+
+Cells = Sequence[object]
+
+
+def find_header(
+    readings: Sequence[Sequence[Cells]], source: Source, excluded: Collection[tuple[int, int]] = ()
+) -> tuple[int, int]:
+    """Return the indexes of the best reading of a table's first rows, and of its header.
+
+    The header is the first row that names a text column and the most fields. One such name alone
+    may also be a title or a value, so that row must be the first of the table's full width.
+    """
+    if source.is_attachment:
+        return _find_widest_row(readings)
+    options, ranks = source.options, {}
+    for reading_index, rows in enumerate(readings):
+        widths = [sum(not is_blank(cell) for cell in cells) for cells in rows]
+        for index, (cells, width) in enumerate(zip(rows, widths, strict=True)):
+            fields = find_layout(cells, options.column_map).indexes
+            # One column fits every reading, so only the first reading may have it.
+            has_wider_row = len(cells) > 1 and max(widths[index:]) > 1
+            is_title = width == 1 and (has_wider_row or reading_index > 0)
+            starts_table = width > max(widths[:index], default=0) and not is_title
+            is_certain = len(fields) > 1 or "text" in dict(options.column_map)
+            follows_gap = index > 1 and width > 1 and not widths[index - 1]
+            follows_property = any(map(_is_property, rows[:index])) and width > 1
+            is_candidate = is_certain or starts_table or (follows_gap and follows_property)
+            if "text" not in fields or not is_candidate or (reading_index, index) in excluded:
+                continue
+            is_property = _is_property(cells) and fields == {"text": [0]}
+            has_record = width > 1 and not is_property and any(widths[index + 1 : index + 2])
+            is_weak = is_property and not is_certain
+            ranks[reading_index, index] = (len(fields), width > 1, not is_weak, -index)
+            if width > 1 and (is_certain or (has_record and widths[index + 1] > 1)):
+                break  # Later rows are records.
+    if not ranks:
+        return _find_labelled_table(readings, options.column_map)
+    return max(ranks, key=ranks.__getitem__)
+
+
+def _is_property(cells: Cells) -> bool:
+    """Return whether `cells` may be a report's label and value, such as `Description:,Fraud`."""
+    values = [cell for cell in cells if not is_blank(cell)]
+    return len(values) == 2 or (len(values) > 2 and str(values[0]).endswith(":"))
+
+
+def _find_labelled_table(
+    readings: Sequence[Sequence[Cells]], column_map: ColumnMap
+) -> tuple[int, int]:
+    for reading_index, rows in enumerate(readings):
+        for index, cells in enumerate(rows):
+            first_column = [row[0] for row in rows[index:] if any(row[1:])]
+            headers = (cells, first_column) if any(cells[1:]) else ()
+            if any(find_layout(header, column_map).labels for header in headers):
+                return reading_index, index
+            if headers:
+                break
+    raise InputError(
+        "missing_column",
+        f"no header with a text column in the first {MAX_HEADER_ROW} rows; "
+        "set --column text=COLUMN",
+    )
+
+
+def _find_widest_row(readings: Sequence[Sequence[Cells]]) -> tuple[int, int]:
+    """An attached table need not have a text column. A header may leave one cell empty."""
+    widths = [[sum(not is_blank(cell) for cell in cells) for cells in rows] for rows in readings]
+    best = max(widths, key=lambda counts: (sum(count > 1 for count in counts), sum(counts)))
+    min_width = max(best) - (max(best) > 2)
+    return widths.index(best), next(i for i, width in enumerate(best) if width >= min_width)
+
+
+def is_further_header(cells: Cells, layout: Layout, column_map: ColumnMap) -> bool:
+    """Return whether `cells`, below a header with `layout`, start a table with other columns."""
+    names = [cell for cell in cells if not is_blank(cell)]
+    if len(names) < 2 or not all(map(_is_heading, names)):
+        return False
+    other = find_layout(cells, column_map)
+    repeats_name = any(a and a == b for a, b in zip(layout.names, other.names, strict=False))
+    has_flag = other.markings.prohibitions and not any(layout.markings)
+    return "text" in other.indexes and bool(len(other.indexes) > 1 or repeats_name or has_flag)
+
+
+def _is_heading(cell: object) -> bool:
+    is_short = isinstance(cell, str) and len(cell) <= MAX_HEADING_LENGTH
+    return is_short and not normalize_name(cell)[:1].isdigit()

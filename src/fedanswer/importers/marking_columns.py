@@ -1,0 +1,231 @@
+"""The columns and JSON keys that mark a record. A value that cannot be read marks it."""
+
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from functools import lru_cache
+from typing import NamedTuple, Self
+
+from fedanswer.importers.marking_words import (
+    NEGATED_VALUE,
+    Marking,
+    find_marking_words,
+    normalize_name,
+    split_name,
+)
+from fedanswer.importers.options import ColumnMap
+
+# A row with only empty SAR columns is a SAR that has no number yet, or a note that has no SAR.
+UNCERTAIN_TYPE = object()
+MAX_NAME_LENGTH = 200
+
+# What databases and CRM systems add to a name, as in `u_restricted` and `SAR_Filed__c`.
+_PREFIX = r"(?:u|x|cf|custom(?:field)?)?"
+_FLAG_SUFFIX = r"(?:fla?g|ind|indicator|yn|yesno|yorn|tf|truefalse|bool|boolean|bit)?c?"
+_HINT = re.compile(r"\s*[(\[][^()\[\]]*[)\]]\W*$")
+_SAR_NAME = r"(?:sar|bsa|fincen|suspiciousactivity(?:report)?)(?:report|filing)?"
+_SAR_FIELD = re.compile(
+    _PREFIX + _SAR_NAME + r"(?:id|identifier|no|num|number|ref|reference|narrative|text|)c?"
+)
+_SAR_FLAG = re.compile(
+    _PREFIX + r"(?:is|has|filed)?(?:sar|bsa(?:report|filing)|fincen|suspiciousactivityreport)"
+    r"(?:report|filing|filed|related|case|document|record)?" + _FLAG_SUFFIX
+)
+_CATEGORY = re.compile(
+    r"(?!u?acc(?:oun)?t|u?card|.*currency).*(?:type|kind|form|category|class|classification"
+    r"|sensitivity|marking|confidentiality|visibility|handling|level|label|tag|source|system|module"
+    r"|queue)(?:s|name|code|cd|desc|description|file|table|value)?c?"
+)
+_PROHIBITION = re.compile(
+    _PREFIX + r"(?:is)?(?:(?:and|or)?(?:restricted|confidential|internalonly"
+    r"|(?:legal(?:ly)?|attorneyclient)?privileged?|(?:attorney)?workproduct)){1,3}"
+    r"(?:case|document|note|record)?" + _FLAG_SUFFIX + "|" + _PREFIX + r"(?:is)?"
+    r"(?:donot|dont|not?|notfor)(?:shar|disclos|releas)\w*"
+)
+_PERMISSION = re.compile(
+    _PREFIX + r"(?:is|can|may|okto)?(?:share|share?able|sharingallowed)" + _FLAG_SUFFIX
+)
+# At a credit union, a column named just `Share` holds an account's suffix or product.
+_SHARE = re.compile("u?sharec?")
+_SHARE_ACCOUNT = re.compile(
+    r"(?!0$)[a-z]?\d+|.*(?:saving|checking|sharedraft|certificate|moneymarket|regular|primary).*"
+)
+# Any other name with these words marks a row by a plain "yes" or "no" alone.
+_MENTIONED_PROHIBITION = re.compile(
+    r"\b(?:privilege|confidential(?:ity)?|internal only|(?:dont|not for) (?:shar|disclos))", re.I
+)
+_MENTIONED_PERMISSION = re.compile(
+    r"\b(?:share?able|(?:can|may|to|allow) shar(?:e|ing)|sharing allowed|share with)\b", re.I
+)
+_OTHER_SUBJECT = re.compile(
+    r"\b(?:acc(?:oun)?t|amount|amt|balance|card|countr|customer|fund|informant|member\b|part[iy]"
+    r"|price|stock|total|user)",
+    re.I,
+)
+_VALUE_KEYS = ("value", "displayvalue", "name", "label")  # Of an object that wraps one value.
+_NAME_KEYS = ("name", "key", "label", "field", "fieldname")  # Beside `value`, in a list of fields.
+
+_VALUE_BY_SYMBOL = {
+    **dict.fromkeys(("-", "--", "\u2013", "\u2014", "[]", "[ ]", "{}", '""'), ""),
+    **dict.fromkeys("\0\u2610\u25a1", "no"),
+    **dict.fromkeys("\x01\u2713\u2714\u2611\u2705\u221a", "yes"),
+}
+_INTEGRAL_NUMBER = re.compile(r"(\d+)[.,]0+")
+_NEGATIVE_VALUES = ("0", "n", "no", "f", "false", "off", "unchecked")
+_NULL_VALUES = ("", "none", "null", "na", "nan")
+_FALSE_VALUES = (*_NEGATIVE_VALUES, *_NULL_VALUES)
+_UNFLAGGED_VALUES = (*_FALSE_VALUES, "notfiled", "notrequired")
+_TRUE_VALUES = ("1", "y", "yes", "t", "true")
+_FLAGGED_VALUES = (*_TRUE_VALUES, "x", "on", "checked", "filed")
+
+
+class ImpliedValue(str):
+    """A cell without text that still marks its row by `value`: an error, or part of a merge."""
+
+    value: object
+
+    def __new__(cls, value: object) -> Self:
+        cell = super().__new__(cls)
+        cell.value = value
+        return cell
+
+
+def _unwrap_value(cell: object) -> object:
+    if isinstance(cell, ImpliedValue):
+        return cell.value
+    if isinstance(cell, Mapping):
+        values = {normalize_name(key): value for key, value in cell.items()}
+        return next((values[key] for key in _VALUE_KEYS if key in values), cell)
+    return cell
+
+
+def read_flag(cell: object) -> str:
+    """Return the normalized value of `cell`, which is "" only if the cell shows no value."""
+    text = str(_unwrap_value(cell)).strip(" \t\r\n\xa0\u200b\ufe0f\ufeff")
+    if text in _VALUE_BY_SYMBOL:
+        return _VALUE_BY_SYMBOL[text]
+    if NEGATED_VALUE.fullmatch(text):
+        return "no"
+    number = _INTEGRAL_NUMBER.fullmatch(text)
+    return number[1] if number else normalize_name(text) or text
+
+
+def is_flag_value(cell: object) -> bool:
+    """Return whether `cell` is a known form of "yes" or "no"."""
+    return read_flag(cell) in (*_FLAGGED_VALUES, *_NEGATIVE_VALUES)
+
+
+class MarkingColumns(NamedTuple):
+    """Indexes of the columns that only a SAR has, flag one, name a category, forbid or permit.
+
+    The names of the `possible_` columns only mention a marking, as `Restricted by Legal` does.
+    """
+
+    sar_fields: list[int]
+    sar_flags: list[int]
+    categories: list[int]
+    prohibitions: list[int]
+    permissions: list[int]
+    shares: list[int]  # Those of `permissions` that may name an account instead.
+    possible_sar_flags: list[int]
+    possible_prohibitions: list[int]
+    possible_permissions: list[int]
+
+    def read_markings(self, cells: Sequence[object], stated_type: object) -> dict[str, object]:
+        """Return `is_restricted`, and `type` if the row is a SAR."""
+        if not any(self):
+            return {}
+
+        def get_value(index: int) -> str:
+            value = read_flag(cells[index])
+            return "yes" if index in self.shares and _SHARE_ACCOUNT.fullmatch(value) else value
+
+        def has_value(indexes: list[int], values: tuple[str, ...]) -> bool:
+            return any(get_value(index) in values for index in indexes)
+
+        def has_other_value(indexes: list[int], values: tuple[str, ...]) -> bool:
+            return any(get_value(index) not in values for index in indexes)
+
+        category = find_marking_words(
+            " | ".join(str(_unwrap_value(cells[index])) for index in self.categories)
+        )
+        flagged_values = (*_FLAGGED_VALUES, "restricted", "privileged")
+        markings: dict[str, object] = {
+            "is_restricted": category.is_restricted
+            or has_other_value(self.prohibitions, _FALSE_VALUES)
+            or has_other_value(self.permissions, _TRUE_VALUES)
+            or has_value(self.possible_prohibitions, flagged_values)
+            or has_value(self.possible_permissions, _NEGATIVE_VALUES)
+        }
+        if (
+            category.is_sar
+            or has_other_value(self.sar_flags, _UNFLAGGED_VALUES)
+            or has_value(self.possible_sar_flags, _FLAGGED_VALUES)
+        ):
+            markings["type"] = "sar"
+        elif not stated_type and has_other_value(self.sar_fields, _NEGATIVE_VALUES):
+            is_filled = has_other_value(self.sar_fields, _FALSE_VALUES)
+            markings["type"] = "sar" if is_filled else UNCERTAIN_TYPE
+        return markings
+
+    def read_marking(self, cells: Sequence[object]) -> Marking:
+        fields = self.read_markings(cells, None)
+        return Marking(fields.get("type") == "sar", bool(fields.get("is_restricted")))
+
+
+@lru_cache(maxsize=4096)
+def _classify_name(name: str) -> tuple[bool, ...]:
+    """Return whether `name` belongs to each field of MarkingColumns."""
+    spellings = normalize_name(name), normalize_name(_HINT.sub("", name))
+    patterns = _SAR_FIELD, _SAR_FLAG, _CATEGORY, _PROHIBITION, _PERMISSION
+    kinds = [any(map(pattern.fullmatch, spellings)) for pattern in patterns]
+    is_share = bool(_SHARE.fullmatch(spellings[0]))
+    words = " ".join(re.findall(r"[^\W_]+", NEGATED_VALUE.sub("", split_name(name))))
+    if _OTHER_SUBJECT.search(words):
+        return *kinds, is_share, False, False, False
+    marking = find_marking_words(words)
+    is_prohibition = marking.is_restricted or bool(_MENTIONED_PROHIBITION.search(words))
+    is_permission = not is_prohibition and bool(_MENTIONED_PERMISSION.search(words))
+    return *kinds, is_share, marking.is_sar, is_prohibition, is_permission
+
+
+def find_marking_columns(header: Sequence[object], column_map: ColumnMap = ()) -> MarkingColumns:
+    columns = MarkingColumns._make([] for _ in MarkingColumns._fields)
+    for index, name in enumerate(header):
+        if isinstance(name, str) and len(name) <= MAX_NAME_LENGTH:
+            for indexes, is_member in zip(columns, _classify_name(name), strict=True):
+                indexes += [index] * is_member
+    if (mapped := dict(column_map).get("is_restricted")) is None:
+        return columns
+    names = map(normalize_name, header)
+    indexes = [i for i, name in enumerate(names) if mapped and name == normalize_name(mapped)]
+    return columns._replace(
+        prohibitions=indexes, permissions=[], possible_prohibitions=[], possible_permissions=[]
+    )
+
+
+def read_nested_marking(value: object) -> Marking:
+    """Return the marking of the fields of `value`, an object or a list, at any depth."""
+    leaves = list(_list_leaves(value))
+    return find_marking_columns([key for key, _ in leaves]).read_marking([v for _, v in leaves])
+
+
+def _list_leaves(root: object) -> Iterator[tuple[object, object]]:
+    """Yield each scalar under every name that it may have."""
+    pending: list[tuple[tuple[object, ...], object]] = [(("",), root)]
+    while pending:
+        names, value = pending.pop()
+        if isinstance(value, Mapping):
+            own_names = [item for key, item in value.items() if normalize_name(key) in _NAME_KEYS]
+            for key, item in value.items():
+                if normalize_name(key) in _VALUE_KEYS[:2]:
+                    pending.append(((*names[:2], *own_names), item))
+                elif item is _unwrap_value(value):
+                    pending.append(((key, names[0]), item))
+                elif isinstance(item, bool):  # As in {"sar": {"filed": true}}.
+                    pending.append(((key, f"{names[0]} {key} value"), item))
+                else:
+                    pending.append(((key,), item))
+        elif isinstance(value, list):
+            pending += [(names, item) for item in value]
+        else:
+            yield from ((name, value) for name in names)

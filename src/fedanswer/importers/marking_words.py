@@ -1,0 +1,63 @@
+"""The words of markings, and the `Marking` that they give."""
+
+import re
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import Document
+
+SAR_VALUE = re.compile(
+    r"(?<![a-z])(?:sar[sx]?|s\.a\.r)(?=[^a-z]|$|data|export|filing|narrative|report)"
+    r"|suspicious.?activity.?(?:report|filing|narrative)s?|fincen|(?<![a-z])fin cen(?![a-z])",
+    re.I,
+)
+RESTRICTED_VALUE = re.compile(
+    r"(?<![a-z])(?:(?:restricted|privileged)(?!.?(?:account|card|part[iy]|countr|user))"
+    r"|do.?not.?(?:share|disclose)|attorney.?client|work.?product)",
+    re.I,
+)
+NEGATED_VALUE = re.compile(r"(?<![a-z])(?:no[nt]?|un|without).?(?:sar|restricted|privileged)", re.I)
+
+_SEPARATORS = re.compile(r"[\W_]+")
+_CASE_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})")
+
+
+class Marking(NamedTuple):
+    is_sar: bool = False
+    is_restricted: bool = False
+
+    def combine(self, *others: "Marking") -> "Marking":
+        return Marking(*map(any, zip(self, *others, strict=True)))
+
+    def mark_document(self, document: Document) -> Document:
+        if not any(self):
+            return document
+        return replace(
+            document,
+            type="sar" if self.is_sar else document.type,
+            is_restricted=self.is_restricted or document.is_restricted,
+        )
+
+
+UNMARKED = Marking()
+
+
+def get_marking(document: Document) -> Marking:
+    return Marking(document.type == "sar", document.is_restricted)
+
+
+def normalize_name(name: object) -> str:
+    """Return `name` in lower case with only its letters and digits."""
+    return _SEPARATORS.sub("", name).casefold() if isinstance(name, str) else ""
+
+
+def split_name(name: str) -> str:
+    """Return the words of an identifier such as `txtPassport_No`."""
+    return _CASE_BOUNDARY.sub(" ", name).replace("_", " ")
+
+
+def find_marking_words(text: str) -> Marking:
+    """Return the marking that `text` mentions and does not negate."""
+    text = NEGATED_VALUE.sub("", split_name(text))
+    return Marking(bool(SAR_VALUE.search(text)), bool(RESTRICTED_VALUE.search(text)))

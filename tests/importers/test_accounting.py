@@ -1,0 +1,194 @@
+"""Every token that is planted in a part of a file is stored, or the import reports that part."""
+
+import base64
+import binascii
+import json
+import re
+
+import pytest
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.importers import read_documents
+from tests.importers import writers
+
+A, B, C = TOKENS = ["71100050", "71100061", "71100072"]
+HEADERS = "From: ann@bank.example\nSubject: Wire\nMIME-Version: 1.0\n"
+ENVELOPE = "From ann@bank.example Sat Mar 14 09:30:00 2026\n"
+
+
+def write_multipart(*parts, epilogue=""):
+    body = "".join(f"--b\n{part}\n" for part in parts)
+    return f'{HEADERS}Content-Type: multipart/mixed; boundary="b"\n\n{body}--b--\n{epilogue}\n'
+
+
+def write_mbox(separator):
+    return "".join(separator + write_multipart(f"\nAccount {token}.") for token in TOKENS)
+
+
+def encode_base64(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+def write_choice_form():
+    def add_field(canvas):
+        options = [("None", "1"), (f"Account {B}", "2")]
+        canvas.acroForm.choice(name="payee", value="2", options=options, x=160, y=650)
+
+    return writers.draw_pdf([(72, 700, f"Accounts {A} and {C}."), add_field])
+
+
+def format_number(sheet):
+    sheet["B3"].number_format = sheet["C4"].number_format = '"$"#,##0.00'
+
+
+SEPARATORS = [
+    "From \n",
+    "From \r\n",
+    "From - Sat Mar 14 09:30:00 2026\n",
+    "From  Sat Mar 14 09:30:00 2026\n",
+    "From ann@bank.example Sat, 14 Mar 2026 09:30:00 GMT\n",
+    'From "Ann Lee" Sat Mar 14 09:30:00 2026\nStatus: RO\n',
+    f"{ENVELOPE}References: <1@bank.example>\n <2@bank.example>\n",
+    f"{ENVELOPE}>{ENVELOPE}",
+]
+STORED_FILES = {
+    "epilogue.eml": lambda: write_multipart(f"\n{A}", f"\n{B}", epilogue=f"Call {C}."),
+    "forwarded.eml": lambda: write_multipart(
+        f"\n{A}",
+        "Content-Type: message/rfc822\nContent-Transfer-Encoding: base64\n\n"
+        + encode_base64(f"Subject: Account {B}\n\n{C}\n"),
+    ),
+    "chunks.eml": lambda: (
+        f"{HEADERS}Content-Transfer-Encoding: base64\n\n"
+        + "\n".join(encode_base64(f"{token}. ") for token in TOKENS)
+    ),
+    "uuencoded.eml": lambda: (
+        f"{HEADERS}\n{A}\n\nbegin 644 note.txt\n"
+        f"{binascii.b2a_uu(B.encode(), backtick=True).decode()}`\nend\n{C}\n"
+    ),
+    "note.txt": lambda: (
+        f"Payer: {A}\nPayee: {B}\n\nDate\tDescription\tAmount\n2026-03-14\t{C}\t5\n"
+    ),
+    "pasted.csv": lambda: f'Ref,Narrative\n1,{A}\n2,"{B}\nDate | Description | Amount\n{C}"\n',
+    "long-cell.csv": lambda: (
+        f'Ref,Narrative\n1,{A}\n2,"{B}\nDate|Notes|Sum\n' + "x\n" * 60 + f'{C}"\n'
+    ),
+    "wrapped.csv": lambda: (
+        '"Note\nID","Case\nNotes"\n' + "".join(f"{t[-2:]},{t}\n" for t in TOKENS)
+    ),
+    "property.csv": lambda: (
+        f"Description:,Notes of March,\n,,\nRef,Narrative,Branch\n1,{A} {B} {C},X\n"
+    ),
+    "narrow.xlsx": lambda: writers.write_xlsx(
+        [["Description", "Notes of March"], [], ["Ref", "Narrative"], ["R1", f"{A} {B} {C}"]]
+    ),
+    "two-tables.csv": lambda: f"Ref,Narrative\n1,{A}\n\nNotes,ID,Date\n{B},2,\n{C},3,\n",
+    "windows.zip": lambda: writers.create_zip({".\\a.txt": A, "b\\": "", "b\\c.txt": f"{B} {C}"}),
+    "branches.zip": lambda: writers.create_zip(
+        {f"{token}.csv": f"Notes,Description\nCall logged,{token}\n" for token in TOKENS}
+    ),
+    "envelope.json": lambda: json.dumps(
+        {
+            "notes": [{"id": 1, "text": A}],
+            "alerts": [{"id": 2, "text": B}],
+            "calls": {"count": 1, "items": [{"id": 3, "text": C}]},
+        }
+    ),
+    "comments.jsonl": lambda: json.dumps({"id": 1, "text": A, "comments": [B, {"body": C}]}),
+    "comments.parquet": lambda: writers.write_parquet(
+        {"text": [A], "comments": [[B]], "summary": [int(C)]}
+    ),
+    "formatted.xlsx": lambda: writers.edit_workbook(
+        [["ID", "Title", "Notes"], [1, None, A], [2, int(B), "Fee"], [3, None, int(C)]],
+        format_number,
+    ),
+    "stamp.pdf": lambda: writers.add_stamp(writers.draw_pdf([(72, 700, f"{A} {B}")]), f"See {C}"),
+    "choice.pdf": write_choice_form,
+    "cue.vtt": lambda: (
+        f"WEBVTT\n\n1\n00:00.000 --> 00:04.000\n{A}\n\n{B}\n\n2\n00:04.000 --> 00:08.000\n{C}\n"
+    ),
+}
+REJECTED_FILES = {
+    "box.xlsx": (lambda: writers.write_text_box([["text"], [A]], B), "unsupported_format"),
+    "unseparated.mbox": (
+        lambda: ENVELOPE + write_multipart(f"\n{A}") + write_multipart(f"\n{B}"),
+        "malformed_file",
+    ),
+    "notes-and-calls.zip": (
+        lambda: writers.create_zip(
+            {"a.csv": f"Call ID,Notes\n7,{A}", "b.csv": f"Note ID,Notes\n7,{B}"}
+        ),
+        "duplicate_id",
+    ),
+    "wrapped-case-id.csv": (lambda: f'"Case\nID",Notes\n7,{A}\n7,{B}\n', "duplicate_id"),
+    "jobs.json": (
+        lambda: json.dumps(
+            [{"jobName": "7", "results": {"transcripts": [{"transcript": t}]}} for t in (A, B)]
+        ),
+        "duplicate_id",
+    ),
+}
+
+
+def list_stored_tokens(documents):
+    """As in a silo, the last document of an ID counts, and each is encoded."""
+    stored = {document.id: encode_message(document) for document in documents}
+    return sorted(set(re.findall(r"711000\d\d", b" ".join(stored.values()).decode("latin-1"))))
+
+
+@pytest.mark.parametrize("name", STORED_FILES)
+def test_every_part_is_stored(read_file, name):
+    documents, rejections = read_file(name, STORED_FILES[name]())
+    assert (list_stored_tokens(documents), rejections) == (TOKENS, [])
+    texts = " ".join(f"{each.title} {each.text}" for each in documents)
+    assert all(token in texts for token in TOKENS)
+
+
+@pytest.mark.parametrize("name", REJECTED_FILES)
+def test_unread_part_is_rejected_and_the_rest_is_stored(read_file, name):
+    create_content, expected_code = REJECTED_FILES[name]
+    documents, [rejection] = read_file(name, create_content())
+    assert (list_stored_tokens(documents), rejection.code) == ([A], expected_code)
+
+
+@pytest.mark.parametrize("separator", SEPARATORS)
+def test_every_message_of_an_mbox_is_a_document(read_file, separator):
+    documents, rejections = read_file("a.mbox", write_mbox(separator))
+    assert ([list_stored_tokens([each]) for each in documents], rejections) == ([[A], [B], [C]], [])
+
+
+def test_sentence_that_starts_with_from_separates_no_messages(read_file):
+    body = "From Ann at 10:30 on 3 May, 2026\nAmount: 500\n\nFrom Monday\nNote: closed\n".replace(
+        "From Ann", "\nFrom Ann"
+    )
+    [document], _ = read_file("a.mbox", ENVELOPE + HEADERS + body)
+    assert document.text.endswith("Note: closed")
+
+
+def test_other_keys_of_a_comment_are_named_and_not_stored(tmp_path):
+    record = {"id": 1, "text": A, "comments": [{"text": B, "author": C}]}
+    (path := tmp_path / "a.jsonl").write_text(json.dumps(record))
+    notices = []
+    assert list(read_documents([path], report_notice=notices.append)) == [
+        Document("1", f"{A}\n\n{B}")
+    ]
+    assert "author" in notices[0].cause
+
+
+def test_title_of_a_text_table_is_no_document(read_file):
+    [document], _ = read_file(
+        "a.txt", f"Case notes\nExported: 2026-03-14\nID\tDate\tNotes\n1\t\t{A}\n"
+    )
+    assert document.id == "1"
+
+
+def test_rows_keep_their_ids_in_a_reordered_or_repeated_export(tmp_path):
+    rows = [f"Call logged,{token}" for token in (A, B, A)]
+    for name, each in (("a.csv", rows), ("b.csv", sorted(rows, reverse=True))):
+        (tmp_path / name).write_text("\n".join(["Notes,Description", *each]))
+    first = {(each.id, each.text) for each in read_documents([tmp_path / "a.csv"])}
+    assert len(first) == 3
+    assert {
+        (each.id, each.text) for each in read_documents([tmp_path, tmp_path / "a.csv"])
+    } == first

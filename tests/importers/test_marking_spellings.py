@@ -1,0 +1,229 @@
+"""One marked record in every format and spelling of a marking is marked, and no other is."""
+
+import json
+
+import pytest
+
+from fedanswer.importers import read_documents
+from fedanswer.importers.markings import UNMARKED, Marking, get_marking
+from tests.importers import writers
+
+SAR, RESTRICTED = Marking(is_sar=True), Marking(is_restricted=True)
+TEXT, OTHER = "Funds went to account 71100050.", "The caller ordered checks."
+ROWS = [["id", "text"], ["1", TEXT]]
+
+
+def write_job(column, value):
+    return json.dumps(
+        {"jobName": "1", "results": {"transcripts": [{"transcript": TEXT}]}, column: value}
+    )
+
+
+COLUMN_WRITERS = {
+    "a.csv": lambda column, value: writers.write_csv([["id", "text", column], ["1", TEXT, value]]),
+    "second-table.csv": lambda column, value: writers.write_csv(
+        [
+            ["id", "text", "Status"],
+            ["0", OTHER, "Open"],
+            [],
+            ["id", "text", column],
+            ["1", TEXT, value],
+        ]
+    ),
+    "a.xlsx": lambda column, value: writers.write_xlsx(
+        [["id", "text", column], ["1", TEXT, value]]
+    ),
+    "merged.xlsx": lambda column, value: writers.edit_workbook(
+        [["id", "text", column], ["0", OTHER, value], ["1", TEXT]],
+        lambda sheet: sheet.merge_cells("C2:C3"),
+    ),
+    "a.parquet": lambda column, value: writers.write_parquet({"text": [TEXT], column: [value]}),
+    "a.jsonl": lambda column, value: json.dumps({"id": "1", "text": TEXT, column: value}),
+    "wrapped.jsonl": lambda column, value: json.dumps(
+        {"id": "1", "text": TEXT, "fields": {column: {"id": "10001", "value": value}}}
+    ),
+    "listed.jsonl": lambda column, value: json.dumps(
+        {"id": "1", "text": TEXT, "fields": [{"name": column, "value": value}]}
+    ),
+    "envelope.json": lambda column, value: json.dumps(
+        {column: value, "items": [{"id": "1", "text": TEXT}]}
+    ),
+    "job.json": write_job,
+}
+COLUMNS = [
+    *(
+        (name, "Yes", "No", RESTRICTED)
+        for name in (
+            "Restricted (Yes/No)", "Is_Restricted__c", "RESTRICTED_FLG", "u_restricted",
+            "Custom field (Restricted)", "Privileged & Confidential", "Do Not\nShare",
+            "acme__Restricted__c", "Marked privileged by Legal?",
+        )
+    ),
+    *((name, "true", "false", SAR) for name in ("SAR Filed (Yes/No)", "SAR_Filed__c")),
+    ("Was a SAR filed?", "Y", "N", SAR),
+    ("Shareable (Yes/No)", "No", "Yes", RESTRICTED),
+    ("Share with consortium", "N", "Y", RESTRICTED),
+    ("Shareable", "\u2610", "\u2714\ufe0f", RESTRICTED),
+    ("Record_Type__c", "SAR", "Note", SAR),
+    ("Sensitivity", "HighlyRestricted", "UnRestricted", RESTRICTED),
+    ("Restricted", "\u2713", "-", RESTRICTED),
+    ("Restricted", "#REF!", "0.00", RESTRICTED),
+    ("Restricted", "?", "Not restricted", RESTRICTED),
+    ("SAR Filed", "\u2714", "\u2610", SAR),
+]  # fmt: skip
+
+
+def read_marking(read_file, name, content):
+    documents, rejections = read_file(name, content)
+    [marking] = [get_marking(each) for each in documents if "71100050" in each.text]
+    assert rejections == []
+    return marking
+
+
+@pytest.mark.parametrize("name", COLUMN_WRITERS)
+def test_every_spelling_of_a_column_marks_its_record(read_file, name):
+    write = COLUMN_WRITERS[name]
+    for column, marking_value, other_value, expected in COLUMNS:
+        markings = [
+            read_marking(read_file, name, write(column, v)) for v in (marking_value, other_value)
+        ]
+        assert markings == [expected, UNMARKED], column
+
+
+@pytest.mark.parametrize(
+    ("column", "value"),
+    [
+        ("Account Restricted", "Y"),
+        ("Privileged User", "Y"),
+        ("Unrestricted", "Y"),
+        ("Non-SAR", "Y"),
+        ("Amount (SAR)", "1"),
+        ("SAR Due Date", "2026-03-14"),
+        ("Share Balance", "0"),
+        ("Glossary", "Y"),
+        ("is_restricted", "\0"),
+    ],
+)
+def test_similar_column_marks_nothing(read_file, column, value):
+    assert read_marking(read_file, "a.csv", COLUMN_WRITERS["a.csv"](column, value)) == UNMARKED
+
+
+def test_database_bit_marks_its_row(read_file):
+    assert read_marking(read_file, "a.tsv", f"text\tis_restricted\n{TEXT}\t\x01\n") == RESTRICTED
+
+
+def write_spaced_header(text):
+    return writers.draw_pdf(
+        [lambda canvas: canvas.drawString(72, 760, text, charSpace=3), (72, 600, TEXT)]
+    )
+
+
+def write_light_watermark(text):
+    def rotate_canvas(canvas):
+        canvas.setFillGray(0.93)
+        canvas.setFontSize(24)
+        canvas.rotate(30)
+
+    return writers.draw_pdf([(72, 250, TEXT), rotate_canvas, (100, 100, text)])
+
+
+LEGEND_WRITERS = {
+    "title.csv": lambda text: writers.write_csv([[text], *ROWS]),
+    "footer.csv": lambda text: writers.write_csv([*ROWS, [], [text, "Page 1 of 1"]]),
+    "footer.xlsx": lambda text: writers.write_xlsx([*ROWS, [], ["Printed 3/14/2026", text]]),
+    "row.parquet": lambda text: writers.write_parquet({"id": ["1", None], "text": [TEXT, text]}),
+    "box.xlsx": lambda text: writers.write_text_box(ROWS, text),
+    "title.json": lambda text: json.dumps(
+        {"meta": {"title": text}, "records": [{"id": 1, "text": TEXT}]}
+    ),
+    "footer.docx": lambda text: writers.write_docx(
+        [TEXT], lambda document: document.sections[0].footer.add_paragraph(f"{text}\t12-May-2026")
+    ),
+    "cell.docx": lambda text: writers.write_docx(
+        [[[text, ""], ["Name", "Bo Lee"], ["Summary", TEXT]]]
+    ),
+    "cell.html": lambda text: writers.write_html(
+        [[[text, ""], ["Name", "Bo Lee"], ["Summary", TEXT]]]
+    ),
+    "watermark.pdf": write_light_watermark,
+    "stamp.pdf": lambda text: writers.add_stamp(writers.draw_pdf([(72, 700, TEXT)]), text),
+    "spaced.pdf": write_spaced_header,
+    "footer.pdf": lambda text: writers.draw_pdf(
+        [(72, 600, TEXT), (72, 72, text), (450, 72, "Alder Bank")]
+    ),
+    "note.vtt": lambda text: f"WEBVTT\n\nNOTE {text}\n\n00:00.000 --> 00:04.000\n{TEXT}\n",
+}
+
+
+@pytest.mark.parametrize("name", LEGEND_WRITERS)
+@pytest.mark.parametrize(
+    "legend",
+    ["PRIVILEGED", "Privileged and Confidential", "Attorney-Client Privileged 12-May-2026"],
+)
+def test_every_placement_of_a_legend_marks_its_file(read_file, name, legend):
+    assert read_marking(read_file, name, LEGEND_WRITERS[name](legend)) == RESTRICTED
+
+
+@pytest.mark.parametrize("name", LEGEND_WRITERS)
+def test_other_text_in_those_places_marks_nothing(read_file, name):
+    documents, _ = read_file(name, LEGEND_WRITERS[name]("Account restricted"))
+    assert set(map(get_marking, documents)) == {UNMARKED}
+
+
+@pytest.mark.parametrize(
+    ("title", "expected"),
+    [
+        ("Suspicious Activity Reports for May", SAR),
+        ("May Suspicious Activity Reports", SAR),
+        ("Privileged and confidential. Delete it if it is not for you.", RESTRICTED),
+        ("This report may also contain privileged information.", UNMARKED),
+    ],
+)
+def test_only_a_disclaimer_cancels_a_title(read_file, title, expected):
+    assert read_marking(read_file, "a.csv", writers.write_csv([[title], *ROWS])) == expected
+
+
+@pytest.mark.parametrize(("value", "expected"), [("Yes", RESTRICTED), ("No", UNMARKED)])
+def test_field_of_a_form_marks_its_file(read_file, value, expected):
+    rows = [["Name", "Bo Lee"], ["Account", "5521"], ["Attorney-Client Privileged", value]]
+    content = writers.write_docx([TEXT, rows])
+    assert read_marking(read_file, "a.docx", content) == expected
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        f"ID,Notes,Restricted\n1,{TEXT}\nSee the file,Y\n2,{OTHER},N\n",
+        f"ID,Notes,Class\n1,{TEXT}\n\nand more\nSee the file,Privileged\n2,{OTHER}\n",
+    ],
+)
+def test_pieces_of_a_row_with_an_unquoted_line_break_are_rejected(read_file, content):
+    documents, rejections = read_file("a.csv", content)
+    assert [each.text for each in documents] == [OTHER]
+    assert {each.code for each in rejections} == {"malformed_row"}
+
+
+def test_rows_that_omit_an_empty_flag_are_imported(read_file):
+    documents, rejections = read_file("a.csv", "ID,Notes,Restricted\n1,A\n2,B\n3,C,Y\n4,D\n")
+    assert ([each.is_restricted for each in documents], rejections) == (
+        [False, False, True, False],
+        [],
+    )
+
+
+@pytest.mark.parametrize("name", ["a.eml", "a.csv"])
+def test_later_copy_in_one_command_keeps_the_marking(tmp_path, name):
+    content = (
+        writers.write_csv(ROWS).encode() if "csv" in name else bytes(writers.create_mail(TEXT))
+    )
+    files = {f"{directory}/{name}": content for directory in ("Privileged", "Sent")}
+    (path := tmp_path / "a.zip").write_bytes(writers.create_zip(files))
+    assert list(map(get_marking, read_documents([path]))) == [RESTRICTED] * 2
+
+
+def test_encoding_option_keeps_the_first_column_of_a_unicode_file(read_file):
+    content = "Restricted,ID,Notes\nYes,N-1,Jos\xe9 called.\n".encode("utf-8-sig")
+    [document], _ = read_file("a.csv", content, encoding="cp1252")
+    assert (document.text, document.is_restricted) == ("Jos\xe9 called.", True)
+    [document], _ = read_file("a.csv", "ID,Notes\nN-1,Paid.\n".encode("utf-16"), encoding="cp1252")
+    assert document.id == "N-1"
