@@ -197,3 +197,60 @@ async def test_reply_is_rechecked_before_each_answer(harness, change):
     received = batch.collector.get_outcomes()
     outcomes = Completer(harness, store, None, None)._get_valid_outcomes(batch, received)[:, 0]
     assert (outcomes == Outcome.CONTRIBUTED).tolist() == [change != "top_k"] * 2 + [False]
+
+
+def send_outcomes(harness, batch, silo, outcomes):
+    reply = np.zeros((), batch.replies.dtype)
+    reply["outcomes"] = outcomes
+    payload = REPLY_HEADER.pack(batch.id) + reply.tobytes()
+    harness.fan_out.handle_message(harness.links[silo], FanoutKind.REPLY, payload)
+
+
+def create_query(exclude_silos=()):
+    ask = Ask(Query(pattern="mule"), exclude_silos=frozenset(exclude_silos))
+    return AdmittedQuery("a", "b", 1, 0, 0, time.monotonic() + 120, None, ask)
+
+
+async def test_exclusion_that_needs_a_paused_silo_holds_no_window_and_is_no_stall():
+    harness = Harness(member_count=6)
+    fan_out = harness.fan_out
+    batch = fan_out.send_batch([query := create_query(["bank-3", "bank-4"])])
+    harness.send_replies(batch, 0, 1, 2)
+    assert (fan_out.outstanding_cost, batch.is_answerable.is_set()) == (0, False)
+    assert not fan_out.is_stalled(time.monotonic())
+    assert fan_out.list_short_queries() == {query}
+    harness.send_replies(batch, 5)
+    assert batch.is_answerable.is_set()
+
+
+@pytest.mark.parametrize("outcome", [Outcome.BLOCKED, Outcome.QUOTA_FORFEITED])
+async def test_refused_asker_waits_alone_for_a_paused_silo(harness, outcome):
+    fan_out = harness.fan_out
+    batch = fan_out.send_batch([create_query(), blocked_query := create_query()])
+    send_outcomes(harness, batch, 0, Outcome.CONTRIBUTED)
+    send_outcomes(harness, batch, 1, [Outcome.CONTRIBUTED, outcome])
+    assert fan_out.outstanding_cost == 0
+    assert await batch.wait_for_replies(batch.expires_at_s, False) == "responsive_replied"
+    assert [batch.collector.has_own_quorum(index) for index in range(2)] == [True, False]
+    waiter = asyncio.create_task(batch.wait_for_own_quorum(1, batch.expires_at_s))
+    await asyncio.sleep(0)
+    assert (waiter.done(), fan_out.list_short_queries()) == (False, {blocked_query})
+    send_outcomes(harness, batch, 2, Outcome.CONTRIBUTED)
+    assert await waiter == "grace_period"
+
+
+async def test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wait(harness):
+    harness.send_replies(batch := harness.send_batch(), 0, 1)
+    batch.fence_read, fences = asyncio.create_task(asyncio.sleep(0)), {}
+    batch.sent_at_s -= batch.policy.grace_period_ms / 1000
+
+    async def read_fences():
+        fences["bank-1"] = Boot(2, bytes(32))
+
+    store = SimpleNamespace(writer=SimpleNamespace(fences=fences), start_fence_read=read_fences)
+    completer, completion = (
+        Completer(harness, store, None, Metrics()),
+        Completion(batch.queries[0], "maximum"),
+    )
+    result = await completer.complete_query(batch, completion)
+    assert (result.code, result.silos) == ("quorum_not_met", ["bank-1", "bank-2"])

@@ -59,6 +59,13 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     # Of its oldest ordinary request, and of its oldest that waits for every silo.
     oldest_ages_s: tuple[float, float] = (0, 0)
     fan_out_s: float = 0  # What any batch takes for the size of the roster alone.
+    # The part of the oldest ordinary age that only queries short of their own quorum have reached.
+    short_wait_s: float = 0
+
+    @property
+    def delay_s(self) -> float:
+        """The age of its oldest request that could be delayed by the aggregator itself."""
+        return self.oldest_ages_s[0] - self.short_wait_s
 
 
 class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):

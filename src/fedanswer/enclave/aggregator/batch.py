@@ -54,6 +54,9 @@ class Batch:
         self.plans = PlanBatch(plans, policy.top_k)
         self.collector = Collector(batch_id, policy, len(queries), monitors, self.sent_at_s)
         self.outstanding_cost = sum(query.cost for query in queries)
+        # Silos that would serve it, but for its exclusions. Their absence is no sign of load.
+        self.excluded_count = 0
+        self.short_queries: dict[int, asyncio.Event] = {}  # Those without a quorum, by index.
         self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
         self.is_answerable = asyncio.Event()
         self.is_closed = asyncio.Event()
@@ -75,6 +78,20 @@ class Batch:
             async with asyncio.timeout(deadline_s - time.monotonic()):
                 await (self.is_closed if wait_for_all else self.is_answerable).wait()
         return "maximum" if wait_for_all else self.rule
+
+    async def wait_for_own_quorum(self, query_index: int, deadline_s: float) -> DeadlineRule:
+        """Wait for the contributors that a query still lacks once `is_answerable` is set."""
+        has_quorum = self.short_queries[query_index] = asyncio.Event()
+        self.wake_short_queries()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(deadline_s - time.monotonic()):
+                await has_quorum.wait()
+        return "grace_period" if self.collector.has_own_quorum(query_index) else "maximum"
+
+    def wake_short_queries(self) -> None:
+        for index in list(self.short_queries):
+            if self.is_closed.is_set() or self.collector.has_own_quorum(index):
+                self.short_queries.pop(index).set()
 
     def encode_plans(self) -> bytes:
         plans = list(map(encode_plan, self.plans.plans))

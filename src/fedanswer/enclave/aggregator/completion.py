@@ -169,7 +169,8 @@ class Completer:
         self._save_times_s.append(started_at_s := time.monotonic())
         try:
             await batch.fence_read
-            if any(each.previous for each in group):  # A standby may have taken over since.
+            is_late = started_at_s > batch.sent_at_s + batch.policy.grace_period_ms / 1000
+            if is_late or any(each.previous for each in group):  # A standby may have taken over.
                 await self._store.start_fence_read()
             await self._save_answers(batch, {batch.queries.index(c.query): c for c in group})
         except Exception as error:

@@ -21,6 +21,7 @@ _REPORTABLE_OUTCOMES = bytes(
     [Outcome.CONTRIBUTED, *(outcome for outcome in Outcome if outcome >= Outcome.LIMIT_EXCEEDED)]
 )
 _SHED_OUTCOMES = bytes([Outcome.OVERLOADED, Outcome.EXPIRED])
+_IS_ASKER_SPECIFIC = np.isin(np.arange(256), [Outcome.BLOCKED, Outcome.QUOTA_FORFEITED])
 
 
 class SiloMonitor:
@@ -96,7 +97,8 @@ class Collector:
 
     Each silo is judged once. It is late if the first answer gave it up, or if it trails the
     quorum by more than both the silence margin and the quorum's own time. The work for one frame
-    does not grow with the roster.
+    does not grow with the roster. A silo that refuses only some askers counts toward `has_quorum`,
+    so their queries wait alone for `has_own_quorum`.
     """
 
     def __init__(
@@ -129,6 +131,7 @@ class Collector:
         self._full_count = self._reply_count = 0
         self._partial_counts = np.zeros(query_count, np.int32)
         self._min_partial_count = 0
+        self._declined_counts = np.zeros(query_count, np.int32)  # Silos that refuse the asker.
 
     def record_acknowledgment(self, silo: int, now_s: float) -> None:
         # A delay that a quorum shares is the aggregator's or the network's, and not a silence.
@@ -156,14 +159,23 @@ class Collector:
             # A refused query needs no contributors, so it must not hold up the rest of the batch.
             is_refused = (row == Outcome.LIMIT_EXCEEDED) | (row == Outcome.LOOKUP_LIMIT_EXCEEDED)
             self._partial_counts[is_refused] = self._quorum
-            self._min_partial_count = int(self._partial_counts.min())
+            self._declined_counts += _IS_ASKER_SPECIFIC[row]
+            self._min_partial_count = int((self._partial_counts + self._declined_counts).min())
         self._record_row(silo, outcomes)
         # One silo can refuse every query, and its time must not stand for a quorum's.
         self._reply_count += 1
-        count = min(self._full_count + self._min_partial_count, self._reply_count)
-        if not self.has_quorum and count >= self._quorum:
+        if not self.has_quorum and self.served_count >= self._quorum:
             self.has_quorum, self.quorum_at_s = True, now_s
             self.late_from_s = now_s + max(self._margin_s, now_s - self._sent_at_s)
+
+    @property
+    def served_count(self) -> int:
+        """The number of replies that count toward `has_quorum`."""
+        return min(self._full_count + self._min_partial_count, self._reply_count)
+
+    def has_own_quorum(self, query_index: int) -> bool:
+        """Whether the query has enough contributors, or is refused whatever else arrives."""
+        return bool(self._full_count + self._partial_counts[query_index] >= self._quorum)
 
     @property
     def needs_review(self) -> bool:

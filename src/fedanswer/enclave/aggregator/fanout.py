@@ -45,6 +45,12 @@ class SiloSession:
     monitor: SiloMonitor = field(default_factory=SiloMonitor)
 
 
+def _is_served(batch: Batch) -> bool:
+    """Whether the silos have kept up with `batch`, which frees its share of the window."""
+    count = batch.collector.served_count
+    return count > 0 and count + batch.excluded_count >= batch.policy.quorum
+
+
 class FanOut:
     """Sends batches to every silo. It is the LinkHandler of the aggregator's inbound links."""
 
@@ -101,6 +107,7 @@ class FanOut:
         self.batch_count += 1
         monitors = {silo: session.monitor for silo, session in sessions.items()}
         batch = Batch(self.batch_count, queries, policy, monitors)
+        batch.excluded_count = len(self.connected_members & excluded)
         payload = batch.encode_plans()
         self.byte_count += len(sessions) * (len(payload) + batch.replies.itemsize)
         for silo, outcome in absences.items():
@@ -137,11 +144,20 @@ class FanOut:
         lagging_count = sum(not each.is_keeping_up(now_s) for each in monitors)
         return len(self.connected_members) - len(monitors), lagging_count
 
+    def list_short_queries(self) -> set[AdmittedQuery]:
+        """Return the queries that lack a quorum only by their askers' exclusions or blocks."""
+        queries: set[AdmittedQuery] = set()
+        for batch in self.batches.values():
+            if not (batch.outstanding_cost or batch.collector.has_quorum):
+                queries.update(batch.queries)
+            queries.update(batch.queries[index] for index in batch.short_queries)
+        return queries
+
     def is_stalled(self, since_s: float) -> bool:
         """Whether a quorum is connected, and has owed an acknowledgment since `since_s`."""
         quorum = self._chain.current.quorum
         counts = [
-            len(batch.collector.acknowledged_silos)
+            len(batch.collector.acknowledged_silos) + batch.excluded_count
             for batch in self.batches.values()
             if batch.sent_at_s < since_s and batch.outstanding_cost
         ]
@@ -258,7 +274,8 @@ class FanOut:
         batch.collector.record_acknowledgment(silo, now_s)
         if kind == FanoutKind.REPLY:
             batch.record_reply(silo, memoryview(payload)[REPLY_HEADER.size :], now_s)
-            if batch.collector.needs_review:
+            batch.wake_short_queries()
+            if batch.collector.needs_review or (batch.outstanding_cost and _is_served(batch)):
                 self._update_batch(batch)
 
     def _handle_timeout(self, batch_id: int) -> None:
@@ -270,7 +287,7 @@ class FanOut:
         """Only the timer passes `read_until_s`, so frames already received are never late."""
         collector, now_s = batch.collector, time.monotonic()
         is_closed = read_until_s >= batch.expires_at_s or not collector.pending_silos
-        if batch.outstanding_cost and (collector.has_quorum or is_closed):
+        if batch.outstanding_cost and (_is_served(batch) or is_closed):
             self.outstanding_cost -= batch.outstanding_cost
             self._record_duration(now_s - batch.sent_at_s, batch.outstanding_cost)
             batch.outstanding_cost = 0
@@ -292,6 +309,7 @@ class FanOut:
             del self.batches[batch.id]
             collector.record_close(now_s)
             batch.is_closed.set()
+            batch.wake_short_queries()
         elif due_at_s < batch.timer_due_at_s:
             # After a pause of this process, the extra millisecond lets it read the frames that
             # arrived in time before it declares their silos late.

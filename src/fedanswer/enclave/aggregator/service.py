@@ -18,6 +18,7 @@ from fedanswer.common.protocol.query import validate_query
 from fedanswer.common.protocol.requests import (
     NOT_HELD,
     OVERLOADED,
+    SESSION_HEADER_BYTES,
     AnswerList,
     AnswerRecord,
     Ask,
@@ -208,6 +209,10 @@ class Aggregator:
         now_s, fan_out = time.monotonic(), self._fan_out
         reachable_count = max(len(fan_out.connected_members) - self._silent_count, 0)
         ordinary_s, waiting_s = (next(iter(each.values()), now_s) for each in self._requests)
+        short_tasks = {query.task for query in fan_out.list_short_queries()}
+        delayed_s = (
+            time_s for task, time_s in self._requests[0].items() if task not in short_tasks
+        )
         health = Health(
             time_s=time.time(),
             is_accepting=not (self._enclave.stop.is_set() or self._find_missing_dependency()),
@@ -220,6 +225,7 @@ class Aggregator:
             is_saturated=self._scheduler.queue.is_saturated(now_s),
             oldest_ages_s=(now_s - ordinary_s, now_s - waiting_s),
             fan_out_s=self._scheduler.queue.fan_out_s,
+            short_wait_s=next(delayed_s, now_s) - ordinary_s,
         )
         request.send_response(encode_message(health))
 
@@ -279,6 +285,9 @@ class Aggregator:
         if unknown := [name for name in ask.exclude_silos if name not in policy.members_by_name]:
             raise RefusalError("unknown_silo", f"exclude_silos={unknown} are not on the roster")
         validate_query(ask.query)
+        # A record's public size is that of the request, and the record repeats every default.
+        if len(encode_message(request)) > len(responder.host_request.payload) - SESSION_HEADER_BYTES:
+            raise RefusalError("invalid_request", "The request is shorter than its full encoding")
         connected = self._fan_out.connected_members
         if len(connected) - len(ask.exclude_silos & connected) < policy.quorum:
             absent = [
@@ -298,15 +307,21 @@ class Aggregator:
             is_light=request.is_light,
             responder=responder,
             ask=ask,
+            task=asyncio.current_task(),
         )
         batch = await self._scheduler.send_query(query)
         if batch is None:
             self._check_dependencies()
             return self._explain_expiry(query), 0
         rule = await batch.wait_for_replies(query.deadline_s, ask.wait_for_all)
+        if rule in EARLY_RULES and not batch.collector.has_own_quorum(
+            index := batch.queries.index(query)
+        ):
+            rule = await batch.wait_for_own_quorum(index, query.deadline_s)
         is_cut_short = (
             rule == "maximum"
             and not batch.collector.has_quorum
+            and batch.collector.served_count + batch.excluded_count < policy.quorum
             and (
                 query.deadline_s - batch.sent_at_s
                 < policy.max_deadline_ms / 1000 - STALL_TIMEOUT_S / 2

@@ -187,7 +187,7 @@ def _find_suspects(live: Mapping[PingHistory, Health], now_s: float) -> set[Ping
     usual_s = median_low(each.get_round_trip_s(now_s) for each in live)
     witnesses = [h for h in live.values() if h.has_heard_quorum and not h.is_stalled]
     has_idle_witness = any(
-        not health.is_saturated and health.oldest_ages_s[0] < SHORT_WAIT_S for health in witnesses
+        not health.is_saturated and health.delay_s < SHORT_WAIT_S for health in witnesses
     )
     for each, health in live.items():
         # Overloaded silos also acknowledge late, but all aggregators still hear from them.
@@ -196,7 +196,7 @@ def _find_suspects(live: Mapping[PingHistory, Health], now_s: float) -> set[Ping
     return {
         each
         for each, health in live.items()
-        if now_s - each.pinged_at_s > 3 * usual_s + SUSPECT_EXCESS_S + health.oldest_ages_s[0]
+        if now_s - each.pinged_at_s > 3 * usual_s + SUSPECT_EXCESS_S + health.delay_s
         or each.isolated_count > 2  # When silos resume, some aggregators hear it first.
     }
 
@@ -231,11 +231,9 @@ def _grade_aggregators(
     live: Mapping[PingHistory, Health], count: int, now_s: float
 ) -> dict[PingHistory, AggregatorState]:
     # A far older request than the others have is also the first sign of a partition.
-    usual_age_s = median_low(max(h.oldest_ages_s[0], h.fan_out_s) for h in live.values())
+    usual_age_s = median_low(max(h.delay_s, h.fan_out_s) for h in live.values())
     max_age_s = 3 * usual_age_s + SHORT_WAIT_S
-    congested = {
-        each for each, h in live.items() if _is_congested(h) or h.oldest_ages_s[0] > max_age_s
-    }
+    congested = {each for each, h in live.items() if _is_congested(h) or h.delay_s > max_age_s}
     suspects = _find_suspects(live, now_s)
     working = {each for each, h in live.items() if h.is_accepting and not h.is_stalled}
     slow = _find_slow(live, working - suspects - congested, count, now_s)
