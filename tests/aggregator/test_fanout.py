@@ -1,6 +1,7 @@
 """Batches and their timers, with the links replaced."""
 
 import asyncio
+import itertools
 import math
 import sys
 import time
@@ -25,6 +26,7 @@ from fedanswer.enclave.aggregator.key_manager import PeerKind
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 from tests.consortium import MemoryConsortium
+from tests.support import expect_error
 
 
 class Harness:
@@ -254,3 +256,11 @@ async def test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wai
     )
     result = await completer.complete_query(batch, completion)
     assert (result.code, result.silos) == ("quorum_not_met", ["bank-1", "bank-2"])
+
+
+async def test_member_whose_revocations_took_too_long_is_refused_alone(harness, monkeypatch):
+    monkeypatch.setattr(time, "thread_time", itertools.count(step=100).__next__)
+    for link in harness.links[:2]:
+        harness.fan_out.handle_message(link, FanoutKind.REVOCATIONS, encode_message([]))
+        with expect_error("overloaded"):
+            harness.fan_out.handle_message(link, FanoutKind.REVOCATIONS, encode_message([]))

@@ -6,12 +6,14 @@ import aiohttp
 import pytest
 
 from benchmarks.faults.injection import pause_nodes
-from fedanswer import AsyncClient
+from fedanswer import AsyncClient, RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.host import REQUEST_ID, HostKind
 from fedanswer.common.protocol.host_client import call_enclave
 from fedanswer.common.protocol.relay import RelayRequest
+from fedanswer.common.protocol.requests import Ask
 from fedanswer.member.client import session
+from fedanswer.member.client.calls import Call
 from tests.support import expect_error
 
 QUESTION = "Who has seen account 7730019284?"
@@ -80,3 +82,11 @@ async def test_long_host_request_is_refused(cluster):
     assert await call_enclave(address, HostKind.STATUS, bytes(2**16))
     with expect_error("message_too_large"):
         await call_enclave(address, HostKind.STATUS, bytes(2**20))
+
+
+async def test_request_without_its_default_fields_is_refused_before_it_joins_a_batch(cluster):
+    notices = [{"text": "", "reason": "", "subject": {}}] * 60
+    query = {"subjects": [{"identifiers": ["7730019284"]}], "not_searched": notices}
+    async with AsyncClient.from_profile(cluster.get_profile_path("bank-a")) as client:
+        with pytest.raises(RefusalError, match="shorter than its full encoding"):
+            await client._run_call(Ask(query), Call("mallory"))

@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from fedanswer.common.protocol import credentials
 from fedanswer.common.protocol.credentials import (
     MAX_REVOCATIONS_PER_MEMBER,
     Credential,
@@ -13,6 +14,7 @@ from fedanswer.common.protocol.credentials import (
     RevocationSet,
     VetoRegistry,
 )
+from fedanswer.common.protocol.signatures import Signed, verify_signature
 from fedanswer.member.silo.controls import PAUSE, Controls
 from fedanswer.member.silo.ledger import LedgerState
 from fedanswer.member.silo.ledger_controls import merge_controls
@@ -137,4 +139,24 @@ def test_former_members_revocation_loads_after_a_restart():
     consortium, revocations = MemoryConsortium(), RevocationSet()
     consortium.adopt_policy(removed_members=["bank-0"])
     revocations.add([sign_revocation(consortium, "eve", 5.0)], consortium.chain)
+    assert is_revoked(revocations, "eve", 4.0)
+
+
+def test_peers_frame_costs_a_bounded_number_of_verifications(monkeypatch):
+    consortium, revocations = MemoryConsortium(), RevocationSet()
+    monkeypatch.setattr(credentials, "verify_signature", spy := mock.Mock(wraps=verify_signature))
+    signed = [sign_revocation(consortium, "eve", float(n)) for n in range(3000)]
+    forged = [Signed(each.body, bytes(64)) for each in signed]
+    assert (revocations.add_from_peer(forged, consortium.chain), spy.call_count) == ([], 1)
+    assert revocations.add_from_peer(signed, consortium.chain)
+    assert spy.call_count <= 1 + MAX_REVOCATIONS_PER_MEMBER
+
+
+def test_revocation_of_a_replaced_key_stays_in_effect_and_is_not_passed_on():
+    consortium, revocations = MemoryConsortium(), RevocationSet()
+    revocations.add([sign_revocation(consortium, "eve", 5.0)], consortium.chain)
+    signers = dict(consortium.keys)
+    consortium.adopt_policy(signers=signers, updated_members=[consortium.create_member("bank-0")])
+    revocations.discard_replaced_keys(consortium.chain)
+    assert revocations.signed_revocations == set()
     assert is_revoked(revocations, "eve", 4.0)

@@ -1,4 +1,4 @@
-"""Bounds the share of an event loop that the requests of unauthenticated peers can use."""
+"""Bounds the share of an event loop that one party's input can use."""
 
 import asyncio
 import time
@@ -11,21 +11,30 @@ MAX_DUTY_CYCLE = 0.2
 BURST_S = 0.25
 
 
+class WorkBudget:
+    """A leaky bucket of CPU time. `next_start_s` is on the monotonic clock."""
+
+    def __init__(self) -> None:
+        self.next_start_s = 0.0
+
+    def charge_work(self, started_at_s: float, cpu_time_s: float) -> None:
+        earliest_s = started_at_s - BURST_S / MAX_DUTY_CYCLE
+        self.next_start_s = max(self.next_start_s, earliest_s) + cpu_time_s / MAX_DUTY_CYCLE
+
+
 class WorkPacer:
     """Runs jobs in arrival order, and leaves the loop to other tasks between them."""
 
     def __init__(self, get_cpu_time: Callable[[], float] = time.thread_time) -> None:
         self._get_cpu_time = get_cpu_time
         self._lock = asyncio.Lock()
-        self._next_start_s = 0.0
+        self._budget = WorkBudget()
 
     async def run_job(self, job: Callable[[], T]) -> T:
         async with self._lock:
-            await asyncio.sleep(self._next_start_s - time.monotonic())
-            earliest_s = time.monotonic() - BURST_S / MAX_DUTY_CYCLE
-            start_cpu_s = self._get_cpu_time()
+            await asyncio.sleep(self._budget.next_start_s - time.monotonic())
+            started_at_s, start_cpu_s = time.monotonic(), self._get_cpu_time()
             try:
                 return job()
             finally:
-                delay_s = (self._get_cpu_time() - start_cpu_s) / MAX_DUTY_CYCLE
-                self._next_start_s = max(self._next_start_s, earliest_s) + delay_s
+                self._budget.charge_work(started_at_s, self._get_cpu_time() - start_cpu_s)

@@ -96,12 +96,35 @@ class RevocationSet:
         """Add and return those that are new and valid. A former member's are: it may return."""
         added = []
         for signed in signed_revocations:
-            if signed not in self.signed_revocations:
-                with suppress(ProtocolError, VerificationError):
+            with suppress(ProtocolError, VerificationError):
+                added += [signed] * self._add_revocation(signed, chain)
+        return added
+
+    def add_from_peer(self, signed_revocations: list[Signed], chain: PolicyHistory) -> list[Signed]:
+        """As `add`, but verify at most MAX_REVOCATIONS_PER_MEMBER of each issuer.
+
+        A peer sends only valid ones, so an issuer's first invalid one ends the issuer's.
+        """
+        by_member = defaultdict[str, list[Signed]](list)
+        for signed in dict.fromkeys(signed_revocations).keys() - self.signed_revocations:
+            by_member[decode_message(signed.body, Revocation).member].append(signed)
+        added = []
+        for issued in by_member.values():
+            with suppress(VerificationError):
+                for signed in issued[:MAX_REVOCATIONS_PER_MEMBER]:
                     added += [signed] * self._add_revocation(signed, chain)
         return added
 
+    def discard_replaced_keys(self, chain: PolicyHistory) -> None:
+        """Stop passing on what a replaced key signed. It stays in effect here."""
+        for key, newest in list(self._newest.items()):
+            member = chain.find_last_entry(next(iter(newest))[0]) if newest else None
+            if not (member and member.signing_key == key):
+                self.signed_revocations -= {signed for _, signed in self._newest.pop(key).values()}
+
     def _add_revocation(self, signed: Signed, chain: PolicyHistory) -> bool:
+        if signed in self.signed_revocations:
+            return False
         revocation = decode_message(signed.body, Revocation)
         member = chain.find_last_entry(revocation.member)
         if member is None or signed.body != encode_message(revocation):  # This bounds its size.

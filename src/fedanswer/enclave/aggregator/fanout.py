@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -12,7 +12,7 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.network.session import VerifiedMember
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.credentials import RevocationSet
+from fedanswer.common.protocol.credentials import Revocation, RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.fanout import (
     REPLY_HEADER,
@@ -23,6 +23,7 @@ from fedanswer.common.protocol.fanout import (
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.client import StoreClient
+from fedanswer.common.work_pacer import WorkBudget
 from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import SiloMonitor
@@ -84,7 +85,8 @@ class FanOut:
         self._last_sessions: dict[str, SiloSession] = {}  # The latest with a boot, open or not.
         self._quorum_heard_at_s, self._has_new_frames = -math.inf, False
         self._askers = AskerHistory()
-        chain.listeners.append(self._request_shares)
+        self._work_budgets = defaultdict[str, WorkBudget](WorkBudget)
+        chain.listeners += [self._request_shares, lambda: revocations.discard_replaced_keys(chain)]
 
     def send_batch(self, queries: list[AdmittedQuery]) -> Batch:
         """Send `queries`, which all exclude the same silos."""
@@ -186,16 +188,14 @@ class FanOut:
             self._handle_peer_message(link, kind, payload)
         elif kind in _BATCH_RESPONSE_KINDS and len(payload) >= REPLY_HEADER.size:
             self._handle_batch_response(session, kind, payload)
-        elif kind == FanoutKind.SILO_HELLO:
-            self._handle_hello(session, decode_message(payload, SiloHello))
+        elif kind in (FanoutKind.SILO_HELLO, FanoutKind.REVOCATIONS):
+            self._handle_revocation_frame(session, kind, payload)
         elif kind == FanoutKind.SHARE:
             self._key_manager.handle_share(session.member, payload)
         elif kind == FanoutKind.CONFIRMATION:
             confirmation = decode_message(payload, Confirmation)
             session.monitor.heard_at_s = time.monotonic()
             self._freshness.add_confirmation(session.member, link, confirmation)
-        elif kind == FanoutKind.REVOCATIONS:
-            self._add_revocations(decode_message(payload, list[Signed]))
         else:
             raise ProtocolError("unexpected_frame", f"kind={kind} is not a valid silo message")
 
@@ -224,6 +224,27 @@ class FanOut:
         for batch in [each for each in self.batches.values() if not each.is_answerable.is_set()]:
             self._update_batch(batch)
 
+    def _handle_revocation_frame(self, session: SiloSession, kind: int, payload: bytes) -> None:
+        """Charge a member for this work, unless it supplies other members' revocations."""
+        budget, started_at_s = self._work_budgets[session.member], time.monotonic()
+        if started_at_s < budget.next_start_s:
+            raise ProtocolError("overloaded", "The member's revocations exceed its share of time")
+        start_cpu_s, issuers = time.thread_time(), set[str]()
+        try:
+            if kind == FanoutKind.SILO_HELLO:
+                self._handle_hello(session, hello := decode_message(payload, SiloHello))
+                revocations = hello.revocations
+            else:
+                revocations = decode_message(payload, list[Signed])
+            if added := self._revocations.add_from_peer(revocations, self._chain):
+                issuers = {decode_message(each.body, Revocation).member for each in added}
+                encoded = encode_message(added)
+                for link in self._sessions:
+                    link.send(FanoutKind.REVOCATIONS, encoded)
+        finally:
+            if issuers <= {session.member}:
+                budget.charge_work(started_at_s, time.thread_time() - start_cpu_s)
+
     def _handle_hello(self, session: SiloSession, hello: SiloHello) -> None:
         if hello.boot and not session.boot:
             self._send_askers(session)
@@ -235,7 +256,6 @@ class FanOut:
         self._select_session(session.member)
         if missing := self._revocations.signed_revocations.difference(hello.revocations):
             session.link.send(FanoutKind.REVOCATIONS, encode_message(missing))
-        self._add_revocations(hello.revocations)
 
     def _send_askers(self, session: SiloSession) -> None:
         member = self._chain.current.members_by_name[session.member]
@@ -252,12 +272,6 @@ class FanOut:
             if active.boot:
                 self.connected_members.add(member)
         self._freshness.set_link(member, active.link if sessions and active.boot else None)
-
-    def _add_revocations(self, revocations: list[Signed]) -> None:
-        if added := self._revocations.add(revocations, self._chain):
-            payload = encode_message(added)
-            for link in self._sessions:
-                link.send(FanoutKind.REVOCATIONS, payload)
 
     def _request_shares(self) -> None:
         if self._key_manager.is_key_missing:

@@ -286,7 +286,10 @@ class Aggregator:
             raise RefusalError("unknown_silo", f"exclude_silos={unknown} are not on the roster")
         validate_query(ask.query)
         # A record's public size is that of the request, and the record repeats every default.
-        if len(encode_message(request)) > len(responder.host_request.payload) - SESSION_HEADER_BYTES:
+        if (
+            len(encode_message(request))
+            > len(responder.host_request.payload) - SESSION_HEADER_BYTES
+        ):
             raise RefusalError("invalid_request", "The request is shorter than its full encoding")
         connected = self._fan_out.connected_members
         if len(connected) - len(ask.exclude_silos & connected) < policy.quorum:

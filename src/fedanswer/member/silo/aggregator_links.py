@@ -43,6 +43,9 @@ class AggregatorLinks:
         self._share_requesters: set[Link] = set()
         self._min_batch_ages_s: dict[Link, float] = {}
         identity.chain.listeners.append(self._repeat_share_releases)
+        identity.chain.listeners.append(
+            lambda: self.revocations.discard_replaced_keys(identity.chain)
+        )
 
     def announce_boot(self, boot: Boot) -> None:
         """Call this once the ledger's vetoes and revocations are in effect."""
