@@ -92,7 +92,7 @@ def test_pause_is_obeyed_after_the_socket_is_deleted(cluster):
     assert get_outcome(cluster) == "contributed"
 
 
-def test_standby_that_has_not_taken_over_leaves_the_socket_to_the_serving_silo(cluster, tmp_path):
+def test_standby_that_never_takes_over_hides_no_command_from_the_serving_silo(cluster, tmp_path):
     admin, log_file = open_admin(cluster), tmp_path / "standby.log"
     pid = admin.get_status().pid
     command = [*COMMAND, "silo", "run", "--config", cluster.get_silo_config_path("alder")]
@@ -103,9 +103,14 @@ def test_standby_that_has_not_taken_over_leaves_the_socket_to_the_serving_silo(c
             open_process([*command, "--data-directory", tmp_path / "data"], stderr=log, stdout=log),
         ):
             wait_until(lambda: "silo_started" in log_file.read_text())
-            assert admin.get_status().pid == pid
+            with expect_error("unavailable"):
+                admin.set_block("cedar")
+        admin.set_paused(True)
+        assert (admin.get_status().pid, admin.get_status().state) == (pid, "paused")
     finally:
         cluster.start_node("coordinator-0")
+    admin.set_block("cedar", False)
+    admin.set_paused(False)
 
 
 def test_command_fails_if_a_running_silo_cannot_be_reached(cluster, tmp_path):

@@ -34,19 +34,24 @@ def lock_data_directory(directory: Path) -> Iterator[None]:
 class ServingLock:
     """Shows commands that a silo of `trust_directory` runs, whatever happens to its files.
 
-    It is a shared lock of an open file description, which flock calls on the directory ignore.
+    Each locks the directory's byte at its PID. flock calls on the directory ignore such a lock.
     """
 
     def __init__(self, trust_directory: Path) -> None:
         self._descriptor = os.open(trust_directory, os.O_RDONLY | os.O_DIRECTORY)
 
     def acquire(self) -> None:
-        fcntl.fcntl(self._descriptor, fcntl.F_OFD_SETLK, _LOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0))
+        request = _LOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, os.getpid(), 1, 0)
+        fcntl.fcntl(self._descriptor, fcntl.F_OFD_SETLK, request)
 
-    def has_other_holder(self) -> bool:
-        request = _LOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0)
-        lock_type, *_ = _LOCK.unpack(fcntl.fcntl(self._descriptor, fcntl.F_OFD_GETLK, request))
-        return bool(lock_type != fcntl.F_UNLCK)
+    def has_holder(self, ignored_pid: int = 0) -> bool:
+        lower_ranges = [(0, ignored_pid)] if ignored_pid else []
+        for start, length in (*lower_ranges, (ignored_pid + 1, 0)):  # Length 0 is unbounded.
+            request = _LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, start, length, 0)
+            lock_type, *_ = _LOCK.unpack(fcntl.fcntl(self._descriptor, fcntl.F_OFD_GETLK, request))
+            if lock_type != fcntl.F_UNLCK:
+                return True
+        return False
 
     def close(self) -> None:
         os.close(self._descriptor)

@@ -111,7 +111,6 @@ async def _serve_silo(
         socket_owner = SocketOwner(
             config.admin_socket,
             lambda: listeners.enter_async_context(serve_admin(silo)),
-            lock.has_other_holder,
             lambda: silo.store.writer.boot != NO_BOOT,
         )
         await socket_owner.review_path()

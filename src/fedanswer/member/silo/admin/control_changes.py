@@ -17,16 +17,28 @@ RECONNECT_TIMEOUT_S = 10.0
 RELEASE_CHECK_TIMEOUT_S = 5.0
 
 
-def is_silo_running(config: SiloConfig) -> bool:
+def is_silo_running(config: SiloConfig, ignored_pid: int = 0) -> bool:
     if not config.trust_directory.is_dir():
         return False
     with closing(ServingLock(config.trust_directory)) as lock:
-        return lock.has_other_holder()
+        return lock.has_holder(ignored_pid)
 
 
 def _reload_controls(config: SiloConfig, timeout_s: float) -> int:
     with open_call(config, messages.ReloadControls(), timeout_s) as call:
         return call.receive_result(int)
+
+
+def _require_serving_silo(config: SiloConfig, timeout_s: float) -> None:
+    """A standby on this machine takes the socket before it takes over from the serving silo."""
+    with open_call(config, messages.GetStatus(), timeout_s) as call:
+        status = call.receive_result(messages.SiloStatus)
+    if status.boot_counter is None and is_silo_running(config, ignored_pid=status.pid):
+        message = (
+            f"The change is stored, but only the starting silo with pid={status.pid} has confirmed "
+            "it, and another runs here. Repeat the command once one of them has exited"
+        )
+        raise FedanswerError("unavailable", message)
 
 
 @contextmanager
@@ -50,7 +62,9 @@ def notify_silo(config: SiloConfig, timeout_s: float) -> int:
     deadline_s = time.monotonic() + min(timeout_s, RECONNECT_TIMEOUT_S)
     while True:
         try:
-            return _reload_controls(config, timeout_s)
+            aggregator_count = _reload_controls(config, timeout_s)
+            _require_serving_silo(config, timeout_s)
+            return aggregator_count
         except FedanswerError as error:
             if error.code != "silo_not_running":
                 raise

@@ -33,21 +33,16 @@ def _identify_file(path: Path) -> tuple[int, int] | None:
 
 
 class SocketOwner:
-    """Calls `listen` whenever this silo should take `path`, which it may have lost.
-
-    A standby on the same machine leaves the path to the serving silo until it has taken over.
-    """
+    """Calls `listen` to take `path`: at the start, at the takeover, and if nobody listens there."""
 
     def __init__(
         self,
         path: Path,
         listen: Callable[[], Awaitable[None]],
-        has_other_silo: Callable[[], bool],
         has_taken_over: Callable[[], bool],
     ) -> None:
         self._path = path
         self._listen = listen
-        self._has_other_silo = has_other_silo
         self._has_taken_over = has_taken_over
         self._own_file: tuple[int, int] | None = None
         self._has_held_since_takeover = False
@@ -55,10 +50,8 @@ class SocketOwner:
     async def review_path(self) -> None:
         has_taken_over = self._has_taken_over()
         if self._own_file is None or _identify_file(self._path) != self._own_file:
-            is_due = has_taken_over and not (
-                self._has_held_since_takeover and _has_listener(self._path)
-            )
-            if is_due or not self._has_other_silo():
+            is_takeover = has_taken_over and not self._has_held_since_takeover
+            if self._own_file is None or is_takeover or not _has_listener(self._path):
                 await self._listen()
                 self._own_file = _identify_file(self._path)
         self._has_held_since_takeover = has_taken_over
