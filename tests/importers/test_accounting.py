@@ -10,7 +10,9 @@ import pytest
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers import read_documents
+from fedanswer.importers.records import parse_records
 from tests.importers import writers
+from tests.support import expect_error
 
 A, B, C = TOKENS = ["71100050", "71100061", "71100072"]
 HEADERS = "From: ann@bank.example\nSubject: Wire\nMIME-Version: 1.0\n"
@@ -94,6 +96,9 @@ STORED_FILES = {
             "alerts": [{"id": 2, "text": B}],
             "calls": {"count": 1, "items": [{"id": 3, "text": C}]},
         }
+    ),
+    "described.json": lambda: json.dumps(
+        {"id": 9, "description": A, "records": [{"id": 1, "text": B}, {"id": 2, "text": C}]}
     ),
     "comments.jsonl": lambda: json.dumps({"id": 1, "text": A, "comments": [B, {"body": C}]}),
     "comments.parquet": lambda: writers.write_parquet(
@@ -192,3 +197,8 @@ def test_rows_keep_their_ids_in_a_reordered_or_repeated_export(tmp_path):
     assert {
         (each.id, each.text) for each in read_documents([tmp_path, tmp_path / "a.csv"])
     } == first
+
+
+def test_notes_of_one_case_from_a_program_do_not_replace_each_other():
+    with expect_error("duplicate_id"):
+        list(parse_records({"case_id": "7", "note": token} for token in TOKENS))

@@ -227,3 +227,39 @@ def test_encoding_option_keeps_the_first_column_of_a_unicode_file(read_file):
     assert (document.text, document.is_restricted) == ("Jos\xe9 called.", True)
     [document], _ = read_file("a.csv", "ID,Notes\nN-1,Paid.\n".encode("utf-16"), encoding="cp1252")
     assert document.id == "N-1"
+
+
+@pytest.mark.parametrize("mapped", ["Legal Hold", "Shareable", ""])
+def test_restricted_option_removes_no_prohibition(read_file, mapped):
+    content = "text,Legal Hold,Privileged,Shareable\nA,N,N,Y\nB,N,Y,Y\nC,Y,N,N\n"
+    documents, _ = read_file("a.csv", content, [f"is_restricted={mapped}"])
+    assert [each.is_restricted for each in documents] == [False, True, bool(mapped)]
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.xlsx"])
+@pytest.mark.parametrize(
+    "headers",
+    [
+        [["Do Not Share", "Case", None], [None, "ID", "Notes"]],
+        [["Flags", "ID", "Notes", None], ["Restricted", None, None, "SAR Filed"]],
+    ],
+)
+def test_header_of_two_rows_marks_its_records(read_file, name, headers):
+    write = writers.write_csv if name == "a.csv" else writers.write_xlsx
+    documents, rejections = read_file(name, write([*headers, ["Y", "1", TEXT], ["N", "2", OTHER]]))
+    assert (list(map(get_marking, documents)), rejections) == ([RESTRICTED, UNMARKED], [])
+
+
+@pytest.mark.parametrize(
+    ("name", "content"), [("a.vtt", LEGEND_WRITERS["note.vtt"]("")), ("a.json", write_job("a", 1))]
+)
+def test_sar_option_marks_a_transcript(read_file, name, content):
+    assert [each.type for each in read_file(name, content, default_type="sar")[0]] == ["sar"]
+
+
+def test_stray_quotes_merge_no_rows_of_a_tsv(read_file):
+    content = (
+        f'id\ttext\trestricted\n1\t"Send it\tN\n2\t{TEXT}\tY\n3\tA TV of 55"\tN\n4\t"A\nB"\tN\n'
+    )
+    documents, [rejection] = read_file("a.tsv", content)
+    assert ([each.id for each in documents], rejection.row) == (["4"], 2)

@@ -35,7 +35,7 @@ def read_rows(source: Source) -> Rows:
     body = chain(first_lines[header_lines.stop :], lines)
     reread_body = islice(_reread_text(source).read_lines(), header_lines.stop, None)
     rows, reread_rows = (
-        _split_rows(each, delimiter, header_lines.stop) for each in (body, reread_body)
+        _split_rows(each, delimiter, header_lines.stop, len(header)) for each in (body, reread_body)
     )
     rows = _reject_fragments(find_layout(header, source.options.column_map), rows)
     note = "".join(first_lines[: header_lines.start])
@@ -152,24 +152,37 @@ def split_line(line: str, delimiter: str) -> list[str]:
 
 
 def _split_rows(
-    lines: Iterable[str], delimiter: str, header_line_number: int
+    lines: Iterable[str], delimiter: str, header_line_number: int, column_count: int
 ) -> Iterator[NumberedRow]:
     """Yield each record with the number of its first line."""
-    last_line = ""
-    tracked_lines = ((last_line := line) for line in lines)
+    record_lines: list[str] = []
+
+    def track_line(line: str) -> str:
+        record_lines.append(line)
+        return line
+
+    tracked_lines = map(track_line, lines)
     # Without `strict`, an unclosed quote silently merges the following records into one cell.
     reader = csv.reader(tracked_lines, delimiter=delimiter, skipinitialspace=True, strict=True)
     while True:
         line_number = header_line_number + reader.line_num + 1
+        record_lines.clear()
         try:
-            yield line_number, next(reader)
+            cells: list[str] | None = next(reader)
         except StopIteration:
             return
         except csv.Error:
-            last_line_number = header_line_number + reader.line_num
-            if delimiter == "\t" and last_line_number == line_number:
-                # Databases write TSV without quoting, so a cell may start with a quotation.
-                yield line_number, last_line.split("\t")
-                continue
-            cause = f"unbalanced quotes in lines {line_number} to {last_line_number}"
+            cells = None
+        if delimiter == "\t" and len(record_lines) == 1 and cells is None:
+            # Databases write TSV without quoting, so a cell may start with a quotation.
+            cells = record_lines[0].split("\t")
+        elif delimiter == "\t" and len(record_lines) > 1 and column_count > 1:
+            # Two such quotes enclose the rows between them.
+            tab_counts = {line.count("\t") for line in record_lines if line.strip()}
+            cells = None if tab_counts == {column_count - 1} else cells
+        if cells is None:
+            last_number = header_line_number + reader.line_num
+            cause = f"unbalanced quotes in lines {line_number} to {last_number}"
             yield line_number, InputError("malformed_row", cause)
+        else:
+            yield line_number, cells

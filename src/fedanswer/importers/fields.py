@@ -187,6 +187,11 @@ def _parse_string(field: str, value: object, max_length: int) -> str:
     return str(value)  # A subclass, such as FormattedNumber, cannot be encoded.
 
 
+def get_transcript_type(options: ImportOptions) -> DocumentType:
+    """A transcript's format implies its type, but does not overrule `--type sar`."""
+    return "sar" if options.default_type == "sar" else "call_transcript"
+
+
 def _parse_type(value: object, options: ImportOptions) -> DocumentType:
     if value in ("case_note", "sar", "call_transcript"):
         return value

@@ -1,9 +1,11 @@
 """Find the header among the first rows of a table, and a further header among its records."""
 
 from collections.abc import Collection, Sequence
+from itertools import chain, zip_longest
 
 from fedanswer.importers.columns import Layout, find_layout
 from fedanswer.importers.fields import is_blank
+from fedanswer.importers.marking_columns import ImpliedValue, find_marking_columns
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.source import InputError, Source
@@ -80,6 +82,30 @@ def _find_widest_row(readings: Sequence[Sequence[Cells]]) -> tuple[int, int]:
     best = max(widths, key=lambda counts: (sum(count > 1 for count in counts), sum(counts)))
     min_width = max(best) - (max(best) > 2)
     return widths.index(best), next(i for i, width in enumerate(best) if width >= min_width)
+
+
+def complete_header(header: Cells, above: Cells) -> tuple[Cells, Cells]:
+    """Return `header` with the headings of the row `above` for its gaps, and that row's rest."""
+    is_header_row = sum(not is_blank(cell) for cell in above) > 1
+    flags = set(chain(*find_marking_columns(above))) if is_header_row else set()
+    cells, rest = list(header), list(above)
+    for index, cell in enumerate(above):
+        own = cells[index] if index < len(cells) else None
+        if is_blank(own) and (index in flags or isinstance(own, ImpliedValue)):
+            cells += [None] * (index + 1 - len(cells))
+            cells[index], rest[index] = cell or getattr(own, "value", None), None
+    return cells, rest
+
+
+def merge_subheadings(header: Cells, row: Cells, column_map: ColumnMap) -> Cells | None:
+    """Return the whole header if `row`, just below `header`, names marking columns of a group."""
+    names = [cell for cell in row if not is_blank(cell)]
+    text_indexes = find_layout(header, column_map).indexes.get("text", ())
+    has_text = any(index < len(row) and not is_blank(row[index]) for index in text_indexes)
+    if has_text or not text_indexes or len(names) < 2 or not all(map(_is_heading, names)):
+        return None
+    merged = [cell or heading for cell, heading in zip_longest(row, header)]
+    return merged if any(find_marking_columns(row)) else None
 
 
 def is_further_header(cells: Cells, layout: Layout, column_map: ColumnMap) -> bool:

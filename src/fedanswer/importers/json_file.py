@@ -7,18 +7,20 @@ import msgspec
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
-from fedanswer.importers.fields import build_document, register_inferred_id
+from fedanswer.importers.fields import build_document, get_transcript_type, register_inferred_id
 from fedanswer.importers.identity import add_former_ids
 from fedanswer.importers.json_lines import convert_object, decode_json
 from fedanswer.importers.marking_columns import find_marking_columns, read_nested_marking
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import UNMARKED, Marking, read_legends, read_name_marking
+from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.source import InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
 
 MAX_JSON_FILE_LENGTH = 128 * 2**20
 MAX_ENVELOPE_DEPTH = 5
 
+_DESCRIPTION_KEYS = ("description", "details", "comment", "comments", "message", "summary")
 _TITLE_KEYS = ("title", "name", "subject", "header", "footer", "legend", "notice", "report")
 
 
@@ -73,8 +75,20 @@ def _list_records(content: Any, source: Source) -> list[tuple[Any, Marking]]:
             return []
         arrays = {key: value for key, value in envelope.items() if is_collection(key, value)}
         others = {key: value for key, value in envelope.items() if key not in arrays}
+        own_records: list[tuple[Any, Marking]] = []
         if has_text(others) and not depth:
-            return []
+            # An export's `description` may also be a case's narrative, so both are imported.
+            arrays = {
+                key: items
+                for key, items in arrays.items()
+                if _is_export(key, items, others, column_map)
+            }
+            if not arrays:
+                return []
+            others = {key: value for key, value in envelope.items() if key not in arrays}
+            own_records += [(others, UNMARKED)] * (
+                "id" in find_layout(list(others), column_map).indexes
+            )
         nested = {key: read_envelope(value, depth + 1) for key, value in others.items()}
         groups = {key: [(item, UNMARKED) for item in items] for key, items in arrays.items()}
         groups |= {key: records for key, records in nested.items() if records}
@@ -86,7 +100,7 @@ def _list_records(content: Any, source: Source) -> list[tuple[Any, Marking]]:
         ]
         source.report_unused_columns(unread)
         marking = read_nested_marking(properties).combine(_read_titles(properties))
-        return [
+        return own_records + [
             (record, marking.combine(own_marking, key_marking))
             for key, records in groups.items()
             for key_marking in [read_name_marking(key)]
@@ -98,6 +112,17 @@ def _list_records(content: Any, source: Source) -> list[tuple[Any, Marking]]:
     return records or [
         (each, UNMARKED) for each in (content if isinstance(content, list) else [content])
     ]
+
+
+def _is_export(key: str, items: list[Any], others: dict[str, Any], column_map: ColumnMap) -> bool:
+    """Return whether `items` are records of their own, and not parts of the record `others`."""
+    layout = find_layout([*others, key], column_map)
+    is_described = all(
+        layout.names[index] in _DESCRIPTION_KEYS
+        for index in find_layout(list(others), column_map).indexes["text"]
+    )
+    has_ids = isinstance(items[0], dict) and "id" in find_layout(list(items[0]), column_map).indexes
+    return is_described and has_ids and layout.names[-1] not in ("comment", "comments")
 
 
 def _read_titles(properties: dict[str, Any]) -> Marking:
@@ -128,7 +153,7 @@ def _convert_record(record: Any, source: Source) -> Document:
             )
         case _:
             return convert_object(source, record)
-    fields = {"id": job_name, "text": text, "type": "call_transcript"}
+    fields = {"id": job_name, "text": text, "type": get_transcript_type(source.options)}
     is_named = job_name and ("id", "") not in source.options.column_map
     document = build_document(
         fields, source.options, None if is_named else get_id_prefix(source.path)

@@ -196,11 +196,12 @@ def find_marking_columns(header: Sequence[object], column_map: ColumnMap = ()) -
                 indexes += [index] * is_member
     if (mapped := dict(column_map).get("is_restricted")) is None:
         return columns
-    names = map(normalize_name, header)
-    indexes = [i for i, name in enumerate(names) if mapped and name == normalize_name(mapped)]
-    return columns._replace(
-        prohibitions=indexes, permissions=[], possible_prohibitions=[], possible_permissions=[]
-    )
+    if not mapped:  # These columns may mean something else. A prohibition cannot be ignored.
+        return columns._replace(permissions=[], possible_prohibitions=[], possible_permissions=[])
+    names = enumerate(map(normalize_name, header))
+    flags = {index for index, name in names if name == normalize_name(mapped)}
+    flags.difference_update(columns.permissions, columns.possible_permissions)
+    return columns._replace(prohibitions=[*columns.prohibitions, *flags])
 
 
 def read_nested_marking(value: object) -> Marking:

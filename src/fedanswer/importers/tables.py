@@ -1,13 +1,19 @@
 """Row conversion for delimited files, worksheets and Parquet tables."""
 
 from collections.abc import Callable, Iterable, Iterator
-from itertools import zip_longest
+from itertools import chain, islice, zip_longest
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.attached_tables import read_attached_table
 from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.fields import build_document, is_blank, register_document
-from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, is_further_header
+from fedanswer.importers.headers import (
+    MAX_HEADER_ROW,
+    Cells,
+    complete_header,
+    is_further_header,
+    merge_subheadings,
+)
 from fedanswer.importers.markings import (
     UNMARKED,
     Marking,
@@ -34,11 +40,16 @@ def read_table(
 ) -> Rows:
     """Convert the `rows` below `header`. `reread_rows` repeats them.
 
-    `check_header` raises if the table below a further header cannot be imported.
+    `check_header` raises if the table below a header cannot be imported.
     A legend among those, or in the `preamble` above the header, marks every record.
     """
+    header, preamble, rows, header_number = _read_whole_header(
+        source, header, [*preamble], iter(rows)
+    )
+    reread_rows = (row for row in reread_rows if row[0] > header_number)
     titles = [" ".join(str(cell) for cell in cells if cell) for cells in preamble]
     layout = find_layout(header, source.options.column_map)
+    check_header(header)
     legend_numbers = {legend: n for n, _, legend in _find_legends(source, layout, reread_rows)}
     legend_numbers.pop(UNMARKED, None)
     title_marking = read_legends(titles)
@@ -56,6 +67,21 @@ def read_table(
     if "text" in layout.indexes or layout.labels:
         return mark_rows(_read_records(source, header, rows, check_header), marking)
     return mark_rows(_read_transposed_records(source, header, rows), marking)
+
+
+def _read_whole_header(
+    source: Source, header: Cells, preamble: list[Cells], rows: Iterator[NumberedRow]
+) -> tuple[Cells, list[Cells], Iterator[NumberedRow], int]:
+    """Join a header of two rows. The last result is the number of a row that it takes, or 0."""
+    if preamble:
+        header, preamble[-1] = complete_header(header, preamble[-1])
+    first_rows = list(islice(rows, 1))
+    for number, row in first_rows:
+        if not isinstance(row, InputError) and (
+            merged := merge_subheadings(header, row, source.options.column_map)
+        ):
+            return merged, preamble, rows, number
+    return header, preamble, chain(first_rows, rows), 0
 
 
 def _read_legend(layout: Layout, row: Cells) -> Marking:

@@ -8,7 +8,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from fedanswer.importers.content import get_id_prefix
-from fedanswer.importers.fields import build_document
+from fedanswer.importers.fields import build_document, get_transcript_type
 from fedanswer.importers.markings import is_restricting_legend, read_legends
 from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source, check_text_length
 from fedanswer.importers.turns import join_turns
@@ -24,7 +24,7 @@ def read_rows(source: Source) -> Rows:
     if not content.startswith("WEBVTT"):
         raise InputError("malformed_file", "the file does not start with WEBVTT")
     text, full_text = (join_turns(_read_cue_lines(content, flag)) for flag in (False, True))
-    fields = {"text": text or full_text, "type": "call_transcript"}
+    fields = {"text": text or full_text, "type": get_transcript_type(source.options)}
     document = build_document(fields, source.options, get_id_prefix(source.path))
     check_text_length(len(full_text))
     # The header and the comments are not imported, and may have a legend.

@@ -223,7 +223,6 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
         return
     index = _find_header_index(source, first_rows)
     *preamble, header = (cells for _, cells in first_rows[: index + 1])
-    _check_hidden_columns(source, header, view)
     incomplete_numbers = _find_incomplete_rows(source, header, view, first_rows[index][0])
     for number in sorted(incomplete_numbers):
         yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))

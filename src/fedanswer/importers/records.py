@@ -1,0 +1,26 @@
+"""The records that a program passes to the SDK."""
+
+import io
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import closing
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import Document
+from fedanswer.importers.fields import parse_document
+from fedanswer.importers.identity import IdRegistry
+from fedanswer.importers.json_lines import convert_object
+from fedanswer.importers.options import DEFAULT_OPTIONS
+from fedanswer.importers.source import Source
+
+
+def parse_records(records: Iterable[object]) -> Iterator[Document]:
+    """Validate `records` as the rows of one file. The first invalid one raises."""
+    with closing(IdRegistry()) as id_registry:
+        source = Source("documents", io.BytesIO(), DEFAULT_OPTIONS, id_registry)
+        for index, record in enumerate(records):
+            try:
+                is_mapping = isinstance(record, Mapping)
+                document = convert_object(source, record) if is_mapping else parse_document(record)
+            except FedanswerError as error:
+                raise FedanswerError(error.code, f"documents[{index}]: {error}") from None
+            yield document
