@@ -1,3 +1,5 @@
+import errno
+import os
 import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -8,8 +10,9 @@ import pytest
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index.retractions import WAS_STORED, RetractionSet
-from tests.index.support import open_collection
+from tests.index.support import find_ids, open_collection
 from tests.silo.damage import damage_file
+from tests.support import expect_error
 
 COMMIT_SIZES = (3000, 600, 100, 0, 1)
 
@@ -95,3 +98,66 @@ def test_commits_during_merges_are_kept(tmp_path, monkeypatch):
     assert len(list(tmp_path.iterdir())) < 10
     for each in (retractions, RetractionSet(tmp_path)):
         assert len(each) == each.find_blocked(commits.reshape(-1, 3)).sum() == 30_000
+
+
+@pytest.mark.parametrize("is_write_visible", [False, True])
+@pytest.mark.parametrize("fill", [b"\0", b"\xa5", b"\xde\xad\xbe\xef"])
+def test_filled_block_unblocks_no_import(tmp_path, fill, is_write_visible):
+    with open_collection(tmp_path) as collection:
+        collection.retract_documents(["1"])
+        [path] = tmp_path.glob("retractions/*")
+        status = path.stat()
+        with path.open("r+b") as file:
+            file.write((fill * status.st_size)[: status.st_size])
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + is_write_visible))
+        with expect_error("corrupt_retractions"):
+            collection.add_documents([Document("1", "A mule.")])
+        assert collection.is_damaged
+
+
+def test_truncated_run_fails_every_call_without_a_signal(tmp_path):
+    with open_collection(tmp_path) as collection:
+        collection.retract_documents(list(map(str, range(5000))))
+        os.truncate(next(tmp_path.glob("retractions/*")), 100)
+        for function, *arguments in (
+            (collection.add_documents, [Document("new", "A mule.")]),
+            (collection.retract_documents, ["4999"]),
+            (collection.resolve_references, [collection.get_reference("4999")]),
+            (collection.write_backup, tmp_path / "backup"),
+            (collection.scrub_files,),
+        ):
+            with expect_error("corrupt_retractions"):
+                function(*arguments)
+
+
+def raise_disk_error(*_):
+    raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+
+def test_failed_commit_does_not_hide_the_next_one_after_a_restart(tmp_path, monkeypatch):
+    lists = [[f"{size}-{index}" for index in range(size)] for size in (12_000, 7000, 3000)]
+    with open_collection(tmp_path) as collection:
+        collection.retract_documents(lists[0])
+        with monkeypatch.context() as patch, expect_error("storage_failed"):
+            patch.setattr("fedanswer.common.config.sync_directory", raise_disk_error)
+            collection.retract_documents(lists[1])
+        collection.retract_documents(lists[2])
+    with open_collection(tmp_path) as collection:
+        assert collection.find_retracted(lists[2]) == lists[2]
+
+
+@pytest.mark.parametrize("failing_file", ["catalog", "run"])
+def test_retraction_whose_write_fails_hides_and_blocks_together(
+    tmp_path, monkeypatch, failing_file
+):
+    target = {
+        "catalog": "fedanswer.member.index.catalog.Catalog.write_commit",
+        "run": "pathlib.Path.write_bytes",
+    }[failing_file]
+    with open_collection(tmp_path) as collection:
+        collection.add_documents([Document("1", "A mule.")])
+        with monkeypatch.context() as patch, expect_error("storage_failed"):
+            patch.setattr(target, raise_disk_error)
+            collection.retract_documents(["1"])
+        assert collection.add_documents([Document("1", "Not a mule.")]).retracted_count == 1
+        assert find_ids(collection, "mule") == []

@@ -2,6 +2,7 @@
 
 import mmap
 import threading
+from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -11,6 +12,11 @@ from fedanswer.member.index.kernels.layout import ABSENT, WORKSPACE_DTYPE, Array
 from fedanswer.member.names.table import load_name_table
 
 _thread_state = threading.local()
+
+
+def pack_references(references: Iterable[bytes]) -> Array:
+    """Return `references` as rows of three uint32."""
+    return np.frombuffer(bytearray().join(references), "<u4").reshape(-1, 3)
 
 
 def get_workspace() -> Array:

@@ -13,6 +13,7 @@ from fedanswer.common.protocol.document import Document, DocumentType
 from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
+from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuilder
 from fedanswer.member.index.importing import Importer
 from fedanswer.member.index.kernels.layout import ABSENT, Array
@@ -21,11 +22,7 @@ from fedanswer.member.index.outdated import count_outdated_sources, restrict_out
 from fedanswer.member.index.scrubbing import Scrubber
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
-from fedanswer.member.index.store import (
-    DocumentStore,
-    pack_references,
-    report_storage_errors,
-)
+from fedanswer.member.index.store import DocumentStore, report_storage_errors
 from fedanswer.member.index.types import (
     CollectionStatistics,
     ImportBatch,
@@ -97,8 +94,9 @@ class Collection:
 
     @property
     def is_damaged(self) -> bool:
-        """Whether calls raise `corrupt_segment` until the collection is opened again."""
-        return any(view.segment.is_damaged for view in self._store.snapshot.views)
+        """Whether calls fail on a damaged file until the collection is opened again."""
+        views = self._store.snapshot.views
+        return self._store.retractions.is_damaged or any(view.segment.is_damaged for view in views)
 
     def set_population(self, population: int) -> None:
         """Grade the rarity of names as in a consortium whose records hold `population` people."""
@@ -146,7 +144,11 @@ class Collection:
         self, documents: Sequence[Document], import_token: bytes | None = None
     ) -> ImportCounts:
         """Insert or replace `documents` by ID and record `import_token`, atomically."""
-        return self._importer.import_batch(ImportBatch(documents, import_token))
+        return self.import_batch(ImportBatch(documents, import_token))
+
+    def import_batch(self, batch: ImportBatch) -> ImportCounts:
+        """Add `batch` as `add_documents` does, with analysis in this process."""
+        return self._importer.import_batch(batch)
 
     def import_batches(
         self, batches: Iterable[ImportBatch], process_count: int
@@ -160,9 +162,21 @@ class Collection:
         return self._store.get_import_tokens()
 
     @report_storage_errors()
-    def retract_documents(self, document_ids: Sequence[str]) -> list[str]:
-        """Delete documents, block their later import, and return the IDs that were never stored."""
-        return self._store.retract_documents(document_ids)
+    def expand_retraction(self, document_ids: Sequence[str]) -> list[str]:
+        """Return the further items that a retraction of `document_ids` must block."""
+        return self._store.list_text_keys(document_ids)
+
+    @report_storage_errors()
+    def retract_documents(
+        self, document_ids: Sequence[str], further_items: Sequence[str] | None = None
+    ) -> list[str]:
+        """Delete documents, block their later import, and return the IDs that were never stored.
+
+        `further_items` is the result of `expand_retraction`, if the caller has it.
+        """
+        if further_items is None:
+            further_items = self.expand_retraction(document_ids)
+        return self._store.retract_documents([*document_ids, *further_items])
 
     @report_storage_errors()
     def replay_retractions(self, document_ids: Sequence[str], tokens: Sequence[bytes]) -> None:

@@ -38,16 +38,18 @@ class Importer:
         predecessor: Future[ImportCounts] | None = None,
     ) -> ImportCounts:
         """Analyze `batch`, on `executor` if given, and commit it if `predecessor` succeeds."""
-        originals, counts = _validate_documents(batch), None
+        originals, commit = _validate_documents(batch), None
         documents = self._aliases.resolve_aliases(originals)
-        while counts is None:
+        while commit is None:
             self._wait_for_merges()
             plan = self._store.plan_import(documents)
             with self._store.stage_segments() as segments:
                 segments.extend(self._build_segments(plan, executor))
                 if predecessor:
                     predecessor.result()
-                counts = self._store.commit_import(plan, segments, batch.token)
+                commit = self._store.commit_import(plan, segments, batch.token)
+        batch.report_blocked(list(compress(plan.document_ids, commit.is_retracted.tolist())))
+        counts = commit.counts
         repeated_count = len(originals) - sum(counts)
         return counts._replace(updated_count=counts.updated_count + repeated_count)
 

@@ -2,11 +2,13 @@
 
 The set is derived from the ledger. A run holds consecutive commits, with the tokens of the ledger
 segments that they applied. A damaged run is deleted with all later ones, so what remains is an
-earlier state, whose tokens say what to apply again.
+earlier state, whose tokens say what to apply again. A row without an ID is a content key.
 """
 
 import mmap
+import os
 import threading
+import weakref
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -69,14 +71,27 @@ def _encode_run(parts: Sequence[_Columns], tokens: list[bytes]) -> bytes:
     return content + zlib.crc32(content).to_bytes(_FIELD_BYTES)
 
 
-class _Run:
-    """The mapped file of the commits from `start` up to but excluding `end`."""
+def _write_run(path: Path, content: bytes) -> None:
+    if len(content) < MIN_SYNCED_RUN_BYTES:
+        path.touch(PRIVATE_MODE)
+        path.write_bytes(content)
+    else:
+        write_file(path, content, PRIVATE_MODE)
 
-    def __init__(self, path: Path) -> None:
-        self.path = path
+
+class _Run:
+    """The commits from `start` up to but excluding `end`: `content`, or else the mapped file."""
+
+    def __init__(self, path: Path, content: bytes | None = None) -> None:
+        self.path, self.is_damaged = path, False
         self.start, self.end = map(int, path.stem.split("-"))
-        with path.open("rb") as file:
-            self.content = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+        self._descriptor: int | None = None
+        if content is None:
+            self._descriptor = os.open(path, os.O_RDONLY)
+            weakref.finalize(self, os.close, self._descriptor)
+            self.content = memoryview(mmap.mmap(self._descriptor, 0, prot=mmap.PROT_READ))
+        else:
+            self.content = memoryview(content)
         self.verify_checksum()
         body = self.content[: -2 * _FIELD_BYTES]
         footer_size = int.from_bytes(self.content[len(body) : -_FIELD_BYTES])
@@ -86,18 +101,31 @@ class _Run:
             columns.append(np.frombuffer(body, dtype, footer.row_count))
             body = body[columns[-1].nbytes :]
         self.tokens, self.columns = footer.tokens, _Columns(*columns, np.frombuffer(body, "u1"))  # type: ignore[call-arg]
+        self.id_count = int(np.count_nonzero(self.columns.id_lengths))
 
     def verify_checksum(self) -> None:
+        version = self._read_file_version()
+        self._require_intact(version[0] == len(self.content))  # A read past the end is SIGBUS.
         checksum = zlib.crc32(self.content[:-_FIELD_BYTES])
         self._require_intact(checksum == int.from_bytes(self.content[-_FIELD_BYTES:]))
+        self._verified_version = version
+
+    def check_mapping(self) -> None:
+        """Verify `content` again if a process has written to the file."""
+        if self._read_file_version() != self._verified_version:
+            self.verify_checksum()
 
     def verify_neighbors(self, prefixes: Array) -> None:
         """A binary search is right if the two rows that enclose its result are intact."""
-        columns = self.columns
-        rows = np.searchsorted(columns.prefixes, prefixes)
-        rows = np.concatenate([rows - 1, rows]).clip(0, len(columns.prefixes) - 1)
-        parities = _compute_parities(columns.prefixes[rows], columns.suffixes[rows])
-        self._require_intact(np.array_equal(parities, columns.parities[rows]))
+        rows = np.searchsorted(self.columns.prefixes, prefixes)
+        self.verify_rows(np.concatenate([rows - 1, rows]).clip(0, len(self.columns.prefixes) - 1))
+
+    def verify_rows(self, rows: Array) -> None:
+        """A block of one repeated value has a valid parity, but no reference repeats a word."""
+        prefixes, suffixes = self.columns.prefixes[rows], self.columns.suffixes[rows]
+        parities = _compute_parities(prefixes, suffixes)
+        self._require_intact(np.array_equal(parities, self.columns.parities[rows]))
+        self._require_intact(not (prefixes == suffixes * np.uint64(2**32 + 1)).any())
 
     def find_rows(self, prefixes: Array, suffixes: Array) -> tuple[Array, Array]:
         """Return the indexes of the references that this run holds, and their rows."""
@@ -113,10 +141,27 @@ class _Run:
         is_found = columns.suffixes[rows] == suffixes
         return indexes[is_found], rows[is_found]
 
+    def read_ids(self, rows: Array) -> Iterator[str]:
+        content, offsets = self.columns.id_bytes.data, self.columns.id_offsets[rows].tolist()
+        for offset, length in zip(offsets, self.columns.id_lengths[rows].tolist(), strict=True):
+            yield str(content[offset : offset + length], "utf-8", "replace")
+
+    def _read_file_version(self) -> tuple[int, int]:
+        if self._descriptor is None:
+            return len(self.content), 0
+        status = os.fstat(self._descriptor)
+        return status.st_size, status.st_mtime_ns
+
     def _require_intact(self, is_intact: bool) -> None:
         if not is_intact:
-            message = f"{self.path} is damaged; restart the silo to rebuild it from the ledger"
+            self.is_damaged = True
+            message = f"{self.path} is damaged. The silo now rebuilds it from the ledger."
             raise ProtocolError("corrupt_retractions", message)
+
+
+def _remove_files(runs: list[_Run]) -> None:
+    for run in runs:
+        run.path.unlink(missing_ok=True)
 
 
 def _select_inputs(runs: list[_Run], added_size: int, max_size: int) -> list[_Run]:
@@ -154,7 +199,13 @@ class RetractionSet:
         sync_directory(directory)
 
     def __len__(self) -> int:
-        return sum(len(run.columns.prefixes) for run in self._runs)
+        """Return the number of retracted IDs."""
+        return sum(run.id_count for run in self._runs)
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether a run has failed a check, so that the set must be opened again."""
+        return any(run.is_damaged for run in self._runs)
 
     @property
     def _commit_count(self) -> int:
@@ -177,7 +228,7 @@ class RetractionSet:
         """Return the indexes of the retracted `references`, which may outnumber the set."""
         prefixes = _split_references(references)[0]
         ascending, shared = np.sort(prefixes), [prefixes[:0]]
-        for run in self._runs if len(prefixes) else ():
+        for run in self._list_nonempty_runs() if len(prefixes) else ():
             retracted = run.columns.prefixes
             nearest = ascending.take(np.searchsorted(ascending, retracted), mode="clip")
             shared.append(retracted[nearest == retracted])
@@ -191,13 +242,27 @@ class RetractionSet:
             run.verify_neighbors(prefixes)
         return self.find_states(references).astype(np.bool_)
 
+    def find_suffixes(self, references: Array) -> Iterator[tuple[int, Array]]:
+        """Yield an index of `references`, and the suffixes of a run's rows that have its prefix."""
+        prefixes = _split_references(references)[0]
+        for run in self._list_nonempty_runs():
+            run.verify_neighbors(prefixes)
+            starts = np.searchsorted(run.columns.prefixes, prefixes)
+            stops = np.searchsorted(run.columns.prefixes, prefixes, "right")
+            run.verify_rows(stops.clip(0, len(run.columns.prefixes) - 1))
+            for index in np.flatnonzero(starts < stops).tolist():
+                run.verify_rows(rows := np.arange(starts[index], stops[index]))
+                yield index, run.columns.suffixes[rows]
+
+    def list_ids(self) -> Iterator[str]:
+        """Yield every retracted ID."""
+        for run in self._list_nonempty_runs():
+            yield from run.read_ids(np.flatnonzero(run.columns.id_lengths))
+
     def find_ids(self, references: Array) -> Iterator[str]:
         """Yield the document ID of each retracted one of `references`."""
         for run in self._list_nonempty_runs():
-            columns = run.columns
-            for row in run.find_rows(*_split_references(references))[1]:
-                encoded = columns.id_bytes[columns.id_offsets[row] :][: columns.id_lengths[row]]
-                yield encoded.tobytes().decode(errors="replace")
+            yield from run.read_ids(run.find_rows(*_split_references(references))[1])
 
     def add_retractions(
         self,
@@ -206,7 +271,10 @@ class RetractionSet:
         states: Array,
         tokens: Sequence[bytes] = (),
     ) -> None:
-        """Commit distinct `references` that are not in the set, together with `tokens`."""
+        """Commit distinct `references` that are not in the set, together with `tokens`.
+
+        If this raises OSError, the commit is in memory. The next start reads it from the ledger.
+        """
         prefixes, suffixes = _split_references(references)
         encoded = list(map(str.encode, document_ids))
         lengths = np.fromiter(map(len, encoded), np.int64, len(encoded))
@@ -216,9 +284,16 @@ class RetractionSet:
         size = sum(column.nbytes for column in added) + mmap.PAGESIZE
         with self._commit_lock:
             inputs = _select_inputs(self._runs[self._merging_end :], size, MAX_COMMIT_MERGE_BYTES)
-            self._replace_runs(
-                inputs, self._write_run(inputs, [added], tokens, self._commit_count + 1)
-            )
+            path, content = self._merge_inputs(inputs, [added], tokens, self._commit_count + 1)
+            try:
+                _write_run(path, content)
+                output = _Run(path)
+            except OSError:
+                # The file may be complete, so no other commit may get this one's number.
+                self._replace_runs(inputs, _Run(path, content))
+                raise
+            self._replace_runs(inputs, output)
+        _remove_files(inputs)
 
     def merge_runs(self) -> None:
         """Merge the newest runs if they have similar sizes. Commits continue meanwhile."""
@@ -229,36 +304,39 @@ class RetractionSet:
                     return
                 self._merging_end = len(self._runs)
             try:
-                output = self._write_run(inputs, [], [], inputs[-1].end)
+                path, content = self._merge_inputs(inputs, [], [], inputs[-1].end)
+                _write_run(path, content)
+                output = _Run(path)
                 with self._commit_lock:
                     self._replace_runs(inputs, output)
+                _remove_files(inputs)
             finally:
                 self._merging_end = 0
+
+    def verify_runs(self, is_full_pass: bool) -> None:
+        """Raise `corrupt_retractions` for a damaged run. A partial pass reads modified files."""
+        for run in self._runs:
+            run.verify_checksum() if is_full_pass else run.check_mapping()
 
     def write_backup(self, output_directory: Path) -> None:
         for run in self._runs:
             run.verify_checksum()
             write_file(output_directory / run.path.name, bytes(run.content), PRIVATE_MODE)
 
-    def _write_run(
+    def _merge_inputs(
         self, inputs: list[_Run], added: list[_Columns], tokens: Sequence[bytes], end: int
-    ) -> _Run:
+    ) -> tuple[Path, bytes]:
         for run in inputs:
             run.verify_checksum()
         path = self.directory / f"{inputs[0].start if inputs else end - 1}-{end}.run"
         all_tokens = [*(token for run in inputs for token in run.tokens), *tokens]
-        content = _encode_run([*(run.columns for run in inputs), *added], all_tokens)
-        if len(content) < MIN_SYNCED_RUN_BYTES:
-            path.touch(PRIVATE_MODE)
-            path.write_bytes(content)
-        else:
-            write_file(path, content, PRIVATE_MODE)
-        return _Run(path)
+        return path, _encode_run([*(run.columns for run in inputs), *added], all_tokens)
 
     def _replace_runs(self, inputs: list[_Run], output: _Run) -> None:
         self._runs = sorted({*self._runs, output}.difference(inputs), key=lambda run: run.start)
-        for run in inputs:
-            run.path.unlink(missing_ok=True)
 
     def _list_nonempty_runs(self) -> list[_Run]:
-        return [run for run in self._runs if len(run.columns.prefixes)]
+        runs = [run for run in self._runs if len(run.columns.prefixes)]
+        for run in runs:
+            run.check_mapping()
+        return runs

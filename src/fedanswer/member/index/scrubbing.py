@@ -21,13 +21,14 @@ class Scrubber:
         self._thread.start()
 
     def scrub_files(self, is_full_pass: bool) -> None:
-        """Raise `corrupt_segment` at a damaged mapped segment, and repair other files."""
+        """Raise at a damaged mapped segment or retraction run, and repair other files."""
         if is_full_pass:
             self._store.rewrite_catalog()
         for view in self._store.snapshot.views:
             segment = view.segment
             if not self._stopped.is_set() and (is_full_pass or segment.is_file_modified()):
                 segment.scrub_file()
+        self._store.retractions.verify_runs(is_full_pass)
 
     def close(self) -> None:
         """Stop after the current file."""

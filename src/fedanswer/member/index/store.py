@@ -8,8 +8,8 @@ import sqlite3
 import tempfile
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
@@ -22,7 +22,9 @@ from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
+from fedanswer.member.index import content_keys
 from fedanswer.member.index.arrays import compute_offsets
+from fedanswer.member.index.arrays import pack_references as pack_references
 from fedanswer.member.index.building import (
     SegmentBuilder,
     compute_digests,
@@ -42,19 +44,33 @@ from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.index.types import WITHHELD_PARTIES_FLAG, CollectionStatistics, ImportCounts
 
+# The retraction set has this token once it has the hash keys of the IDs of releases before 0.4.0.
+_HASH_KEYS_TOKEN = b"hash keys"
+_decode_document = msgspec.msgpack.Decoder(Document).decode
+
 
 class ImportPlan(NamedTuple):
     """A batch of distinct documents, compared with the store at `snapshot`."""
 
     snapshot: Snapshot
     retraction_version: int
-    keys: list[bytes]
-    references: Array  # The `keys`, packed.
+    document_ids: list[str]
+    references: Array
     encoded: list[bytes]
     digests: Array
     was_stored: Array
     is_retracted: Array
     is_changed: Array
+    content_keys: content_keys.ContentKeys
+    repeated_indexes: Array  # Of the documents that have a retracted content key.
+
+
+class ImportCommit(NamedTuple):
+    """What a commit did with each document of its plan."""
+
+    counts: ImportCounts
+    is_written: Array
+    is_retracted: Array
 
 
 @contextmanager
@@ -66,17 +82,13 @@ def report_storage_errors() -> Iterator[None]:
         raise FedanswerError("storage_failed", f"The document store failed: {error}") from error
 
 
-def pack_references(references: Iterable[bytes]) -> Array:
-    """Return `references` as rows of three uint32."""
-    return np.frombuffer(bytearray().join(references), "<u4").reshape(-1, 3)
-
-
 class DocumentStore:
     """Thread-safe upserts, retractions and segment replacement. `snapshot` is always current."""
 
     def __init__(self, directory: Path, reference_key: bytes, builder: SegmentBuilder) -> None:
         self.builder = builder
         self.retraction_version = 0
+        self._pending_tokens: list[bytes] = []  # For the next commit of the retraction set.
         self.changed = threading.Event()
         self._lock = threading.Lock()
         self._watcher = FileWatcher()
@@ -101,6 +113,7 @@ class DocumentStore:
         for name in names - {view.segment.name for view in views}:
             builder.remove_segment(name)  # A crash left it before its commit or after its merge.
         self._migrate_retractions()
+        self._migrate_hash_keys()
         self.rewrite_catalog()
         self._delete_retracted_documents()
 
@@ -119,41 +132,61 @@ class DocumentStore:
         self.check_mappings(snapshot)
         return result
 
+    def read_documents(self, snapshot: Snapshot, locations: Array) -> Iterator[Document]:
+        """Yield the documents at `locations`, in ascending order of location."""
+        for index in np.unique(locations >> 32).tolist():
+            documents = np.sort(locations[locations >> 32 == index] & INDEX_MASK).tolist()
+            records = snapshot.views[index].segment.read_records(documents)
+            yield from map(_decode_document, map(get_encoded_document, records))
+
     def plan_import(self, documents: Sequence[Document]) -> ImportPlan:
         """Find the `documents` that need analysis. Of those with one ID, the last counts."""
         latest = {document.id: document for document in documents}
-        keys = list(map(self.get_reference, latest))
-        encoded = list(map(msgspec.msgpack.Encoder().encode, latest.values()))
-        references, digests = pack_references(keys), compute_digests(encoded)
+        documents = list(latest.values())
+        encoded = list(map(msgspec.msgpack.Encoder().encode, documents))
+        references = pack_references(map(self.get_reference, latest))
+        digests = compute_digests(encoded)
         with self._lock:
             snapshot, version = self.snapshot, self.retraction_version
             is_retracted = self.retractions.find_blocked(references)
         locations, stored_digests = self.find_documents(snapshot, references)
         was_stored = locations != ABSENT
         is_changed = ~is_retracted & ~(was_stored & (stored_digests == digests))
+        keys = content_keys.compute_content_keys(documents, is_changed, self.get_reference)
+        repeated_indexes = content_keys.find_blocked_indexes(keys, self.retractions)
+        for index in repeated_indexes.tolist():
+            stored = self.read_documents(snapshot, locations[[index]][was_stored[[index]]])
+            if not any(_is_own_update(each, documents[index]) for each in stored):
+                is_retracted[index], is_changed[index] = True, False
         return ImportPlan(
             snapshot,
             version,
-            keys,
+            list(latest),
             references,
             encoded,
             digests,
             was_stored,
             is_retracted,
             is_changed,
+            keys,
+            repeated_indexes,
         )
 
     def commit_import(
         self, plan: ImportPlan, segments: Sequence[Segment], token: bytes | None
-    ) -> ImportCounts | None:
+    ) -> ImportCommit | None:
         """Add the `segments` that hold the changed documents of `plan`, in order.
 
-        Return None and commit nothing if another import has changed a document that `plan` skipped.
+        Return None and commit nothing if another import has changed a document that `plan` skipped,
+        or a retraction has blocked one of its content keys.
         """
         with self._lock:
             snapshot, is_retracted = self.snapshot, plan.is_retracted
             if plan.retraction_version != self.retraction_version:
-                is_retracted = self.retractions.find_blocked(plan.references)
+                is_retracted = is_retracted | self.retractions.find_blocked(plan.references)
+                indexes = content_keys.find_blocked_indexes(plan.content_keys, self.retractions)
+                if not is_retracted[np.setdiff1d(indexes, plan.repeated_indexes)].all():
+                    return None
             locations, digests = self.find_documents(snapshot, plan.references, older=plan.snapshot)
             found = self.find_documents(snapshot, plan.references[plan.was_stored])
             locations[plan.was_stored], digests[plan.was_stored] = found
@@ -166,30 +199,47 @@ class DocumentStore:
             replaced = locations[is_written & (locations != ABSENT)]
             commit = Commit(deletions=_group_locations(snapshot, replaced), import_token=token)
             self._apply_commit(commit, segments, is_written[plan.is_changed], is_import=True)
-        return ImportCounts(
+        counts = ImportCounts(
             added_count=int(is_written.sum()) - len(replaced),
             updated_count=len(replaced),
             unchanged_count=int(is_unchanged.sum()),
             retracted_count=int(is_retracted.sum()),
         )
+        return ImportCommit(counts, is_written, is_retracted)
 
-    def retract_documents(
-        self, document_ids: Sequence[str], tokens: Sequence[bytes] = ()
-    ) -> list[str]:
-        """Delete documents, block their later import, and return the IDs that were never stored."""
-        ids = list(dict.fromkeys(document_ids))
-        references = pack_references(map(self.get_reference, ids))
+    def list_text_keys(self, document_ids: Sequence[str]) -> list[str]:
+        """Return the encoded text keys of the stored ones of `document_ids`."""
+        snapshot = self.snapshot
+        references = pack_references(map(self.get_reference, document_ids))
+        locations, _ = self.find_documents(snapshot, references)
+        documents = self.read_documents(snapshot, locations[locations != ABSENT])
+        keys = [content_keys.compute_text_key(item, self.get_reference) for item in documents]
+        self.check_mappings(snapshot)
+        return list(map(content_keys.encode_text_key, keys))
+
+    def retract_documents(self, items: Sequence[str], tokens: Sequence[bytes] = ()) -> list[str]:
+        """Delete and block the IDs and text keys `items`. Return the IDs that were never stored.
+
+        If a write fails, the retraction is still in effect until the store is closed.
+        """
+        ids, keys = content_keys.split_text_keys(dict.fromkeys(items))
+        keys += dict.fromkeys(content_keys.list_hash_keys(ids, self.get_reference))
+        references = pack_references([*map(self.get_reference, ids), *keys])
         with self._lock:
-            locations, _ = self.find_documents(self.snapshot, references)
+            locations, _ = self.find_documents(self.snapshot, references[: len(ids)])
             states = self.retractions.find_states(references)
             is_new = states == NOT_RETRACTED
-            states[is_new] = np.where(locations[is_new] == ABSENT, NEVER_STORED, WAS_STORED)
-            if tokens or is_new.any():
-                new_ids = list(compress(ids, is_new.tolist()))
-                self.retractions.add_retractions(
-                    references[is_new], new_ids, states[is_new], tokens
-                )
-            self._delete_documents(locations)
+            is_stored = np.append(locations != ABSENT, np.zeros(len(keys), np.bool_))
+            states[is_new] = np.where(is_stored[is_new], WAS_STORED, NEVER_STORED)
+            try:
+                if tokens or is_new.any():
+                    new_ids = list(compress([*ids, *[""] * len(keys)], is_new.tolist()))
+                    tokens, self._pending_tokens = [*tokens, *self._pending_tokens], []
+                    self.retractions.add_retractions(
+                        references[is_new], new_ids, states[is_new], tokens
+                    )
+            finally:
+                self._delete_documents(locations)
         return list(compress(ids, (states == NEVER_STORED).tolist()))
 
     def find_retracted(self, document_ids: Sequence[str]) -> list[str]:
@@ -256,9 +306,8 @@ class DocumentStore:
         locations, _ = self.find_documents(snapshot, packed)
         for key, location in zip(keys, locations.tolist(), strict=True):
             if location != ABSENT:
-                segment = snapshot.views[location >> 32].segment
-                [record] = segment.read_records([location & INDEX_MASK])
-                ids[key] = msgspec.msgpack.decode(get_encoded_document(record))["id"]
+                [document] = self.read_documents(snapshot, np.array([location]))
+                ids[key] = document.id
         return [ids.get(reference) for reference in references]
 
     def get_import_tokens(self) -> set[bytes]:
@@ -334,6 +383,18 @@ class DocumentStore:
             states = np.where([was_stored for _, _, was_stored in rows], WAS_STORED, NEVER_STORED)
             self.retractions.add_retractions(references[is_new], [row[1] for row in rows], states)
 
+    def _migrate_hash_keys(self) -> None:
+        """Block the hash keys of earlier releases' retractions, or mark the first new commit."""
+        self._pending_tokens = list({_HASH_KEYS_TOKEN} - self.retractions.get_tokens())
+        if self._pending_tokens and len(self.retractions):
+            keys = content_keys.list_hash_keys(self.retractions.list_ids(), self.get_reference)
+            references = pack_references(dict.fromkeys(keys))
+            references = references[self.retractions.find_states(references) == NOT_RETRACTED]
+            states = np.full(len(references), NEVER_STORED)
+            tokens, self._pending_tokens = self._pending_tokens, []
+            with suppress(OSError):  # A full disk must not prevent searches.
+                self.retractions.add_retractions(references, [""] * len(states), states, tokens)
+
     def _delete_retracted_documents(self) -> None:
         """Check every live document, because a crash or damage can have lost its deletion."""
         # `find_documents` would read index columns, which may be corrupt until they are rebuilt.
@@ -348,9 +409,12 @@ class DocumentStore:
         self._delete_documents(view_indexes << 32 | (retracted - offsets[view_indexes]))
 
     def _delete_documents(self, locations: Array) -> None:
+        """Publish even if the catalog fails, because each start deletes retracted documents."""
         try:
             if deletions := _group_locations(self.snapshot, locations[locations != ABSENT]):
-                self._apply_commit(Commit(deletions=deletions), [], np.empty(0))
+                self.snapshot = self._create_snapshot(commit := Commit(deletions=deletions), [])
+                self.changed.set()
+                self._catalog.write_commit(commit)
         finally:
             self.retraction_version += 1
 
@@ -394,7 +458,10 @@ class DocumentStore:
         self.snapshot = snapshot
         self.changed.set()
         if is_late:
-            self._catalog.write_commit(Commit(arrival_times=commit.arrival_times))
+            try:
+                self._catalog.write_commit(Commit(arrival_times=commit.arrival_times))
+            except sqlite3.Error as error:  # The documents are committed, and must be recorded.
+                log_error("arrival_time_not_stored", error)
 
     def _create_snapshot(self, commit: Commit, segments: Sequence[Segment]) -> Snapshot:
         views = []
@@ -405,6 +472,12 @@ class DocumentStore:
             elif name not in commit.removed_segments:
                 views.append(view)
         return Snapshot(views)
+
+
+def _is_own_update(stored: Document, document: Document) -> bool:
+    """Return whether `document` updates a record that only shares a key with a retracted one."""
+    words = {content_keys.normalize_words(item.text) for item in (stored, document)}
+    return len(words) == 1 or document.is_restricted or bool(stored.outdated_source)
 
 
 def _group_locations(snapshot: Snapshot, locations: Array) -> dict[str, Array]:

@@ -1,7 +1,7 @@
 """The values that cross the `Collection` interface. Importing this module does not load numba."""
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import IntFlag
 from typing import NamedTuple
 
@@ -43,10 +43,14 @@ WITHHELD_PARTIES_FLAG = 0x40
 
 
 class ImportBatch(NamedTuple):
-    """Documents that are committed together with `token`. Bytes are a MessagePack list."""
+    """Documents that are committed together with `token`. Bytes are a MessagePack list.
+
+    `report_blocked` receives the IDs that a retraction has blocked, after the commit.
+    """
 
     documents: Sequence[Document] | bytes
     token: bytes | None = None
+    report_blocked: Callable[[list[str]], object] = lambda document_ids: None
 
 
 class ImportCounts(NamedTuple):

@@ -12,7 +12,7 @@ from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure.topics import map_topic_model
-from fedanswer.member.index.arrays import create_slots, get_workspace
+from fedanswer.member.index.arrays import create_slots, get_workspace, pack_references
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.accounts import (
     ACCOUNT_DTYPE,
@@ -28,7 +28,6 @@ from fedanswer.member.index.kernels.strings import are_columns_ascii
 from fedanswer.member.index.lookups import encode_lookups
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
-from fedanswer.member.index.store import pack_references
 from fedanswer.member.vectors.table import load_word_table
 
 _REFERENCES = pack_references([bytes(REFERENCE_BYTES)])

@@ -1,7 +1,13 @@
-"""Commit retractions to the document store and then to the ledger, small ones in groups."""
+"""Commit retractions to the ledger and then to the document store, small ones in groups.
+
+In this order, no disk holds a retraction that a restore would undo, and a document's text is
+deleted only after the ledger has its text key.
+"""
 
 import asyncio
+from collections.abc import Iterator
 
+from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.ledger import Retraction
@@ -10,8 +16,13 @@ MAX_GROUPED_REQUEST_IDS = 100  # No other request waits for the upload of a larg
 MAX_COMMIT_IDS = 4000  # Other requests pass between the parts of a larger one.
 
 
+def _split_ids(document_ids: list[str]) -> Iterator[list[str]]:
+    for start in range(0, len(document_ids), MAX_COMMIT_IDS):
+        yield document_ids[start : start + MAX_COMMIT_IDS]
+
+
 class RetractionGroups:
-    """Requests that arrive during one commit to the document store share the next one."""
+    """Requests that arrive during one call to the document store share the next commit."""
 
     def __init__(self, ledger: DurableLedger, collection: Collection) -> None:
         self._ledger = ledger
@@ -33,16 +44,33 @@ class RetractionGroups:
         return [item for item in dict.fromkeys(document_ids) if item in unknown_ids]
 
     async def _commit_group(self, document_ids: list[str]) -> set[str]:
-        unknown_ids: set[str] = set()
-        committed_count = 0
-        while committed_count < len(document_ids):
+        async with self._commit_lock:
+            if self._open_group and self._open_group[0] is document_ids:
+                self._open_group = None
+        parts, expand_retraction = [], self._collection.expand_retraction
+        for part in _split_ids(document_ids):
             async with self._commit_lock:
-                if self._open_group and self._open_group[0] is document_ids:
-                    self._open_group = None
-                part = document_ids[committed_count : committed_count + MAX_COMMIT_IDS]
-                unknown_ids.update(
-                    await asyncio.to_thread(self._collection.retract_documents, part)
-                )
-            committed_count += len(part)
-        await self._ledger.append_entries([Retraction(tuple(document_ids))])
+                parts.append((part, await asyncio.to_thread(expand_retraction, part)))
+        items = [*(item for _, further_items in parts for item in further_items), *document_ids]
+        try:
+            await self._ledger.append_entries([Retraction(tuple(items))])
+        except RefusalError:
+            if self._ledger.recovered.is_set():  # The append continues in the background.
+                await self._commit_parts(parts)
+            raise
+        return await self._commit_parts(parts)
+
+    async def _commit_parts(self, parts: list[tuple[list[str], list[str]]]) -> set[str]:
+        """A part whose write fails is still in effect, so the later ones are applied too."""
+        unknown_ids: set[str] = set()
+        errors = []
+        for part in parts:
+            try:
+                async with self._commit_lock:
+                    result = await asyncio.to_thread(self._collection.retract_documents, *part)
+                unknown_ids.update(result)
+            except FedanswerError as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
         return unknown_ids

@@ -92,6 +92,7 @@ class _RequestHandler:
         self._long_requests = long_requests
         self._uncommitted: deque[tuple[bytes, messages.DocumentBatch]] = deque()  # With tokens.
         self._tokens: set[bytes] = set()
+        self._blocked_ids: dict[bytes, list[str]] = {}  # By token.
         self._input_error: Exception | None = None
 
     def handle_request(self) -> None:
@@ -230,7 +231,7 @@ class _RequestHandler:
                 append.result()
             append = asyncio.run_coroutine_threadsafe(ledger.append_entries(entries), self._loop)
             with suppress(ConnectionError):
-                self._send_result(self._create_batch_result(batch, counts))
+                self._send_result(self._create_batch_result(token, batch, counts))
         if append:
             append.result()
         imports.confirm_tokens(self._tokens)
@@ -242,11 +243,11 @@ class _RequestHandler:
         return self._silo.imports.substitute_fingerprints(batch.fingerprints, flat)
 
     def _create_batch_result(
-        self, batch: messages.DocumentBatch, counts: ImportCounts
+        self, token: bytes, batch: messages.DocumentBatch, counts: ImportCounts
     ) -> messages.BatchResult:
         collection, documents = self._silo.collection, decode_message(batch.documents, list[_Ids])
         ids = list(dict.fromkeys(name for item in documents for name in (item.id, *item.alias_ids)))
-        blocked_ids = collection.find_retracted(ids) if counts.retracted_count else []
+        blocked_ids = self._blocked_ids.pop(token)
         return messages.BatchResult(counts, blocked_ids, collection.find_withheld_parties(ids))
 
     def _commit_batches(self, command: messages.StartImport) -> Iterator[ImportCounts]:
@@ -257,10 +258,7 @@ class _RequestHandler:
             len(first_batches) == 1
             and len(first_batches[0].documents) <= MAX_IN_PROCESS_IMPORT_BYTES
         ):
-            encoded, token = first_batches[0]
-            yield collection.add_documents(
-                decode_message(cast(bytes, encoded), list[Document]), token
-            )
+            yield collection.import_batch(first_batches[0])
         elif first_batches:
             default_count = min(len(os.sched_getaffinity(0)), MAX_DEFAULT_PROCESS_COUNT)
             process_count = command.process_count or config.import_process_count or default_count
@@ -275,6 +273,8 @@ class _RequestHandler:
                 self._tokens.add(token)
                 self._silo.imports.add_token(token)
                 self._uncommitted.append((token, batch))
-                yield ImportBatch(batch.documents, token)
+                yield ImportBatch(
+                    batch.documents, token, self._blocked_ids.setdefault(token, []).extend
+                )
         except (ConnectionError, TimeoutError, FedanswerError) as error:
             self._input_error = error

@@ -1,0 +1,102 @@
+"""The keys by which a retraction also blocks its record under another derived ID.
+
+Both kinds are rows of the retraction set. A hash key is the HASH of `PREFIX-HASH[-N]`. A text key
+has 8 bytes for a document's words, and 2 each for its date and its title, which are zero if it has
+none. The ledger lists text keys among the retracted IDs, because only the text gives them.
+"""
+
+import re
+from base64 import b64decode, b64encode
+from collections.abc import Callable, Iterable, Sequence
+from datetime import UTC
+from typing import NamedTuple
+from unicodedata import normalize
+
+import numpy as np
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.retractions import RetractionSet
+
+ReferenceFunction = Callable[[str], bytes]
+
+_DERIVED_ID = re.compile(r"-([0-9a-f]{24})(?:-\d+)?\Z")
+# No importable ID has a control character.
+_ENCODED_TEXT_KEY = re.compile(r"\0[A-Za-z0-9+/]{16}")
+_PUNCTUATION_TO_SPACE = bytes(c if c > 127 or chr(c).isalnum() else 32 for c in range(256))
+_WORDS_BYTES, _FIELD_BYTES = 8, 2
+
+
+class ContentKeys(NamedTuple):
+    """The packed keys of the documents at `indexes` of a batch."""
+
+    indexes: Array
+    hash_keys: Array
+    text_keys: Array
+
+
+def normalize_words(text: str) -> str:
+    """Return `text` without the case, ASCII punctuation and white space that a format changes."""
+    encoded = normalize("NFKC", text).casefold().encode()
+    return b" ".join(encoded.translate(_PUNCTUATION_TO_SPACE).split()).decode()
+
+
+def list_hash_keys(document_ids: Iterable[str], get_reference: ReferenceFunction) -> list[bytes]:
+    """Return the hash key of each derived one of `document_ids`."""
+    matches = filter(None, map(_DERIVED_ID.search, document_ids))
+    return [get_reference(f"\0hash {match[1]}") for match in matches]
+
+
+def compute_text_key(document: Document, get_reference: ReferenceFunction) -> bytes:
+    key = get_reference(f"\0text {normalize_words(document.text)}")[:_WORDS_BYTES]
+    date = document.created_at
+    timestamp = repr(date.replace(tzinfo=date.tzinfo or UTC).timestamp()) if date else ""
+    for value in (timestamp, normalize_words(document.title or "")):
+        digest = int.from_bytes(get_reference(f"\0field {value}")[:_FIELD_BYTES]) or 1
+        key += (digest if value else 0).to_bytes(_FIELD_BYTES)
+    return key
+
+
+def encode_text_key(key: bytes) -> str:
+    return f"\0{b64encode(key).decode()}"
+
+
+def split_text_keys(items: Iterable[str]) -> tuple[list[str], list[bytes]]:
+    """Return the document IDs, and the decoded text keys, among a retraction's `items`."""
+    document_ids, keys = [], []
+    for item in items:
+        if _ENCODED_TEXT_KEY.fullmatch(item):
+            keys.append(b64decode(item[1:]))
+        else:
+            document_ids.append(item)
+    return document_ids, keys
+
+
+def compute_content_keys(
+    documents: Sequence[Document], is_selected: Array, get_reference: ReferenceFunction
+) -> ContentKeys:
+    """Return the keys of the selected `documents` whose ID is derived."""
+    selected = np.flatnonzero(is_selected).tolist()
+    indexes = [index for index in selected if _DERIVED_ID.search(documents[index].id)]
+    return ContentKeys(
+        np.array(indexes, np.int64),
+        pack_references(list_hash_keys((documents[i].id for i in indexes), get_reference)),
+        pack_references(compute_text_key(documents[i], get_reference) for i in indexes),
+    )
+
+
+def find_blocked_indexes(keys: ContentKeys, retractions: RetractionSet) -> Array:
+    """Return those of `keys.indexes` that have a retracted key.
+
+    An absent date or title equals any other, because an import's options select those columns.
+    """
+    if not len(keys.indexes):
+        return keys.indexes
+    is_blocked = retractions.find_blocked(keys.hash_keys)
+    fields = keys.text_keys[:, 2:].copy().view("<u2")
+    for index, suffixes in retractions.find_suffixes(keys.text_keys):
+        retracted = suffixes.view("<u2").reshape(-1, 2)
+        is_compatible = (retracted == fields[index]) | (retracted == 0) | (fields[index] == 0)
+        is_blocked[index] |= is_compatible.all(axis=1).any()
+    return np.asarray(keys.indexes[is_blocked])

@@ -1,0 +1,105 @@
+"""A retraction blocks its record under another derived ID, and no other record."""
+
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.references import create_reference_function
+from fedanswer.member.index.retractions import WAS_STORED, RetractionSet
+from fedanswer.member.index.store import DocumentStore
+from fedanswer.member.index.types import ImportBatch
+from tests.index.support import REFERENCE_KEY, find_ids, open_collection
+
+HASH, OTHER_HASH = "a1" * 12, "b2" * 12
+DATE = datetime(2026, 3, 14, 9, 30, tzinfo=UTC)
+RECORD = Document(f"row-{HASH}", "A mule wired 900.\nFrom Lyon.", title="Wire", created_at=DATE)
+COPY = replace(RECORD, id=f"mail-{OTHER_HASH}")
+REPETITIONS = [
+    replace(RECORD, id=f"row-{HASH}-2", text="A mule wired 900. Withdrawn."),
+    replace(RECORD, id=f"2026-03-15\\note-{HASH}", text="A mule wired 900. Withdrawn."),
+    COPY,
+    replace(COPY, text="A MULE  wired 900.\r\n>From Lyon."),
+    replace(COPY, created_at=DATE.replace(tzinfo=None)),
+    replace(COPY, title=None),
+    replace(COPY, created_at=None),
+]
+OTHER_RECORDS = [
+    replace(RECORD, id="CASE-1"),
+    replace(COPY, text="A mule wired 9.00.\nFrom Lyon."),
+    replace(COPY, title="Devon Pike"),
+    replace(COPY, created_at=DATE.replace(hour=14)),
+]
+
+
+@pytest.fixture
+def collection(tmp_path):
+    with open_collection(tmp_path / "data") as collection:
+        yield collection
+
+
+def list_blocked_ids(collection, *documents):
+    blocked_ids = []
+    counts = collection.import_batch(ImportBatch(documents, report_blocked=blocked_ids.extend))
+    assert counts.retracted_count == len(blocked_ids)
+    return blocked_ids
+
+
+def test_only_repetitions_of_the_record_are_blocked_and_named(collection):
+    collection.add_documents([RECORD])
+    collection.retract_documents([RECORD.id])
+    assert collection.get_statistics().retracted_count == 1
+    for document in REPETITIONS:
+        assert list_blocked_ids(collection, document) == [document.id]
+    assert find_ids(collection, "mule") == []
+    for document in OTHER_RECORDS:
+        assert list_blocked_ids(collection, document) == []
+
+
+def test_record_with_its_own_id_stays_blocked_without_that_column(collection):
+    collection.add_documents([Document("CASE-1", RECORD.text)])
+    collection.retract_documents(["CASE-1"])
+    assert list_blocked_ids(collection, COPY) == [COPY.id]
+
+
+def test_ledger_items_block_the_record_on_an_empty_disk(collection, tmp_path):
+    collection.add_documents([RECORD])
+    items = [*collection.expand_retraction([RECORD.id]), RECORD.id]
+    with open_collection(tmp_path / "empty") as standby:
+        standby.replay_retractions(items, [])
+        for document in REPETITIONS:
+            assert list_blocked_ids(standby, document) == [document.id]
+
+
+def test_stored_record_with_the_same_hash_can_be_marked_but_gets_no_retracted_text(collection):
+    sibling = replace(RECORD, id=f"{RECORD.id}-2", text="The caller ordered checks.")
+    collection.add_documents([RECORD, sibling])
+    collection.retract_documents([RECORD.id])
+    assert list_blocked_ids(collection, sibling) == []
+    assert list_blocked_ids(collection, replace(sibling, text=RECORD.text)) == [sibling.id]
+    assert collection.add_documents([replace(sibling, type="sar")]).updated_count == 1
+    restricted = replace(sibling, text="The caller ordered more checks.", is_restricted=True)
+    assert collection.add_documents([restricted]).updated_count == 1
+
+
+def test_retraction_of_an_earlier_release_blocks_its_hash(tmp_path):
+    references = pack_references([create_reference_function(REFERENCE_KEY)(RECORD.id)])
+    retractions = RetractionSet(tmp_path / "retractions")
+    retractions.add_retractions(references, [RECORD.id], np.array([WAS_STORED]))
+    with open_collection(tmp_path) as collection:
+        assert list_blocked_ids(collection, REPETITIONS[0]) == [REPETITIONS[0].id]
+
+
+def test_retraction_during_an_import_blocks_its_repetition(collection, monkeypatch):
+    collection.add_documents([RECORD])
+    commit_import = DocumentStore.commit_import
+
+    def retract_and_commit(*arguments):
+        collection.retract_documents([RECORD.id])
+        return commit_import(*arguments)
+
+    monkeypatch.setattr(DocumentStore, "commit_import", retract_and_commit)
+    assert list_blocked_ids(collection, COPY) == [COPY.id]
