@@ -1,147 +1,256 @@
-import os
-import random
+"""Recovery of imports, one case at a time. See also test_import_model.py."""
 
 import pytest
-from hypothesis import example, given, settings
-from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.silo.admin.batching import create_batches
+from fedanswer.member.silo import imports
 from fedanswer.member.silo.admin.messages import MissingImport
-from fedanswer.member.silo.imports import ImportTracker
-from fedanswer.member.silo.ledger import LedgerState
+from fedanswer.member.silo.ledger import encode_entry
+from tests.silo.machines import Machine, Stores, create_legacy_entry
+from tests.support import expect_error
 
 
-def create_documents(start, stop, text="text"):
-    return [Document(str(index), text) for index in range(start, stop)]
+def create_rows(names, text="Old."):
+    return [Document(name, text) for name in names]
 
 
-def record_import(tracker, documents, source="export", commit_token=lambda token: None):
-    entries = []
-    for batch in create_batches(documents):
-        commit_token(token := os.urandom(16))
-        entries += tracker.record_batch(token, source, batch.fingerprints, batch.id_digests)
-    tracker.finish_import()
-    return entries
+EXPORT, CORRECTION = create_rows("abcdefg"), create_rows("b", "New.")
+CURRENT_EXPORT = [EXPORT[0], *CORRECTION, *EXPORT[2:]]
 
 
-def lose_imports(*imports):
-    tracker = ImportTracker([], ())
-    entries = [entry for items in imports for entry in record_import(tracker, items)]
-    return entries, ImportTracker(entries, stored_tokens=(), boot_counter=1)
+@pytest.fixture
+def machines(tmp_path):
+    stores = Stores()
+    machines = [Machine(tmp_path / name, stores) for name in ("primary", "standby")]
+    machines[0].start_silo()
+    yield machines
+    for machine in machines:
+        machine.stop_silo()
 
 
-def test_small_import_is_replaced_by_its_documents_in_any_grouping():
-    documents = create_documents(0, 10)
-    _, tracker = lose_imports(documents, documents)
-    record_import(tracker, documents[:0:-1] + create_documents(50, 60))
-    record_import(tracker, create_documents(0, 1, "another version"), "update")
-    assert tracker.get_missing_imports() == [MissingImport("export", 10)]
-    record_import(tracker, documents[:1])
-    assert tracker.get_missing_imports() == [MissingImport("update", 1)]
-    record_import(tracker, create_documents(0, 1, "another version"))
-    assert tracker.is_complete
+@pytest.fixture
+def primary(machines):
+    return machines[0]
 
 
-def test_large_imports_are_replaced_by_their_concatenation_or_a_shuffled_batch():
-    first, second, third = (create_documents(*r) for r in ((0, 7000), (7000, 20_000), (-3000, 0)))
-    _, tracker = lose_imports(first, second, third)
-    record_import(tracker, second + first + third[:-1])
-    assert tracker.get_missing_imports() == [MissingImport("export", 3000)]
-    record_import(tracker, random.Random(0).sample(third, len(third)))
-    assert tracker.is_complete
+@pytest.fixture
+def standby(machines):
+    return machines[1]
 
 
-def test_replacement_survives_a_restart_and_is_itself_required():
-    lost, tracker = lose_imports(create_documents(0, 3))
-    replacement = record_import(tracker, create_documents(0, 3), "second export")
-    required = LedgerState(lost + replacement).get_required_imports()
-    assert ImportTracker(required, {replacement[0].token}).is_complete
-    assert ImportTracker(required, ()).get_missing_imports() == [MissingImport("export", 3)]
+def write_backup(machine):
+    machine.collection.write_backup(directory := machine.directory.with_name("backup"))
+    return directory
 
 
-class ModelSilo:
-    """A document store, a ledger and a tracker. `exports` holds each source's documents."""
-
-    def __init__(self, exports):
-        self.exports, self.ledger, self.boot_counter = exports, LedgerState(), 0
-        self.lose_disk()
-        for source in exports:
-            self.import_sources([source])
-        self.expected_texts = self.texts
-        self.lose_disk()
-
-    def lose_disk(self):
-        self.texts, self.tokens = {}, set()
-        self.restart_process()
-
-    def restart_process(self):
-        self.boot_counter += 1
-        required = self.ledger.get_required_imports()
-        self.tracker = ImportTracker(required, self.tokens, self.boot_counter)
-        self.named_sources = {missing.source for missing in self.tracker.get_missing_imports()}
-
-    def import_sources(self, sources):
-        documents = [document for source in sources for document in self.exports[source]]
-        self.texts = self.texts | {document.id: document.text for document in documents}
-        for entry in record_import(self.tracker, documents, " ".join(sources), self.tokens.add):
-            self.ledger.apply_entry(entry)
-
-    def follow_status(self):
-        """An import that was repeated too early is named again in a later round."""
-        for _ in self.exports:
-            for missing in self.tracker.get_missing_imports():
-                self.import_sources([missing.source])
+def import_files(machine, files, sources=None):
+    for source in files if sources is None else sources:
+        machine.import_documents(source, files[source])
 
 
-@pytest.mark.parametrize("document_count", [1, 3000, 13_000])
-@pytest.mark.parametrize("commands", [[], [["april"], ["march"]], [["april", "march"]] * 2])
-def test_lost_imports_in_the_wrong_order_reinstate_no_replaced_text(document_count, commands):
-    silo = ModelSilo(
-        {name: create_documents(0, document_count, name) for name in ("march", "april")}
-    )
-    for sources in commands:
-        silo.import_sources(sources)
-        assert not silo.tracker.is_complete
+def assert_recovery(machine, files, expected_sources, expected_documents):
+    assert machine.list_missing_sources() == expected_sources
+    import_files(machine, files, expected_sources)
+    assert machine.imports.is_complete
+    assert machine.read_documents() == {item.id: item for item in expected_documents}
+
+
+def test_repeated_export_with_an_unchanged_batch_keeps_a_later_correction(primary):
+    primary.import_documents("monday", EXPORT)
+    backup = write_backup(primary)
+    import_files(primary, files := {"tuesday": EXPORT + create_rows("z"), "fix": CORRECTION})
+    primary.replace_disk(backup)
+    assert_recovery(primary, files, ["tuesday", "fix"], CURRENT_EXPORT + create_rows("z"))
+
+
+def test_export_whose_rows_moved_between_batches_is_named_once(primary):
+    primary.import_documents("monday", EXPORT)
+    backup = write_backup(primary)
+    import_files(primary, files := {"tuesday": create_rows("z") + EXPORT})
+    primary.replace_disk(backup)
+    assert primary.imports.get_missing_imports() == [MissingImport("tuesday", 1)]
+    assert_recovery(primary, files, ["tuesday"], files["tuesday"])
+
+
+def test_restarts_and_a_move_back_forget_no_missing_import(primary, standby):
+    import_files(primary, files := {"monday": EXPORT[:2], "tuesday": CURRENT_EXPORT[:2]})
+    standby.start_silo()
+    import_files(standby, files, ["monday"])
+    primary.start_silo()
+    assert_recovery(primary, files, [], files["tuesday"])
     for _ in range(2):
-        silo.follow_status()
-        assert silo.tracker.is_complete
-        assert silo.texts == silo.expected_texts
-        silo.lose_disk()
+        standby.start_silo()
+    assert_recovery(standby, files, ["tuesday"], files["tuesday"])
 
 
-@settings(deadline=None, max_examples=500)
-@example([{"1"}] * 3, ["bc", "restart", "a", "restart"])
-@given(
-    st.lists(st.sets(st.sampled_from("123"), min_size=1), min_size=3, max_size=3),
-    st.lists(st.text("abc", min_size=1, max_size=3) | st.sampled_from(["restart", "lose"])),
-)
-def test_recovery_in_any_order_ends_only_with_the_current_texts(id_sets, steps):
-    silo = ModelSilo(
-        {
-            name: [Document(i, name) for i in sorted(ids)]
-            for name, ids in zip("abc", id_sets, strict=True)
-        }
-    )
-    for step in steps:
-        if step == "restart":
-            silo.restart_process()
-        elif step == "lose":
-            silo.lose_disk()
-        elif not silo.tracker.is_complete:
-            # An old file that was never named as missing would be an ordinary update.
-            silo.import_sources(step if set(step) <= silo.named_sources else "abc")
-        assert silo.texts == silo.expected_texts or not silo.tracker.is_complete
-    silo.follow_status()
-    assert silo.tracker.is_complete
-    assert silo.texts == silo.expected_texts
+@pytest.mark.parametrize("is_confirmed", [False, True], ids=["failed_import", "accepted_loss"])
+def test_unchanged_import_on_the_standby_holds_after_the_move_back(primary, standby, is_confirmed):
+    import_files(primary, files := {"first": EXPORT})
+    backup = write_backup(primary)
+    if is_confirmed:
+        primary.import_documents("wrong", CORRECTION)
+    else:
+        primary.stores.is_lost = lambda: True
+        with expect_error("unavailable"):
+            primary.import_documents("wrong", CORRECTION)
+        primary.stores.is_lost = None
+    standby.replace_disk(backup)
+    standby.accept_loss()
+    standby.import_documents("right", EXPORT)
+    primary.start_silo()
+    assert_recovery(primary, files, ["first"], EXPORT)
 
 
-def test_ledger_is_not_current_while_it_lacks_a_committed_batch():
-    assert not ImportTracker([], [b"committed before a crash"]).is_ledger_current(set())
-    tracker = ImportTracker([], ())
-    tracker.add_token(b"own")
-    tracker.add_token(b"concurrent")
-    assert not tracker.is_ledger_current({b"own"})
-    tracker.confirm_tokens({b"concurrent"})
-    assert tracker.is_ledger_current({b"own"})
+def test_crash_between_commit_and_append_needs_no_recovery_and_loses_no_repetition(primary):
+    primary.import_documents("export", EXPORT)
+    next(primary.run_import("fix", CORRECTION))
+    primary.start_silo()
+    assert primary.imports.is_complete
+    assert primary.import_documents("fix", CORRECTION)[0].unchanged_count == 1
+    primary.replace_disk()
+    assert primary.list_missing_sources() == ["export", "fix"]
+
+
+def test_correction_during_an_import_is_recorded_after_the_batch_that_it_replaces(primary):
+    next(run := primary.run_import("bulk", EXPORT))
+    primary.import_documents("fix", CORRECTION)
+    list(run)
+    primary.replace_disk()
+    import_files(primary, {"fix": CORRECTION, "bulk": EXPORT})
+    assert_recovery(primary, {}, [], CURRENT_EXPORT)
+
+
+def test_new_export_during_a_recovery_is_not_overwritten(primary):
+    import_files(primary, files := {"monday": EXPORT})
+    primary.replace_disk()
+    primary.import_documents("tuesday", CURRENT_EXPORT[:-1])
+    assert_recovery(primary, files, ["monday"], CURRENT_EXPORT)
+
+
+def test_current_export_stays_required_after_accept_loss(primary, standby):
+    primary.import_documents("january", EXPORT)
+    primary.replace_disk()
+    import_files(primary, files := {"current": EXPORT[:-1]})
+    primary.accept_loss()
+    standby.start_silo()
+    assert_recovery(standby, files, ["current"], EXPORT[:-1])
+
+
+def test_revert_during_a_recovery_fails_and_succeeds_after_it(primary):
+    import_files(primary, files := {"export": EXPORT, "fix": CORRECTION})
+    primary.replace_disk()
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("revert", EXPORT[1:2])
+    assert_recovery(primary, files, ["export", "fix"], CURRENT_EXPORT)
+    assert primary.import_documents("revert", EXPORT[1:2])[0].updated_count == 1
+
+
+def test_old_file_that_is_read_differently_replaces_no_later_version(primary):
+    import_files(primary, {"export": EXPORT, "fix": CORRECTION})
+    primary.replace_disk()
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("export", [replace(item, type="sar") for item in EXPORT])
+    assert primary.list_missing_sources() == ["fix"]
+
+
+def test_named_file_that_lacks_the_missing_documents_gives_the_remedy(primary):
+    primary.import_documents("export", EXPORT)
+    primary.replace_disk()
+    primary.import_documents("export", EXPORT[:-1])
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("export", EXPORT[:-1])
+    primary.retract_documents([EXPORT[-1].id])
+    assert primary.imports.is_complete
+
+
+def test_confirmed_record_is_recovered_although_a_retracted_one_has_its_keys(primary):
+    rows = create_rows([f"row-{'a1' * 12}", f"row-{'a1' * 12}-2"])
+    import_files(primary, files := {"export": rows})
+    primary.retract_documents([rows[0].id])
+    primary.replace_disk()
+    assert_recovery(primary, files, ["export"], rows[1:])
+
+
+def upgrade_silo(machine, files):
+    """Import `files` as an earlier release did, each in one batch, and start this release."""
+    for number, (source, documents) in enumerate(files.items(), 1):
+        machine.collection.add_documents(documents, token := bytes([number]))
+        machine.stores.payloads.append(encode_entry(create_legacy_entry(token, source, documents)))
+    machine.start_silo()
+
+
+def repeat_legacy_files(machine, files):
+    for source, documents in files.items():
+        machine.import_documents(source, documents, batch_size=len(documents))
+
+
+LEGACY_FILES = {"export": EXPORT, "fix": CORRECTION}
+
+
+@pytest.mark.parametrize("has_baseline", [False, True])
+def test_imports_of_an_earlier_release_are_recovered(primary, has_baseline):
+    upgrade_silo(primary, LEGACY_FILES)
+    assert primary.imports.is_complete
+    if has_baseline:
+        primary.record_imports()
+    for _ in range(2):
+        primary.replace_disk()
+        assert primary.list_missing_sources() == ["export", "fix"]
+        repeat_legacy_files(primary, {"export": EXPORT})
+        assert primary.list_missing_sources() == ["fix"]
+        repeat_legacy_files(primary, {"fix": CORRECTION})
+        primary.start_silo()
+        assert_recovery(primary, {}, [], CURRENT_EXPORT)
+
+
+@pytest.mark.parametrize("has_baseline", [False, True])
+def test_earlier_imports_that_cannot_be_repeated_give_the_remedy(primary, has_baseline):
+    upgrade_silo(primary, LEGACY_FILES)
+    if has_baseline:
+        primary.record_imports()
+    primary.replace_disk()
+    files = {"export": [replace(item, is_restricted=True) for item in EXPORT]}
+    with expect_error("recovery_incomplete"):
+        repeat_legacy_files(primary, files)
+    primary.accept_loss()
+    import_files(primary, files)
+    primary.replace_disk()
+    assert_recovery(primary, files, ["export"], files["export"])
+
+
+def test_earlier_batches_are_written_only_in_their_order(primary):
+    upgrade_silo(primary, LEGACY_FILES)
+    primary.replace_disk()
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("fix", CORRECTION)
+    assert primary.read_documents() == {}
+    repeat_legacy_files(primary, LEGACY_FILES)
+    assert_recovery(primary, {}, [], CURRENT_EXPORT)
+
+
+def test_partly_stored_baseline_counts_for_nothing(primary, standby, monkeypatch):
+    monkeypatch.setattr(imports, "MAX_ENTRY_PAIRS", 2)
+    upgrade_silo(primary, {"export": EXPORT})
+    primary.record_imports()
+    del primary.stores.payloads[-1]
+    standby.start_silo()
+    assert standby.imports.replay
+
+
+@pytest.mark.parametrize("is_imported_again", [False, True])
+@pytest.mark.parametrize("document_id", ["flat", "form"], ids=["own_id", "alias"])
+def test_outdated_document_is_recovered_as_this_release_reads_it(
+    primary, document_id, is_imported_again
+):
+    upgrade_silo(primary, {"file": [Document("flat", "Flat.", outdated_source="file")]})
+    primary.record_imports()
+    alias_ids = ("flat",) * (document_id != "flat")
+    files = {"file": [Document(document_id, "Structured.", type="sar", alias_ids=alias_ids)]}
+    if is_imported_again:
+        import_files(primary, files)
+    primary.replace_disk()
+    assert primary.list_missing_sources() == ["file"]
+    import_files(primary, files)
+    assert primary.imports.is_complete
+    assert {n: item.text for n, item in primary.read_documents().items()} == {"flat": "Structured."}

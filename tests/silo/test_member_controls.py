@@ -157,14 +157,14 @@ def test_killed_backup_leaves_no_directory_after_a_restart(cluster, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
-def test_lost_imports_in_the_wrong_order_keep_the_silo_recovering(cluster, tmp_path):
+def test_lost_imports_in_the_wrong_order_reinstate_no_replaced_text(cluster, tmp_path):
     admin = open_admin(cluster, "alder")
     admin.write_backup(tmp_path / "backup")
 
     def import_month(month):
-        admin.import_documents(
-            [{"id": "NOTE", "text": f"In {month}, 2125550111 called."}], source=month
-        )
+        texts = {"NOTE": f"In {month}, 2125550111 called.", month: "The branch opened late."}
+        documents = [{"id": name, "text": text} for name, text in texts.items()]
+        admin.import_documents(documents, source=month)
         return [missing.source for missing in admin.get_status().missing_imports]
 
     assert import_month("March") == import_month("April") == []
@@ -172,9 +172,9 @@ def test_lost_imports_in_the_wrong_order_keep_the_silo_recovering(cluster, tmp_p
     run_silo_command(cluster, "alder", "restore", tmp_path / "backup")
     cluster.start_node("alder")
     assert [missing.source for missing in admin.get_status().missing_imports] == ["March", "April"]
-    assert [import_month(month) for month in ("April", "March")] == [["March"], ["April"]]
+    assert import_month("April") == ["March"]
     assert find_cited_ids(cluster, "alder") == "recovering"
-    assert import_month("April") == []
+    assert import_month("March") == []
     assert "April" in ask_question(cluster, "2125550111").citations[0].excerpt
 
 

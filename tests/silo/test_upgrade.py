@@ -13,13 +13,14 @@ from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.identity import compute_fingerprint, derive_id
+from fedanswer.importers.identity import derive_id
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
-from fedanswer.member.silo import imports, upgrade
+from fedanswer.member.silo import upgrade
 from fedanswer.member.silo.config import Disclosures, SiloConfig
 from tests.importers.writers import create_zip, write_csv
 from tests.index.support import create_plan, find_ids, search_plans
+from tests.silo.machines import create_legacy_entry
 
 
 def create_note(number, **fields):
@@ -62,7 +63,6 @@ class Member:
             Collection, self.config.collection_directory, keys.derive_data_key("reference")
         )
         monkeypatch.setattr(upgrade, "_read_imports", lambda config: self.entries)
-        monkeypatch.setattr(imports, "MAX_LISTED_FINGERPRINTS", 3)
 
     @contextmanager
     def open_legacy(self):
@@ -79,8 +79,7 @@ class Member:
         with self.open_legacy() as collection:
             collection.add_documents(documents)
         token, source = bytes([len(self.entries)]), str(self.directory / name)
-        fingerprints = b"".join(map(compute_fingerprint, documents))
-        self.entries += imports.ImportTracker([], ()).record_batch(token, source, fingerprints, b"")
+        self.entries.append(create_legacy_entry(token, source, documents))
 
     def write_table(self, name, documents):
         (path := self.directory / name).parent.mkdir(parents=True, exist_ok=True)

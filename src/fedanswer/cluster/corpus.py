@@ -76,9 +76,11 @@ def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
         document_count = 0
         for path in paths:
             fingerprint = _compute_fingerprint(path)
-            if fingerprint not in record.fingerprints or admin.get_status().missing_imports:
+            if fingerprint not in record.fingerprints:
                 document_count += _import_source(admin, path, report)
                 record.fingerprints.add(fingerprint)
+            elif admin.get_status().missing_imports:
+                document_count += _repeat_source(admin, path, report)
         if not document_count:  # The corpus says that this member has no more documents.
             admin.accept_empty_collection()
         return document_count
@@ -91,6 +93,16 @@ def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
     finally:
         write_json(layout.corpus_file, record)
     report(f"Imported {document_count:,} documents.")
+
+
+def _repeat_source(admin: SiloAdmin, path: Path, report: Reporter) -> int:
+    """Documents that later imports have replaced are skipped, which is no failure here."""
+    try:
+        return _import_source(admin, path, report)
+    except FedanswerError as error:
+        if error.code != "recovery_incomplete":
+            raise
+        return 0
 
 
 def _import_source(admin: SiloAdmin, path: Path, report: Reporter) -> int:

@@ -19,6 +19,11 @@ def pack_references(references: Iterable[bytes]) -> Array:
     return np.frombuffer(bytearray().join(references), "<u4").reshape(-1, 3)
 
 
+def get_prefixes(references: Array) -> Array:
+    """Return the first 8 bytes of each of the packed `references`, as uint64."""
+    return references[:, :2].copy().view("<u8")[:, 0]
+
+
 def get_workspace() -> Array:
     """Return the calling thread's workspace. Only the pages that kernels touch become resident."""
     if not hasattr(_thread_state, "workspace"):

@@ -162,6 +162,18 @@ class Collection:
         return self._store.get_import_tokens()
 
     @report_storage_errors()
+    def add_import_token(self, token: bytes) -> None:
+        self._store.add_import_token(token)
+
+    def list_versions(self) -> tuple[Array, Array]:
+        """Return each document's key, which is 8 bytes of its reference, and digest, as uint64."""
+        return self._store.list_versions()
+
+    def find_retracted_keys(self, keys: Array) -> Array:
+        """Return whether each of `keys` is that of a retracted document."""
+        return self._store.retractions.find_prefixes(keys)
+
+    @report_storage_errors()
     def expand_retraction(self, document_ids: Sequence[str]) -> list[str]:
         """Return the further items that a retraction of `document_ids` must block."""
         return self._store.list_text_keys(document_ids)

@@ -1,24 +1,52 @@
 """Runs imports: analysis in this process or in workers, and commits in the caller's order."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack
 from itertools import compress
+from typing import Protocol
 
 import msgspec
+import numpy as np
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import AliasResolver
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
 from fedanswer.member.index.segment import Segment
-from fedanswer.member.index.store import DocumentStore, ImportPlan, report_storage_errors
+from fedanswer.member.index.store import (
+    DocumentStore,
+    ImportCommit,
+    ImportPlan,
+    VersionSelection,
+    report_storage_errors,
+    select_all_versions,
+)
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.index.workers import WorkerPool, build_segments
 
 # A larger document can hold the GIL long enough to delay searches, so a worker analyzes it.
 MAX_IN_PROCESS_DOCUMENT_BYTES = 64 << 10
+
+
+class ImportRecorder(Protocol):
+    """Selects and records what one batch writes. The commit and its record both hold `lock`."""
+
+    @property
+    def lock(self) -> AbstractContextManager[object]: ...
+
+    def find_expected_documents(self, documents: Sequence[Document]) -> dict[str, Document]:
+        """Return, by ID, what aliases resolve to although the store lacks it."""
+
+    def select_versions(
+        self, document_ids: list[str], references: Array, digests: Array
+    ) -> VersionSelection: ...
+
+    def get_token(self) -> bytes | None: ...
+
+    def record_commit(self, plan: ImportPlan, commit: ImportCommit) -> None: ...
 
 
 class Importer:
@@ -38,16 +66,17 @@ class Importer:
         predecessor: Future[ImportCounts] | None = None,
     ) -> ImportCounts:
         """Analyze `batch`, on `executor` if given, and commit it if `predecessor` succeeds."""
-        originals, commit = _validate_documents(batch), None
+        originals, recorder, commit = decode_documents(batch.documents), batch.recorder, None
+        select_versions = recorder.select_versions if recorder else select_all_versions
         documents = self._aliases.resolve_aliases(originals)
         while commit is None:
             self._wait_for_merges()
-            plan = self._store.plan_import(documents)
+            plan = self._store.plan_import(documents, select_versions)
             with self._store.stage_segments() as segments:
                 segments.extend(self._build_segments(plan, executor))
                 if predecessor:
                     predecessor.result()
-                commit = self._store.commit_import(plan, segments, batch.token)
+                commit = self._commit_plan(batch, plan, segments)
         batch.report_blocked(list(compress(plan.document_ids, commit.is_retracted.tolist())))
         counts = commit.counts
         repeated_count = len(originals) - sum(counts)
@@ -71,6 +100,20 @@ class Importer:
             while pending:
                 yield pending.popleft().result()
 
+    def _commit_plan(
+        self, batch: ImportBatch, plan: ImportPlan, segments: list[Segment]
+    ) -> ImportCommit | None:
+        """Return None if `plan` is stale."""
+        if not (recorder := batch.recorder):
+            return self._store.commit_import(plan, segments, batch.token)
+        with recorder.lock:
+            selection = recorder.select_versions(plan.document_ids, plan.references, plan.digests)
+            if not np.array_equal(selection.is_skipped, plan.selection.is_skipped):
+                return None
+            if commit := self._store.commit_import(plan, segments, recorder.get_token()):
+                recorder.record_commit(plan, commit)
+            return commit
+
     def _build_segments(self, plan: ImportPlan, executor: Executor | None) -> Iterator[Segment]:
         encoded = list(compress(plan.encoded, plan.is_changed.tolist()))
         record_bytes = plan.snapshot.record_bytes + 2 * sum(map(len, encoded))
@@ -87,10 +130,9 @@ class Importer:
             )
 
 
-def _validate_documents(batch: ImportBatch) -> list[Document]:
-    """Return the documents of `batch`. Constructing a `Document` does not check its limits."""
+def decode_documents(encoded: Sequence[Document] | bytes) -> list[Document]:
+    """Return a batch's valid documents. Constructing a `Document` does not check its limits."""
     try:
-        encoded = batch.documents
         if not isinstance(encoded, bytes):
             encoded = msgspec.msgpack.encode(list(encoded))
         return msgspec.msgpack.decode(encoded, type=list[Document])

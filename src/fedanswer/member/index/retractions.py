@@ -21,6 +21,7 @@ from fedanswer.common.config import PRIVATE_MODE, create_directory, sync_directo
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.member.index.arrays import get_prefixes
 from fedanswer.member.index.kernels.layout import Array
 
 MAX_MERGED_RUN_BYTES = 64 * 2**20  # Bounds the memory of a merge.
@@ -49,7 +50,7 @@ class _Footer(msgspec.Struct):
 
 
 def _split_references(references: Array) -> tuple[Array, Array]:
-    return references[:, :2].copy().view("<u8")[:, 0], references[:, 2]
+    return get_prefixes(references), references[:, 2]
 
 
 def _compute_parities(prefixes: Array, suffixes: Array) -> Array:
@@ -234,6 +235,14 @@ class RetractionSet:
             shared.append(retracted[nearest == retracted])
         indexes = np.flatnonzero(np.isin(prefixes, np.concatenate(shared)))
         return indexes[self.find_states(references[indexes]).astype(np.bool_)]
+
+    def find_prefixes(self, prefixes: Array) -> Array:
+        """Return whether a reference of the set starts with each of `prefixes`."""
+        is_found = np.zeros(len(prefixes), np.bool_)
+        for run in self._list_nonempty_runs():
+            column = run.columns.prefixes
+            is_found |= column.take(np.searchsorted(column, prefixes), mode="clip") == prefixes
+        return is_found
 
     def find_blocked(self, references: Array) -> Array:
         """Return whether each of `references` is retracted, or raise if damage could hide one."""

@@ -8,7 +8,7 @@ import sqlite3
 import tempfile
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import compress
 from pathlib import Path
@@ -23,7 +23,7 @@ from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.member.index import content_keys
-from fedanswer.member.index.arrays import compute_offsets
+from fedanswer.member.index.arrays import compute_offsets, get_prefixes
 from fedanswer.member.index.arrays import pack_references as pack_references
 from fedanswer.member.index.building import (
     SegmentBuilder,
@@ -42,11 +42,33 @@ from fedanswer.member.index.retractions import (
 )
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
-from fedanswer.member.index.types import WITHHELD_PARTIES_FLAG, CollectionStatistics, ImportCounts
+from fedanswer.member.index.types import (
+    ANY_VERSION,
+    OUTDATED_FLAG,
+    WITHHELD_PARTIES_FLAG,
+    CollectionStatistics,
+    ImportCounts,
+)
 
 # The retraction set has this token once it has the hash keys of the IDs of releases before 0.4.0.
 _HASH_KEYS_TOKEN = b"hash keys"
 _decode_document = msgspec.msgpack.Decoder(Document).decode
+
+
+class VersionSelection(NamedTuple):
+    """Of a batch, what is not written, and what no content key blocks because it was confirmed."""
+
+    is_skipped: Array
+    is_expected: Array
+
+
+SelectVersions = Callable[[list[str], Array, Array], VersionSelection]
+
+
+def select_all_versions(
+    document_ids: list[str], references: Array, digests: Array
+) -> VersionSelection:
+    return VersionSelection(*np.zeros((2, len(document_ids)), np.bool_))
 
 
 class ImportPlan(NamedTuple):
@@ -59,6 +81,8 @@ class ImportPlan(NamedTuple):
     encoded: list[bytes]
     digests: Array
     was_stored: Array
+    is_equal: Array  # To the stored version.
+    selection: VersionSelection
     is_retracted: Array
     is_changed: Array
     content_keys: content_keys.ContentKeys
@@ -139,7 +163,9 @@ class DocumentStore:
             records = snapshot.views[index].segment.read_records(documents)
             yield from map(_decode_document, map(get_encoded_document, records))
 
-    def plan_import(self, documents: Sequence[Document]) -> ImportPlan:
+    def plan_import(
+        self, documents: Sequence[Document], select_versions: SelectVersions
+    ) -> ImportPlan:
         """Find the `documents` that need analysis. Of those with one ID, the last counts."""
         latest = {document.id: document for document in documents}
         documents = list(latest.values())
@@ -151,8 +177,11 @@ class DocumentStore:
             is_retracted = self.retractions.find_blocked(references)
         locations, stored_digests = self.find_documents(snapshot, references)
         was_stored = locations != ABSENT
-        is_changed = ~is_retracted & ~(was_stored & (stored_digests == digests))
-        keys = content_keys.compute_content_keys(documents, is_changed, self.get_reference)
+        is_equal = was_stored & (stored_digests == digests)
+        selection = select_versions(list(latest), references, digests)
+        is_changed = ~is_retracted & ~is_equal & ~selection.is_skipped
+        is_checked = is_changed & ~selection.is_expected
+        keys = content_keys.compute_content_keys(documents, is_checked, self.get_reference)
         repeated_indexes = content_keys.find_blocked_indexes(keys, self.retractions)
         for index in repeated_indexes.tolist():
             stored = self.read_documents(snapshot, locations[[index]][was_stored[[index]]])
@@ -166,6 +195,8 @@ class DocumentStore:
             encoded,
             digests,
             was_stored,
+            is_equal,
+            selection,
             is_retracted,
             is_changed,
             keys,
@@ -194,7 +225,7 @@ class DocumentStore:
                 ~plan.is_changed & ~is_retracted,
                 plan.is_changed & ~is_retracted,
             )
-            if (digests != plan.digests)[is_unchanged].any():
+            if (digests != plan.digests)[is_unchanged & ~plan.selection.is_skipped].any():
                 return None
             replaced = locations[is_written & (locations != ABSENT)]
             commit = Commit(deletions=_group_locations(snapshot, replaced), import_token=token)
@@ -314,6 +345,21 @@ class DocumentStore:
         """Return the token of every committed import."""
         with self._lock:
             return self._catalog.read_import_tokens()
+
+    def add_import_token(self, token: bytes) -> None:
+        with self._lock:
+            self._catalog.write_commit(Commit(import_token=token))
+
+    def list_versions(self) -> tuple[Array, Array]:
+        """Return the first 8 bytes of each live document's reference, and its digest."""
+        keys, digests = [np.empty(0, np.uint64)], [np.empty(0, np.uint64)]
+        for view in (snapshot := self.snapshot).views:
+            columns = view.segment.columns
+            keys.append(get_prefixes(columns.references.reshape(-1, 3))[view.is_live])
+            is_outdated = columns.document_types >= OUTDATED_FLAG
+            digests.append(np.where(is_outdated, ANY_VERSION, columns.digests)[view.is_live])
+        self.check_mappings(snapshot)
+        return np.concatenate(keys), np.concatenate(digests)
 
     def get_statistics(self) -> CollectionStatistics:
         """Return the current counts."""

@@ -3,10 +3,13 @@
 import struct
 from collections.abc import Callable, Sequence
 from enum import IntFlag
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
+
+if TYPE_CHECKING:
+    from fedanswer.member.index.importing import ImportRecorder
 
 _FINDING = struct.Struct(f"BBB{REFERENCE_BYTES}s")
 FINDING_BYTES = _FINDING.size
@@ -40,17 +43,21 @@ def decode_findings(content: bytes | bytearray) -> list[Finding]:
 # The high bits of a segment's `document_types` column.
 OUTDATED_FLAG = 0x80
 WITHHELD_PARTIES_FLAG = 0x40
+# In place of a digest: an absent document, and an outdated one, which any import replaces.
+NO_VERSION, ANY_VERSION = range(2)
 
 
 class ImportBatch(NamedTuple):
     """Documents that are committed together with `token`. Bytes are a MessagePack list.
 
-    `report_blocked` receives the IDs that a retraction has blocked, after the commit.
+    `report_blocked` receives the IDs that a retraction has blocked, after the commit. A `recorder`
+    supplies the token instead.
     """
 
     documents: Sequence[Document] | bytes
     token: bytes | None = None
     report_blocked: Callable[[list[str]], object] = lambda document_ids: None
+    recorder: "ImportRecorder | None" = None
 
 
 class ImportCounts(NamedTuple):

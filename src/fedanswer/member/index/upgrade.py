@@ -17,6 +17,7 @@ from fedanswer.common.config import create_directory, sync_directory
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.arrays import get_prefixes
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.merging import choose_merge, measure_sizes
@@ -41,7 +42,7 @@ class KeySet:
 
 def get_reference_keys(segment: Segment) -> Array:
     """Return the first 8 bytes of each document's reference."""
-    return segment.columns.references.reshape(-1, 3)[:, :2].copy().view("<u8").ravel()
+    return get_prefixes(segment.columns.references.reshape(-1, 3))
 
 
 def get_content_keys(segment: Segment) -> Array:

@@ -72,7 +72,7 @@ class Retraction(msgspec.Struct, frozen=True, array_like=True, tag=2):
 
 
 class Import(msgspec.Struct, frozen=True, array_like=True, tag=3, order=True):
-    """A batch of documents that the document store committed together with `token`.
+    """A batch that a release before 0.4.0 committed to the document store together with `token`.
 
     `digest` covers the fingerprints of all documents. `fingerprints` holds all of them for a small
     batch, and otherwise only the first. `document_count` is 0 for a batch that changed nothing.
@@ -108,7 +108,26 @@ class LogAnchor(msgspec.Struct, frozen=True, array_like=True, tag=5, order=True)
     end_s: float
 
 
-BundledEntry = Import | Dismissal | LogAnchor
+class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True):
+    """The documents whose version differs from that in the chain up to `parent_token`.
+
+    `pairs` has 8 bytes of each one's reference and 8 of its digest. An import has one entry for
+    each batch. They share `import_token`, and `import_digest` covers its batches up to this one.
+    `source` is None for the documents of an earlier release. An entry that `is_continued` counts
+    only together with its child.
+    """
+
+    token: bytes
+    parent_token: bytes
+    sequence: tuple[int, int]
+    source: str | None
+    import_token: bytes
+    import_digest: bytes
+    pairs: bytes
+    is_continued: bool = False
+
+
+BundledEntry = Import | Dismissal | LogAnchor | Versions
 
 
 class Bundle(msgspec.Struct, frozen=True, array_like=True, tag=6):
@@ -281,7 +300,7 @@ class LedgerState:
         return [entry for entry in entries if isinstance(entry, entry_type)]
 
     def get_required_imports(self) -> list[Import]:
-        """Return the imports that the document store must hold."""
+        """Return the imports that an earlier release required."""
         dismissed = {token for entry in self.get_entries(Dismissal) for token in entry.tokens}
         return [entry for entry in self.get_entries(Import) if entry.token not in dismissed]
 

@@ -5,12 +5,16 @@ deleted only after the ledger has its text key.
 """
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import TypeVar
 
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.ledger import Retraction
+
+T = TypeVar("T")
 
 MAX_GROUPED_REQUEST_IDS = 100  # No other request waits for the upload of a larger one.
 MAX_COMMIT_IDS = 4000  # Other requests pass between the parts of a larger one.
@@ -43,14 +47,18 @@ class RetractionGroups:
             unknown_ids = await commit
         return [item for item in dict.fromkeys(document_ids) if item in unknown_ids]
 
+    async def _run_exclusively(self, function: Callable[[], T]) -> T:
+        async with self._commit_lock:
+            return await asyncio.to_thread(function)
+
     async def _commit_group(self, document_ids: list[str]) -> set[str]:
         async with self._commit_lock:
             if self._open_group and self._open_group[0] is document_ids:
                 self._open_group = None
-        parts, expand_retraction = [], self._collection.expand_retraction
+        parts = []
         for part in _split_ids(document_ids):
-            async with self._commit_lock:
-                parts.append((part, await asyncio.to_thread(expand_retraction, part)))
+            expand_part = partial(self._collection.expand_retraction, part)
+            parts.append((part, await self._run_exclusively(expand_part)))
         items = [*(item for _, further_items in parts for item in further_items), *document_ids]
         try:
             await self._ledger.append_entries([Retraction(tuple(items))])
@@ -66,9 +74,8 @@ class RetractionGroups:
         errors = []
         for part in parts:
             try:
-                async with self._commit_lock:
-                    result = await asyncio.to_thread(self._collection.retract_documents, *part)
-                unknown_ids.update(result)
+                commit_part = partial(self._collection.retract_documents, *part)
+                unknown_ids.update(await self._run_exclusively(commit_part))
             except FedanswerError as error:
                 errors.append(error)
         if errors:

@@ -24,6 +24,7 @@ from fedanswer.member.silo.connections import Connections, create_tunnel_opener
 from fedanswer.member.silo.controls import Controls
 from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S, DurableLedger
 from fedanswer.member.silo.gate import TICK_INTERVAL_S, Gate
+from fedanswer.member.silo.import_journal import ImportJournal
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.inline_budget import InlineBudget
 from fedanswer.member.silo.key_rotation import activate_next_keys
@@ -63,7 +64,7 @@ class Silo:
         self.config = config
         self.identity = identity
         self.collection = collection
-        self.imports = ImportTracker([], ())
+        self.imports = ImportTracker(collection)
         self.recovered = asyncio.Event()
         self.is_stopping = False
         self._top_up_due = asyncio.Event()
@@ -80,6 +81,7 @@ class Silo:
         self.store = StoreClient(chain.current.store_slot_count, boot_key, config.member)
         self.store.writer.check_fence = start.check_fence
         self.ledger = DurableLedger(config.ledger_directory, self.trust, identity.keys, self.store)
+        self._import_journal = ImportJournal(self.imports, self.ledger)
         self._retraction_groups = RetractionGroups(self.ledger, collection)
         self._replayer = RetractionReplayer(self.ledger, collection)
         self.gate = Gate(
@@ -119,6 +121,7 @@ class Silo:
             # A superseded silo gets no batches, so no append would tell it to exit.
             self._repeat_task(self.ledger.maintain_copies),
             self._repeat_task(self._replayer.record_new_segments),
+            self._repeat_task(self.record_imports),
             self._repeat_task(self._maintain_release_log),
             self._repeat_task(self.ledger.scrub_segments, SCRUB_INTERVAL_S),
             self._tick_gate(),
@@ -143,9 +146,19 @@ class Silo:
 
     async def retract_documents(self, document_ids: list[str]) -> list[str]:
         """Return the IDs that were never stored, once no such document can be released again."""
-        unknown_ids = await self._retraction_groups.retract_documents(document_ids)
+        try:
+            unknown_ids = await self._retraction_groups.retract_documents(document_ids)
+        finally:
+            if self.gate.is_recovering:
+                await asyncio.to_thread(self.imports.discard_retracted, document_ids)
+                self.review_gate()
         await self.releaser.wait_for_releases()
         return unknown_ids
+
+    async def record_imports(self) -> None:
+        """Return once the ledger holds every committed batch."""
+        self.review_gate()
+        await self._import_journal.append_pending_entries()
 
     async def reload_controls(self) -> None:
         """Return when the pause flag, vetoes and revocations are in effect and in the ledger.
@@ -258,8 +271,7 @@ class Silo:
         await self._replayer.apply_segments()
         state = await self.ledger.read_history()
         self.release_log.skip_anchored_files(state.get_entries(LogAnchor))
-        stored_tokens = await asyncio.to_thread(self.collection.get_import_tokens)
-        self.imports = ImportTracker(state.get_required_imports(), stored_tokens, boot.counter)
+        await asyncio.to_thread(self.imports.load_ledger, state, boot.counter)
         self.releaser.quota = Budgets(
             boot.key,
             state.get_entries(Reservation),

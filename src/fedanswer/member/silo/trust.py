@@ -22,7 +22,6 @@ from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.streams import FIRST_KEY, RecordKey, get_ledger_boot
-from fedanswer.member.silo.controls import AWAIT_IMPORT as AWAIT_IMPORT
 from fedanswer.member.silo.controls import Controls
 
 

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedanswer.common.protocol.document import FINGERPRINT_BYTES, MAX_DOCUMENT_ID_LENGTH
+from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH
 from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.member.index.types import ImportCounts
 
@@ -119,22 +119,16 @@ class Response(msgspec.Struct, frozen=True):
 
 
 class DocumentBatch(msgspec.Struct, frozen=True):
-    """`documents` is an encoded list[Document]. The others have FINGERPRINT_BYTES for each."""
+    """`documents` is an encoded list[Document]."""
 
     documents: bytes
-    fingerprints: Annotated[bytes, msgspec.Meta(min_length=FINGERPRINT_BYTES)]
-    id_digests: bytes
 
     def __repr__(self) -> str:
-        return f"DocumentBatch(document_count={self.document_count})"
-
-    @property
-    def document_count(self) -> int:
-        return len(self.fingerprints) // FINGERPRINT_BYTES
+        return f"DocumentBatch(byte_count={len(self.documents)})"
 
 
 class BatchResult(msgspec.Struct, frozen=True):
-    """`blocked_ids` were not imported, because they are retracted."""
+    """`blocked_ids` were not imported, because they are retracted or repeat such a record."""
 
     counts: ImportCounts
     blocked_ids: list[str]

@@ -19,27 +19,25 @@ import msgspec
 from fedanswer.common.config import PRIVATE_MODE
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.common.errors import FedanswerError, RefusalError
-from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.authentication import authenticate_client
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
 from fedanswer.member.silo.backup import write_backup
+from fedanswer.member.silo.controls import AWAIT_IMPORT
 from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S
 from fedanswer.member.silo.finding_references import resolve_finding_references
-from fedanswer.member.silo.ledger import Entry, Import
+from fedanswer.member.silo.import_session import ImportSession, open_session
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.status import get_state, get_status
 from fedanswer.member.silo.threaded_server import THREAD_COUNT, serve_connections
-from fedanswer.member.silo.trust import AWAIT_IMPORT
 
 T = TypeVar("T")
 
 # A smaller import is analyzed in this process, sooner than a worker process could start.
 MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20
 MAX_DEFAULT_PROCESS_COUNT = 12  # One client cannot parse documents faster than they analyze.
-TOKEN_BYTES = 16
 MAX_LONG_REQUESTS = THREAD_COUNT * 3 // 4  # The other threads stay free for retractions.
 LISTEN_BACKLOG = 4096  # socket.SOMAXCONN is 128 if Python was built against an old glibc.
 IMPORT_IDLE_TIMEOUT_S = 3600.0  # A client may wait for a slow source between batches.
@@ -90,9 +88,7 @@ class _RequestHandler:
         self._loop = loop
         self._connection = connection
         self._long_requests = long_requests
-        self._uncommitted: deque[tuple[bytes, messages.DocumentBatch]] = deque()  # With tokens.
-        self._tokens: set[bytes] = set()
-        self._blocked_ids: dict[bytes, list[str]] = {}  # By token.
+        self._uncommitted: deque[tuple[bytes, list[str]]] = deque()  # With their blocked IDs.
         self._input_error: Exception | None = None
 
     def handle_request(self) -> None:
@@ -177,11 +173,8 @@ class _RequestHandler:
 
     async def _accept_loss(self) -> list[messages.MissingImport]:
         await self._wait_for_recovery()
-        imports = self._silo.imports
-        missing, dismissal = imports.get_missing_imports(), imports.create_dismissal()
-        await self._silo.ledger.append_entries([dismissal])
-        imports.apply_dismissal(dismissal)
-        self._silo.review_gate()
+        missing = await asyncio.to_thread(self._silo.imports.accept_loss)
+        await self._silo.record_imports()
         return missing
 
     async def _accept_ledger_loss(self) -> None:
@@ -200,58 +193,37 @@ class _RequestHandler:
     def _import_documents(self, command: messages.StartImport) -> None:
         self._run_on_loop(self._wait_for_recovery())
         self._connection.settimeout(IMPORT_IDLE_TIMEOUT_S)
-        try:
-            self._record_batches(command)
-        finally:
-            self._run_on_loop(self._finish_import())
+        with open_session(self._silo.imports, command.source) as session:
+            self._record_batches(command, session)
+        self._run_on_loop(self._silo.record_imports())
         if self._input_error:
             raise self._input_error
         if self._silo.gate.awaits_import and self._silo.collection.get_statistics().document_count:
             self._silo.trust.set_control(AWAIT_IMPORT, False)
             self._run_on_loop(self._reload_controls())
+        session.check_result()
 
-    async def _finish_import(self) -> None:
-        self._silo.imports.finish_import()
-        self._silo.review_gate()
-
-    def _record_batches(self, command: messages.StartImport) -> None:
+    def _record_batches(self, command: messages.StartImport, session: ImportSession) -> None:
         """A batch enters the ledger only after its commit, so a crash leaves none missing."""
-        imports, ledger = self._silo.imports, self._silo.ledger
         append: Future[None] | None = None
-        for counts in self._commit_batches(command):
-            token, batch = self._uncommitted.popleft()
-            is_unchanged = counts.added_count == counts.updated_count == 0
-            if is_unchanged and imports.is_ledger_current(self._tokens):
-                entries: list[Entry] = [Import(token, command.source, 0, b"", b"")]
-            else:
-                entries = imports.record_batch(
-                    token, command.source, self._get_fingerprints(batch), batch.id_digests
-                )
-            if append:  # A dismissal must not precede the batches that justify it.
+        for counts in self._commit_batches(command, self._receive_batches(session)):
+            if append:  # This bounds the pending entries while the stores are unreachable.
                 append.result()
-            append = asyncio.run_coroutine_threadsafe(ledger.append_entries(entries), self._loop)
+            append = asyncio.run_coroutine_threadsafe(self._silo.record_imports(), self._loop)
             with suppress(ConnectionError):
-                self._send_result(self._create_batch_result(token, batch, counts))
-        if append:
-            append.result()
-        imports.confirm_tokens(self._tokens)
-
-    def _get_fingerprints(self, batch: messages.DocumentBatch) -> bytes:
-        if self._silo.imports.is_complete:
-            return batch.fingerprints
-        flat = [item.flat_fingerprint for item in decode_message(batch.documents, list[Document])]
-        return self._silo.imports.substitute_fingerprints(batch.fingerprints, flat)
+                self._send_result(self._create_batch_result(*self._uncommitted.popleft(), counts))
 
     def _create_batch_result(
-        self, token: bytes, batch: messages.DocumentBatch, counts: ImportCounts
+        self, encoded: bytes, blocked_ids: list[str], counts: ImportCounts
     ) -> messages.BatchResult:
-        collection, documents = self._silo.collection, decode_message(batch.documents, list[_Ids])
+        documents = decode_message(encoded, list[_Ids])
         ids = list(dict.fromkeys(name for item in documents for name in (item.id, *item.alias_ids)))
-        blocked_ids = self._blocked_ids.pop(token)
-        return messages.BatchResult(counts, blocked_ids, collection.find_withheld_parties(ids))
+        withheld_party_ids = self._silo.collection.find_withheld_parties(ids)
+        return messages.BatchResult(counts, blocked_ids, withheld_party_ids)
 
-    def _commit_batches(self, command: messages.StartImport) -> Iterator[ImportCounts]:
-        batches = self._receive_batches()
+    def _commit_batches(
+        self, command: messages.StartImport, batches: Iterator[ImportBatch]
+    ) -> Iterator[ImportCounts]:
         first_batches = list(islice(batches, 2))
         collection, config = self._silo.collection, self._silo.config
         if (
@@ -264,17 +236,13 @@ class _RequestHandler:
             process_count = command.process_count or config.import_process_count or default_count
             yield from collection.import_batches(chain(first_batches, batches), process_count)
 
-    def _receive_batches(self) -> Iterator[ImportBatch]:
+    def _receive_batches(self, session: ImportSession) -> Iterator[ImportBatch]:
         """End normally if the client disconnects, so that the batches in progress are recorded."""
         frame_type = cast(Any, messages.DocumentBatch | None)
         try:
             while batch := decode_message(receive_frame(self._connection), frame_type):
-                token = secrets.token_bytes(TOKEN_BYTES)
-                self._tokens.add(token)
-                self._silo.imports.add_token(token)
-                self._uncommitted.append((token, batch))
-                yield ImportBatch(
-                    batch.documents, token, self._blocked_ids.setdefault(token, []).extend
-                )
+                blocked_ids: list[str] = []
+                self._uncommitted.append((batch.documents, blocked_ids))
+                yield session.create_batch(batch.documents, blocked_ids.extend)
         except (ConnectionError, TimeoutError, FedanswerError) as error:
             self._input_error = error

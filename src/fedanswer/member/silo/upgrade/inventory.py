@@ -16,8 +16,8 @@ from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView
 from fedanswer.member.index.upgrade import KeySet, get_content_keys, get_reference_keys
-from fedanswer.member.silo.imports import compute_batch_digest
 from fedanswer.member.silo.ledger import Import
+from fedanswer.member.silo.legacy_imports import compute_batch_digest
 
 _DERIVED_ID = re.compile(r"(.*)-[0-9a-f]{24}")
 _decode_document = msgspec.msgpack.Decoder(Document).decode

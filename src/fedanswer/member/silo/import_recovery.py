@@ -1,0 +1,141 @@
+"""The documents that a disk lacks, and which versions an import may write until it has them."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.store import VersionSelection
+from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
+from fedanswer.member.silo.import_history import (
+    VersionTable,
+    create_table,
+    find_sorted,
+    list_versions,
+)
+from fedanswer.member.silo.ledger import Versions
+
+
+class Origin(NamedTuple):
+    """The import that wrote an entry. `source` is None for the documents of an earlier release."""
+
+    source: str | None
+    import_token: bytes
+
+
+class Recovery:
+    """`is_missing` and `stored_digests` have one element for each row of `expected`.
+
+    Not thread-safe, except that `missing_counts` is replaced and never modified.
+    """
+
+    def __init__(
+        self,
+        chain: list[Versions],
+        expected: VersionTable,
+        is_missing: Array,
+        stored_digests: Array,
+    ) -> None:
+        self._expected, self._is_missing = expected, is_missing
+        self._stored_digests = stored_digests
+        self._added: dict[int, tuple[int, int]] = {}  # Digest and entry index, of other keys.
+        keys, digests, entry_indexes = list_versions(chain)
+        self._history = create_table(keys ^ digests, digests, entry_indexes)
+        self._origins = [Origin(entry.source, entry.import_token) for entry in chain]
+        self._is_baseline = np.array([*(entry.source is None for entry in chain), False])
+        self._last_indexes = {entry.source: index for index, entry in enumerate(chain)}
+        self._imports_by_digest: dict[bytes, set[bytes]] = defaultdict(set)
+        for entry in chain:
+            self._imports_by_digest[entry.import_digest].add(entry.import_token)
+        self._import_counts: Counter[bytes] = Counter()
+        sources = sorted(self._last_indexes, key=self._last_indexes.__getitem__)
+        self.missing_counts = dict.fromkeys(sources, 0)  # By source, oldest first.
+        self._count_missing(np.flatnonzero(is_missing), 1)
+
+    def find_imports(self, import_digest: bytes) -> set[bytes]:
+        """Return the tokens of the imports whose batches, up to some one, have `import_digest`."""
+        return self._imports_by_digest.get(import_digest, set())
+
+    def is_import_missing(self, import_token: bytes) -> bool:
+        return self._import_counts[import_token] > 0
+
+    def find_expected(self, keys: Array) -> tuple[Array, Array]:
+        """Return the digest that each of `keys` must have, and the index of its entry."""
+        digests, entry_indexes = self._expected.find_versions(keys)
+        for index in np.flatnonzero(entry_indexes < 0).tolist() if self._added else ():
+            digests[index], entry_indexes[index] = self._added.get(int(keys[index]), (0, -1))
+        return digests, entry_indexes
+
+    def select_versions(
+        self, keys: Array, digests: Array, origin: Origin, is_source_missing: bool
+    ) -> VersionSelection:
+        """Skip each version that would replace the expected one, unless it is provably newer.
+
+        A version is newer if the ledger has never had it. That proves nothing about a document of
+        an earlier release, whose history is unknown, nor about a repeated import's document that a
+        later import replaced, because its file may now be read with other options.
+        """
+        expected, entry_indexes = self.find_expected(keys)
+        is_expected = (expected == digests) | (expected == ANY_VERSION)
+        is_doubtful = find_sorted(self._history.keys, keys ^ digests)[0]
+        is_doubtful |= self._is_baseline.take(entry_indexes, mode="clip")
+        if is_source_missing:
+            is_doubtful |= entry_indexes > self._last_indexes.get(origin.source, -1)
+        is_skipped = is_doubtful & ~is_expected & (expected != NO_VERSION)
+        for index in np.flatnonzero(is_skipped).tolist():  # An import may replace its own rows.
+            is_skipped[index] = self._origins[entry_indexes[index]] != origin
+        return VersionSelection(is_skipped, is_expected)
+
+    def add_versions(self, keys: Array, digests: Array, origin: Origin) -> tuple[Array, int]:
+        """Note that the disk now has these versions, and that the next entry is of `origin`.
+
+        Return whether that entry must hold each, and how many were missing. It holds a missing
+        version of another source, because the file that supplied it is the likelier to exist.
+        """
+        expected, entry_indexes = self.find_expected(keys)
+        is_found, positions = find_sorted(self._expected.keys, keys)
+        is_new = expected != digests
+        is_recorded = is_new.copy()
+        was_missing = np.flatnonzero(is_found)[self._is_missing[positions]]
+        for index in was_missing.tolist():
+            is_recorded[index] |= self._origins[entry_indexes[index]].source != origin.source
+        self.discard_keys(keys)
+        entry_index, positions = len(self._origins), positions[is_new[is_found]]
+        self._origins.append(origin)
+        self._expected.digests[positions] = digests[is_found & is_new]
+        self._expected.entry_indexes[positions] = entry_index
+        for index in np.flatnonzero(is_new & ~is_found).tolist():
+            self._added[int(keys[index])] = int(digests[index]), entry_index
+        return is_recorded, len(was_missing)
+
+    def discard_keys(self, keys: Array) -> None:
+        """Stop waiting for the distinct `keys`."""
+        positions = find_sorted(self._expected.keys, keys)[1]
+        self._count_missing(positions[self._is_missing[positions]], -1)
+        self._is_missing[positions] = False
+
+    def list_stored_versions(self) -> Iterator[tuple[Array, Array, Origin]]:
+        """Yield what the disk has of the missing documents, by the import that had supplied it.
+
+        An absent document, and a version that the ledger never had, get NO_VERSION.
+        """
+        keys = self._expected.keys[self._is_missing]
+        stored_digests = self._stored_digests[self._is_missing]
+        digests, entry_indexes = self._history.find_versions(keys ^ stored_digests)
+        order = np.argsort(entry_indexes)
+        for group in np.split(order, np.flatnonzero(np.diff(entry_indexes[order])) + 1):
+            if len(group):
+                index = entry_indexes[group[0]]
+                origin = self._origins[index] if index >= 0 else Origin("", b"")
+                yield keys[group], digests[group], origin
+
+    def _count_missing(self, positions: Array, sign: int) -> None:
+        counts = dict(self.missing_counts)
+        groups = np.unique(self._expected.entry_indexes[positions], return_counts=True)
+        for index, count in zip(*(array.tolist() for array in groups), strict=True):
+            source, import_token = self._origins[index]
+            counts[source] += sign * count
+            self._import_counts[import_token] += sign * count
+        self.missing_counts = {source: count for source, count in counts.items() if count}

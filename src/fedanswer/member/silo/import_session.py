@@ -1,0 +1,188 @@
+"""One import: which of its documents the silo writes, and whether it may report success."""
+
+import secrets
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from copy import copy
+from itertools import compress, islice
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import compute_digest, encode_message
+from fedanswer.member.index.arrays import get_prefixes, pack_references
+from fedanswer.member.index.building import compute_digests
+from fedanswer.member.index.importing import decode_documents
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.store import (
+    ImportCommit,
+    ImportPlan,
+    VersionSelection,
+    select_all_versions,
+)
+from fedanswer.member.index.types import ANY_VERSION, ImportBatch
+from fedanswer.member.silo.import_recovery import Origin, Recovery
+from fedanswer.member.silo.imports import TOKEN_BYTES, UNKNOWN_SOURCE, ImportTracker
+from fedanswer.member.silo.legacy_imports import (
+    BatchReplay,
+    compute_batch_digest,
+    list_fingerprints,
+)
+
+MAX_NAMED_IDS = 3
+_LOSS_REMEDY = (
+    "If the files that it names no longer exist, or no longer give the same records, run "
+    "`fedanswer silo accept-loss` and then import them or a current export."
+)
+
+
+@contextmanager
+def open_session(tracker: ImportTracker, source: str) -> Iterator["ImportSession"]:
+    """Yield a session, whose batches must all be committed unless the block raises."""
+    with tracker.replay_lock:
+        if replay := copy(tracker.replay):
+            yield ImportSession(tracker, source, replay=replay)
+            if replay.remaining:
+                tracker.replay = replay
+            else:
+                tracker.record_baseline()
+            return
+    with tracker.use_recovery() as recovery:
+        yield ImportSession(tracker, source, recovery)
+        tracker.add_repeated_source(source)
+
+
+class ImportSession:
+    """An import that starts during a `recovery` or a `replay` obeys its rules until it ends."""
+
+    def __init__(
+        self,
+        tracker: ImportTracker,
+        source: str,
+        recovery: Recovery | None = None,
+        replay: BatchReplay | None = None,
+    ) -> None:
+        self.tracker, self.recovery, self.replay = tracker, recovery, replay
+        self.origin = Origin(source, secrets.token_bytes(TOKEN_BYTES))
+        self.is_source_missing = self._is_source_named()
+        self.skipped_ids: set[str] = set()
+        self.has_progressed = False
+        self._import_digest = b""
+        self._repeated_imports: set[bytes] = set()  # Missing ones with the same batches so far.
+
+    def create_batch(
+        self, encoded: bytes, report_blocked: Callable[[list[str]], object]
+    ) -> ImportBatch:
+        """Call this for each batch in order. `encoded` is a MessagePack list of documents."""
+        is_first = not self._import_digest
+        self._import_digest = compute_digest(self._import_digest + encoded)[:TOKEN_BYTES]
+        recorder = _BatchRecorder(self, self._import_digest)
+        if self.replay:
+            documents = decode_documents(encoded)
+            selected = {item.id: item for item in self.replay.select_documents(documents)}
+            latest = {item.id: item for item in documents}
+            recorder.selected_ids = {n for d in selected.values() for n in (d.id, *d.alias_ids)}
+            recorder.reordered_ids = {n for n, item in selected.items() if item != latest[n]}
+            self.has_progressed |= bool(selected)
+            encoded = encode_message([selected.get(item.id, item) for item in documents])
+        elif self.recovery:
+            imports = self.recovery.find_imports(self._import_digest)
+            if is_first:
+                self._repeated_imports = set(filter(self.recovery.is_import_missing, imports))
+            self._repeated_imports &= imports
+            if self.is_source_missing and self.tracker.legacy_digests:
+                digests = map(compute_batch_digest, list_fingerprints(decode_documents(encoded)))
+                recorder.is_repetition = not self.tracker.legacy_digests.isdisjoint(digests)
+        return ImportBatch(encoded, None, report_blocked, recorder)
+
+    def check_result(self) -> None:
+        """Raise unless all documents are stored, or the import only repeats a missing one."""
+        if self.skipped_ids and not self._repeated_imports:
+            examples = ", ".join(map(repr, islice(sorted(self.skipped_ids), MAX_NAMED_IDS)))
+            message = (
+                f"The silo is recovering, and skipped document_count={len(self.skipped_ids)} "
+                f"(such as {examples}) whose versions may be older than the confirmed ones. Import "
+                "what `fedanswer silo status` names, in order. If this import is newer, then "
+                "repeat it."
+            )
+            raise FedanswerError("recovery_incomplete", f"{message} {_LOSS_REMEDY}")
+        if self.is_source_missing and not self.has_progressed and self._is_source_named():
+            message = "This import has none of the documents that `fedanswer silo status` awaits."
+            raise FedanswerError("recovery_incomplete", f"{message} {_LOSS_REMEDY}")
+
+    def _is_source_named(self) -> bool:
+        return any(item.source == self.origin.source for item in self.tracker.get_missing_imports())
+
+
+class _BatchRecorder:
+    """Implements `ImportRecorder` for one batch."""
+
+    def __init__(self, session: ImportSession, import_digest: bytes) -> None:
+        self.lock = session.tracker.lock
+        self.is_repetition = False  # Of a batch that an earlier release recorded.
+        self.selected_ids: set[str] = set()  # What a replay may write.
+        self.reordered_ids: set[str] = set()  # Of those, the ones whose last row it does not write.
+        self._session, self._tracker = session, session.tracker
+        self._import_digest = import_digest
+        self._token = secrets.token_bytes(TOKEN_BYTES)
+
+    def find_expected_documents(self, documents: Sequence[Document]) -> dict[str, Document]:
+        """Return stand-ins for the documents that the ledger has under an ID or alias of these."""
+        if not (recovery := self._session.recovery):
+            return {}
+        candidates = [item for item in documents if item.alias_ids]
+        for item in list(candidates):
+            for name in item.alias_ids:
+                alias = replace(item, id=name, alias_ids=(item.id,))
+                candidates += alias, replace(alias, is_restricted=True)
+        references = map(self._tracker.collection.get_reference, (item.id for item in candidates))
+        with self.lock:
+            expected, _ = recovery.find_expected(get_prefixes(pack_references(references)))
+        outdated = compress(candidates, expected == ANY_VERSION)
+        is_equal = expected == compute_digests(map(encode_message, candidates))
+        return {
+            **{item.id: replace(item, outdated_source=UNKNOWN_SOURCE) for item in outdated},
+            **{item.id: item for item in compress(candidates, is_equal)},
+        }
+
+    def select_versions(
+        self, document_ids: list[str], references: Array, digests: Array
+    ) -> VersionSelection:
+        session = self._session
+        if session.replay:
+            is_selected = np.array([item in self.selected_ids for item in document_ids], np.bool_)
+            return VersionSelection(~is_selected, is_selected)
+        if not session.recovery:
+            return select_all_versions(document_ids, references, digests)
+        with self.lock:
+            return session.recovery.select_versions(
+                get_prefixes(references), digests, session.origin, session.is_source_missing
+            )
+
+    def get_token(self) -> bytes | None:
+        return self._token if self._tracker.is_complete else None
+
+    def record_commit(self, plan: ImportPlan, commit: ImportCommit) -> None:
+        session = self._session
+        is_skipped = plan.selection.is_skipped & ~commit.is_retracted
+        is_stored = ~is_skipped & ~commit.is_retracted
+        if session.replay and session.is_source_missing:  # Unchanged batches were not recorded.
+            is_skipped &= ~plan.is_equal
+        if session.skipped_ids:
+            session.skipped_ids.difference_update(compress(plan.document_ids, is_stored.tolist()))
+        if not self.is_repetition:
+            session.skipped_ids.update(compress(plan.document_ids, is_skipped.tolist()))
+        if session.replay:
+            session.skipped_ids |= self.reordered_ids
+            return
+        recovered_count = self._tracker.record_batch(
+            self._token,
+            session.origin,
+            self._import_digest,
+            get_prefixes(plan.references[is_stored]),
+            plan.digests[is_stored],
+            commit.is_written[is_stored],
+        )
+        session.has_progressed |= bool(recovered_count or commit.is_written.any())
