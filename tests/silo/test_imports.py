@@ -86,7 +86,7 @@ def test_restarts_and_a_move_back_forget_no_missing_import(primary, standby):
 
 @pytest.mark.parametrize("is_confirmed", [False, True], ids=["failed_import", "accepted_loss"])
 def test_unchanged_import_on_the_standby_holds_after_the_move_back(primary, standby, is_confirmed):
-    import_files(primary, files := {"first": EXPORT})
+    import_files(primary, files := {"right": EXPORT})
     backup = write_backup(primary)
     if is_confirmed:
         primary.import_documents("wrong", CORRECTION)
@@ -99,7 +99,7 @@ def test_unchanged_import_on_the_standby_holds_after_the_move_back(primary, stan
     standby.accept_loss()
     standby.import_documents("right", EXPORT)
     primary.start_silo()
-    assert_recovery(primary, files, ["first"], EXPORT)
+    assert_recovery(primary, files, ["right"], EXPORT)
 
 
 def test_crash_between_commit_and_append_needs_no_recovery_and_loses_no_repetition(primary):

@@ -37,8 +37,8 @@ class ImportRecorder(Protocol):
     @property
     def lock(self) -> AbstractContextManager[object]: ...
 
-    def find_expected_documents(self, documents: Sequence[Document]) -> dict[str, Document]:
-        """Return, by ID, what aliases resolve to although the store lacks it."""
+    def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
+        """During a recovery, return the confirmed versions of `document_ids`."""
 
     def select_versions(
         self, document_ids: list[str], references: Array, digests: Array
@@ -68,7 +68,8 @@ class Importer:
         """Analyze `batch`, on `executor` if given, and commit it if `predecessor` succeeds."""
         originals, recorder, commit = decode_documents(batch.documents), batch.recorder, None
         select_versions = recorder.select_versions if recorder else select_all_versions
-        documents = self._aliases.resolve_aliases(originals)
+        find_expected = recorder.find_expected_digests if recorder else lambda document_ids: {}
+        documents = self._aliases.resolve_aliases(originals, find_expected)
         while commit is None:
             self._wait_for_merges()
             plan = self._store.plan_import(documents, select_versions)

@@ -2,18 +2,21 @@
 
 import threading
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document, remove_import_fields
+from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.index.store import DocumentStore, pack_references
+from fedanswer.member.index.store import DocumentStore
+from fedanswer.member.index.types import ANY_VERSION
 
 _BATCH_SIZE = 1000
 
@@ -57,29 +60,40 @@ class AliasResolver:
         self._lock = threading.Lock()
         self._owners: dict[str, str] = {}  # Of outdated IDs, whose batches may be uncommitted.
 
-    def resolve_aliases(self, documents: Sequence[Document]) -> list[Document]:
-        """Return `documents` as they are stored, and then placeholders for surplus aliases."""
+    def resolve_aliases(
+        self,
+        documents: Sequence[Document],
+        find_expected: Callable[[list[str]], dict[str, int]] = lambda document_ids: {},
+    ) -> list[Document]:
+        """Return `documents` as they are stored, and then placeholders for surplus aliases.
+
+        `find_expected` returns the digests that a recovering store must have under some IDs.
+        """
         ids = {name for item in documents if item.alias_ids for name in (item.id, *item.alias_ids)}
         former_ids = {name for item in documents for name in item.former_ids}
         if not ids and not former_ids:
             return list(map(remove_import_fields, documents))
-        results, placeholders = [], []
+        results, placeholders, expected = [], [], find_expected(list(ids))
         with self._lock:
             # In this order, a concurrent retraction cannot hide an ID from both lookups.
             stored = read_stored_documents(self._store, list(ids))
             retracted = set(self._store.find_retracted(list(ids | former_ids)))
-            self._owners |= {item.id: item.id for item in documents if item.id in stored}
+            known_ids = stored.keys() | expected.keys()
+            self._owners |= {item.id: item.id for item in documents if item.id in known_ids}
             for item in documents:
                 document = remove_import_fields(item)
                 names = [
-                    n for n in item.alias_ids if n in stored and self._claim_id(stored[n], item)
+                    n
+                    for n in item.alias_ids
+                    if (n in stored and self._claim_id(stored[n], item))
+                    or (n in expected and self._claim_expected_id(n, item, expected))
                 ]
                 claimed = [_take_alias(item, name, names) for name in names]
                 if blocked := retracted.intersection((item.id, *item.alias_ids, *item.former_ids)):
                     results.append(replace(document, id=min(blocked)))
                 else:
                     results.append(
-                        claimed.pop(0) if claimed and item.id not in stored else document
+                        claimed.pop(0) if claimed and item.id not in known_ids else document
                     )
                 placeholders += [replace(each, is_restricted=True) for each in claimed]
         return results + placeholders
@@ -88,6 +102,13 @@ class AliasResolver:
         if stored.outdated_source or (not stored.alias_ids and stored.text == document.text):
             return self._owners.setdefault(stored.id, document.id) == document.id
         return stored.alias_ids == (document.id,)
+
+    def _claim_expected_id(self, name: str, document: Document, expected: dict[str, int]) -> bool:
+        if expected[name] == ANY_VERSION:
+            return self._owners.setdefault(name, document.id) == document.id
+        claimed = _take_alias(document, name, [n for n in document.alias_ids if n in expected])
+        versions = map(msgspec.msgpack.encode, (claimed, replace(claimed, is_restricted=True)))
+        return expected[name] in compute_digests(versions).tolist()
 
 
 def _take_alias(document: Document, alias_id: str, claimed_ids: list[str]) -> Document:

@@ -23,8 +23,7 @@ from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.member.index import content_keys
-from fedanswer.member.index.arrays import compute_offsets, get_prefixes
-from fedanswer.member.index.arrays import pack_references as pack_references
+from fedanswer.member.index.arrays import compute_offsets, get_prefixes, pack_references
 from fedanswer.member.index.building import (
     SegmentBuilder,
     compute_digests,

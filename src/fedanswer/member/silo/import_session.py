@@ -1,19 +1,16 @@
 """One import: which of its documents the silo writes, and whether it may report success."""
 
 import secrets
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from copy import copy
 from itertools import compress, islice
 
 import numpy as np
-from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.index.arrays import get_prefixes, pack_references
-from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.importing import decode_documents
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.store import (
@@ -22,9 +19,9 @@ from fedanswer.member.index.store import (
     VersionSelection,
     select_all_versions,
 )
-from fedanswer.member.index.types import ANY_VERSION, ImportBatch
+from fedanswer.member.index.types import NO_VERSION, ImportBatch
 from fedanswer.member.silo.import_recovery import Origin, Recovery
-from fedanswer.member.silo.imports import TOKEN_BYTES, UNKNOWN_SOURCE, ImportTracker
+from fedanswer.member.silo.imports import TOKEN_BYTES, ImportTracker
 from fedanswer.member.silo.legacy_imports import (
     BatchReplay,
     compute_batch_digest,
@@ -128,24 +125,14 @@ class _BatchRecorder:
         self._import_digest = import_digest
         self._token = secrets.token_bytes(TOKEN_BYTES)
 
-    def find_expected_documents(self, documents: Sequence[Document]) -> dict[str, Document]:
-        """Return stand-ins for the documents that the ledger has under an ID or alias of these."""
+    def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
         if not (recovery := self._session.recovery):
             return {}
-        candidates = [item for item in documents if item.alias_ids]
-        for item in list(candidates):
-            for name in item.alias_ids:
-                alias = replace(item, id=name, alias_ids=(item.id,))
-                candidates += alias, replace(alias, is_restricted=True)
-        references = map(self._tracker.collection.get_reference, (item.id for item in candidates))
+        references = pack_references(map(self._tracker.collection.get_reference, document_ids))
         with self.lock:
-            expected, _ = recovery.find_expected(get_prefixes(pack_references(references)))
-        outdated = compress(candidates, expected == ANY_VERSION)
-        is_equal = expected == compute_digests(map(encode_message, candidates))
-        return {
-            **{item.id: replace(item, outdated_source=UNKNOWN_SOURCE) for item in outdated},
-            **{item.id: item for item in compress(candidates, is_equal)},
-        }
+            digests, _ = recovery.find_expected(get_prefixes(references))
+        pairs = zip(document_ids, digests.tolist(), strict=True)
+        return {name: digest for name, digest in pairs if digest != NO_VERSION}
 
     def select_versions(
         self, document_ids: list[str], references: Array, digests: Array
