@@ -1,12 +1,15 @@
 """The gateway process over HTTP, with a real cluster and a real identity provider."""
 
+import asyncio
+import gzip
 import http.client
 import signal
+import socket
 import sqlite3
 import ssl
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
@@ -16,6 +19,10 @@ import trustme
 from jsonschema import validate as validate_instance
 from openapi_spec_validator import validate as validate_openapi
 
+from fedanswer.cluster.ports import reserve_addresses
+from fedanswer.common.config import parse_address, read_config
+from fedanswer.member.gateway import server
+from fedanswer.member.gateway.config import GatewayConfig, write_local_config
 from tests.gateway.provider import (
     CLIENT_ID,
     approve_sign_in,
@@ -154,6 +161,42 @@ def test_quota_follows_the_subject_when_the_name_changes(client, issuer, cluster
 def test_invalid_request_gets_a_stable_code(client, issuer, body, expected):
     headers = create_bearer_header(issuer, "invalid")
     assert get_error(client.post(ANSWERS, content=body, headers=headers)) == expected
+
+
+def test_compressed_body_is_never_inflated(client, gateway, issuer):
+    encoding = {"Content-Encoding": "gzip"}
+    with closing(http.client.HTTPConnection(gateway.url.removeprefix("http://"))) as connection:
+        for _ in range(2):  # Inflating this body would fail, and close the connection.
+            connection.request("POST", ANSWERS, b"no gzip stream", encoding)
+            response = connection.getresponse()
+            assert (response.status, b"unauthenticated" in response.read()) == (401, True)
+    headers = create_bearer_header(issuer, "compressor") | encoding
+    response = client.post(ANSWERS, content=gzip.compress(b'{"question": "x"}'), headers=headers)
+    assert get_error(response) == (400, "invalid_request")
+    assert "Content-Encoding" in response.json()["error"]["message"]
+
+
+async def test_idle_connection_is_closed(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "IDLE_TIMEOUT_S", 0.1)
+    path, profile, stop = (
+        tmp_path / "gateway.toml",
+        cluster.get_profile_path("bank-a"),
+        asyncio.Event(),
+    )
+
+    def read_until_closed():
+        with suppress(ConnectionRefusedError), socket.create_connection((host, port), 30) as idle:
+            return idle.recv(1) == b""
+
+    with reserve_addresses(1) as [address]:
+        host, port = parse_address(address)
+        write_local_config(path, profile=profile, data_directory=tmp_path, port=port)
+        task = asyncio.create_task(server.serve_gateway(read_config(path, GatewayConfig), stop))
+        try:
+            await asyncio.to_thread(wait_until, read_until_closed)
+        finally:
+            stop.set()
+            await task
 
 
 def test_invalid_bearer_tokens_are_refused(client, issuer):

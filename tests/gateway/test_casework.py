@@ -165,6 +165,41 @@ def test_shared_case_survives_a_new_profile(start_gateway, cluster, tmp_path):
         assert search_history(reader) == [second, first]
 
 
+def test_share_and_watch_of_a_former_service_affect_no_other_answer(start_gateway, tmp_path):
+    with start_gateway("pilot", "pilot-reader") as (owner, reader):
+        answer_id = ask_question(owner, case_reference="PILOT-1")
+        share_answer(owner, reader, answer_id, "case").raise_for_status()
+        owner.post("watches", json={"answer_id": answer_id, "until": TOMORROW}).raise_for_status()
+    with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection, connection:
+        # The profile is new, and its service has no such answer.
+        connection.execute("DELETE FROM key_fingerprint")
+        for table in ("history", "shares", "watches"):
+            connection.execute(f"UPDATE {table} SET answer_id = 'former'")
+    with start_gateway("pilot", "pilot-reader") as (owner, reader):
+        watch_id = start_watch(owner, ACCOUNT)
+        assert get_error(reader.get(f"answers/{watch_id}")) == (403, "forbidden")
+        assert search_history(reader) == owner.get(f"answers/{watch_id}/shares").json() == []
+        assert [watch["answer"]["id"] for watch in owner.get("watches").json()] == [watch_id]
+
+
+def test_revoked_person_reads_no_hit_of_a_stopped_screening(start_gateway, cluster):
+    with start_gateway("revoked-screener") as [client]:
+        with pause_nodes(cluster, "bank-c"):
+            upload = create_upload("account", ACCOUNT)
+            screening_id = client.post("screenings", json=upload).json()["id"]
+            path = f"screenings/{screening_id}"
+            hit, _ = download_result(client, screening_id)
+            with pause_nodes(cluster, "bank-b"):
+                client.post(f"{path}/repeat-missed").raise_for_status()
+                wait_until(lambda: client.get(path).json()["state"] == "stopped")
+        wait_for_all_silos(cluster)
+        config = cluster.get_silo_config_path("bank-a")
+        run_command("silo", "revoke", "--config", config, "--investigator", "revoked-screener")
+        wait_until(lambda: client.get(f"answers/{hit['answer_id']}").is_error)
+        for refused_path in ("screenings", path, f"{path}/result"):
+            assert get_error(client.get(refused_path)) == (403, "credential_revoked")
+
+
 def test_history_search_reads_past_the_first_page(start_gateway):
     with start_gateway("searcher") as [client]:
         oldest = ask_question(client, case_reference="FR-1")

@@ -1,9 +1,11 @@
 """Sign-in with a second real provider, and with mocks of Okta, Entra ID and Keycloak."""
 
+import asyncio
 import json
 import shutil
 import subprocess
 import threading
+from base64 import urlsafe_b64encode
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -14,7 +16,7 @@ import pytest
 from joserfc.jwk import RSAKey
 
 from fedanswer.cluster.ports import reserve_addresses
-from fedanswer.member.gateway import oidc
+from fedanswer.member.gateway import oidc, signing_keys
 from fedanswer.member.gateway.config import OidcConfig
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.people import People
@@ -27,7 +29,7 @@ from tests.gateway.provider import (
     sign_token,
 )
 from tests.gateway.support import ACCOUNT, get_error, run_gateway
-from tests.support import expect_error, open_process
+from tests.support import expect_error, open_process, run_command, wait_until
 
 ATTEMPT = oidc.SignInAttempt("state", "nonce", "v" * 43)
 
@@ -41,6 +43,8 @@ class MockProviderHandler(BaseHTTPRequestHandler):
             case "/.well-known/openid-configuration":
                 value = {"issuer": issuer} | {name: f"{issuer}/{name}" for name in endpoints}
             case "/jwks_uri":
+                server.key_request_count += 1
+                server.is_responding.wait()
                 value = {"keys": [server.key.as_dict(private=False, kid=server.key.thumbprint())]}
             case "/token_endpoint":
                 claims = {"iss": issuer, "aud": CLIENT_ID, "nonce": ATTEMPT.nonce} | server.claims
@@ -48,6 +52,7 @@ class MockProviderHandler(BaseHTTPRequestHandler):
                 value["id_token"] = sign_token(claims)
             case "/v1.0/me/checkMemberGroups" if self.headers["Authorization"] == "Bearer graph":
                 value = {"value": list(server.groups.intersection(json.loads(body)["groupIds"]))}
+        value = server.replaced_documents.get(self.path, value)
         self.send_response(server.status)
         self.end_headers()
         self.wfile.write(json.dumps(value).encode())
@@ -61,8 +66,12 @@ def mock_provider():
     with ThreadingHTTPServer(("127.0.0.1", 0), MockProviderHandler) as server:
         server.issuer = f"http://127.0.0.1:{server.server_port}"
         server.key, server.status = SIGNING_KEY, 200
+        server.key_request_count, server.replaced_documents = 0, {}
+        server.is_responding = threading.Event()
+        server.is_responding.set()
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
+        server.is_responding.set()
         server.shutdown()
 
 
@@ -88,7 +97,7 @@ def create_party(mock_provider, tmp_path):
             token = sign_token(claims, typ=header_type)
             return (await relying_party.verify_access_token(token)).investigator
 
-        return SimpleNamespace(sign_in=sign_in, send_token=send_token)
+        return SimpleNamespace(sign_in=sign_in, send_token=send_token, relying_party=relying_party)
 
     (tmp_path / "secret").write_text(CLIENT_SECRET)
     with closing(Database(tmp_path, bytes(32))) as database:
@@ -98,7 +107,8 @@ def create_party(mock_provider, tmp_path):
 @pytest.fixture
 def clock(monkeypatch):
     fake_time = SimpleNamespace(now_s=1.0, monotonic=lambda: fake_time.now_s)
-    monkeypatch.setattr(oidc, "time", fake_time)
+    monkeypatch.setattr(signing_keys, "time", fake_time)
+    monkeypatch.setattr(signing_keys, "REFRESH_WAIT_S", 60)  # The machine may be busy.
     return fake_time
 
 
@@ -106,7 +116,7 @@ async def test_withdrawn_signing_key_is_refused(create_party, mock_provider, clo
     party = create_party()
     assert await party.sign_in() == await party.send_token("at+jwt") == "ann"
     mock_provider.key = RSAKey.generate_key()
-    clock.now_s += oidc.KEY_REFRESH_INTERVAL_S
+    clock.now_s += signing_keys.KEY_REFRESH_INTERVAL_S
     with expect_error("unauthenticated"):
         await party.send_token("at+jwt")
     with expect_error("unauthenticated"):
@@ -117,11 +127,92 @@ async def test_keys_outlast_only_a_short_provider_outage(create_party, mock_prov
     party = create_party()
     await party.send_token("at+jwt")
     mock_provider.status = 503
-    clock.now_s += oidc.KEY_REFRESH_INTERVAL_S
+    clock.now_s += signing_keys.KEY_REFRESH_INTERVAL_S
     assert await party.send_token("at+jwt") == "ann"
-    clock.now_s += oidc.MAX_KEY_AGE_S
+    clock.now_s += signing_keys.MAX_KEY_AGE_S
     with expect_error("unavailable"):
         await party.send_token("at+jwt")
+
+
+async def test_withdrawn_key_is_refused_in_concurrent_requests(create_party, mock_provider, clock):
+    party = create_party()
+    await party.send_token("at+jwt")
+    mock_provider.key = RSAKey.generate_key()
+    clock.now_s += signing_keys.KEY_REFRESH_INTERVAL_S
+    requests = [party.send_token("at+jwt") for _ in range(8)]
+    results = await asyncio.gather(*requests, return_exceptions=True)
+    assert [getattr(each, "code", each) for each in results] == ["unauthenticated"] * 8
+
+
+async def test_silent_provider_delays_no_request(create_party, mock_provider, clock, monkeypatch):
+    monkeypatch.setattr(oidc, "PROVIDER_TIMEOUT_S", 3600)
+    party = create_party()
+    await party.send_token("at+jwt")
+    monkeypatch.setattr(signing_keys, "REFRESH_WAIT_S", 0.01)
+    mock_provider.is_responding.clear()
+    for _ in range(4):
+        clock.now_s += signing_keys.KEY_REFRESH_INTERVAL_S
+        assert await asyncio.wait_for(party.send_token("at+jwt"), 30) == "ann"
+    assert mock_provider.key_request_count <= 3
+
+
+async def test_keys_are_refreshed_between_requests(create_party, mock_provider, monkeypatch):
+    monkeypatch.setattr(signing_keys, "KEY_REFRESH_INTERVAL_S", 0.1)
+    await create_party().send_token("at+jwt")
+    await asyncio.to_thread(wait_until, lambda: mock_provider.key_request_count > 2)
+
+
+@pytest.mark.parametrize("document", [[], None, {"error": "busy"}, {"keys": 1}], ids=str)
+@pytest.mark.parametrize("path", ["/jwks_uri", "/.well-known/openid-configuration"])
+async def test_invalid_provider_document_is_an_outage(
+    create_party, mock_provider, clock, path, document
+):
+    party = create_party()
+    mock_provider.replaced_documents = {path: document}
+    with expect_error("unavailable"):
+        await party.send_token("at+jwt")
+    mock_provider.replaced_documents = {}
+    assert await party.send_token("at+jwt") == "ann"
+    mock_provider.replaced_documents = {path: document}
+    clock.now_s += signing_keys.KEY_REFRESH_INTERVAL_S
+    assert await party.send_token("at+jwt") == "ann"
+
+
+@pytest.mark.parametrize(
+    "header",
+    ["[]", '["alg"]', '"alg"', '{"alg": []}', '{"alg": "RS256", "crit": 1}', "[" * 5000],
+    ids=lambda header: header[:30],
+)
+async def test_malformed_token_is_refused(create_party, header):
+    token = f"{urlsafe_b64encode(header.encode()).decode().rstrip('=')}.e30.AAAA"
+    with expect_error("unauthenticated"):
+        await create_party().relying_party.verify_access_token(token)
+
+
+@pytest.mark.parametrize("revoked_id", ["api-sub", "console-sub"])
+def test_entra_revocation_covers_both_ids(mock_provider, cluster, tmp_path, revoked_id):
+    directory, prefix = {"tid": "tenant", "oid": "object", "groups": ["fraud"]}, f"{revoked_id}/"
+    claims = directory | {"iss": mock_provider.issuer, "aud": API_AUDIENCE, "scp": "ask"}
+    headers = {"Authorization": f"Bearer {sign_token(claims | {'sub': f'{prefix}api-sub'})}"}
+    with (
+        run_gateway(tmp_path, cluster.get_profile_path("bank-a"), mock_provider.issuer) as gateway,
+        httpx2.Client(base_url=gateway.url, timeout=60) as client,
+    ):
+
+        def ask_question(**headers):
+            headers["Origin"] = gateway.url
+            return client.post("/api/v1/answers", json={"question": ACCOUNT}, headers=headers)
+
+        assert ask_question(**headers).json()["audit"]["investigator"] == f"{prefix}api-sub"
+        query = client.get("/auth/sign-in").next_request.url.params
+        mock_provider.claims = directory | {"sub": f"{prefix}console-sub", "nonce": query["nonce"]}
+        client.get("/auth/callback", params={"code": "code", "state": query["state"]})
+        assert ask_question(**headers).json()["audit"]["investigator"] == f"{prefix}console-sub"
+        config = cluster.get_silo_config_path("bank-a")
+        run_command("silo", "revoke", "--config", config, "--investigator", prefix + revoked_id)
+        wait_until(lambda: client.get("/api/v1/answers/none", headers=headers).status_code == 403)
+        for response in (ask_question(**headers), ask_question()):
+            assert get_error(response) == (403, "credential_revoked")
 
 
 @pytest.mark.parametrize(

@@ -155,6 +155,7 @@ class Api:
             raise FedanswerError("too_many_requests", message)
         self._request_counts[person.investigator] += 1
         try:
+            await self._history.check_other_ids(person)
             request = request.clone(client_max_size=operation.max_body_bytes)
             request_type = operation.request_type
             arguments = [await _decode_request(request, request_type)] if request_type else []
@@ -167,12 +168,14 @@ class Api:
 
 
 async def _decode_request(request: web.Request, request_type: type[msgspec.Struct]) -> object:
+    if request.headers.get("Content-Encoding", "identity").lower() != "identity":
+        raise FedanswerError("invalid_request", "Send the body without a Content-Encoding.")
     try:
         if request.method != "POST":
             return msgspec.convert(dict(request.query), request_type, strict=False)
         async with asyncio.timeout(BODY_TIMEOUT_S):
             return msgspec.json.decode(await request.read(), type=request_type)
-    except (msgspec.DecodeError, UnicodeError) as error:
+    except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
         raise FedanswerError("invalid_request", f"Invalid request: {error}") from None
     except (TimeoutError, ConnectionError, web.RequestPayloadError):
         message = f"The body is malformed or was not received within {BODY_TIMEOUT_S} s."

@@ -7,7 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from fedanswer.common.config import PRIVATE_MODE
+from fedanswer.common.config import PRIVATE_MODE, create_directory, sync_directory
 from fedanswer.common.crypto.symmetric import derive_key
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
@@ -63,6 +63,23 @@ _MIGRATIONS = (
     ALTER TABLE watches ADD COLUMN cursors TEXT;
     ALTER TABLE watch_updates ADD COLUMN scope TEXT;
     """,
+    """
+    -- The empty case_digest, which an answer of a former service also has, is no case.
+    DROP VIEW shared_answers;
+    CREATE VIEW shared_answers AS
+        SELECT id AS share_id, reader, scope, answer_id FROM shares WHERE scope = 'answer'
+        UNION ALL
+        SELECT id, reader, scope, other.answer_id
+        FROM shares JOIN history USING (answer_id)
+        JOIN history AS other USING (investigator, case_digest)
+        WHERE scope = 'case' AND case_digest != '';
+    -- Every person ID that a provider's user has had. directory_ids has the one of the sign-in.
+    CREATE TABLE person_ids (
+        directory_id TEXT, investigator TEXT, PRIMARY KEY (directory_id, investigator)
+    );
+    CREATE INDEX person_ids_by_investigator ON person_ids (investigator);
+    INSERT INTO person_ids SELECT * FROM directory_ids;
+    """,
 )
 
 
@@ -76,9 +93,10 @@ class Database:
     def __init__(self, data_directory: Path, private_seed: bytes) -> None:
         self.encryption_key = derive_key(private_seed, "gateway encryption")
         self._digest_key = derive_key(private_seed, "gateway digest")
-        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(data_directory, 0o700)
         path = data_directory / "history.sqlite"
         path.touch(PRIVATE_MODE)
+        sync_directory(data_directory)
         self._executor = ThreadPoolExecutor(max_workers=1)
         self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         try:

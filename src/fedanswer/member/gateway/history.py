@@ -7,7 +7,7 @@ import asyncio
 import sqlite3
 from collections import defaultdict
 from collections.abc import Awaitable, Sequence
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 
@@ -18,6 +18,8 @@ from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.sessions import Person
 from fedanswer.member.text.words import fold_text
+
+T = TypeVar("T")
 
 MAX_SEQUENCE = 2**53 - 1
 MAX_SCANNED_ANSWERS = 400
@@ -127,7 +129,7 @@ class History:
         answers: list[Answer] = []
         for start in range(0, len(answer_ids), FETCH_BATCH_SIZE):
             batch = answer_ids[start : start + FETCH_BATCH_SIZE]
-            fetches = [_ignore_not_found(self.fetch_answer(person, each)) for each in batch]
+            fetches = [ignore_not_found(self.fetch_answer(person, each)) for each in batch]
             answers += filter(None, await asyncio.gather(*fetches))
         return answers
 
@@ -147,6 +149,23 @@ class History:
         answers = [answer, *await self.fetch_answers(person, answer_ids)]
         return sorted(answers, key=lambda each: each.audit.asked_at, reverse=True)
 
+    async def check_revocation(self, investigator: str, answer_id: str = "") -> None:
+        """Raise RefusalError if `investigator` is revoked, which only the enclave knows."""
+        try:
+            await self._client.fetch(answer_id, investigator=investigator)
+        except RefusalError as error:
+            if error.code != "not_found":
+                raise
+
+    async def check_other_ids(self, person: Person) -> None:
+        """Raise RefusalError if `person` is revoked under another of their IDs."""
+        for investigator in await self._database.select_column(
+            "SELECT DISTINCT other.investigator FROM person_ids AS own JOIN person_ids AS other "
+            "USING (directory_id) WHERE own.investigator = ?1 AND other.investigator != ?1",
+            person.investigator,
+        ):
+            await self.check_revocation(investigator)
+
     async def index_cases(self, person: Person, owner: str) -> None:
         """Compute the case digests that `owner`'s rows lack after an upgrade or a new profile."""
         async with self._index_locks[owner]:
@@ -164,7 +183,7 @@ class History:
                     self._indexed_owners.add(owner)
 
     async def _index_case(self, person: Person, owner: str, answer_id: str) -> None:
-        answer = await _ignore_not_found(
+        answer = await ignore_not_found(
             self._client.fetch(answer_id, investigator=person.investigator, owner=owner)
         )
         await self._database.execute_statement(
@@ -197,7 +216,7 @@ class History:
         return reference and self._database.compute_digest(reference.encode())
 
 
-async def _ignore_not_found(fetch: Awaitable[Answer]) -> Answer | None:
+async def ignore_not_found(fetch: Awaitable[T]) -> T | None:
     """A history that outlived its service, such as a pilot's, holds IDs that no longer exist."""
     try:
         return await fetch

@@ -1,12 +1,12 @@
 """The OpenID Connect relying party: authorization code flow with PKCE, and JWT access tokens."""
 
-import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 from urllib.parse import urljoin
 
 import httpx2
+import msgspec
 from authlib.common.errors import AuthlibBaseError
 from authlib.integrations.base_client import BaseApp
 from authlib.integrations.base_client.async_app import AsyncOAuth2Mixin
@@ -27,11 +27,10 @@ from fedanswer.member.gateway.claims import (
 from fedanswer.member.gateway.config import OidcConfig, read_secret
 from fedanswer.member.gateway.people import People
 from fedanswer.member.gateway.sessions import Person, create_person
+from fedanswer.member.gateway.signing_keys import SigningKeys
 
 PROVIDER_TIMEOUT_S = 10
 MAX_CLOCK_SKEW_S = 60
-KEY_REFRESH_INTERVAL_S = 10
-MAX_KEY_AGE_S = 900
 
 
 class SignInAttempt(NamedTuple):
@@ -42,8 +41,39 @@ class SignInAttempt(NamedTuple):
     code_verifier: str
 
 
+class _ProviderMetadata(msgspec.Struct):
+    jwks_uri: str
+
+
+class _KeySet(msgspec.Struct):
+    keys: list[dict[str, Any]]
+
+
 class _AuthlibClient(AsyncOAuth2Mixin[Any], AsyncOpenIDMixin, BaseApp[Any]):
+    """Authlib would keep any JSON as the metadata or the keys, such as a proxy's error message."""
+
     client_cls = AsyncOAuth2Client
+
+    async def load_server_metadata(self) -> dict[str, Any]:
+        if "jwks_uri" not in self.server_metadata:
+            url = str(self._server_metadata_url)
+            self._update_server_metadata(await self._fetch_document(url, _ProviderMetadata))
+        return self.server_metadata
+
+    async def fetch_jwk_set(self, force: bool = False) -> Any:
+        metadata = await self.load_server_metadata()
+        if force or "jwks" not in metadata:
+            metadata["jwks"] = await self._fetch_document(metadata["jwks_uri"], _KeySet)
+        return metadata["jwks"]
+
+    async def _fetch_document(self, url: str, required_fields: type[msgspec.Struct]) -> Any:
+        async with self._get_session() as session:
+            response = await session.request("GET", url, withhold_token=True)
+        try:
+            msgspec.convert(document := response.raise_for_status().json(), required_fields)
+        except (ValueError, RecursionError) as error:
+            raise httpx2.DecodingError(f"The response of {url=} is invalid") from error
+        return document
 
 
 class _AccessTokenClaims(JWTClaims):
@@ -63,7 +93,7 @@ class RelyingParty:
         self._config = config
         self._redirect_uri = redirect_uri
         self._people = people
-        self._keys_refresh_at_s = self._keys_expire_at_s = 0.0
+        self._signing_keys = SigningKeys(self._download_keys)
         self._client = _AuthlibClient(
             # Only the methods that keep state in a framework session use it, and none is called.
             framework=None,  # type: ignore[arg-type]
@@ -90,7 +120,7 @@ class RelyingParty:
             token = await self._client.fetch_access_token(
                 self._redirect_uri, code=code, code_verifier=attempt.code_verifier
             )
-            await self._fetch_keys()
+            await self._download_keys()
             claims = await self._verify_token(
                 token, [config.issuer], config.client_id, attempt.nonce
             )
@@ -107,33 +137,21 @@ class RelyingParty:
         if not config.api_audience:
             raise FedanswerError("unauthenticated", "Bearer tokens need oidc.api_audience.")
         issuers = [config.issuer, config.api_issuer or config.issuer]
+        await self._signing_keys.refresh_keys()
         with _translate_errors():
-            await self._refresh_keys()
             claims = await self._verify_token(
                 {"id_token": access_token}, issuers, config.api_audience, None, _AccessTokenClaims
             )
         check_required_claims(claims, config.required_claims)
         person_id = get_access_token_person_id(claims, config.person_id_claim)
         if directory_id := get_directory_id(claims):
-            person_id = await self._people.find_investigator(directory_id) or person_id
+            own_id = create_person(person_id).investigator
+            person_id = await self._people.resolve_token_id(directory_id, own_id)
         return create_person(person_id, claims.get("name"))
 
-    async def _fetch_keys(self) -> None:
-        await self._client.fetch_jwk_set(force=True)
-        self._keys_refresh_at_s = time.monotonic() + KEY_REFRESH_INTERVAL_S
-        self._keys_expire_at_s = time.monotonic() + MAX_KEY_AGE_S
-
-    async def _refresh_keys(self) -> None:
-        """Drop withdrawn signing keys. During a provider outage, keys last for MAX_KEY_AGE_S."""
-        now_s = time.monotonic()
-        if now_s >= self._keys_expire_at_s:
-            await self._fetch_keys()
-        elif now_s >= self._keys_refresh_at_s:
-            self._keys_refresh_at_s = now_s + KEY_REFRESH_INTERVAL_S
-            try:
-                await self._fetch_keys()
-            except httpx2.HTTPError as error:
-                log_error("identity_provider_failed", error)
+    async def _download_keys(self) -> None:
+        with _translate_errors():
+            await self._client.fetch_jwk_set(force=True)
 
     async def _fetch_required_groups(self, access_token: str) -> object:
         """Ask Microsoft Graph, which also serves Entra ID's userinfo, for the required group."""
@@ -154,17 +172,21 @@ class RelyingParty:
         nonce: str | None,
         claims_class: type[JWTClaims] | None = None,
     ) -> dict[str, Any]:
-        claims = await self._client.parse_id_token(
-            token,
-            nonce,
-            claims_options={
-                "iss": {"essential": True, "values": issuers},
-                "aud": {"essential": True, "values": [audience]},
-                "exp": {"essential": True},
-            },
-            claims_cls=claims_class,
-            leeway=MAX_CLOCK_SKEW_S,
-        )
+        try:
+            claims = await self._client.parse_id_token(
+                token,
+                nonce,
+                claims_options={
+                    "iss": {"essential": True, "values": issuers},
+                    "aud": {"essential": True, "values": [audience]},
+                    "exp": {"essential": True},
+                },
+                claims_cls=claims_class,
+                leeway=MAX_CLOCK_SKEW_S,
+            )
+        except (AttributeError, LookupError, RecursionError, TypeError) as error:
+            # The libraries raise these for a header or a payload that is JSON of another type.
+            raise ValueError("The token is malformed") from error
         if claims is None:
             raise FedanswerError("unauthenticated", "No ID token; oidc.scope must include openid.")
         return claims

@@ -12,6 +12,7 @@ class People:
     def __init__(self, database: Database) -> None:
         self._database = database
         self._recorded: set[Person] = set()
+        self._recorded_ids: set[tuple[str, str]] = set()
 
     async def record_person(self, person: Person) -> None:
         """A token without a name keeps the recorded one. A full disk does not fail the request."""
@@ -47,12 +48,29 @@ class People:
 
     async def link_directory_id(self, directory_id: str, investigator: str) -> None:
         """Record the person ID that the provider's user `directory_id` signs in with."""
-        if await self.find_investigator(directory_id) != investigator:
+        await self._add_person_id(directory_id, investigator)
+        if await self._find_investigator(directory_id) != investigator:
             await self._database.execute_statement(
                 "REPLACE INTO directory_ids VALUES (?, ?)", directory_id, investigator
             )
 
-    async def find_investigator(self, directory_id: str) -> str | None:
+    async def resolve_token_id(self, directory_id: str, own_id: str) -> str:
+        """Return the ID of the sign-in of `directory_id`, or else the access token's `own_id`."""
+        investigator = await self._find_investigator(directory_id)
+        if investigator is None or await self._database.execute_statement(
+            "SELECT 1 FROM people WHERE investigator = ?", own_id
+        ):
+            await self._add_person_id(directory_id, own_id)
+        return investigator or own_id
+
+    async def _add_person_id(self, directory_id: str, investigator: str) -> None:
+        if (directory_id, investigator) not in self._recorded_ids:
+            await self._database.execute_statement(
+                "INSERT OR IGNORE INTO person_ids VALUES (?, ?)", directory_id, investigator
+            )
+            self._recorded_ids.add((directory_id, investigator))
+
+    async def _find_investigator(self, directory_id: str) -> str | None:
         investigators = await self._database.select_column(
             "SELECT investigator FROM directory_ids WHERE directory_id = ?", directory_id
         )

@@ -196,11 +196,11 @@ class Screenings:
             jobs[key].status if key in jobs else ScreeningStatus(key, started_at, bool(has_options))
             for key, started_at, has_options in rows
         ]
-        finished = [jobs[status.id].screening for status in statuses if status.state == "finished"]
-        answer_ids = (value for screening in finished for value in screening.answer_ids.values())
+        # Results come from memory, so one fetch lets the enclave refuse a revoked person.
+        screenings = [jobs[status.id].screening for status in statuses if status.id in jobs]
+        answer_ids = (value for screening in screenings for value in screening.answer_ids.values())
         if answer_id := next(answer_ids, None):
-            # Results come from memory, so one fetch lets the enclave refuse a revoked person.
-            await self._client.fetch(answer_id, investigator=person.investigator)
+            await self._history.check_revocation(person.investigator, answer_id)
         return statuses
 
     async def get_screening(self, person: Person, screening_id: str) -> ScreeningStatus:

@@ -31,6 +31,7 @@ from fedanswer.member.gateway.sign_in import SignIn, create_sign_in
 # An access token that lists many groups exceeds aiohttp's default of 8 KiB.
 MAX_HEADER_BYTES = 2**15
 SHUTDOWN_TIMEOUT_S = 10
+IDLE_TIMEOUT_S = 75  # Proxies commonly reuse a connection for 60 s.
 
 _CONSOLE_DIRECTORY = Path(__file__).with_name("console")
 _CONTENT_TYPES = {
@@ -59,6 +60,9 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
                 access_log=None,
                 shutdown_timeout=SHUTDOWN_TIMEOUT_S,
                 max_field_size=MAX_HEADER_BYTES,
+                keepalive_timeout=IDLE_TIMEOUT_S,
+                # aiohttp would also inflate the body of a refused request, on the event loop.
+                auto_decompress=False,
             )
             await runner.setup()
             schedule = asyncio.create_task(api.watches.run_schedule())

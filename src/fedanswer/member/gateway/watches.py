@@ -20,7 +20,7 @@ from fedanswer.common.protocol.query import NotSearched
 from fedanswer.member.answers.findings import OUTDATED_RECORDS
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
-from fedanswer.member.gateway.history import History, SequenceNumber
+from fedanswer.member.gateway.history import History, SequenceNumber, ignore_not_found
 from fedanswer.member.gateway.responses import FieldError
 from fedanswer.member.gateway.sessions import Person, create_person
 from fedanswer.member.gateway.watch_changes import (
@@ -111,7 +111,10 @@ class Watches:
         if not (answer.query and answer.query.subjects and answer.page == 1):
             message = "Only the first page of an answer with subjects can be watched."
             raise FieldError("answer_id", message)
-        if len({answer.id, *await self._list_watch_ids(person)}) > MAX_WATCHES_PER_PERSON:
+        watch_ids = await self._list_watch_ids(person)
+        if len(watch_ids) >= MAX_WATCHES_PER_PERSON:  # Those of a former service do not count.
+            watch_ids = [each.id for each in await self._history.fetch_answers(person, watch_ids)]
+        if len({answer.id, *watch_ids}) > MAX_WATCHES_PER_PERSON:
             message = f"The limit is {MAX_WATCHES_PER_PERSON} watches. Remove one first."
             raise FieldError("answer_id", message)
         await self._database.execute_statement(
@@ -129,7 +132,8 @@ class Watches:
     async def list_watches(self, person: Person) -> list[Watch]:
         """List the person's watches with their unread updates, newest watch first."""
         watch_ids = await self._list_watch_ids(person)
-        return [await self._fetch_watch(person, watch_id) for watch_id in watch_ids]
+        watches = [await ignore_not_found(self._fetch_watch(person, each)) for each in watch_ids]
+        return list(filter(None, watches))
 
     async def check_watch(self, person: Person, answer_id: str) -> Watch:
         """Ask a watch's subjects now. Limits are charged as for any question."""
@@ -179,6 +183,7 @@ class Watches:
     async def _run_check(self, person: Person, watch_id: str) -> None:
         try:
             async with self._check_locks[person.investigator]:
+                await self._history.check_other_ids(person)
                 await self._check_members(person, watch_id)
         except FedanswerError as error:
             await self._database.execute_statement(
