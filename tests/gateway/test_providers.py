@@ -190,7 +190,9 @@ async def test_malformed_token_is_refused(create_party, header):
 
 
 @pytest.mark.parametrize("revoked_id", ["api-sub", "console-sub"])
-def test_entra_revocation_covers_both_ids(mock_provider, cluster, tmp_path, revoked_id):
+def test_entra_user_keeps_the_first_id_and_is_revoked_by_either(
+    mock_provider, cluster, tmp_path, revoked_id
+):
     directory, prefix = {"tid": "tenant", "oid": "object", "groups": ["fraud"]}, f"{revoked_id}/"
     claims = directory | {"iss": mock_provider.issuer, "aud": API_AUDIENCE, "scp": "ask"}
     headers = {"Authorization": f"Bearer {sign_token(claims | {'sub': f'{prefix}api-sub'})}"}
@@ -207,7 +209,8 @@ def test_entra_revocation_covers_both_ids(mock_provider, cluster, tmp_path, revo
         query = client.get("/auth/sign-in").next_request.url.params
         mock_provider.claims = directory | {"sub": f"{prefix}console-sub", "nonce": query["nonce"]}
         client.get("/auth/callback", params={"code": "code", "state": query["state"]})
-        assert ask_question(**headers).json()["audit"]["investigator"] == f"{prefix}console-sub"
+        for response in (ask_question(**headers), ask_question()):
+            assert response.json()["audit"]["investigator"] == f"{prefix}api-sub"
         config = cluster.get_silo_config_path("bank-a")
         run_command("silo", "revoke", "--config", config, "--investigator", prefix + revoked_id)
         wait_until(lambda: client.get("/api/v1/answers/none", headers=headers).status_code == 403)

@@ -129,7 +129,10 @@ class RelyingParty:
         check_required_claims(claims, config.required_claims)
         person = create_person(get_claim(claims, config.person_id_claim), claims.get("name"))
         if directory_id := get_directory_id(claims):
-            await self._people.link_directory_id(directory_id, person.investigator)
+            investigator = await self._people.resolve_sign_in_id(
+                directory_id, person.investigator, is_pairwise=config.person_id_claim == "sub"
+            )
+            person = create_person(investigator, claims.get("name"))
         return person
 
     async def verify_access_token(self, access_token: str) -> Person:

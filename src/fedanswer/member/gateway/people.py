@@ -46,22 +46,35 @@ class People:
         ]
         return sorted(colleagues, key=lambda colleague: colleague.display_name.casefold())
 
-    async def link_directory_id(self, directory_id: str, investigator: str) -> None:
-        """Record the person ID that the provider's user `directory_id` signs in with."""
-        await self._add_person_id(directory_id, investigator)
-        if await self._find_investigator(directory_id) != investigator:
+    async def resolve_sign_in_id(self, directory_id: str, own_id: str, is_pairwise: bool) -> str:
+        """Record and return the person ID of a sign-in of the provider's user `directory_id`.
+
+        If `own_id` differs per application, a person who first used the API keeps that ID.
+        """
+        linked_id, investigator = await self._find_investigator(directory_id), own_id
+        if is_pairwise and not await self._has_used_gateway(own_id):
+            earlier_ids = await self._database.select_column(
+                "SELECT investigator FROM person_ids WHERE directory_id = ? ORDER BY rowid",
+                directory_id,
+            )
+            investigator = linked_id or next(iter(earlier_ids), own_id)
+        await self._add_person_id(directory_id, own_id)
+        if linked_id != investigator:
             await self._database.execute_statement(
                 "REPLACE INTO directory_ids VALUES (?, ?)", directory_id, investigator
             )
+        return investigator
 
     async def resolve_token_id(self, directory_id: str, own_id: str) -> str:
         """Return the ID of the sign-in of `directory_id`, or else the access token's `own_id`."""
         investigator = await self._find_investigator(directory_id)
-        if investigator is None or await self._database.execute_statement(
-            "SELECT 1 FROM people WHERE investigator = ?", own_id
-        ):
+        if investigator is None or await self._has_used_gateway(own_id):
             await self._add_person_id(directory_id, own_id)
         return investigator or own_id
+
+    async def _has_used_gateway(self, investigator: str) -> bool:
+        statement = "SELECT 1 FROM people WHERE investigator = ?"
+        return bool(await self._database.execute_statement(statement, investigator))
 
     async def _add_person_id(self, directory_id: str, investigator: str) -> None:
         if (directory_id, investigator) not in self._recorded_ids:
