@@ -205,3 +205,223 @@ def test_invalid_subject_of_a_program_is_rejected_by_its_number():
 def test_unusable_list_is_refused(line, line_count, code):
     with expect_error(code):
         read_content(line * line_count)
+
+
+def write_list(path, content):
+    if isinstance(content, str):
+        path.write_text(content)
+        return path
+    workbook = openpyxl.Workbook()
+    for rows in content:
+        sheet = workbook.create_sheet()
+        for row in rows:
+            sheet.append(row)
+    workbook.save(path)
+    return path
+
+
+SAR = "SAR filed on this customer"
+
+
+@pytest.mark.parametrize(
+    ("file_name", "content", "expected", "is_rejected"),
+    [
+        ("a.xlsx", [[["Name"], [NAME]], [["Notes"], [SAR], ["Wired Funds"]]], [NAME], False),
+        ("a.txt", f"{NAME}\nComments\nBranch visit\nAccount\n0055012\n", [NAME, "0055012"], False),
+        ("a.csv", "Account,Notes on customer\n0055012,Branch visit\n", ["0055012"], False),
+        ("a.csv", "Account,Comments about the account\n0055012,ref 55012881\n", ["0055012"], False),
+        ("a.csv", "Account,Notes\nSavings,Spoke to customer\n0055012,Visit\n", ["0055012"], True),
+        ("a.csv", "Account,Notes\nSavings,Customer\n0055012,Branch visit\n", ["0055012"], True),
+        ("a.csv", f"Name,Ref\n{NAME},1\n\nNote: {SAR} on 3/4/2026\n", [NAME], True),
+        ("a.csv", f"Name\n{NAME}\nPrepared by the fraud team\nSPOKE TO CUSTOMER\n", [NAME], True),
+        ("a.csv", f"Name,Ref\n{NAME}; {SAR},1\n", [NAME], True),
+        ("a.csv", f"Name,Ref\n{NAME} - subpoena served,1\n", [NAME], True),
+        ("a.csv", f"Name,Ref\n{NAME} (diagnosed with cancer),1\n", [NAME], True),
+        ("a.csv", f"Name,Ref\n{NAME} (wants to close it),1\n", [NAME], True),
+        ("a.csv", f"Name,Ref\n{NAME}; password: hunter2,1\n", [NAME], True),
+        ("a.csv", "First,Last\nLena,Marchetti (SAR filed)\n", [NAME], True),
+        ("a.csv", "Account\n0055012 PIN 73165\n", ["0055012"], True),
+        ("a.csv", "Account\n0055012 SAR 2026-11482\n", ["0055012"], True),
+        ("a.csv", "Account\n0055012\nSent 3 wires before we closed it\n", ["0055012"], True),
+        ("a.csv", "Card\n4539148803436467 12/27 731\n", ["4539148803436467"], True),
+        ("a.csv", "Card\n4539148803436467 1227 731\n", ["4539148803436467"], True),
+        ("a.csv", "Email\nsar.kim@mail.example\n", ["sar.kim@mail.example"], False),
+        ("a.json", '[{"customer": {"name": "Ann Lee", "pin": "7316"}}]', [], True),
+        ("a.json", '[{"account": {"number": "0055012", "code": "73165"}}]', [], True),
+        ("a.json", f'[{{"name": "{NAME}", "more": {{"account": "0055012"}}}}]', [NAME], True),
+        ("a.json", '[{"account": ["0055012", 7731004599]}]', ["0055012", "7731004599"], False),
+        ("a.txt", f"NAME~ACCOUNT~NOTES\n{NAME}~0055012~{SAR}\n", [NAME, "0055012"], False),
+        ("a.txt", f"NAME             NOTES\n{NAME}   {SAR}\n", [NAME], False),
+        (
+            "a.txt",
+            "ACCOUNT  NAME             NOTES\n         MARCHETTI, LENA\n"
+            "0055012                   Visit",
+            ["MARCHETTI, LENA", "0055012"],
+            False,
+        ),
+        ("a.txt", f"NAME  NOTES\n{NAME} Visit\n", [], True),
+    ],
+)
+def test_notes_and_secrets_are_not_sent(tmp_path, file_name, content, expected, is_rejected):
+    subject_list = create_subject_list(write_list(tmp_path / file_name, content))
+    assert list_values(subject_list) == expected
+    assert ("rejected" in [status for _, status in list_notices(subject_list)]) == is_rejected
+
+
+def test_html_table_is_refused_by_name(tmp_path):
+    path = write_list(tmp_path / "list.xls", f"<table>\n<tr><td>{NAME}</td></tr>\n</table>")
+    with expect_error("unsupported_format"):
+        create_subject_list(path)
+
+
+@pytest.mark.parametrize(
+    ("heading", "cell", "expected"),
+    [
+        ("subject", f"1. {NAME}", NAME),
+        ("subject", f"(12) {NAME}", NAME),
+        ("subject", f"12 {NAME}", NAME),
+        ("subject", "3) 7731004599", "7731004599"),
+        ("subject", f"{NAME} 7731004599", NAME),
+        ("subject", f"{NAME} 7731004599", "7731004599"),
+        ("subject", f"{NAME} <lm@mail.example>", NAME),
+        ("subject", f"{NAME}, 7731004599", "7731004599"),
+        ("subject", "Savings account 7731004599", "7731004599"),
+        ("subject", "Telephone number (415) 555-0134", "(415) 555-0134"),
+        ("subject", "418 Larkspur Ave, Austin TX 78701", "418 Larkspur Ave, Austin TX 78701"),
+        ("subject", "1234567 Ontario Inc.", "1234567 Ontario Inc."),
+        ("name", "LEE, ANN\nMARCHETTI, LENA", "MARCHETTI, LENA"),
+        ("name", "LEE,ANN / MARCHETTI,LENA", "MARCHETTI,LENA"),
+        ("name", "LEE, ANN, MARCHETTI, LENA", "MARCHETTI, LENA"),
+        ("name", "Lena & Ann Marchetti", NAME),
+        ("name", "Ann Marchetti and Lena", NAME),
+        ("name", "Marchetti, Ann & Lena", NAME),
+        ("name", f"Ann Lee POD {NAME}", NAME),
+        ("name", f"Ann Lee c/o {NAME}", NAME),
+        ("name", f"{NAME} Revocable Living Trust", NAME),
+        ("name", f"{NAME}, Tacoma, WA", NAME),
+        ("name", f"{NAME} (DECEASED)", NAME),
+        ("name", f"Casimir Oduya with {NAME}", NAME),
+        ("name", "MARCHETTI*LENA", "MARCHETTI, LENA"),
+        ("name", "Kestrel Motors LLC #12", "Kestrel Motors LLC"),
+        ("name on card", NAME, NAME),
+        ("SSN", "12345678", "012345678"),
+        ("EIN", "1234567", "001234567"),
+        ("account", "583,920,174,466.00", "583920174466"),
+        ("account", "021000021 7731004599", "7731004599"),
+        ("Account/Loan Number", "7731004599", "7731004599"),
+        ("IP", "203.0.113.0/24", "203.0.113.0/24"),
+    ],
+)
+def test_subject_of_an_ordinary_format_is_searched(heading, cell, expected):
+    subject_list = read_content(f'ref,{heading}\nA,"{cell}"\n')
+    assert expected in list_values(subject_list)
+    assert list_notices(subject_list) == []
+
+
+@pytest.mark.parametrize(
+    ("heading", "cell", "expected_cause"),
+    [
+        ("name", "?ukasz Wa??siak", "lost letters"),
+        ("name", "??????? ??????", "lost letters"),
+        ("name", "Jos\u00c3\u00a9 Ruiz", "lost letters"),
+        ("name", f"{NAME} 7731004599", "number beside"),
+        ("account", f"7731004599 {NAME}", "beside the value"),
+        ("phone", "415-555-0134 or 0135", "beside the value"),
+        ("account", "4839XXXX550", "partly masked"),
+        ("account", "4839****550", "partly masked"),
+        ("email", "l***@mail.example", "partly masked"),
+        ("IP", "203.0.113.*", "partly masked"),
+        ("IP", "203.0.0.0/4", "cannot be searched"),
+        ("SSN", "5678", "some digits"),
+        ("card", "4539148803436460", "rounded"),
+        ("Phn Number", "(415) 555-0134", "heading is unknown"),
+    ],
+)
+def test_cell_that_is_not_searched_as_written_is_rejected(heading, cell, expected_cause):
+    items = read_content(f'account,{heading}\n0055012,"{cell}"\n').items
+    [notice] = [item.content for item in items if isinstance(item.content, Notice)]
+    assert (notice.status, expected_cause in notice.reason) == ("rejected", True)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "Bank of the West",
+        "Do Thi My",
+        "golden dragon restaurant",
+        "Ludwig van Beethoven",
+        "Kestrel Motors, LLC",
+        "Smith & Wesson Brands",
+        "Michael Tod Smith",
+        'Robert "Bob" Smith',
+        "O'Neil, Mary-Jane",
+        "Lena Marchetti, Jr.",
+        "De La Cruz, Maria",
+        "JO\u00c3O GON\u00c7ALVES",
+        "Century 21",
+    ],
+)
+def test_ordinary_name_is_searched_only_as_written(name):
+    subject_list = read_content(f"ref\tname\nA\t{name}\n")
+    assert (list_values(subject_list), list_notices(subject_list)) == ([name], [])
+
+
+def test_keys_of_an_ordinary_export_are_not_rejected():
+    header = "Seq No,Alert ID,Customer Number,Date,Amount,Account,Notes"
+    subject_list = read_content(
+        f"{header}\n104233,ALR-2026-001,88120455,3/4/2026,120.50,0055012,ok"
+    )
+    assert (list_values(subject_list), list_notices(subject_list)) == (["0055012"], [])
+
+
+def test_number_with_the_format_of_an_ssn_is_restored_or_rejected(tmp_path):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["SSN", "Subject"])
+    workbook.active.append([12345678, 12345679])
+    for cell in workbook.active[2]:
+        cell.number_format = r"000\-00\-0000"
+    workbook.save(tmp_path / "list.xlsx")
+    subject_list = create_subject_list(tmp_path / "list.xlsx")
+    assert "012345678" in list_values(subject_list)
+    assert list_notices(subject_list) == [(2, "rejected")]
+
+
+def test_birth_date_of_five_digits_has_both_readings():
+    expected = [f"{NAME} + 1984-02-17", f"{NAME} + 1959-08-22"]
+    assert list_values(read_content(f"name,dob\n{NAME},21784\n")) == expected
+
+
+def test_second_table_with_an_unknown_first_heading_is_searched():
+    subject_list = read_content(f"Name,Ref\n{NAME},1\n\nRelationship,Account\nSister,0055012\n")
+    assert list_values(subject_list) == [NAME, "0055012"]
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "expected"),
+    [
+        ("Primary Name,Primary DOB,Joint Name", "Ann Lee,1960,Bo Ray", "Ann Lee + 1960|Bo Ray"),
+        ("Name,DOB,Joint Name,Joint DOB", "Ann Lee,1960,Bo Ray,", "Ann Lee + 1960|Bo Ray"),
+        ("Name,DOB,Name 2,DOB 2", "Ann Lee,1960,Bo Ray,1970", "Ann Lee + 1960|Bo Ray + 1970"),
+        ("Name,DOB,Name,DOB", "Ann Lee,1960,Bo Ray,", "Ann Lee|Bo Ray"),
+        ("Customer Name,DOB,Payee", "Ann Lee,1960,Bo Ray", "Ann Lee|Bo Ray"),
+        ("Beneficiary Name,Customer DOB", "Bo Ray,1960", "Bo Ray"),
+        ("Name,Spouse DOB", "Bo Ray,1960", "Bo Ray"),
+        ("Customer Name,Alias,DOB (YYYY)", "Ann Lee,Bo Ray,1960", "Ann Lee + 1960|Bo Ray + 1960"),
+        ("Name,DOB", "Ann Lee & Bo Ray,1960", "Ann Lee & Bo Ray + 1960|Ann Lee|Bo Ray"),
+        ("Name,DOB", '"Ann Lee; Bo Ray",1960', "Ann Lee|Bo Ray"),
+        (
+            "Joint First,Joint Last,First,Middle,Last,DOB",
+            "Bo,Ray,Ann,Mae,Lee,1960",
+            "Bo Ray|Ann Mae Lee + 1960",
+        ),
+        ("ODFI,Receiver Account", "121000358,0055012", "0055012"),
+        (
+            "Payer Routing,Payer Account,Payee Routing,Payee Account",
+            "121000358,,,0055012",
+            "0055012",
+        ),
+        ("Payee Routing,Payee Account", "121000358,0055012", "0055012 + 121000358"),
+    ],
+)
+def test_qualifier_is_sent_only_with_its_own_party(header, row, expected):
+    assert list_values(read_content(f"{header}\n{row}\n")) == expected.split("|")

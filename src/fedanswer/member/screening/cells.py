@@ -1,48 +1,54 @@
-"""Reads the values of one cell of a list."""
+"""Reads the values of one cell of a list. What a question would not send, a cell does not."""
 
 import re
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from typing import cast
 
-from fedanswer.common.protocol.query import MAX_PART_LENGTH, Part, PartKind
+from fedanswer.common.protocol.query import MASKED_KINDS, MAX_PART_LENGTH, Part, PartKind
 from fedanswer.importers import DateOrder
 from fedanswer.importers.dates import parse_timestamp
 from fedanswer.importers.fields import ROUNDED_NUMBER
 from fedanswer.importers.source import InputError
-from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.disclosure import find_redactions, normalize_text
 from fedanswer.member.screening.columns import NAME_PART_ROLES, NAME_ROLES, Role
+from fedanswer.member.screening.identifiers import (
+    MIN_IDENTIFIER_LENGTH,
+    Reading,
+    check_remainder,
+    read_identifier_text,
+)
+from fedanswer.member.screening.names import has_proper_name, is_company, read_names
 from fedanswer.member.screening.results import Notice
-from fedanswer.member.text.layout import MIN_CARD_LENGTH
-from fedanswer.member.text.lookups import has_masked_shape
-from fedanswer.member.text.scanner.codes import MIN_WALLET_LENGTH
-from fedanswer.member.text.values import Value, find_values
+from fedanswer.member.text.grids import CellKind, classify_cell, has_heading_words
+from fedanswer.member.text.values import find_values
 
-MIN_IDENTIFIER_LENGTH = 5  # A shorter number beside another is a year, a branch or a count.
 MAX_SERIAL_DATE_LENGTH = 5
 MIN_BIRTH_YEAR = 1901  # Databases write 1900-01-01 or 0001-01-01 for an unknown date.
 
-# The parts that are searched, and what the asker must know about the rest of the cell.
-Reading = tuple[list[Part], Notice | None]
+# JSON or markup within a cell.
+NESTED_DATA = re.compile(r"""[{\[]\s*['"{\[]|</\w+>""")
 
 # "Null", "Na" and "Nan" are also names, so their letter case counts.
 _PLACEHOLDER = re.compile(
     r"[\W_]*(?:(?:NULL|null|NA|na|NaN|nan|NaT|NIL|nil|\\N|0[-0 ./()]*"
     r"|(?i:n[/.]a|none|unk|unknown|tbd|not (?:known|available|applicable|provided)))[\W_]*)?"
 )
-_NAME_SEPARATOR = re.compile(r"[;|]|\(?\b(?:[af]ka|dba|DBA|(?i:[af][/.]k[/.]a|d[/.]b[/.]a))\b[.:]?")
-# These also occur within one name: "De La Cruz, Maria Elena".
-_AMBIGUOUS_SEPARATOR = re.compile(r"[\n,/&]| (?:and|or) ", re.IGNORECASE)
-_FORMATTED_INTEGER = re.compile(r"(?:\d{1,3}(?:,\d{3})+|\d+)(?:\.0)?")
-_ENCLOSING_CHARACTERS = "'\"=<>"  # A spreadsheet or a mail client adds them.
+_LIST_MARKER = re.compile(r"^(?:\d{1,3}\.|\(?\d{1,2}\)|\(?[a-z]\)|[-*\u2022\u00b7]) +(?=\S)", re.M)
+_REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 
 
+def is_placeholder(cell: str) -> bool:
+    return _PLACEHOLDER.fullmatch(cell) is not None
+
+
 def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
-    """Return the reading of a `cell` that is not empty."""
+    """Return the reading of a `cell` that is not empty. A part of a name is returned unsplit."""
     if len(cell) > MAX_PART_LENGTH:
         return [], Notice("rejected", f"The cell has more than {MAX_PART_LENGTH} characters")
-    if _PLACEHOLDER.fullmatch(cell):
+    if is_placeholder(cell) and not (role in (*NAME_ROLES, "subject") and "??" in cell):
         return [], Notice("ignored", f'"{cell}" is read as an empty cell')
     if role == "birth_date":
         return _read_birth_dates(cell, date_order)
@@ -50,80 +56,90 @@ def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
         return _read_routing_number(cell)
     if ROUNDED_NUMBER.fullmatch(cell):
         return [], Notice("rejected", f"A spreadsheet has rounded {cell}; export it as text")
+    if NESTED_DATA.search(cell):
+        return [], Notice("rejected", "The cell has nested fields; give each a column of its own")
+    text, private_notice = _remove_private_text(cell)
+    if role != "phone":  # "(02) 9374 4000" and "415. 555. 0134" are no items of a list.
+        text = _LIST_MARKER.sub("", text)
+    parts, notice = _read_text(text, role) if text else ([], None)
+    return parts, private_notice or notice
+
+
+def _remove_private_text(cell: str) -> tuple[str, Notice | None]:
+    """If the disclosure rules withhold any of `cell`, only the subject at its start remains."""
+
+    def list_private_offsets(text: str) -> list[tuple[int, bool]]:
+        spans = find_redactions(text)
+        return [(each.start, each.is_withheld) for each in spans if each.rule not in MASKED_KINDS]
+
+    text = normalize_text(cell)
+    if not (offsets := list_private_offsets(text)):
+        return cell, None
+    first = next(iter(find_values(text)), None)
+    ends = [first.end] if first and first.start == 0 else []
+    is_address = first and first.kind in ("email", "url", "handle") and ends == [len(text)]
+    if is_address and all(is_withheld for _, is_withheld in offsets):
+        return cell, None  # "sar.kim@mail.example" is no statement.
+    ends = ends or [match.start() for match in _REMARK_START.finditer(text)]
+    head = text[: ends[0]].strip() if ends else ""
+    is_masked = any(start < len(head) and not is_withheld for start, is_withheld in offsets)
+    notice = Notice(
+        "rejected", "A restricted statement, a secret or a health condition is not sent"
+    )
+    return "" if is_masked or list_private_offsets(head) else head, notice
+
+
+def _read_text(text: str, role: Role) -> Reading:
     if role not in (*NAME_ROLES, "subject"):
-        return _read_identifiers(normalize_text(cell), cast(PartKind, role))
-    if not _is_identifier(cell):
-        names = [" ".join(cell.split())] if role in NAME_PART_ROLES else _split_names(cell)
-        return [Part("organization" if role == "organization" else "name", n) for n in names], None
-    if role == "subject":
-        return _read_identifiers(normalize_text(cell), "identifier")
-    return [], Notice("rejected", "The cell is a number or an e-mail address, and not a name")
+        return _read_identifiers(text, cast(PartKind, role))
+    if role == "subject" and (_is_identifier(text) or _has_identifier(text)):
+        return _read_identifiers(text, "identifier", reads_names=True)
+    if _is_identifier(text):
+        return [], Notice("rejected", "The cell is a number or an e-mail address, and not a name")
+    names, notice = read_names(text)
+    if role in NAME_PART_ROLES and not notice:
+        names = [" ".join(text.split())]
+    return [Part("organization" if role == "organization" else "name", n) for n in names], notice
 
 
 def _is_identifier(cell: str) -> bool:
     """Return whether `cell` is a code, unlike the name `Studio 540 LLC`."""
     digit_count = sum(map(str.isdigit, cell))
     is_code = digit_count >= 3 and (" " not in cell or sum(map(str.isalpha, cell)) < digit_count)
-    return is_code or "@" in cell or not any(map(str.isalpha, cell))
+    return is_code or "@" in cell or not (any(map(str.isalpha, cell)) or "?" in cell)
 
 
-def _split_names(cell: str) -> list[str]:
-    names = []
-    for text in _NAME_SEPARATOR.split(cell):
-        pieces = list(filter(str.strip, _AMBIGUOUS_SEPARATOR.split(text)))
-        names += [text, *pieces] if all(" " in piece.strip() for piece in pieces) else [text]
-    names = [" ".join(name.split()).strip(" ,") for name in names if any(map(str.isalnum, name))]
-    return list(dict.fromkeys(name if "(" in name else name.rstrip(")") for name in names))
+def _has_identifier(cell: str) -> bool:
+    values = find_values(normalize_text(cell))
+    return any(len(value.readings[0]) >= MIN_IDENTIFIER_LENGTH for value in values)
 
 
-def _read_identifiers(text: str, kind: PartKind) -> Reading:
-    parts, notice = [], None
-    for piece in re.split(r"[;|]" if kind == "address" else r"[\n;|]|, ", text):
-        piece = " ".join(piece.split()).strip(_ENCLOSING_CHARACTERS)
-        if _FORMATTED_INTEGER.fullmatch(piece):
-            piece = piece.replace(",", "").removesuffix(".0")
-        if _PLACEHOLDER.fullmatch(piece):
+def _read_identifiers(text: str, kind: PartKind, reads_names: bool = False) -> Reading:
+    """If `reads_names`, the text beside the identifiers is searched as names."""
+    parts: list[Part] = []
+    notice = None
+    # A comma also occurs within an address, and within a name.
+    separators = r"[;|]" if kind == "address" else r"[\n;|]" + r"|, " * (not reads_names)
+    for piece in re.split(separators, normalize_text(text)):
+        if is_placeholder(piece):
             continue
-        values = find_values(piece)
-        if any(value.kind == "last_four" for value in values):
-            notice = Notice("rejected", "The cell has only the last digits of a number")
-            parts += _convert_values(piece, values, kind)
-        elif found := _select_identifiers(piece, values, kind):
-            parts += found
+        if reads_names and not (_is_identifier(piece.strip()) or _has_identifier(piece)):
+            found, problem = _read_text(piece, "name")
         else:
-            label = Part(kind, piece).label
-            notice = Notice("rejected", f'"{label}" is no {kind.replace("_", " ")}')
+            (found, problem), remainder = read_identifier_text(piece, kind)
+            names, remainder_problem = _read_remainder(piece, remainder, reads_names)
+            found, problem = found + names, problem or remainder_problem
+        parts, notice = parts + found, problem or notice
     return parts, notice if parts else notice or Notice("ignored", "The cell is read as empty")
 
 
-def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> list[Part]:
-    """Return the `values` of `text`, or all of it if it is one code, as `KH 6902387` is."""
-    digit_count = sum(map(str.isdigit, text))
-    if kind == "card" and digit_count < MIN_CARD_LENGTH:
-        return []
-    parts = _convert_values(text, values, kind)
-    is_one_code = (parts and not re.search("[ ,/&]", text)) or (
-        len(parts) == 1 and has_masked_shape(text)
-    )
-    if is_one_code or not (parts or kind == "address"):
-        is_readable = parts or digit_count or kind == "identifier"  # A user name has no digit.
-        return [Part(parts[0].kind if parts else kind, text)] if is_readable else []
-    return parts
-
-
-def _convert_values(text: str, values: list[Value], kind: PartKind) -> list[Part]:
-    parts = []
-    for value in values:
-        source = text[value.start : value.end]
-        if value.kind == "address":
-            parts.append(Part("address", source))
-        elif value.kind in ("email", "url", "ip", "handle"):
-            parts.append(Part("identifier", source))
-        elif kind != "address" and len(value.readings[0]) >= MIN_IDENTIFIER_LENGTH:
-            parts.append(Part(kind, source))
-        elif len(value.readings[0]) >= MIN_WALLET_LENGTH:
-            parts.append(Part("identifier", source))
-    return parts
+def _read_remainder(piece: str, remainder: str, reads_names: bool) -> Reading:
+    remainder = remainder.strip(" ,-:#/<>()")
+    is_label = has_heading_words(remainder) and not has_proper_name(remainder)
+    if not reads_names or is_label or classify_cell(remainder) >= CellKind.HEADING:
+        return [], check_remainder(remainder)
+    parts, notice = _read_text(remainder, "name")
+    return parts + (_read_text(piece, "name")[0] if is_company(piece) else []), notice
 
 
 def _read_routing_number(cell: str) -> Reading:
@@ -133,13 +149,26 @@ def _read_routing_number(cell: str) -> Reading:
     return [], Notice("ignored", f'The account is searched without the routing number "{cell}"')
 
 
+def _find_dates(cell: str) -> list[Sequence[str]]:
+    values = find_values(f"DOB: {normalize_text(cell)}")
+    return [each.readings for each in values if "date" in each.kind and "-" in each.readings[0]]
+
+
+def _is_birth_year(date: str) -> bool:
+    return MIN_BIRTH_YEAR <= int(date[:4]) <= datetime.now(UTC).year
+
+
 def _read_birth_dates(cell: str, date_order: DateOrder | None) -> Reading:
     """A wrong date would exclude the person's records, so an unclear one gives at most a year."""
-    values = find_values(f"DOB: {normalize_text(cell)}")
-    readings = [each.readings for each in values if "date" in each.kind and "-" in each.readings[0]]
-    if not readings and len(cell) == MAX_SERIAL_DATE_LENGTH and cell.isdigit():
+    readings = _find_dates(cell)
+    if len(cell) == MAX_SERIAL_DATE_LENGTH and cell.isdigit():
+        # It is a spreadsheet's serial number, or six digits without their leading zero.
+        candidates = [
+            date for each in _find_dates(f"0{cell[0]}/{cell[1:3]}/{cell[3:]}") for date in each
+        ]
         with suppress(InputError):
-            readings = [[parse_timestamp(cell, date_order).date().isoformat()]]
+            candidates.append(parse_timestamp(cell, date_order).date().isoformat())
+        readings = [[date] for date in candidates if _is_birth_year(date)]
     dates, notice = [each[-1 if date_order == "dmy" else 0] for each in readings], None
     if date_order is None and any(len(set(each)) > 1 for each in readings):
         dates = [each[:4] for each in dates]
@@ -149,7 +178,6 @@ def _read_birth_dates(cell: str, date_order: DateOrder | None) -> Reading:
         dates = years
         if years != [cell]:
             notice = Notice("ignored", f'Only the year of the birth date "{cell}" is compared')
-    this_year = datetime.now(UTC).year
-    if not (dates and all(MIN_BIRTH_YEAR <= int(each[:4]) <= this_year for each in dates)):
+    if not (dates and all(map(_is_birth_year, dates))):
         return [], Notice("ignored", f'The name is searched without the birth date "{cell}"')
     return [Part("birth_date", each) for each in dates], notice

@@ -3,9 +3,11 @@
 import re
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import zip_longest
 from typing import Literal, cast, get_args
 
 from fedanswer.importers.tables import MAX_HEADER_ROW
+from fedanswer.member.screening.names import has_proper_name, is_prose
 from fedanswer.member.text.grids import CellKind, classify_cell, is_bare_label
 from fedanswer.member.text.labels import get_heading_kind
 
@@ -36,6 +38,16 @@ _COMPARED_ROW_COUNT = 8
 _SUBJECT_HEADING = re.compile(r"\W*subjects?[\W\d]*", re.IGNORECASE)
 # "Suspect ID" numbers a party, whereas "Account ID" is the account.
 _KEY_SUFFIX = re.compile(r"(?:numbers?|num|nbr|nos?|nr|ids?)[\W\d_]*$", re.IGNORECASE)
+# In "Notes on customer" and "Name on card", the first words say what the column holds.
+_PREPOSITION = re.compile(
+    r"[ _](?:about|by|for|from|of|on|re|regarding|to|with)[ _]", re.IGNORECASE
+)
+_NOTES_HEADING = re.compile(
+    r"(?:\b|_)(?:notes?|comments?|remarks?|memos?|narratives?|observations?|descriptions?|reasons?"
+    r"|summary|findings|information|info|details)\W*$",
+    re.IGNORECASE,
+)
+_SECRET_KINDS = ("pin", "password", "security_answer", "diagnosis")
 
 
 @lru_cache(maxsize=4096)
@@ -43,6 +55,36 @@ def find_role(heading: str) -> Role | None:
     """Return how the cells under `heading` are searched, or None if they are not."""
     if _SUBJECT_HEADING.fullmatch(heading):
         return "subject"
+    role = _find_last_role(heading)
+    for match in _PREPOSITION.finditer(heading) if role else ():
+        start = heading[: match.start()]
+        if _NOTES_HEADING.search(start):
+            return None
+        first_role = _find_last_role(start)
+        if first_role and not (first_role in NAME_ROLES and role in NAME_ROLES):
+            return first_role
+    alternatives = re.split(r"/| or ", heading)[:-1]  # "Account/Loan Number"
+    roles = [_find_last_role(each) for each in alternatives if _KEY_SUFFIX.search(heading)]
+    return role or next((each for each in roles if each and each not in NAME_ROLES), None)
+
+
+def is_private_heading(heading: str) -> bool:
+    """Return whether `heading` is that of notes or secrets."""
+    start = _PREPOSITION.split(heading)[0]
+    is_private = _NOTES_HEADING.search(start) or get_heading_kind(heading) in _SECRET_KINDS
+    return bool(is_private) and _is_bare_heading(start) and not find_role(heading)
+
+
+def may_hide_subject(heading: str, cell: str) -> bool:
+    """Return whether `cell` may be a subject whose `heading` is unknown, and no row's own key."""
+    if get_heading_kind(heading) or (_PREPOSITION.search(heading) and is_private_heading(heading)):
+        return False
+    key = re.search(r"(?:#|ID|Id|\b(?i:id|no|number))\W*$", heading.replace("_", " "))
+    is_long_value = re.search(r"\w@\w", cell) or re.fullmatch(r"\W*(?:\d\W*){7,}", cell)
+    return not key or bool(key.start() and is_long_value)
+
+
+def _find_last_role(heading: str) -> Role | None:
     heading = re.sub(r"#(?! ?\d)", " No ", heading)
     kind = get_heading_kind(heading)
     if kind not in get_args(Role) or (kind in NAME_ROLES and _KEY_SUFFIX.search(heading)):
@@ -56,7 +98,8 @@ def find_header(rows: Sequence[Row], is_single_column: bool) -> int | None:
     if is_single_column:
         if len(rows) > 1 and _is_described_heading(rows[0][0], rows[1][0]):
             return 0
-        return next((i for i, row in enumerate(rows) if is_next_header(row, ["subject"])), None)
+        indexes = (index for index, row in enumerate(rows) if is_next_header(row, ["subject"]))
+        return next((index for index in indexes if index == 0 or find_role(rows[index][0])), None)
     scores = list(map(_score_header, rows))
     widths = [sum(map(bool, row)) for row in rows]
     for index, row in enumerate(rows):
@@ -73,7 +116,26 @@ def is_next_header(row: Row, roles: Sequence[Role | None]) -> bool:
     `Pan, Wei` and `Boost Mobile` have labels too, so every searched cell must be a bare heading.
     """
     searched = [cell for cell, role in zip(row, roles, strict=False) if cell and role]
-    return bool(searched) and all(map(_is_bare_heading, searched)) and _score_header(row) > (0, 0)
+    if not (searched and all(map(_is_bare_heading, searched))):
+        return False
+    is_notes_heading = not any(row[1:]) and is_private_heading(row[0])
+    return (is_notes_heading and len(roles) == 1) or _is_possible_header(row)
+
+
+def is_unknown_header(row: Row, roles: Sequence[Role | None]) -> bool:
+    """Return whether `row`, which follows an empty one, has known headings in other columns."""
+    pairs = list(zip_longest(row, roles[: len(row)]))
+    if any(role and has_proper_name(cell) for cell, role in pairs):
+        return False
+    is_new = any(
+        find_role(cell) not in (None, role) and _is_bare_heading(cell) for cell, role in pairs
+    )
+    return is_new and sum(map(bool, row)) > 1 and _is_possible_header(row)
+
+
+def _is_possible_header(row: Row) -> bool:
+    is_note = (is_prose(cell) and not _is_bare_heading(cell) and find_role(cell) for cell in row)
+    return _score_header(row) > (0, 0) and not any(is_note)
 
 
 def _is_bare_heading(cell: str) -> bool:

@@ -2,11 +2,10 @@
 
 import os
 import re
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import date
-from itertools import zip_longest
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,10 +15,11 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import MAX_PART_LENGTH, Part, Query, Subject
 from fedanswer.importers import DateOrder
+from fedanswer.importers.fields import FormattedNumber
 from fedanswer.importers.lists import ListFile, Table, clean_cell
 from fedanswer.importers.source import InputError
 from fedanswer.member.query import parse_question, prepare_query
-from fedanswer.member.screening.cells import read_cell
+from fedanswer.member.screening.cells import NESTED_DATA, read_cell
 from fedanswer.member.screening.columns import (
     NAME_PART_ROLES,
     Role,
@@ -27,9 +27,15 @@ from fedanswer.member.screening.columns import (
     find_header,
     find_role,
     is_next_header,
+    is_private_heading,
+    is_unknown_header,
+    may_hide_subject,
 )
+from fedanswer.member.screening.identifiers import TAX_ID_DIGITS, Reading
+from fedanswer.member.screening.names import PARTY_SEPARATOR, read_names
+from fedanswer.member.screening.parties import Field, list_fields
+from fedanswer.member.screening.reports import read_report
 from fedanswer.member.screening.results import Notice
-from fedanswer.member.text.labels import get_heading_kind
 from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP, classify_lookup
 
 MAX_ROWS = 200_000
@@ -104,11 +110,12 @@ def read_subject_list(file: ListFile, date_order: DateOrder | None = None) -> Su
         FedanswerError: if the list is empty, or has several columns and no known header.
     """
     result = SubjectList()
-    for number, table in enumerate(file.tables, 1):
+    report = read_report(file.lines)
+    for number, table in enumerate([report] if report else file.tables, 1):
         _TableReader(result, number if file.is_workbook else None, date_order).read_table(table)
     if result.items and not result.columns:
         raise InputError("missing_column", _MISSING_HEADER)
-    if not result.items:
+    if not (result.items and any(column.role for column in result.columns)):
         raise InputError("invalid_argument", "The list has no subject")
     return result
 
@@ -121,9 +128,10 @@ class _TableReader:
         self._sheet = sheet
         self._date_order = order
         self._columns: list[Column] = []
+        self._fields: list[Field] = []
 
     def read_table(self, table: Table) -> None:
-        rows = [(number, row) for number, cells in table if any(row := [*map(clean_cell, cells)])]
+        rows = [(number, row) for number, cells in table if any(row := [*map(_format_cell, cells)])]
         if not rows:
             return
         is_single_column = not any(any(cells[1:]) for _, cells in rows)
@@ -135,20 +143,40 @@ class _TableReader:
                 self._read_title(number, cells)
             (number, header), *rows = rows[header_index:]
             self._start_columns(number + 1, header, map(find_role, header))
+        previous_number = 0
         for number, cells in rows:
+            roles = [column.role for column in self._columns]
+            follows_gap, previous_number = 0 < previous_number < number - 1, number
             if not self._columns:
                 self._add_item(number, Notice("rejected", _MISSING_HEADER))
             elif cells == [column.heading for column in self._columns]:
                 continue
-            elif is_next_header(cells, [column.role for column in self._columns]):
-                self._start_columns(number + 1, cells, map(find_role, cells))
+            elif is_next_header(cells, roles if any(roles) else ["subject"]):
+                self._start_next_table(number, cells, follows_gap)
+            elif follows_gap and is_unknown_header(cells, roles):
+                message = "The row is read as a header, and is not searched. Name its columns"
+                self._add_item(number, Notice("rejected", f"{message}, or remove the empty row"))
+                self._start_next_table(number, cells, follows_gap)
             else:
                 self._read_row(number, cells)
 
+    def _start_next_table(self, number: int, header: Row, follows_gap: bool) -> None:
+        """A row of data may look like a header, so only an empty row ends a column of notes."""
+        roles = list(map(find_role, header))
+        for index, column in enumerate(self._columns[: len(header)]):
+            if roles[index] and is_private_heading(column.heading) and not follows_gap:
+                message = f"{column.label} is still not sent. Put an empty row above a new header"
+                self._add_item(number, Notice("rejected", message))
+                header, roles[index] = [*header[:index], column.heading, *header[index + 1 :]], None
+        self._start_columns(number + 1, header, roles)
+
     def _start_columns(self, first_row: int, header: Row, roles: Iterable[Role | None]) -> None:
+        roles = list(roles)
+        self._fields = list_fields(header, roles)
+        used = {index for each in self._fields for index in each.indexes + each.qualifier_indexes}
         self._columns = [
-            Column(self._sheet, first_row, number, heading, role)
-            for number, (heading, role) in enumerate(zip(header, roles, strict=True), 1)
+            Column(self._sheet, first_row, index + 1, heading, role if index in used else None)
+            for index, (heading, role) in enumerate(zip(header, roles, strict=True))
         ]
         self._result.columns += self._columns
 
@@ -169,30 +197,73 @@ class _TableReader:
         if any(cells[len(self._columns) :]):  # Its cells may be under the wrong headings.
             self._add_item(number, Notice("rejected", "The row has more cells than the header"))
             return
-        parts: defaultdict[Role, list[list[Part]]] = defaultdict(list)
-        notices = []
-        for column, cell in zip(self._columns, [*cells, *[""] * len(self._columns)], strict=False):
+        cells = [*cells, *[""] * len(self._columns)]
+        parts, notices = [], []
+        for column, cell in zip(self._columns, cells, strict=False):
             column.cell_count += bool(cell)
-            if column.role:
-                found, notice = (
-                    read_cell(cell, column.role, self._date_order) if cell else ([], None)
-                )
-                parts[column.role].append(found)
-            else:
-                notice = _check_unsearched_cell(column, cell)
+            found, notice = (
+                _read_column_cell(column, cell, self._date_order) if cell else ([], None)
+            )
+            parts.append(found)
             if notice:
                 column.unread_count += 1
                 notices.append(Notice(notice.status, f"{column.label}: {notice.reason}"))
-        contents: list[Subject | Notice] = [*_create_subjects(parts), *notices]
-        for content in contents or [Notice("rejected", "The row has no name and no identifier")]:
+        subjects = {encode_message(each): each for each in self._create_subjects(cells, parts)}
+        contents = [*subjects.values(), *notices]
+        if not contents:
+            is_note = all(is_private_heading(column.heading) for column in self._columns)
+            message = "The row has no name and no identifier"
+            contents.append(Notice("ignored" if is_note else "rejected", message))
+        for content in contents:
             self._add_item(number, content)
+
+    def _create_subjects(self, cells: Row, parts: list[list[Part]]) -> Iterator[Subject | Notice]:
+        """Yield the subjects of a row. `parts` has those of each of its `cells`."""
+        account_count = len({part for cell in parts for part in cell if part.kind == "account"})
+        for indexes, qualifier_indexes in self._fields:
+            found = [part for index in indexes for part in parts[index]]
+            if found and self._columns[indexes[0]].role in NAME_PART_ROLES:
+                name = " ".join(part.value for part in found)[:MAX_PART_LENGTH]
+                names, notice = read_names(name)
+                found = [Part("name", each) for each in names]
+                yield from filter(None, [notice])
+            qualifiers = [part for index in qualifier_indexes for part in parts[index]]
+            has_one_party = not any(PARTY_SEPARATOR.search(cells[index]) for index in indexes)
+            for index, part in enumerate(found):
+                if part.kind == "account":
+                    is_owner = account_count == len(qualifiers) == 1
+                else:  # A later name of a cell may be another person's.
+                    is_owner = part.kind == "name" and index == 0 and has_one_party
+                for qualifier in qualifiers if is_owner and qualifiers else [None]:
+                    subject = _create_subject(part, qualifier)
+                    yield _check_subject(subject) if part.kind == "ip_range" else subject
+
+
+def _format_cell(cell: object) -> str:
+    """A JSON array lists several values. A `FormattedNumber` stays one."""
+    if isinstance(cell, list) and not any(isinstance(each, dict | list) for each in cell):
+        return "; ".join(map(clean_cell, cell))
+    return cell if isinstance(cell, FormattedNumber) else clean_cell(cell)
+
+
+def _read_column_cell(column: Column, cell: str, date_order: DateOrder | None) -> Reading:
+    if not column.role:
+        return [], _check_unsearched_cell(column, cell)
+    parts, notice = read_cell(cell, column.role, date_order)
+    is_unlabelled = column.role in ("subject", "identifier")
+    if is_unlabelled and isinstance(cell, FormattedNumber) and len(cell) < TAX_ID_DIGITS:
+        message = "The cell's format may show more than its number; save the list as CSV"
+        notice = Notice("rejected", message)
+    return parts, notice
 
 
 def _check_unsearched_cell(column: Column, cell: str) -> Notice | None:
     """Return one notice for a column of names or identifiers whose heading is unknown."""
-    is_sampled = cell and column.cell_count <= SAMPLED_CELL_COUNT and not column.unread_count
-    is_key = re.search(r"(?:#|ID|Id|\b(?i:id|no|number))\W*$", column.heading.replace("_", " "))
-    if is_sampled and not is_key and not get_heading_kind(column.heading) and _is_subject(cell):
+    if column.cell_count > SAMPLED_CELL_COUNT or column.unread_count:
+        return None
+    if NESTED_DATA.match(cell) and not is_private_heading(column.heading):
+        return Notice("rejected", "Nested fields are not searched; give each a column of its own")
+    if may_hide_subject(column.heading, cell) and _is_subject(cell):
         remedy = "Name it account, phone or name to search it, or reference to omit it"
         return Notice("rejected", f"The heading is unknown, so no row's cell is searched. {remedy}")
     return None
@@ -200,11 +271,13 @@ def _check_unsearched_cell(column: Column, cell: str) -> Notice | None:
 
 def _is_subject(cell: str) -> bool:
     """Return whether `cell`, asked as a question, is one name or identifier and nothing else."""
+    is_amount = re.fullmatch(r"-?[\d,]{1,9}\.\d\d", cell)
     try:
         subjects = parse_question(cell[:MAX_PART_LENGTH]).subjects
     except RefusalError:
         return False
-    return [part.value for subject in subjects for part in subject.list_parts()] == [cell]
+    parts = [part for subject in subjects for part in subject.list_parts()]
+    return [part.value for part in parts if part.kind != "amount"] == [cell] and not is_amount
 
 
 def _check_subject(subject: Subject) -> Subject | Notice:
@@ -215,33 +288,15 @@ def _check_subject(subject: Subject) -> Subject | Notice:
     return subject
 
 
-def _create_subjects(parts: defaultdict[Role, list[list[Part]]]) -> list[Subject]:
-    """Return the distinct subjects of a row. `parts` has those of each column, by role."""
-    birth_dates, routing_numbers = (
-        [part for cell in parts.pop(role, ()) for part in cell]
-        for role in ("birth_date", "routing_number")
-    )
-    name_cells: Iterable[Sequence[list[Part]]]
-    name_cells = zip_longest(*(parts.pop(role, []) for role in NAME_PART_ROLES), fillvalue=[])
-    names = [" ".join(part.value for cell in cells for part in cell) for cells in name_cells]
-    main_parts = [Part("name", name[:MAX_PART_LENGTH]) for name in names if name]
-    main_parts += [part for cells in parts.values() for cell in cells for part in cell]
-    accounts = [part for part in main_parts if part.kind == "account"]
-    subjects = []
-    for part in dict.fromkeys(main_parts):
-        if part.kind == "name":
-            people = [_create_person(part.value, each) for each in dict.fromkeys(birth_dates)]
-            subjects += people or [Subject(name=part.value)]
-        elif part.kind == "organization":
-            subjects.append(Subject(name=part.value, name_kind="organization"))
-        else:
-            # Another account's routing number would exclude this one's records.
-            is_paired = accounts == [part] and len(routing_numbers) == 1
-            subjects.append(Subject(identifiers=[part, *routing_numbers] if is_paired else [part]))
-    return subjects
-
-
-def _create_person(name: str, birth_date: Part) -> Subject:
-    if birth_date.value.isdigit():
-        return Subject(name=name, name_kind="person", identifiers=[birth_date])
-    return Subject(name=name, name_kind="person", birth_date=date.fromisoformat(birth_date.value))
+def _create_subject(part: Part, qualifier: Part | None) -> Subject:
+    qualifiers = [qualifier] if qualifier else []
+    if part.kind == "organization":
+        return Subject(name=part.value, name_kind="organization")
+    if part.kind != "name":
+        return Subject(identifiers=[part, *qualifiers])
+    if not qualifier:
+        return Subject(name=part.value)
+    if qualifier.value.isdigit():
+        return Subject(name=part.value, name_kind="person", identifiers=qualifiers)
+    birth_date = date.fromisoformat(qualifier.value)
+    return Subject(name=part.value, name_kind="person", birth_date=birth_date)

@@ -1,0 +1,120 @@
+"""Reads the identifiers in a cell, and accounts for the text that remains."""
+
+import re
+
+from fedanswer.common.protocol.query import Part, PartKind
+from fedanswer.member.disclosure import find_redactions
+from fedanswer.member.disclosure.shapes import CARD_LENGTHS, has_card_checksum
+from fedanswer.member.screening.names import has_proper_name
+from fedanswer.member.screening.results import Notice
+from fedanswer.member.text.lookups import has_masked_shape
+from fedanswer.member.text.scanner.codes import MIN_WALLET_LENGTH
+from fedanswer.member.text.values import Value, find_values
+
+MIN_IDENTIFIER_LENGTH = 5  # A shorter number beside another is a year, a branch or a count.
+MAX_EXACT_DIGITS = 15  # A spreadsheet replaces the later digits of a number with zeros.
+MIN_TAX_ID_DIGITS, TAX_ID_DIGITS = 7, 9  # An SSN starts with at most two zeros.
+
+# The parts that are searched, and what the asker must know about the rest of the cell.
+Reading = tuple[list[Part], Notice | None]
+
+_FORMATTED_INTEGER = re.compile(r"(\d{1,3}(?:,\d{3})+|\d+)(?:\.0+)?|(\d{1,3}(?:\.\d{3})+|\d+),00")
+_ENCLOSING_CHARACTERS = "'\"=<>"  # A spreadsheet or a mail client adds them.
+_MASKED_CHARACTERS = re.compile(
+    r"[*\u2022#?]{2}|\w[*\u2022]\w|\.{3}\w|\d\.\*|(?<![^\W\dxX])[xX]{2,}[ -]?\d|\d[ -]?[xX]{2,}\b"
+)
+_IP_RANGE = re.compile(r"(?:\d+\.){3}\d+/\d+|[\da-f:]*:[\da-f:]*/\d+", re.IGNORECASE)
+_ADJACENT_NUMBERS = re.compile(r"\d{7,}(?:[ /]+\d{7,})+")
+_URL_PATH = re.compile(r"\.[a-z]{2,}[/?]")
+_YEAR = re.compile(r"\b(?:19|20)\d\d\b")
+
+
+def read_identifier_text(text: str, kind: PartKind) -> tuple[Reading, str]:
+    """Return the reading of one item of a cell, and the text beside its identifiers."""
+    text = " ".join(text.split()).strip(_ENCLOSING_CHARACTERS)
+    if match := _FORMATTED_INTEGER.fullmatch(text):
+        text = re.sub(r"\D", "", match[1] or match[2])
+    if kind == "identifier" and _IP_RANGE.fullmatch(text):
+        return ([Part("ip_range", text)], None), ""
+    values = find_values(text)
+    if any(value.kind == "last_four" for value in values):
+        notice = Notice("rejected", "The cell has only the last digits of a number")
+        return (_check_parts(_convert_values(text, values, kind)[0])[0], notice), ""
+    if _MASKED_CHARACTERS.search(text) and not _URL_PATH.search(text):
+        return ([], Notice("rejected", "The value is partly masked, and matches only whole")), ""
+    parts, remainder = _select_identifiers(text, values, kind)
+    if not parts:
+        label = Part(kind, text).label
+        return ([], Notice("rejected", f'"{label}" is no {kind.replace("_", " ")}')), ""
+    return _check_parts(parts), remainder
+
+
+def check_remainder(text: str) -> Notice | None:
+    """Return a notice if `text`, which stands beside an identifier, may hold another subject."""
+    if has_proper_name(text) or re.search(r"\d\d", _YEAR.sub("", text)):
+        return Notice("rejected", "A name or a short number beside the value is not searched")
+    return None
+
+
+def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple[list[Part], str]:
+    """Return the `values` of `text`, or all of it if it is one code, as `KH 6902387` is."""
+    if _ADJACENT_NUMBERS.fullmatch(text):
+        return [Part(kind, each) for each in (*re.findall(r"\d+", text), text)], ""
+    if kind == "card" and (cards := [each for each in find_redactions(text) if each.rule == kind]):
+        # The scanner may join a card with the expiry date and the security code that follow it.
+        values = [
+            Value(*card[:2], "identifier", [text[card.start : card.end]], []) for card in cards
+        ]
+        return _convert_values(text, values, kind)
+    parts, remainder = _convert_values(text, values, kind)
+    is_one_code = (len(parts) == 1 and has_masked_shape(text) and not has_proper_name(text)) or (
+        parts and not re.search("[ ,/&]", text)
+    )
+    if is_one_code or not (parts or kind == "address"):
+        is_user_name = kind == "identifier" and " " not in text
+        is_readable = parts or is_user_name or (any(map(str.isdigit, text)) and text.count(" ") < 3)
+        return [Part(parts[0].kind if parts else kind, text)] if is_readable else [], ""
+    return parts, remainder
+
+
+def _convert_values(text: str, values: list[Value], kind: PartKind) -> tuple[list[Part], str]:
+    """Return the parts of `values`, and `text` without them and without its dates and amounts."""
+    parts, remainder = [], list(text)
+    for value in values:
+        source = text[value.start : value.end]
+        is_detail = value.kind in ("date", "birth_date", "amount") and not source.isdigit()
+        if value.kind == "address":
+            parts.append(Part("address", source))
+        elif value.kind in ("email", "url", "ip", "handle"):
+            parts.append(Part("identifier", source))
+        elif is_detail and source != text:
+            pass
+        elif kind != "address" and len(value.readings[0]) >= MIN_IDENTIFIER_LENGTH:
+            parts.append(Part(kind, source))
+        elif len(value.readings[0]) >= MIN_WALLET_LENGTH:
+            parts.append(Part("identifier", source))
+        else:
+            continue
+        remainder[value.start : value.end] = " " * len(source)
+    return parts, "".join(remainder)
+
+
+def _check_parts(parts: list[Part]) -> Reading:
+    """Restore the zeros that a spreadsheet drops, and reject what cannot be a whole number."""
+    checked, notice = [], None
+    for part in parts:
+        digits = re.sub(r"\D", "", part.value)
+        is_number = not any(map(str.isalpha, part.value))
+        if part.kind == "card" and len(digits) not in CARD_LENGTHS:
+            notice = Notice("rejected", f'"{part.label}" is no card')
+            continue
+        if part.kind == "tax_id" and is_number and len(digits) < MIN_TAX_ID_DIGITS:
+            notice = Notice("rejected", "The cell has only some digits of a tax ID")
+            continue
+        if part.kind == "tax_id" and is_number and len(digits) < TAX_ID_DIGITS:
+            checked.append(Part("tax_id", digits.zfill(TAX_ID_DIGITS)))
+        is_rounded = len(digits) > MAX_EXACT_DIGITS and not int(digits[MAX_EXACT_DIGITS:])
+        if part.kind == "card" and is_rounded and not has_card_checksum(digits):
+            notice = Notice("rejected", "A spreadsheet has rounded the card; export it as text")
+        checked.append(part)
+    return checked, notice

@@ -1,0 +1,153 @@
+"""Reads the names in a cell. A doubtful separator adds readings, and never replaces one."""
+
+import re
+from itertools import pairwise
+
+from fedanswer.member.query.lexicon import Word, get_word
+from fedanswer.member.screening.results import Notice
+from fedanswer.member.text.grids import is_bare_label
+
+MAX_NAME_WORDS = 24
+
+PARTY_SEPARATOR = re.compile(r"[;|]")
+
+_WORD = re.compile(r"[^\W\d_]+(?:['\u2019-][^\W\d_]+)*")
+_PLAIN_NAME = re.compile(r"[A-Za-z]+(?: [A-Z]\.?)?(?: [A-Za-z]+)?")
+_ALIAS_MARKER = re.compile(r"\(?\b(?:[af]ka|dba|DBA|(?i:[af][/.]k[/.]a|d[/.]b[/.]a))\b[.:]?")
+# These end a name in an account's title or before a remark, and also occur within some names.
+_ANNOTATION = re.compile(
+    r"[\n:()\[\]]| -+ |\b(?:AKA|FKA|P\.?O\.?D|TOD|ITF|FBO|ATF|CUST|U[GT]MA|(?i:c/o|attn|(?:jt)?wros"
+    r"|ttees?|trustees?|custodian(?: for)?|payable on death(?: to)?|in trust for|estate of"
+    r"|(?:(?:ir)?revocable |living )+trust))\b\.?"
+)
+_CONJUNCTION = re.compile(r" and/or |[/&+]| (?:and|or|with) ", re.IGNORECASE)
+_NAME_SUFFIX = re.compile(r"(?:jr|sr|ii|iii|iv)\W*", re.IGNORECASE)
+_FIELD_SEPARATOR = re.compile(r"(?<=\w)[*^]+(?=\w)")  # "LAST*FIRST"
+# Another code page writes "?" for a letter, or shows the bytes of UTF-8.
+_LOST_LETTER = re.compile(r"[?\ufffd]|(?<=[a-z])[\u00c3-\u00c5]|[\u00c2-\u00df][\u0080-\u00bf]")
+_UNREAD_CHARACTER = re.compile(r"[<>{}=~\t]|\w\*{2}|\*{2}\w")
+_LONG_NUMBER = re.compile(r"\d{5}|(?:\d[ ./-]?){7}")
+_OUTER_NUMBER = re.compile(r"^\W*\d[\d/.-]* +| +#?\d[\d/.-]*\W*$")  # A row's or a branch's.
+_COMPANY_NUMBER = re.compile(r"\b\d{5,8}\b")  # "1234567 Ontario Inc."
+_NAME_CONNECTORS = frozenset(["of", "the", "and", "for", "a"])
+
+
+def has_proper_name(text: str) -> bool:
+    """Return whether `text` has a word that is likelier to be a name than English."""
+    return any(word.word_class in ("name", "rare") for word in _list_words(text))
+
+
+def is_prose(text: str) -> bool:
+    """Return whether `text` reads as a note, such as `Spoke to customer`."""
+    texts = _WORD.findall(text)
+    if not 2 < len(texts) <= MAX_NAME_WORDS or is_company(text):
+        return len(texts) > MAX_NAME_WORDS
+    words = list(map(get_word, texts))
+    is_english = [word.is_plain and word.is_english and not word.may_be_name for word in words]
+    is_grammar = [word.word_class == "grammar" for word in words]
+    for index, word in enumerate(words):
+        if is_english[index] and not is_grammar[index]:
+            is_lower_case = texts[index].islower() and len(word.key) > 3 and not text.islower()
+            is_past_tense = word.is_verb and word.key.endswith("ed")
+            if is_lower_case or (is_past_tense and any(is_grammar[index + 1 : index + 2])):
+                return True
+    return all(is_english) and any(
+        first.is_verb and second.word_class == "grammar" and second.key not in _NAME_CONNECTORS
+        for first, second in pairwise(words)
+    )
+
+
+def is_company(text: str) -> bool:
+    return any(word.is_legal_form for word in _list_words(text)[-1:])
+
+
+def read_names(cell: str) -> tuple[list[str], Notice | None]:
+    """Return the names to search, of which the first is the cell's first as it is written."""
+    if _PLAIN_NAME.fullmatch(cell):
+        return [cell], None
+    names, notice = [], None
+    text = _FIELD_SEPARATOR.sub(", ", re.sub(r",\s*\n", ", ", cell))
+    for party in PARTY_SEPARATOR.split(text):
+        for alias in _ALIAS_MARKER.split(party):
+            alias = alias if "(" in alias else alias.strip().rstrip(")")
+            if not any(map(str.isalnum, alias)) and "?" not in alias:
+                continue
+            if cause := _find_defect(alias):
+                notice = Notice("rejected", cause)
+            readings = [*[alias] * (not cause), *_list_inner_names(alias, has_defect=bool(cause))]
+            names += [" ".join(each.split()).strip(" ,") for each in readings]
+    return list(dict.fromkeys(names)), notice
+
+
+def _list_words(text: str) -> list[Word]:
+    return list(map(get_word, _WORD.findall(text)))
+
+
+def _is_full_name(text: str) -> bool:
+    """Return whether `text` has two words besides initials."""
+    return sum(len(word) > 1 for word in _WORD.findall(text)) > 1
+
+
+def _is_specific(name: str) -> bool:
+    return has_proper_name(name) or is_company(name)
+
+
+def _find_defect(text: str) -> str | None:
+    """Return why `text` is not sent as one name."""
+    if _LOST_LETTER.search(text):
+        return "The name has lost letters; save the list as xlsx or as CSV UTF-8"
+    if _UNREAD_CHARACTER.search(text):
+        return "The name is partly masked, or has the separator of another format"
+    if _LONG_NUMBER.search(_COMPANY_NUMBER.sub("", text) if is_company(text) else text):
+        return "A number beside a name is not searched; give it a column of its own"
+    return "Text that reads as a note is not sent" if is_prose(text) else None
+
+
+def _list_inner_names(text: str, has_defect: bool) -> list[str]:
+    """Return the shorter readings of `text`."""
+    names = []
+    for segment in filter(_is_full_name, _ANNOTATION.split(text)):
+        for party in (segment, *_split_at_conjunctions(segment)):
+            names += [party, *_split_at_commas(party)]
+    unnumbered = [_OUTER_NUMBER.sub("", name) for name in names if _OUTER_NUMBER.search(name)]
+    names += [name for name in unnumbered if _is_full_name(name) and _is_specific(name)]
+    return [
+        name
+        for name in names
+        if name != text and not (_find_defect(name) or is_bare_label(name.strip()))
+        if not has_defect or _is_specific(name)
+    ]
+
+
+def _split_at_conjunctions(text: str) -> list[str]:
+    """`Ann & Bo Lee`, `Lee, Ann & Bo` and `Ann Lee & Bo` have two people with one surname."""
+    pieces = [piece.strip(" ,") for piece in _CONJUNCTION.split(text) if _WORD.search(piece)]
+    full_names = list(filter(_is_full_name, pieces))
+    given_names = [piece for piece in pieces if piece not in full_names]
+    if not (given_names and full_names):
+        return full_names
+    first_words = [_list_words(name)[0] for name in given_names]
+    if is_company(text) or not all(w.is_given_name or w.word_class == "rare" for w in first_words):
+        return full_names if full_names[1:] else []
+    surname, comma, _ = full_names[0].partition(",")
+    words = [word for word in _WORD.findall(surname) if not _NAME_SUFFIX.fullmatch(word)]
+    surnames = [surname] if comma else words[-1:]
+    if not comma and full_names[0] == pieces[0] and not get_word(words[0]).is_given_name:
+        surnames.append(words[0])  # "LEE ANN & BO"
+    return full_names + [f"{given} {surname}" for given in given_names for surname in surnames]
+
+
+def _split_at_commas(text: str) -> list[str]:
+    """A comma separates names, a name and its town, or a surname and the given names."""
+    pieces = [piece.strip() for piece in text.split(",") if _WORD.search(piece)]
+    pieces = [piece for piece in pieces if not _NAME_SUFFIX.fullmatch(piece)]
+    full_names = list(filter(_is_full_name, pieces))
+    if len(pieces) < 2 or (is_company(pieces[-1]) and not _is_full_name(pieces[-1])):
+        return []
+    names = full_names if full_names[1:] else []
+    if full_names[:1] == pieces[:1] and (len(pieces) > 2 or is_prose(text)):
+        names = [pieces[0], *names]
+    if len(pieces) > 2 and not _is_full_name(pieces[0]):
+        pairs = zip(pieces[::2], pieces[1::2], strict=False)
+        names += filter(has_proper_name, map(", ".join, pairs))
+    return names
