@@ -61,13 +61,13 @@ def create_replies():
 
 
 def test_replies_give_the_pinned_findings():
-    expected = read_vector(3)["answer"]
+    expected = read_vector(4)["answer"]
     answer = msgspec.json.decode(create_replies().compose_answer().to_json())
     for name in ("text", "matches", "citations", "not_searched", "has_next_page"):
         assert answer[name] == expected[name]
 
 
-@pytest.mark.parametrize("format_version", [2, 3])
+@pytest.mark.parametrize("format_version", [2, 3, 4])
 def test_saved_record_expands_to_the_pinned_answer(format_version):
     vector = read_vector(format_version)
     chain = get_chain(7)
@@ -77,7 +77,7 @@ def test_saved_record_expands_to_the_pinned_answer(format_version):
 
 
 def test_newer_record_format_is_refused():
-    saved = SavedAnswer("id", encode_message({"format_version": 4}), b"", 1)
+    saved = SavedAnswer("id", encode_message({"format_version": 5}), b"", 1)
     with expect_error("unsupported_version"):
         expand_answer(saved, get_chain(7))
 
@@ -87,3 +87,19 @@ def test_later_page_does_not_deny_a_match_of_the_own_silo():
     record = encode_message(msgspec.msgpack.decode(saved.record) | {"page": 2})
     answer = expand_answer(msgspec.structs.replace(saved, record=record), get_chain(7))
     assert "Your own silo has no record on this page." in answer.text
+
+
+def test_answer_without_a_match_names_its_filters():
+    subjects = [Subject(name="Lena Marchetti")]
+    query = Query(subjects=subjects, until=date(2026, 3, 1), imported_since=1_800_000_000)
+    scope = "dated up to 2026-03-01 and imported since 2027-01-15 08:00 UTC"
+    text = Replies(query, 7).compose_answer().text
+    assert text.startswith(f"Among records {scope}, no other member has matching records.")
+    assert f"- Lena Marchetti: in no searched record {scope}" in text
+
+
+@pytest.mark.parametrize(("account", "expected_count"), [("483920", 1), ("48392017", 0)])
+def test_number_of_a_pins_length_has_its_notice_beside_a_holder(account, expected_count):
+    replies = Replies(Query(subjects=[Subject(identifiers=[Part("account", account)])]), 7)
+    replies.add_subject(1, 0)
+    assert len(replies.compose_answer().not_searched) == expected_count

@@ -97,6 +97,7 @@ def _describe_query(query: Query) -> list[str]:
         "Ranked by" if query.is_ranking_only else "Pattern": " ".join(words),
         "Since": query.since,
         "Until": query.until,
+        "Imported since": query.imported_since,
     }
     return [f"Subject: {describe_subject(each)}" for each in query.subjects] + _format_fields(
         fields

@@ -44,6 +44,7 @@ class Reason(IntFlag):
     COMMON_NAME = 8  # So many are expected that nothing is quoted.
     NEAR_BIRTH_DATE = 16
     PARTIAL_IDENTIFIER = 32
+    DOUBTFUL_QUALIFIER = 64  # A different birth date or routing number may be the subject's.
 
 
 def create_query_id(batch_key: bytes, query_index: int) -> bytes:

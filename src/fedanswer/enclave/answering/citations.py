@@ -19,7 +19,6 @@ from fedanswer.common.protocol.grades import (
     Grade,
     PassageKind,
 )
-from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.common.protocol.replies import (
     MAX_EXCERPT_BYTES,
     Records,
@@ -134,12 +133,16 @@ def select_excerpts(graded: GradedBatch, citations: Citations) -> list[list[str]
 
 
 def find_next_pages(graded: GradedBatch, citations: Citations) -> list[bool]:
-    """Return whether some silo's last slot is cited and may not hold its last match."""
-    top_k, pages = graded.grades.shape[2], np.array([plan.page for plan in graded.batch.plans])
-    flags, min_counts = citations.rows["flags"], np.minimum(pages * top_k + 1, MAX_RECORD_COUNT)
-    has_more = flags >> RECORD_COUNT_SHIFT >= min_counts[citations.queries]
-    has_more |= flags & HAS_SUBJECT_FLAG == 0
+    """Return whether some silo's last slot is cited and may not hold its last match.
+
+    The pattern's records follow those of the subjects, and only the latter are counted.
+    """
+    top_k, plans = graded.grades.shape[2], graded.batch.plans
+    min_counts = np.minimum([plan.page * top_k + 1 for plan in plans], MAX_RECORD_COUNT)
+    has_pattern = np.array([bool(plan.terms) and not plan.is_ranking_only for plan in plans])
+    has_more = citations.rows["flags"] >> RECORD_COUNT_SHIFT >= min_counts[citations.queries]
+    has_more |= has_pattern[citations.queries]
     counts = np.bincount(
-        citations.queries[has_more & (citations.slots == top_k - 1)], minlength=len(pages)
+        citations.queries[has_more & (citations.slots == top_k - 1)], minlength=len(plans)
     )
-    return list(map(bool, (counts > 0) & (pages < MAX_PAGE)))
+    return list(map(bool, counts))

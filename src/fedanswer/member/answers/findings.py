@@ -1,4 +1,4 @@
-"""Records of formats 2 and 3. A change to what they expand to needs a new format version (P2)."""
+"""Records of formats 2 to 4. A change to what they expand to needs a new format version (P2)."""
 
 import re
 from collections.abc import Sequence
@@ -20,7 +20,7 @@ from fedanswer.common.protocol.grades import (
     create_finding_reference,
 )
 from fedanswer.common.protocol.policy import Policy, PolicyChain
-from fedanswer.common.protocol.query import NotSearched
+from fedanswer.common.protocol.query import MAX_PAGE, NotSearched
 from fedanswer.common.protocol.requests import AnswerRecord, SavedAnswer
 from fedanswer.member.answers.audit import create_answer
 from fedanswer.member.answers.citations import CitationColumns, read_citations
@@ -38,6 +38,11 @@ _NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
     PassageKind.COMMON_NAME: "common_name",
 }
 _REASON_NAMES = [name.lower() for name in Reason.__members__]
+_FORMAT_3_REASON_COUNT = Reason.PARTIAL_IDENTIFIER.bit_length()
+_UNPAGED_RECORDS = NotSearched(
+    f"records after page {MAX_PAGE}",
+    "More may match. Narrow the dates or the question to see them.",
+)
 _FORMAT_2_OMISSION_TEXTS: dict[int, str] = {
     Grade.NOT_SEARCHED: "A member that releases no excerpts searches no phrase, prefix or range."
 }
@@ -45,6 +50,8 @@ OUTDATED_RECORDS = "some older records"  # The text of an omission that concerns
 _OUTDATED_REASON = "After an upgrade, their files must be imported again."
 # A PIN's shape, as of format 3. It must not follow later changes of the scanner.
 _SECRET_SHAPE = re.compile(r"0*(?:\d[ -]?){3,8}")
+# From format 4, a number of a PIN's usual length has its notice even if another member holds it.
+_USUAL_SECRET_SHAPE = re.compile(r"(?:\d[ -]?){3,6}")
 _SECRET_REASON = "Where a record may give that number as a PIN or one-time code, it is never found."
 _OMISSION_TEXTS: dict[int, str] = {
     Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",
@@ -72,7 +79,9 @@ class _Expansion:
         header.not_searched = _list_not_searched(record, policy)
         header.not_searched += _list_possible_secrets(record, policy, header.audit.member)
         header.page = record.page
-        header.has_next_page = record.findings.has_next_page
+        header.has_next_page = record.findings.has_next_page and record.page < MAX_PAGE
+        if record.findings.has_next_page and record.page == MAX_PAGE:
+            header.not_searched.append(_UNPAGED_RECORDS)
         header.previous_answer_id = record.previous_answer_id
 
     @cached_property
@@ -221,6 +230,7 @@ def _list_subject_matches(
 ) -> dict[int, list[SubjectMatch]]:
     findings = {(finding.silo, finding.subject): finding for finding in subject_findings}
     subjects_by_silo: dict[int, list[SubjectMatch]] = {}
+    reason_names = _REASON_NAMES[: _FORMAT_3_REASON_COUNT if record.format_version < 4 else None]
     for index, subject in enumerate(record.query.subjects):
         label, values = subject.label, [part.label for part in subject.list_parts()]
         for silo, grade in grades[index].items():
@@ -237,7 +247,7 @@ def _list_subject_matches(
                 subject=index,
                 label=label,
                 is_partial=grade != _MATCH,
-                reasons=_select_items(_REASON_NAMES, finding.reasons),
+                reasons=_select_items(reason_names, finding.reasons),
                 found=_select_items(values, finding.parts),
                 not_found=_select_items(values, ~finding.parts) if finding.parts else [],
                 spelling=finding.spelling or None,
@@ -275,7 +285,7 @@ def _list_not_searched(record: AnswerRecord, policy: Policy) -> list[NotSearched
 
 
 def _list_possible_secrets(record: AnswerRecord, policy: Policy, member: str) -> list[NotSearched]:
-    """Return a notice for each number of a PIN's shape that no silo but that of `member` holds.
+    """Return a notice for each number of a PIN's shape, unless it is long and held elsewhere.
 
     No silo can say whether it masks the number, since that would confirm a guessed secret.
     """
@@ -288,7 +298,8 @@ def _list_possible_secrets(record: AnswerRecord, policy: Policy, member: str) ->
             part.kind in ("account", "identifier", "phone") and _SECRET_SHAPE.fullmatch(part.value)
             for part in subject.list_parts()
         )
-        if all(
+        if (record.format_version >= 4 and _USUAL_SECRET_SHAPE.fullmatch(subject.label))
+        or all(
             grade < _POSSIBLE or policy.member_names[silo] == member
             for silo, grade in _unpack_grades(record, index, index + 1)[0].items()
         )

@@ -1,10 +1,11 @@
-"""The text of an answer of format 2 or 3.
+"""The text of an answer of formats 2 to 4.
 
 Every fetch of an answer returns the same bytes (P2), so new wording needs a new format version.
 """
 
 import re
 from collections.abc import Iterable, Iterator, Sequence
+from datetime import UTC, datetime
 
 from fedanswer.common.protocol.answer import Answer, Citation, Match, SubjectMatch
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT
@@ -33,6 +34,7 @@ _REASON_TEXTS = {
     "common_name": "a common name",
     "near_birth_date": "a similar birth date",
     "partial_identifier": "part of an identifier",
+    "doubtful_qualifier": "another birth date or routing number, whose owner is unclear",
 }
 
 
@@ -60,6 +62,19 @@ def describe_subject(subject: Subject) -> str:
     return escape_text(", ".join(parts + [f"but not {text}" for text in exclusions]))
 
 
+def describe_scope(query: Query) -> str:
+    """Return the records that `query` is limited to, such as "dated from 2026-03-01", or ""."""
+    filters = [f"dated{bounds}"] if (bounds := _format_bounds(query)) else []
+    if query.imported_since:
+        time = datetime.fromtimestamp(query.imported_since, UTC)
+        filters.append(f"imported since {time:%Y-%m-%d %H:%M} UTC")
+    return " and ".join(filters)
+
+
+def _format_bounds(query: Query) -> str:
+    return f" from {query.since}" * bool(query.since) + f" up to {query.until}" * bool(query.until)
+
+
 def write_text(answer: Answer, record: AnswerRecord, omitted_citation_count: int) -> str:
     """Return the text of `answer`, whose other fields are complete."""
     # From format 3, a later page says nothing about a subject that has no record on it.
@@ -67,10 +82,11 @@ def write_text(answer: Answer, record: AnswerRecord, omitted_citation_count: int
     others = [match for match in answer.matches if match.silo != answer.audit.member]
     full = [match for match in others if not match.is_partial]
     possible = [match for match in others if match.is_partial]
+    scope = describe_scope(query) if record.format_version >= 4 else ""
     paragraphs = (
-        _write_summary(answer, query, len(full), len(possible), is_page_only),
+        _write_summary(answer, query, len(full), len(possible), is_page_only, scope),
         _write_members(query, full, possible),
-        _write_subjects(answer, query, is_page_only),
+        _write_subjects(answer, query, is_page_only, scope),
         _write_excerpts(answer.citations),
         _write_notes(answer, omitted_citation_count),
     )
@@ -86,7 +102,12 @@ def _format_member_count(count: int) -> str:
 
 
 def _write_summary(
-    answer: Answer, query: Query, full_count: int, possible_count: int, is_page_only: bool
+    answer: Answer,
+    query: Query,
+    full_count: int,
+    possible_count: int,
+    is_page_only: bool,
+    scope: str,
 ) -> Iterator[str]:
     absent_count = len(answer.missed_deadline) + len(answer.excluded)
     if full_count:
@@ -103,6 +124,8 @@ def _write_summary(
         headline = "No match was found at the other members that were searched."
     else:
         headline = "No other member has matching records."
+    if scope and not full_count:
+        headline = f"Among records {scope}, n{headline[1:]}"
     if possible_count:
         members = _format_member_count(possible_count)
         headline += f" {members} only possible matches, which may be unrelated."
@@ -111,14 +134,13 @@ def _write_summary(
             f" This answer is incomplete: {absent_count} of {len(answer.audit.outcomes)} members "
             f"{'was' if absent_count == 1 else 'were'} not searched and may have matching records."
         )
-    yield f"{headline} {_write_own_status(answer, is_page_only)}"
+    yield f"{headline} {_write_own_status(answer, is_page_only, scope)}"
     for item in answer.not_searched or ():
         location = f" at {', '.join(item.silos)}" if item.silos else ""
         yield escape_text(f'Not searched{location}: "{item.text}". {item.reason}')
-    if query.since or query.until:
-        bounds = f" from {query.since}" * bool(query.since) + f" up to {query.until}" * bool(
-            query.until
-        )
+    if scope:
+        yield f"Only records {scope} were searched."
+    elif bounds := _format_bounds(query):
         yield f"Only records dated{bounds} were searched."
     if answer.missed_deadline:
         yield f"Missing from this answer: {', '.join(answer.missed_deadline)}."
@@ -126,7 +148,7 @@ def _write_summary(
         yield f"Excluded from this search: {', '.join(answer.excluded)}."
 
 
-def _write_own_status(answer: Answer, is_page_only: bool) -> str:
+def _write_own_status(answer: Answer, is_page_only: bool, scope: str) -> str:
     for match in answer.matches:
         if match.silo == answer.audit.member:
             description = "only possible matches" if match.is_partial else "matching records"
@@ -135,7 +157,8 @@ def _write_own_status(answer: Answer, is_page_only: bool) -> str:
             )
     if answer.audit.member not in answer.contributed:
         return "Your own silo was not searched."
-    return f"Your own silo {'has no record on this page' if is_page_only else 'did not match'}."
+    absence = "has no such record" if scope else "did not match"
+    return f"Your own silo {'has no record on this page' if is_page_only else absence}."
 
 
 def _write_members(query: Query, full: list[Match], possible: list[Match]) -> Iterator[str]:
@@ -151,7 +174,7 @@ def _write_members(query: Query, full: list[Match], possible: list[Match]) -> It
             yield f"{heading}: {', '.join(sources)}."
 
 
-def _write_subjects(answer: Answer, query: Query, is_page_only: bool) -> Iterator[str]:
+def _write_subjects(answer: Answer, query: Query, is_page_only: bool, scope: str) -> Iterator[str]:
     if not query.subjects:
         return
     holders: dict[tuple[int, bool], list[str]] = {}
@@ -162,7 +185,8 @@ def _write_subjects(answer: Answer, query: Query, is_page_only: bool) -> Iterato
             holders.setdefault(key, []).append(_describe_holder(match.silo, each))
             if "common_name" in each.reasons:
                 common_subjects.add(each.subject)
-    absence = "no record on this page" if is_page_only else "at no searched member"
+    absence = f"in no searched record {scope}" if scope else "at no searched member"
+    absence = "no record on this page" if is_page_only else absence
     yield "Subjects:"
     for index, subject in enumerate(query.subjects):
         clauses = [

@@ -9,7 +9,13 @@ from fedanswer.member.index.kernels.layout import ABSENT, MAX_DAY, Array
 from fedanswer.member.index.kernels.names import dictionary
 from fedanswer.member.index.kernels.names.mentions import Mentions, find_mentions
 from fedanswer.member.index.kernels.names.words import INITIAL_MASK
-from fedanswer.member.index.kernels.subjects.qualifiers import QUALIFIER_MARKER, list_qualifiers
+from fedanswer.member.index.kernels.subjects.qualifiers import (
+    OFFSET,
+    QUALIFIER_COLUMNS,
+    TERM,
+    list_qualifiers,
+)
+from fedanswer.member.index.qualifier_owners import QualifierOwners
 
 _CODES_PER_BUCKET = 4
 _ENTRY_BLOCK_SIZE = 1 << 12
@@ -33,15 +39,15 @@ def analyze_mentions(
     mentions = Mentions(
         terms[:count].copy(), offsets[: count + 1].copy(), texts[: offsets[count]].copy()
     )
-    qualifiers = np.empty((capacity, 2), np.int64)
-    qualifiers = qualifiers[: list_qualifiers(*arguments, values, markers[:count], qualifiers)]
-    pairs = np.full((count + len(qualifiers), 2), QUALIFIER_MARKER)
-    pairs[:count, 0], pairs[:count, 1], pairs[count:, 1] = (
-        markers[:count, 1],
-        mentions.terms,
-        qualifiers[:, 1],
-    )
-    starts = np.concatenate([markers[:count, 0], qualifiers[:, 0]])
+    markers = markers[:count]
+    owners = QualifierOwners(text, document_starts, values, mentions, markers)
+    owners.unmark_impersonal_fields()
+    qualifiers = np.empty((capacity, len(QUALIFIER_COLUMNS)), np.int64)
+    qualifiers = qualifiers[: list_qualifiers(*arguments, values, markers, qualifiers)]
+    pairs = np.empty((count + len(qualifiers), 2), np.int64)
+    pairs[:count, 0], pairs[:count, 1] = markers[:, 1], mentions.terms
+    pairs[count:, 0], pairs[count:, 1] = owners.list_markers(qualifiers), qualifiers[:, TERM]
+    starts = np.concatenate([markers[:, 0], qualifiers[:, OFFSET]])
     return mentions, starts.repeat(2), pairs.reshape(-1).view(np.uint64)
 
 

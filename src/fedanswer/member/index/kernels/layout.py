@@ -223,10 +223,8 @@ WORKSPACE_DTYPE = define_struct(
     candidates=("i8", _SEGMENT_WORDS),  # The passages in `heap`.
     hints=("i8", _SEGMENT_WORDS),  # The passages whose records may have a subject's qualifier.
     whole_mentions=("i8", _SEGMENT_WORDS),  # Those in which the dictionary has its whole name.
-    is_owner=(
-        "u1",
-        MAX_PASSAGE_TOKENS,
-    ),  # The token names it, and so a later birth date is its own.
+    # The bits of the subject's parts that each token names, and so that own a later birth date.
+    owner_parts=("u1", MAX_PASSAGE_TOKENS),
     sentence_bounds=("i4", 2 * MAX_PASSAGE_SENTENCES + 1),  # Of an excerpt's passage and the next.
     stemmer="i8",
     word=("u1", MAX_TERM_LENGTH),  # The stemmer's input.

@@ -138,9 +138,7 @@ def _add_passage(workspace: Struct, segment: Struct, passage: int, bounds: Bound
 
 
 @subroutine
-def add_queued_passages(
-    workspace: Struct, segment: Struct, bounds: Bounds, is_sampled: bool
-) -> None:
+def add_queued_passages(workspace: Struct, segment: Struct, bounds: Bounds) -> None:
     """Empty `subject.queue` into the candidates. Each loop prefetches for the next."""
     subject, columns, count = workspace.subject, get_columns(segment), 0
     queue, max_key = get_pointer(subject.queue, 0), max(bounds) | (1 << REFERENCE_BITS) - 1
@@ -155,8 +153,7 @@ def add_queued_passages(
     for index in range(count):
         prefetch_line(get_pointer(columns.references, 3 * columns.passage_documents[queue[index]]))
     for index in range(count):
-        if not (is_sampled and has_sample(subject)):
-            _add_passage(workspace, segment, queue[index], bounds)
+        _add_passage(workspace, segment, queue[index], bounds)
     subject.remaining_work -= _CANDIDATE_WORK * subject.queue_length
     subject.queue_length = 0
 
@@ -190,5 +187,5 @@ def compute_bounds(subject: Struct, cost: int, name_share: float) -> Bounds:
 
 @subroutine
 def has_sample(subject: Struct) -> bool:
-    """Return whether a common name has enough candidates to be counted."""
+    """Return whether a common name has enough candidates to be counted, if they are confirmed."""
     return bool(subject.is_sampled and subject.candidate_count >= _SAMPLE_SIZE)

@@ -27,6 +27,7 @@ from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.checks import copy_letters
 from fedanswer.member.index.kernels.subjects.grades import MAX_QUOTED_NAMESAKES
 from fedanswer.member.index.kernels.subjects.layout import (
+    ANY_OWNER,
     BIRTH_DATE,
     EXCLUDED,
     MAX_CONDITION_TERMS,
@@ -140,6 +141,11 @@ def _load_name(workspace: Struct, condition: Struct, kind: int, word_terms: Arra
     """Read the name in `workspace.aligner.text`."""
     subject, aligner, name = workspace.subject, workspace.aligner, condition.name
     name.is_person = kind == _PERSON or (kind == _NAME and not is_organization(aligner.text))
+    condition.word_count = 0
+    for index in range(aligner.text.count):
+        word = aligner.text.words[index]
+        condition.word_hashes[condition.word_count] = word.hash
+        condition.word_count += not word.flags & flag.HONORIFIC
     parse_name(name, aligner.text)
     create_probes(aligner, name)
     if subject.is_quoting:
@@ -150,7 +156,7 @@ def _load_name(workspace: Struct, condition: Struct, kind: int, word_terms: Arra
         ):
             subject.omission = _DISCLOSURE_MODE  # It is searched only where it is marked as a name.
     if condition.role == REQUIRED:
-        subject.name_count += 1
+        subject.name_parts |= condition.part_bit
         subject.spelled_part = subject.spelled_part or condition.part_bit
         subject.name_share *= name.share
         subject.has_person |= name.is_person
@@ -167,11 +173,34 @@ def _load_value(subject: Struct, condition: Struct, kind: int, value: Array, siz
         subject.reasons |= _PARTIAL_IDENTIFIER if _PARTIAL_KINDS >> kind & 1 else 0
         subject.is_ambiguous |= _LAST_FOUR_KINDS >> kind & 1
         subject.needs_qualifier = False
-        condition.number = number % 10_000 if _ACCOUNT_KINDS >> kind & 1 else ABSENT
-    elif condition.role != EXCLUDED and condition.term_count:
-        is_date = condition.role == BIRTH_DATE
+        if _ACCOUNT_KINDS >> kind & 1:
+            condition.number = number
+            subject.account_parts |= condition.part_bit
+    elif condition.qualifier_role != REQUIRED and condition.term_count:
+        is_date = condition.qualifier_role == BIRTH_DATE
         condition.number = number * 10_000 if is_date and digit_count == 4 else number
-        subject.qualifier_share *= BIRTH_DATE_SHARE if is_date else ROUTING_NUMBER_SHARE
+        if condition.role != EXCLUDED:
+            subject.qualifier_share *= BIRTH_DATE_SHARE if is_date else ROUTING_NUMBER_SHARE
+
+
+@subroutine
+def _bind_qualifiers(subject: Struct) -> None:
+    """Give each qualifier to the last name or account before it, or else to all of them.
+
+    An excluded birth date is compared with that of every name.
+    """
+    last_name = last_account = 0
+    for number in range(subject.condition_count):
+        condition = subject.conditions[number]
+        if condition.part_bit & subject.name_parts and condition.name.is_person:
+            last_name = condition.part_bit
+        elif condition.part_bit & subject.account_parts and condition.number:
+            last_account = condition.part_bit
+        if condition.qualifier_role == BIRTH_DATE:
+            parts = (0 if condition.role == EXCLUDED else last_name) or subject.name_parts
+        else:
+            parts = last_account or subject.account_parts
+        condition.owner_parts = parts or ANY_OWNER
 
 
 @subroutine
@@ -213,26 +242,31 @@ def load_subject(workspace: Struct, batch: Array, column: int) -> bool:
     fields, subject = get_fields(batch), workspace.subject
     first_part, has_birth_date = fields.part_offsets[column], False
     subject.condition_count = fields.part_offsets[column + 1] - first_part
-    subject.omission = subject.name_count = subject.has_person = subject.is_ambiguous = 0
+    subject.name_parts = subject.account_parts = subject.reads_qualifiers = 0
+    subject.omission = subject.has_person = subject.is_ambiguous = 0
     subject.reasons = subject.required_parts = subject.qualifier_parts = subject.spelled_part = 0
     subject.name_share = subject.value_share = subject.qualifier_share = 1.0
     subject.needs_qualifier = True
     for number in range(subject.condition_count):
         condition, part = subject.conditions[number], first_part + number
         kind, condition.part_bit = fields.part_kinds[part], 1 << number
+        condition.qualifier_role = BIRTH_DATE if kind == _BIRTH_DATE else REQUIRED
         if part >= fields.exclusion_offsets[column]:
             condition.role = EXCLUDED
         elif kind == _BIRTH_DATE or kind == _ROUTING_NUMBER:  # noqa: SIM109
-            condition.role = BIRTH_DATE if kind == _BIRTH_DATE else ROUTING_NUMBER
+            role = BIRTH_DATE if kind == _BIRTH_DATE else ROUTING_NUMBER
+            condition.role = condition.qualifier_role = role
             subject.qualifier_parts |= condition.part_bit
             has_birth_date |= kind == _BIRTH_DATE
         else:
             condition.role = REQUIRED
             subject.required_parts |= condition.part_bit
+        subject.reads_qualifiers |= condition.qualifier_role != REQUIRED
         omission = _load_condition(workspace, condition, batch, part)
         if omission:
             subject.omission = omission
             return False
+    _bind_qualifiers(subject)
     subject.needs_qualifier &= has_birth_date
     is_common = subject.population * subject.name_share > MAX_QUOTED_NAMESAKES
     subject.is_sampled = is_common and subject.has_person and subject.condition_count == 1

@@ -28,6 +28,7 @@ _DAY_COUNT = 1 << STRENGTH_SHIFT - REFERENCE_BITS
 _MATCH, _POSSIBLE = Grade.MATCH.value, Grade.POSSIBLE.value
 _INCOMPLETE, _NAMESAKES = Reason.INCOMPLETE_NAME.value, Reason.NAMESAKES_EXPECTED.value
 _COMMON, _NEAR_DATE = Reason.COMMON_NAME.value, Reason.NEAR_BIRTH_DATE.value
+_DOUBTFUL = Reason.DOUBTFUL_QUALIFIER.value
 
 
 @subroutine
@@ -38,7 +39,7 @@ def compute_strength(
     other_share = subject.value_share * qualifier_share
     namesake_count = subject.population * name_share * other_share * subject.is_ambiguous
     cost_limit = UNCONFIRMED if other_share <= _MAX_CORROBORATING_SHARE else LOOSE
-    is_match = cost < cost_limit and not reasons & _NEAR_DATE
+    is_match = cost < cost_limit and not reasons & (_NEAR_DATE | _DOUBTFUL)
     if subject.needs_qualifier and other_share == 1:
         reasons, is_match = reasons | _INCOMPLETE, False
     if namesake_count > MAX_MATCH_NAMESAKES:

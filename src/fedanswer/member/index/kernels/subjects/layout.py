@@ -2,7 +2,7 @@
 
 from fedanswer.common.protocol.query import MAX_SUBJECT_PARTS, MAX_SUBJECTS
 from fedanswer.common.protocol.replies import SPELLING_BYTES
-from fedanswer.member.index.kernels.names.layout import MAX_TEXT_LETTERS, NAME_DTYPE
+from fedanswer.member.index.kernels.names.layout import MAX_NAME_WORDS, MAX_TEXT_LETTERS, NAME_DTYPE
 from fedanswer.member.index.kernels.structs import define_struct
 
 MAX_CONDITION_TERMS = 1 << 12
@@ -17,6 +17,9 @@ MAX_PREFETCHED_MENTIONS = 64
 
 # What it means that a record has a condition. The last two are qualifiers.
 REQUIRED, EXCLUDED, BIRTH_DATE, ROUTING_NUMBER = range(4)
+# How a record ties a qualifier to a part of the subject.
+UNOWNED, DOUBTFUL, PLAIN = range(3)
+ANY_OWNER = 1 << 2 * MAX_SUBJECT_PARTS  # The subject has no part that such a qualifier belongs to.
 
 # The sentences of one passage in which a condition holds, as bytes of the document's record.
 HIT_DTYPE = define_struct(start="i4", stop="i4", score="i8", passage="i8")
@@ -26,7 +29,11 @@ CONDITION_DTYPE = define_struct(
     role="i8",
     check="i8",  # A `TextCheck`.
     part_bit="i8",  # In a reply.
-    number="i8",  # A qualifier's digits, or an account's last four, or ABSENT.
+    number="i8",  # The last nine digits of a qualifier or an account, or ABSENT.
+    qualifier_role="i8",  # BIRTH_DATE or ROUTING_NUMBER, even if it is excluded, or else REQUIRED.
+    owner_parts="i8",  # The bits of the parts that it qualifies, or ANY_OWNER.
+    word_count="i8",
+    word_hashes=("i8", MAX_NAME_WORDS),  # Of a name as it was typed, without titles.
     term_count="i8",
     letter_count="i8",
     passage_count="i8",  # A bound on the passages of the current segment that have a phrase.
@@ -35,6 +42,7 @@ CONDITION_DTYPE = define_struct(
     share="f8",  # Of people whom that occurrence fits by chance.
     reasons="i8",
     is_whole="i8",
+    ownership="i8",  # The greatest among the current record's qualifiers that contradict it.
     hit=HIT_DTYPE,
     name=NAME_DTYPE,
     # Alternative phrases, each of which ends with a zero term, and their indexes in the segment.
@@ -77,6 +85,9 @@ SUBJECT_DTYPE = define_struct(
     reasons="i8",  # Of every record.
     required_parts="i8",
     qualifier_parts="i8",
+    name_parts="i8",  # The bits of its required names, and of its required accounts.
+    account_parts="i8",
+    reads_qualifiers="i8",  # It has one, or excludes one.
     spelled_part="i8",  # The bit of its first name.
     # The shares of people that its names, its other parts and its qualifiers fit at best.
     name_share="f8",
@@ -93,7 +104,7 @@ SUBJECT_DTYPE = define_struct(
     removed_document="i8",
     best=RECORD_DTYPE,
     record=RECORD_DTYPE,  # The one that is being graded.
-    own_qualifiers="i8",  # Bit `role`: that record gives the subject a qualifier of that kind.
+    has_routing_number="i8",  # That record labels one, whoever owns it.
     # The search of the current segment.
     driver="i8",  # The condition whose postings give the candidates.
     serial="i8",  # It differs for each dictionary lookup of this thread.
@@ -106,6 +117,7 @@ SUBJECT_DTYPE = define_struct(
     person_marker="i8",  # Term indexes.
     mention_marker="i8",
     qualifier_marker="i8",
+    doubtful_marker="i8",
     filters=("i8", MAX_FILTERS),  # The addresses of bitmaps.
     filtered_words=("i8", FILTERED_WORD_COUNT),  # A part of their intersection.
     queue_length="i8",

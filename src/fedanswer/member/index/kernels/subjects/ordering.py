@@ -136,16 +136,14 @@ def _write_cell(results: Struct, batch: Array, column: int, record: Struct) -> N
 
 @subroutine
 def _count_records(workspace: Struct, document_count: int) -> int:
-    """Return the number of records of the subjects that have a cell."""
+    """Return the number of records of all subjects, whichever page they are on."""
     results, total = workspace.results, 0
     for index in range(document_count):
         count = 0
         for position in range(results.documents[index].start, results.documents[index].stop):
             record = results.records[workspace.heap[position].value]
-            if results.cells[record.subject] != ABSENT:  # A common name keeps one of its records.
-                count = max(
-                    count, 1 if record.key & IS_QUOTED else results.counts[2 * record.subject]
-                )
+            # A common name keeps only one of its records.
+            count = max(count, 1 if record.key & IS_QUOTED else results.counts[2 * record.subject])
         total += count
     return total
 

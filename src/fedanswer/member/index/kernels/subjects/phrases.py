@@ -31,6 +31,7 @@ from fedanswer.member.index.kernels.subjects.layout import (
     FILTERED_WORD_COUNT,
     MAX_FILTERS,
 )
+from fedanswer.member.index.kernels.subjects.pool import grade_candidates
 
 _POSTING_WORK = 4
 _PREFETCH_DISTANCE = 16  # Postings.
@@ -53,17 +54,30 @@ def _list_filters(subject: Struct, segment: Struct, terms: Array, start: int, st
 
 
 @subroutine
-def _queue_word(workspace: Struct, segment: Struct, word: int, bits: int, bounds: Bounds) -> bool:
+def _confirm_sample(workspace: Struct, segments: Array, segment: Struct) -> bool:
+    """Return whether a common name has enough records. A candidate may only have its words."""
+    subject = workspace.subject
+    if has_sample(subject):
+        grade_candidates(workspace, segments, segment)
+    return bool(subject.is_sampled and subject.min_key >= 0)
+
+
+@subroutine
+def _queue_word(
+    workspace: Struct, segments: Array, segment: Struct, word: int, bits: int, bounds: Bounds
+) -> bool:
     """Queue those of the passages `bits` that no mention covers. Return whether to continue."""
     subject = workspace.subject
     bits &= ~workspace.whole_mentions[word] if subject.has_whole_mentions else -1
     if queue_passages(subject, word, bits):
-        add_queued_passages(workspace, segment, bounds, True)
-    return bool(subject.remaining_work >= 0 and not has_sample(subject))
+        add_queued_passages(workspace, segment, bounds)
+    return bool(subject.remaining_work >= 0 and not _confirm_sample(workspace, segments, segment))
 
 
 @subroutine
-def _intersect_filters(workspace: Struct, segment: Struct, count: int, bounds: Bounds) -> None:
+def _intersect_filters(
+    workspace: Struct, segments: Array, segment: Struct, count: int, bounds: Bounds
+) -> None:
     """Queue the passages that are in all `count` filters."""
     subject, words = workspace.subject, get_pointer(workspace.subject.filtered_words, 0)
     subject.remaining_work -= _POSTING_WORK * segment.word_count
@@ -78,13 +92,21 @@ def _intersect_filters(workspace: Struct, segment: Struct, count: int, bounds: B
             indexes &= ~(-2 << min(size - start, 64) - 1)
             while indexes:
                 index, indexes = start + find_lowest_bit(indexes), indexes & indexes - 1
-                if not _queue_word(workspace, segment, first + index, words[index], bounds):
+                if not _queue_word(
+                    workspace, segments, segment, first + index, words[index], bounds
+                ):
                     return
 
 
 @subroutine
 def _filter_postings(
-    workspace: Struct, segment: Struct, rarest: int, second: int, count: int, bounds: Bounds
+    workspace: Struct,
+    segments: Array,
+    segment: Struct,
+    rarest: int,
+    second: int,
+    count: int,
+    bounds: Bounds,
 ) -> None:
     """Queue the passages of the term `rarest` that have `second`, and are in `count` filters."""
     subject, postings = workspace.subject, get_columns(segment).postings
@@ -108,12 +130,14 @@ def _filter_postings(
         while bits and number < count:
             bits &= cast_address(subject.filters[number], np.int64)[passage >> 6]
             number += 1
-        if bits and not _queue_word(workspace, segment, passage >> 6, bits, bounds):
+        if bits and not _queue_word(workspace, segments, segment, passage >> 6, bits, bounds):
             return
 
 
 @subroutine
-def _add_phrase(workspace: Struct, segment: Struct, start: int, stop: int, bounds: Bounds) -> None:
+def _add_phrase(
+    workspace: Struct, segments: Array, segment: Struct, start: int, stop: int, bounds: Bounds
+) -> None:
     """Add the passages that may have the driver's terms from `start` to `stop` in a row."""
     subject = workspace.subject
     terms, rarest, second = subject.conditions[subject.driver].terms, ABSENT, ABSENT
@@ -122,14 +146,14 @@ def _add_phrase(workspace: Struct, segment: Struct, start: int, stop: int, bound
         rarest, second = max(rarest, term), max(second, min(rarest, term))
     filter_count = _list_filters(subject, segment, terms, start, stop)
     if rarest < segment.frequent_term_count:
-        _intersect_filters(workspace, segment, filter_count, bounds)
+        _intersect_filters(workspace, segments, segment, filter_count, bounds)
     else:
-        _filter_postings(workspace, segment, rarest, second, filter_count, bounds)
-    add_queued_passages(workspace, segment, bounds, True)
+        _filter_postings(workspace, segments, segment, rarest, second, filter_count, bounds)
+    add_queued_passages(workspace, segment, bounds)
 
 
 @subroutine
-def add_phrases(workspace: Struct, segment: Struct) -> None:
+def add_phrases(workspace: Struct, segments: Array, segment: Struct) -> None:
     """Add the candidates of all phrases of the driver."""
     subject, start = workspace.subject, 0
     driver, bounds = (
@@ -138,6 +162,7 @@ def add_phrases(workspace: Struct, segment: Struct) -> None:
     )
     for stop in range(driver.term_count):
         if not driver.terms[stop].hash:
-            if start < stop and driver.terms[stop - 1].index != ABSENT and not has_sample(subject):
-                _add_phrase(workspace, segment, start, stop, bounds)
+            is_present = start < stop and driver.terms[stop - 1].index != ABSENT
+            if is_present and not _confirm_sample(workspace, segments, segment):
+                _add_phrase(workspace, segments, segment, start, stop, bounds)
             start = stop + 1

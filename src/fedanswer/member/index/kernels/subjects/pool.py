@@ -11,7 +11,7 @@ from fedanswer.member.index.kernels.subjects.grades import (
     is_competitive,
 )
 from fedanswer.member.index.kernels.subjects.heap import build_heap, pop_heap
-from fedanswer.member.index.kernels.subjects.qualifiers import QUALIFIER_MARKER
+from fedanswer.member.index.kernels.subjects.qualifiers import DOUBTFUL_MARKER, QUALIFIER_MARKER
 from fedanswer.member.index.kernels.subjects.records import MATCHED, REMOVED, grade_record
 
 
@@ -52,6 +52,7 @@ def grade_candidates(workspace: Struct, segments: Array, segment: Struct) -> Non
     subject.person_marker = find_term(segment, PERSON_MARKER)
     subject.mention_marker = find_term(segment, MENTION_MARKER)
     subject.qualifier_marker = find_term(segment, QUALIFIER_MARKER)
+    subject.doubtful_marker = find_term(segment, DOUBTFUL_MARKER)
     build_heap(heap, count)
     while count and subject.remaining_work >= 0:
         if not is_competitive(subject, heap[0].key):  # A weaker candidate may still be newer.

@@ -65,8 +65,8 @@ def _add_mention(workspace: Struct, segment: Struct, term: int, bounds: Bounds) 
             word, bits = passage >> 6, 1 << (passage & 63)
         covered[word] |= bits if is_whole else 0
         if queue_passages(subject, word, bits):
-            add_queued_passages(workspace, segment, bounds, False)
-    add_queued_passages(workspace, segment, bounds, False)
+            add_queued_passages(workspace, segment, bounds)
+    add_queued_passages(workspace, segment, bounds)
 
 
 @subroutine

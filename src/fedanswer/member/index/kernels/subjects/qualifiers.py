@@ -1,8 +1,9 @@
 """Indexes birth dates and routing numbers with their owners, and compares them with a subject's.
 
 A record often names several parties, and another party's qualifier is no conflict. A qualifier is
-a term that holds its digits, after QUALIFIER_MARKER. A birth date belongs to the last person whose
-mention precedes it. A routing number's term also holds the last four digits of its account.
+a term that holds its digits, after QUALIFIER_MARKER, or after DOUBTFUL_MARKER if the wording does
+not plainly give its owner. A birth date belongs to the last person whose mention precedes it. A
+routing number's term also holds the `encode_account` of its account.
 """
 
 from fedanswer.common.protocol.grades import Reason
@@ -11,16 +12,19 @@ from fedanswer.member.index.kernels.intrinsics import get_pointer
 from fedanswer.member.index.kernels.layout import ABSENT
 from fedanswer.member.index.kernels.names.mentions import DERIVED_TERM, PERSON_MARKER
 from fedanswer.member.index.kernels.structs import Array, Struct
-from fedanswer.member.index.kernels.subjects.layout import BIRTH_DATE, REQUIRED, ROUTING_NUMBER
+from fedanswer.member.index.kernels.subjects.layout import BIRTH_DATE, ROUTING_NUMBER
 from fedanswer.member.text import layout as value_kind
 
-QUALIFIER_MARKER = DERIVED_TERM + 3
+QUALIFIER_MARKER, DOUBTFUL_MARKER = DERIVED_TERM + 3, DERIVED_TERM + 4
+# The columns of `list_qualifiers`. An owner is a row of `markers` or of `values`, or ABSENT.
+QUALIFIER_COLUMNS = OFFSET, TERM, VALUE_ROW, OWNER_ROW = range(4)
 BIRTH_DATE_SHARE, BIRTH_YEAR_SHARE, ROUTING_NUMBER_SHARE = 1 / 23_000, 1 / 63, 1e-2
 NEAR_DATE_COUNT = 64  # Of which about 25 are valid dates.
 
 _NEAR_DATE_SHARE = 25 * BIRTH_DATE_SHARE
 _NEAR_DATE = Reason.NEAR_BIRTH_DATE.value
 _OWNER_SHIFT, _ROLE_SHIFT = 32, 48
+_LAST_FOUR_MASK, _CHECKSUM_SHIFT, _CHECKSUM_MODULUS = 0xFFFF, 18, 4093
 _NO_OWNER = 10_000
 _MAX_OWNER_DISTANCE = 200  # In bytes, of an account in another sentence.
 _MAX_FIELD_DISTANCE = 24
@@ -61,23 +65,32 @@ def get_near_date(date: int, index: int) -> int:
 
 
 @subroutine
-def is_own_account(subject: Struct, term: int) -> bool:
-    """Return whether the routing number `term` is of an account of `subject`, or that has none."""
-    has_account = False
+def encode_account(number: int) -> int:
+    """Return the last four digits of `number`, and above the role's bits a checksum of the rest."""
+    checksum = number // 10_000 % _CHECKSUM_MODULUS + 1 if number >= 10_000 else 0
+    return number % 10_000 | checksum << _CHECKSUM_SHIFT
+
+
+@subroutine
+def find_own_accounts(subject: Struct, term: int) -> int:
+    """Return the part bits of the accounts of `subject` that the routing number `term` is of."""
+    found, parts = term >> _OWNER_SHIFT & 0x7FFFFFFF, 0
     for number in range(subject.condition_count):
         condition = subject.conditions[number]
-        if condition.role == REQUIRED and condition.number != ABSENT:
-            if condition.number == term >> _OWNER_SHIFT & 0xFFFF:
-                return True
-            has_account = True
-    return not has_account
+        if condition.part_bit & subject.account_parts:
+            asked = encode_account(condition.number)
+            checksums = asked >> _CHECKSUM_SHIFT, found >> _CHECKSUM_SHIFT
+            is_compatible = checksums[0] == checksums[1] or not min(checksums)
+            if is_compatible and not (asked ^ found) & _LAST_FOUR_MASK:
+                parts |= condition.part_bit
+    return parts
 
 
 @subroutine
 def compare_qualifier(condition: Struct, term: int) -> tuple[float, int, bool]:
     """Return the share of people that `term` fits as well, or 1; reasons; and if it is equal."""
     asked, found = condition.number, term & (1 << _OWNER_SHIFT) - 1
-    if condition.role == ROUTING_NUMBER:
+    if get_role(term) == ROUTING_NUMBER:
         return ROUTING_NUMBER_SHARE if asked == found else 1.0, 0, True
     if asked // 10_000 == found // 10_000 and not (asked % 10_000 and found % 10_000):
         return BIRTH_YEAR_SHARE, 0, asked % 10_000 == 0
@@ -156,11 +169,12 @@ def list_qualifiers(
     markers: Array,
     output: Array,
 ) -> int:
-    """Fill rows of `output` with the offset and term of each qualifier, and return their count.
+    """Fill a row of `output` with the QUALIFIER_COLUMNS of each qualifier, and count them.
 
     `values` are those of `AnalyzedBatch`, and the other arguments are as for `find_mentions`.
     """
-    text, count, document, sentence, mention, last_person = get_pointer(source, 0), 0, 0, 0, 0, -1
+    text, last_person = get_pointer(source, 0), ABSENT
+    count = document = sentence = mention = 0
     for row in range(len(values)):
         start, number = values[row, _START], values[row, _NUMBER]
         while document_starts[document + 1] <= start:
@@ -171,29 +185,33 @@ def list_qualifiers(
             markers[mention, 0] < start or markers[mention, 1] != PERSON_MARKER
         ):
             if markers[mention, 1] == PERSON_MARKER:
-                last_person = markers[mention, 0]
+                last_person = mention
             mention += 1
         bounds = get_pointer(document_starts, document)
         if values[row, _KIND] == value_kind.BIRTH_DATE:
             # A form may have the date in the field before the name.
             following = markers[mention, 0] if mention < len(markers) else bounds[1]
-            is_first = last_person < bounds[0] and following < bounds[1]
-            if is_first and _is_field_gap(text, values[row, _END], following):
-                start = following + 1
+            person = last_person
+            if person == ABSENT or markers[person, 0] < bounds[0]:
+                person = ABSENT
+                if following < bounds[1] and _is_field_gap(text, values[row, _END], following):
+                    start, person = following + 1, mention
             for reading in (number, values[row, _OTHER_NUMBER]):
                 if reading > 0 and count < len(output):
-                    output[count, 0] = start
-                    output[count, 1], count = encode_qualifier(BIRTH_DATE, reading), count + 1
+                    output[count, OFFSET], output[count, VALUE_ROW] = start, row
+                    output[count, TERM] = encode_qualifier(BIRTH_DATE, reading)
+                    output[count, OWNER_ROW], count = person, count + 1
         elif values[row, _KIND] == value_kind.ROUTING_NUMBER and 0 <= number < 10**9:
             owner = _find_owner(text, values, row, get_pointer(sentence_starts, sentence), bounds)
             while _are_listed(text, values, owner - 1, bounds):
                 owner -= 1
             has_next = True
             while has_next and count < len(output):
-                digits = read_digits(text, values[owner, _START], values[owner, _END])[0] % 10_000
-                digits = (_NO_OWNER if owner == ABSENT else digits) << _OWNER_SHIFT
-                output[count, 0] = start
-                output[count, 1] = encode_qualifier(ROUTING_NUMBER, digits | number)
+                digits = read_digits(text, values[owner, _START], values[owner, _END])[0]
+                digits = (_NO_OWNER if owner == ABSENT else encode_account(digits)) << _OWNER_SHIFT
+                output[count, OFFSET], output[count, VALUE_ROW] = start, row
+                output[count, TERM] = encode_qualifier(ROUTING_NUMBER, digits | number)
+                output[count, OWNER_ROW] = owner
                 has_next, owner, count = (
                     _are_listed(text, values, owner, bounds),
                     owner + 1,

@@ -13,7 +13,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_columns,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
-from fedanswer.member.index.kernels.names.layout import LOOSE, NO_MATCH, UNCONFIRMED
+from fedanswer.member.index.kernels.names.layout import NO_MATCH, UNCONFIRMED
 from fedanswer.member.index.kernels.names.people import has_person
 from fedanswer.member.index.kernels.names.words import split_words
 from fedanswer.member.index.kernels.structs import Array, Struct
@@ -24,19 +24,24 @@ from fedanswer.member.index.kernels.subjects.conditions import (
     NO_CHECK,
     PREFIX_CHECK,
 )
+from fedanswer.member.index.kernels.subjects.exclusions import is_excluded_mention
 from fedanswer.member.index.kernels.subjects.grades import compute_recency, compute_strength
 from fedanswer.member.index.kernels.subjects.layout import (
+    ANY_OWNER,
     BIRTH_DATE,
+    DOUBTFUL,
     EXCLUDED,
+    PLAIN,
     REQUIRED,
     ROUTING_NUMBER,
+    UNOWNED,
 )
 from fedanswer.member.index.kernels.subjects.mentions import grade_mention, match_text
 from fedanswer.member.index.kernels.subjects.qualifiers import (
     ROUTING_NUMBER_SHARE,
     compare_qualifier,
+    find_own_accounts,
     get_role,
-    is_own_account,
 )
 from fedanswer.member.index.kernels.texts import load_record
 from fedanswer.member.text.checks import (
@@ -50,8 +55,8 @@ from fedanswer.member.text.checks import (
 # What `grade_record` finds. Only an exclusion or a conflicting qualifier makes a record REMOVED.
 UNMATCHED, REMOVED, MATCHED = range(3)
 
-_VARIANT, _PARTIAL = Reason.VARIANT_SPELLING.value, Reason.PARTIAL_IDENTIFIER.value
-_HAS_ROUTING_NUMBER = 1 << ROUTING_NUMBER + 1  # In `own_qualifiers`, whoever owns it.
+_DOUBTFUL, _PARTIAL = Reason.DOUBTFUL_QUALIFIER.value, Reason.PARTIAL_IDENTIFIER.value
+_NEAR_DATE = Reason.NEAR_BIRTH_DATE.value
 _PASSAGE_WORK, _TOKEN_WORK, _DECOMPRESSION_WORK, _SENTENCE_WORK = 500, 3, 20_000, 1500
 
 
@@ -102,8 +107,7 @@ def _offer_mention(workspace: Struct, condition: Struct, source: Array, sentence
     subject, text, mention = workspace.subject, workspace.aligner.text, workspace.aligner.best
     first, last = text.words[mention.start], text.words[mention.stop - 1]
     condition.is_whole |= mention.is_whole
-    # A name excludes only in its own spelling, since a variant may be the subject itself.
-    if condition.role == EXCLUDED and (mention.cost >= LOOSE or mention.reasons & _VARIANT):
+    if condition.role == EXCLUDED and not is_excluded_mention(subject, condition, text, mention):
         return False
     first_sentence = min(sentence + first.sentence, workspace.passage.sentence_count - 1)
     score = _score_sentence(workspace, condition, first_sentence)
@@ -142,7 +146,8 @@ def _match_mentions(workspace: Struct, segments: Array, segment: Struct, number:
             sentence += 1
         if grade_mention(workspace, condition.name, segments, segment, term):
             source = get_columns(segment).mention_texts
-            workspace.is_owner[position] |= _offer_mention(workspace, condition, source, sentence)
+            if _offer_mention(workspace, condition, source, sentence):
+                workspace.owner_parts[position] |= condition.part_bit
 
 
 @subroutine
@@ -210,8 +215,9 @@ def _offer_phrase(
 ) -> None:
     """Keep the phrase at token `position` if it passes its check and is the condition's best."""
     if condition.check == NAME_CHECK:
-        if not condition.is_whole and condition.cost:
-            workspace.is_owner[position] |= _check_sentence(workspace, segment, condition, sentence)
+        is_open = not condition.is_whole and condition.cost
+        if is_open and _check_sentence(workspace, segment, condition, sentence):
+            workspace.owner_parts[position] |= condition.part_bit
         return
     score = _score_sentence(workspace, condition, sentence)
     is_untyped = condition.check == ADDRESS_CHECK and _has_field_term(
@@ -264,37 +270,44 @@ def _match_phrases(workspace: Struct, segment: Struct, condition: Struct) -> Non
 
 
 @subroutine
-def _offer_qualifier(workspace: Struct, term: int, sentence: int) -> None:
+def _offer_qualifier(
+    workspace: Struct, term: int, sentence: int, owner_parts: int, is_plain: bool
+) -> None:
+    """Compare the qualifier `term`, which the record gives `owner_parts`, with those asked."""
     subject = workspace.subject
-    subject.own_qualifiers |= 1 << get_role(term)
     for number in range(subject.condition_count):
         condition = subject.conditions[number]
-        if condition.role == get_role(term):
-            share, reasons, is_equal = compare_qualifier(condition, term)
-            if share < condition.share:
-                condition.cost, condition.share = 0, share
-                condition.reasons, condition.is_whole = reasons, is_equal
-                _set_hit(workspace, condition, sentence, sentence, 0)
+        is_owned = condition.owner_parts & (owner_parts | ANY_OWNER)
+        if condition.qualifier_role != get_role(term) or not is_owned:
+            continue
+        share, reasons, is_equal = compare_qualifier(condition, term)
+        is_contradiction = is_equal if condition.role == EXCLUDED else share == 1
+        if is_contradiction:
+            is_certain = is_plain and condition.owner_parts != ANY_OWNER
+            condition.ownership = max(condition.ownership, PLAIN if is_certain else DOUBTFUL)
+        elif condition.role != EXCLUDED and share < condition.share:
+            condition.cost, condition.share = 0, share
+            condition.reasons, condition.is_whole = reasons, is_equal
+            _set_hit(workspace, condition, sentence, sentence, 0)
 
 
 @subroutine
-def _match_qualifiers(workspace: Struct, segment: Struct, is_owner: bool) -> bool:
-    """`is_owner` and the result tell whether the subject is the last person before and after."""
+def _match_qualifiers(workspace: Struct, segment: Struct, name_parts: int) -> int:
+    """`name_parts` and the result are the bits of the last person before and after the passage."""
     subject, passage, marker = workspace.subject, workspace.passage, ABSENT - 1
     for sentence in range(passage.sentence_count):
         for position in range(passage.token_offsets[sentence], passage.token_offsets[sentence + 1]):
-            if workspace.is_owner[position] or marker == subject.person_marker:
-                is_owner = workspace.is_owner[position] != 0
-            elif marker == subject.qualifier_marker:
+            is_plain = marker == subject.qualifier_marker
+            if workspace.owner_parts[position] or marker == subject.person_marker:
+                name_parts = int(workspace.owner_parts[position])
+            elif is_plain or marker == subject.doubtful_marker:
                 term = int(np.int64(get_columns(segment).term_hashes[passage.tokens[position]]))
-                is_own = is_owner or not subject.name_count
-                if get_role(term) == ROUTING_NUMBER:
-                    subject.own_qualifiers |= _HAS_ROUTING_NUMBER
-                    is_own = is_own_account(subject, term)
-                if is_own:
-                    _offer_qualifier(workspace, term, sentence)
+                is_date = get_role(term) == BIRTH_DATE
+                subject.has_routing_number |= not is_date
+                owner_parts = name_parts if is_date else find_own_accounts(subject, term)
+                _offer_qualifier(workspace, term, sentence, owner_parts, is_plain)
             marker = passage.tokens[position]
-    return is_owner
+    return name_parts
 
 
 @subroutine
@@ -305,13 +318,13 @@ def _match_passage(workspace: Struct, segments: Array, segment: Struct, index: i
     subject.remaining_work -= _PASSAGE_WORK + _TOKEN_WORK * token_count * (
         1 + subject.condition_count
     )
-    for position in range(token_count if subject.qualifier_parts else 0):
-        workspace.is_owner[position] = False
+    for position in range(token_count if subject.reads_qualifiers else 0):
+        workspace.owner_parts[position] = 0
     for number in range(subject.condition_count):
         condition = subject.conditions[number]
         if condition.check == NAME_CHECK:
             _match_mentions(workspace, segments, segment, number)
-        if condition.role != BIRTH_DATE and not condition.is_whole:
+        if condition.qualifier_role != BIRTH_DATE and not condition.is_whole:
             _match_phrases(workspace, segment, condition)
     first = subject.conditions[find_lowest_bit(subject.required_parts)]
     if first.cost < NO_MATCH and first.hit.passage == record.passage:
@@ -322,7 +335,7 @@ def _match_passage(workspace: Struct, segments: Array, segment: Struct, index: i
 def _find_first_passage(workspace: Struct, segment: Struct, index: int) -> int:
     """Only a birth date needs the order of the text. Otherwise any fixed start will do."""
     following, offset = get_columns(segment).next_passages, -1
-    if not workspace.subject.qualifier_parts:
+    if not workspace.subject.reads_qualifiers:
         first, other = index, following[index]
         while other != index:
             first, other = min(first, other), following[other]
@@ -336,14 +349,34 @@ def _find_first_passage(workspace: Struct, segment: Struct, index: int) -> int:
 
 
 @subroutine
+def _find_contradiction(subject: Struct) -> int:
+    """Return the greatest `ownership` of the contradictions that no alternative resolves.
+
+    Qualifiers of one part are alternatives, as the two readings of 02/11/1984 are.
+    """
+    ownership = UNOWNED
+    for number in range(subject.condition_count):
+        condition = subject.conditions[number]
+        is_open = condition.ownership > ownership
+        for index in range(subject.condition_count if is_open else 0):
+            other = subject.conditions[index]
+            is_alternative = other.role == condition.role != EXCLUDED
+            is_alternative &= other.owner_parts == condition.owner_parts
+            is_open &= not (is_alternative and other.share < 1)
+        ownership = condition.ownership if is_open else ownership
+    return ownership
+
+
+@subroutine
 def _combine_conditions(subject: Struct, recency: int) -> int:
     """Complete `subject.record` from the conditions' hits, and return what `grade_record` does."""
     record, name_share, birth_share, routing_share = subject.record, 1.0, 1.0, 1.0
-    record.parts = record.hit_count = cost = reasons = birth_reasons = conflicts = agreements = 0
+    record.parts = record.hit_count = cost = reasons = near_parts = equal_parts = 0
+    is_excluded = False
     for number in range(subject.condition_count):
         condition = subject.conditions[number]
         is_found, role = condition.cost < NO_MATCH, condition.role
-        if role == ROUTING_NUMBER and is_found and not subject.own_qualifiers & _HAS_ROUTING_NUMBER:
+        if role == ROUTING_NUMBER and is_found and not subject.has_routing_number:
             condition.share, condition.is_whole = ROUTING_NUMBER_SHARE, True  # It has no label.
         if role == REQUIRED:
             if not is_found:
@@ -351,15 +384,14 @@ def _combine_conditions(subject: Struct, recency: int) -> int:
             cost, name_share = max(cost, condition.cost), name_share * condition.share
             reasons |= condition.reasons
         elif role == EXCLUDED or condition.share == 1:
-            conflicts |= (
-                is_found << role if role == EXCLUDED else subject.own_qualifiers & 1 << role
-            )
+            is_excluded |= is_found and role == EXCLUDED
             continue
         elif role == ROUTING_NUMBER:
             routing_share = condition.share
-        elif condition.share < birth_share:
-            birth_share, birth_reasons = condition.share, condition.reasons
-        agreements |= 1 << role
+        else:
+            birth_share = min(birth_share, condition.share)
+            near_parts |= condition.owner_parts if condition.reasons else 0
+            equal_parts |= condition.owner_parts if condition.is_whole else 0
         record.parts |= condition.part_bit if role == REQUIRED or condition.is_whole else 0
         if not record.hit_count:
             record.passage = condition.hit.passage
@@ -367,16 +399,14 @@ def _combine_conditions(subject: Struct, recency: int) -> int:
         record.hits[2 * record.hit_count] = condition.hit.start
         record.hits[2 * record.hit_count + 1] = condition.hit.stop
         record.hit_count += 1
+    ownership = _find_contradiction(subject)
+    reasons |= _NEAR_DATE if near_parts & ~equal_parts else 0
+    reasons |= _DOUBTFUL if ownership == DOUBTFUL else 0
     strength, record.reasons = compute_strength(
-        subject,
-        cost,
-        name_share,
-        birth_share * routing_share,
-        record.parts,
-        reasons | birth_reasons,
+        subject, cost, name_share, birth_share * routing_share, record.parts, reasons
     )
     record.key = strength | recency
-    return REMOVED if conflicts & ~agreements else MATCHED
+    return REMOVED if is_excluded or ownership == PLAIN else MATCHED
 
 
 @subroutine
@@ -384,20 +414,21 @@ def grade_record(workspace: Struct, segments: Array, segment: Struct, index: int
     """Fill `subject.record` for the document of passage `index`. Return whether it is MATCHED."""
     subject, record, columns = workspace.subject, workspace.subject.record, get_columns(segment)
     record.document = segment.location | columns.passage_documents[index]
-    record.score = record.spelling[0] = subject.own_qualifiers = 0
+    record.score = record.spelling[0] = subject.has_routing_number = 0
     subject.loaded_document = ABSENT
     for number in range(subject.condition_count):
         condition = subject.conditions[number]
         condition.cost, condition.share, condition.reasons, condition.is_whole = NO_MATCH, 1.0, 0, 0
+        condition.ownership = UNOWNED
     first = passage = _find_first_passage(workspace, segment, index)
-    is_owner = is_finished = False
+    owner_parts, is_finished = 0, False
     while not is_finished:
         # A single condition can hold only in the passages that are candidates.
         is_candidate = workspace.candidates[passage >> 6] >> (passage & 63) & 1
         if is_candidate or subject.condition_count > 1 or not subject.has_all_mentions:
             _match_passage(workspace, segments, segment, passage)
-        if subject.qualifier_parts:
-            is_owner = _match_qualifiers(workspace, segment, is_owner)
+        if subject.reads_qualifiers:
+            owner_parts = _match_qualifiers(workspace, segment, owner_parts)
         passage = columns.next_passages[passage]
         is_finished = passage == first
     return _combine_conditions(subject, compute_recency(segment, index))

@@ -49,7 +49,7 @@ def _search_segment(workspace: Struct, segments: Array, segment: Struct) -> None
     if subject.conditions[subject.driver].check == NAME_CHECK:
         add_mentions(workspace, segments, segment, subject.conditions[subject.driver].name)
     subject.has_all_mentions = True
-    add_phrases(workspace, segment)
+    add_phrases(workspace, segments, segment)
     grade_candidates(workspace, segments, segment)
 
 
