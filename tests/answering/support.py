@@ -1,9 +1,12 @@
 """Answers composed from the replies of real indexes."""
 
+from datetime import UTC, date, datetime, time
+
 from benchmarks.quality.in_process import search_silos
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.answers.expansion import expand_answer
 from tests.answers.replies import get_chain, save_findings
+from tests.query.support import parse_text
 
 ROUTINE_NOTE = "The member updated a mailing address at the branch."
 
@@ -38,3 +41,12 @@ def get_grades(answer):
 
 def get_matching_silos(answer):
     return {silo for silo, grade in get_grades(answer).items() if grade == "match"}
+
+
+def grade_record(record, question, day=date(2025, 6, 15), population=None):
+    """Return "match", "possible" or None for a silo whose only relevant record is `record`."""
+    created_at = datetime.combine(day, time(12), UTC)
+    documents = [Document("routine", ROUTINE_NOTE), Document("1", record, created_at=created_at)]
+    query = parse_text(question) if isinstance(question, str) else question
+    (batch,) = search_silos([documents], [query], population=population).batches
+    return get_grades(compose_answers(batch)[0]).get(0)

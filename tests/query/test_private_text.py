@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedanswer import Query, parse_question
+from fedanswer import Query, Subject, parse_question
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.member.client.arguments import create_ask, prepare_ask
@@ -91,3 +91,11 @@ def test_pasted_record_is_not_sent_with_a_request_for_another_subject(question):
     assert [subject.label for subject in ask.query.subjects] == ["61720394"]
     assert "9035" not in ask.query.question
     assert "brisk" not in ask.query.pattern
+
+
+@pytest.mark.parametrize("value", ["SSN 219-09-9999", "card 4539 1488 0343 6467"])
+def test_masked_value_that_an_edit_removes_is_not_saved(value):
+    query = parse_question(f"Lena Marchetti, {value}")
+    assert value[-9:] in create_ask(query).query.question
+    edited = replace(query, subjects=[Subject(name="Lena Marchetti")])
+    assert value[-9:] not in repr(create_ask(edited))

@@ -473,3 +473,16 @@ async def test_backlog_is_served_oldest_first_until_a_batch_expires(
         search.released.set()
     await asyncio.gather(*replies)
     assert order == expected_order
+
+
+async def test_blocked_members_query_is_not_searched(harness):
+    run_search, activity = harness.collection.run_search, []
+
+    def record_activity(search, deadline):
+        activity.extend(search.get_field("is_active").tolist())
+        run_search(search, deadline)
+
+    harness.collection.run_search = record_activity
+    harness.gate.blocked_members = frozenset([ALICE.partition("/")[0]])
+    reply = await harness.ask(HIT)
+    assert (activity, reply["outcomes"].tolist()) == ([0], [Outcome.BLOCKED])

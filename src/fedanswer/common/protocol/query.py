@@ -1,6 +1,7 @@
 """The typed query: what the asker sees and corrects, and what the enclave validates."""
 
 import re
+import unicodedata
 from collections.abc import Sequence
 from datetime import date
 from typing import Literal, NoReturn
@@ -13,9 +14,14 @@ from fedanswer.common.errors import RefusalError
 MAX_SUBJECTS = 64
 MAX_SUBJECT_PARTS = 8
 MAX_PART_LENGTH = 512
+# Bounds the time that a silo takes to read a query: the UTF-8 of all values after compatibility
+# characters are expanded, plus PART_OVERHEAD_BYTES for each.
+MAX_VALUE_BYTES, PART_OVERHEAD_BYTES = 36_000, 32
 MAX_PATTERN_TERMS = 32
 MAX_TERM_LENGTH = 64
 MAX_QUESTION_LENGTH = 30_000
+MAX_NOTICES = 3000
+MAX_NOTICE_LENGTH = 4 * MAX_QUESTION_LENGTH  # Of the texts of all notices together.
 MAX_PAGE = 10
 MAX_TIMESTAMP_S = 2**32 - 1
 
@@ -146,13 +152,24 @@ def _refuse_query(message: str, code: str = "invalid_question") -> NoReturn:
     raise RefusalError(code, message)
 
 
-def validate_query(query: Query) -> None:
-    """Raise RefusalError unless `query` is searchable and within the limits."""
-    terms = query.pattern.split()
-    words = [*terms, *(query.cues or ())]
+def validate_sizes(query: Query) -> None:
+    """Raise RefusalError if the text that accompanies `query` is beyond the limits."""
     if len(query.question) > MAX_QUESTION_LENGTH:
         message = f"The question has more than {MAX_QUESTION_LENGTH} characters"
         _refuse_query(message, "question_too_long")
+    notices = query.not_searched
+    if len(notices) > MAX_NOTICES or sum(len(each.text) for each in notices) > MAX_NOTICE_LENGTH:
+        limits = f"{MAX_NOTICES} items or {MAX_NOTICE_LENGTH} characters"
+        _refuse_query(f"not_searched has more than {limits}", "question_too_long")
+    if len(query.negated_terms) > MAX_PATTERN_TERMS:
+        _refuse_query(f"negated_terms has more than {MAX_PATTERN_TERMS} items")
+
+
+def validate_query(query: Query) -> None:
+    """Raise RefusalError unless `query` is searchable and within the limits."""
+    validate_sizes(query)
+    terms = query.pattern.split()
+    words = [*terms, *(query.cues or ())]
     if len(query.subjects) > MAX_SUBJECTS:
         message = f"The query has {len(query.subjects)} subjects; the limit is {MAX_SUBJECTS}"
         _refuse_query(message, "too_many_identifiers")
@@ -170,6 +187,7 @@ def validate_query(query: Query) -> None:
         _refuse_query("negated_terms holds a word that is not in the pattern")
     if query.since and query.until and query.since > query.until:
         _refuse_query(f"The first date, {query.since}, is after the last date, {query.until}")
+    size = 0
     for number, subject in enumerate(query.subjects, 1):
         parts, exclusions = subject.list_parts(), subject.list_exclusions()
         if all(part.kind in QUALIFIER_KINDS for part in parts):
@@ -179,3 +197,8 @@ def validate_query(query: Query) -> None:
         values = [part.value for part in parts + exclusions]
         if not all(map(str.strip, values)) or max(map(len, values)) > MAX_PART_LENGTH:
             _refuse_query(f"A value of subject {number} is not 1 to {MAX_PART_LENGTH} characters")
+        expanded = unicodedata.normalize("NFKC", "".join(values))
+        size += len(expanded.encode(errors="replace")) + PART_OVERHEAD_BYTES * len(values)
+        if size > MAX_VALUE_BYTES:
+            message = f"The values of subjects 1 to {number} have more than {MAX_VALUE_BYTES} bytes"
+            _refuse_query(message, "too_many_identifiers")

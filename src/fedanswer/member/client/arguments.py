@@ -36,6 +36,16 @@ def estimate_cost(question: object) -> int:
     return 1 + (len(question) // CHARACTERS_PER_COST_UNIT if isinstance(question, str) else 0)
 
 
+def measure_question(question: object) -> int:
+    """Return the length of `question`, or 0 if it is so invalid that it is refused at once."""
+    if not isinstance(question, Query):
+        return len(question) if isinstance(question, str) else 0
+    try:
+        return len(encode_message(question))
+    except (TypeError, UnicodeError, OverflowError):
+        return 0
+
+
 def create_ask(question: str | Query, **options: Any) -> Ask:
     """Return exactly what is sent for `question`: `prepare_ask` without the private text."""
     from fedanswer.member.query import redact_query

@@ -34,6 +34,7 @@ from fedanswer.member.client.arguments import (
     create_ask,
     estimate_cost,
     load_parser,
+    measure_question,
     validate_argument,
 )
 from fedanswer.member.client.calls import Call
@@ -141,8 +142,7 @@ class AsyncClient:
         call.cost = estimate_cost(question)
         load_parser()
         ask: Ask | None = None
-        text = question.question if isinstance(question, Query) else question
-        if isinstance(text, str) and len(text) > MAX_INLINE_PARSE_LENGTH:
+        if measure_question(question) > MAX_INLINE_PARSE_LENGTH:
             async with self._parser_lock:  # More threads would take the GIL from the event loop.
                 ask = await asyncio.to_thread(create_operation)
         try:

@@ -1,5 +1,6 @@
 """Derives the terms of a batch's parts, in Python for those that no kernel can read."""
 
+import time
 from array import array
 
 from fedanswer.common.protocol.query import NAME_KINDS, Part
@@ -20,11 +21,12 @@ def encode_lookups(search: Search) -> "list[array[int]]":
     lookups = []
     for index, masked_lookup in search.get_field("unread_parts")[:count].tolist() if count else ():
         part = search.decode_part(index)
-        phrases, check, argument = (
-            _create_name_lookup(part.value)
-            if part.kind in NAME_KINDS
-            else create_lookup(part, masked_lookup)
-        )
+        if time.monotonic() > search.deadline:  # The kernel then truncates the query.
+            phrases, check, argument = Lookup([])
+        elif part.kind in NAME_KINDS:
+            phrases, check, argument = _create_name_lookup(part.value)
+        else:
+            phrases, check, argument = create_lookup(part, masked_lookup)
         terms = [term for phrase in phrases for term in (*phrase, 0)]
         lookup = array(
             "Q", (check, len(terms), 8 * (HEADER_SIZE + len(terms)), len(argument), *terms)
@@ -39,12 +41,14 @@ def _create_name_lookup(value: str) -> Lookup:
     text = normalize_text(value)
     if EXACT_SCRIPT.search(text):
         joined = "".join(text.split())
-        forms = sorted({text, *(f"{joined[:size]} {joined[size:]}" for size in range(4))})
+        sizes = range(4 if len(joined) <= MAX_NAME_WORDS else 1)  # Of a family name.
+        forms = sorted({text, *(f"{joined[:size]} {joined[size:]}" for size in sizes)})
         phrases = [item for form in forms for item in create_lookup(Part("phrase", form)).phrases]
         return Lookup(phrases, TextCheck.SPELLING, joined.encode())
     words = [
-        word if chunk.isalpha() or list_word_terms(chunk) else ""  # A long number has no words.
+        word if has_words else ""
         for chunk in text.split()
+        for has_words in [chunk.isalpha() or list_word_terms(chunk)]  # A long number has none.
         for word in WORD.findall(chunk)
         if get_spelling_key(word)
     ]

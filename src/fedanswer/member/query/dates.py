@@ -47,18 +47,23 @@ _PERIOD = rf"""(?:\0+|{_YEAR}-\d\d-\d\d|\d\d?/\d\d?/\d{{2,4}}
     | (?:(?:the|this|last)\ |(?<=since\ ))(?:{"|".join(_SEASONS)})(?:\ (?:of\ )?{_YEAR})?
     )(?![/.,:]?\w)"""
 _EXPRESSION = rf"""(?aix)(?<![\w$#/.-])(?:
-      (?:(?:between|from|in|during)\ )?(?P<first>{_PERIOD})
-      (?:\ (?:and|or|to|through|thru|until)\ |\ ?-\ ?)(?P<last>{_PERIOD})
+      (?:(?:between|from|in|during|for|since)\ )?(?P<first>{_PERIOD})
+      (?:\ (?:and|or|to|through|thru|until|till|up\ to)\ |\ ?-\ ?)
+      (?:(?P<last>{_PERIOD})|(?P<now>now|(?:the\ )?present|date)\b)
     | (?:(?:in|within|over|during|from|for)\ )?
       (?:(?:the\ )?(?:past|previous)|the\ last|last(?=\ {_COUNT}))
       \ (?:(?P<count>{_COUNT})\ ?)?(?P<unit>{_UNIT}|(?<=\d)[dh]\b)
     | (?P<ytd>ytd|year[ -]to[ -]date
         |since\ (?:the\ )?new\ year(?:'?s(?:\ day)?)?(?!'|\ \d|\ eve))\b
-    | (?:(?:(?P<since>on\ or\ after|since|starting)|(?P<after>after|(?:newer|later)\ than)
-          | (?P<until>on\ or\ before|until|till|through|thru|up\ to)
+    | (?:(?:(?P<since>[io]n\ or\ after|since|(?:starting|beginning)(?:\ (?:in|on|from))?
+              |(?:going|dating)\ back\ to|as\ far\ back\ as|no\ earlier\ than)
+          | (?P<after>after|(?:newer|later)\ than)
+          | (?P<until>[io]n\ or\ before|(?:up\ )?(?:until|till|through|thru)|up\ to|no\ later\ than)
           | (?P<before>before|prior\ to|(?:older|earlier)\ than|more\ than(?=.+\ ago))
           | (?P<on>on|dated)|(?P<from>from)|in|during|over(?=\ the)|for)\ )?
-      (?P<period>{_PERIOD})(?P<open>\ (?:onwards?|forward|or\ later|to\ (?:date|now|present)))?
+      (?P<period>{_PERIOD})
+      (?:(?P<open>\ (?:onwards?|forward|on|(?:or|and)\ (?:later|after|newer)))(?=\W*$|[,;)])
+        | (?P<earlier>\ (?:or|and)\ (?:earlier|before|prior|older))(?=\W*$|[,;)]))?
     | (?:since|before|after|until|(?:in|over)\ the\ (?:last|past)|(?:over|during)(?=\ the\ h))
       \ (?:\w+\ ){{0,2}}?(?:christmas|thanksgiving|easter|holidays|days|weeks|months|years)\b
     )"""
@@ -68,6 +73,19 @@ _EVENT_WORDS = parse_words(
     inactive customer client died deceased"""
 )
 _SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity appeared")
+# A sentence of only these words and a date restricts the request: "Only records since March."
+_RESTRICTING_WORDS = _SEARCH_WORDS | parse_words(
+    "only just please pls limit restrict search look check to at the this dated thanks"
+)
+_BOUND_GROUPS = ("since", "after", "until", "before", "unit", "open", "earlier", "now", "ytd")
+_BIRTH_LABEL = re.compile(
+    r"(?i)(?:birth\w*|born|dob|yob|\bd\W?o\W?b|\bb)\W*(?:(?:is|was|on|in|of)\W+)*$"
+)
+# After a date, these make it a range or a timestamp.
+_APPROXIMATION = re.compile(
+    r"(?i)(?: ?- ?| to )(?:(?:19|20)\d\d|\d\d)\b(?![-/ ]?\d)|'?s\b|-?ish\b| \d\d?:\d\d"
+    r"| (?:or|and) (?:so|earlier|later|before|after|thereabouts)\b"
+)
 _FACTUAL_WORDS = parse_words("who what which when where why how i my")
 _TRIGGERS = _UNIT_WORDS.union(MONTHS, _SEASONS, _NAMED_DAYS)
 _TRIGGERS |= {"easter", "holidays", *(f"mid{month}" for month in MONTHS)}
@@ -76,11 +94,11 @@ _FIRST_RECORD_YEAR = "2009"
 
 def find_dates(question: Question, values: list[Value], today: date | None) -> Iterator[Span]:
     """Yield the dates. Without `today`, none has `bounds`."""
-    text = question.text
+    text = question.text.replace("\0", " ")
     for value in values:
-        if readings := _read_birth_date(text, value):
+        if readings := _read_birth_date(question, value):
             yield question.create_span(value.start, value.end, "birth_date", *readings)
-        if readings or value.kind == "date":
+        if readings or "date" in value.kind:
             mark = ";" if readings else "\0"
             text = text[: value.start] + mark * (value.end - value.start) + text[value.end :]
     for match in _find_expressions(question, text):
@@ -88,13 +106,24 @@ def find_dates(question: Question, values: list[Value], today: date | None) -> I
         if _is_date(span, match):
             if today and match.lastgroup and _is_filter(question, span, match):
                 span.bounds = _compute_bounds(question.text, match, today)
+                span.has_operator = any(match.group(*_BOUND_GROUPS))
             yield span
 
 
-def _read_birth_date(text: str, value: Value) -> Sequence[str]:
-    """Read a labelled birth date or year, or a whole date that is too old for a record."""
-    is_labelled = "birth_date" in value.labels or text.endswith((" b. ", "(b. "), 0, value.start)
+def _read_birth_date(question: Question, value: Value) -> Sequence[str]:
+    """Read an exact, labelled birth date or year, or a bare date that is too old for a record."""
+    text = question.text
     year = re.fullmatch(r"(?:\d\d?/)?(19\d\d|200\d)", text[value.start : value.end])
+    if not (year or "date" in value.kind) or _APPROXIMATION.match(text, value.end):
+        return []
+    before = question.create_span(value.start, value.end, "date").before[:1]
+    is_labelled = "birth_date" in value.labels or text.endswith((" b. ", "(b. "), 0, value.start)
+    # Another word says what else the date is: "born before 1990", "opened 03/22/2005".
+    words = [token.word for token in before if token.word.word_class not in ("rare", "number")]
+    is_described = any(not w.may_be_name and (w.is_english or not w.is_capitalized) for w in words)
+    is_described &= not any(t.key in ("and", "or") for t in before) or not is_labelled
+    if is_described and not _BIRTH_LABEL.search(text, max(value.start - 30, 0), value.start):
+        return []
     if value.kind == "birth_date" or (year and is_labelled and value.kind == "identifier"):
         return [year[1]] if year else value.readings
     return [day for day in value.readings if value.kind == "date" and day < _FIRST_RECORD_YEAR]
@@ -105,7 +134,7 @@ def _find_expressions(question: Question, text: str) -> Iterator[re.Match[str]]:
     for tokens in question.sentences:
         numbers = [t.index for t in tokens if t.word.word_class == "number" and len(t.key) < 10]
         if indexes := numbers + [token.index for token in tokens if token.key in _TRIGGERS]:
-            first, last = tokens[max(0, min(indexes) - 6)], tokens[: max(indexes) + 4][-1]
+            first, last = tokens[max(0, min(indexes) - 6)], tokens[: max(indexes) + 5][-1]
             yield from re.compile(_EXPRESSION).finditer(text, first.start, last.end)
 
 
@@ -116,6 +145,8 @@ def _is_date(span: Span, match: re.Match[str]) -> bool:
         return False
     words = [token.word for token in span.after[:1] if token.gap == " " and text[-1].isalpha()]
     is_name = any(word.is_capitalized and word.word_class in ("name", "rare") for word in words)
+    if (match["period"] or "").lower() in MONTHS and not any(match.group(*_BOUND_GROUPS)):
+        is_name |= any(w.is_capitalized and w.is_content and not w.is_given_name for w in words)
     is_name |= span.tokens[-1].key in _SEASONS and any(word.is_content for word in words)
     return not is_name and span.get_key_before() not in ("ending", "ends")
 
@@ -125,8 +156,8 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     first, before = span.tokens[0], [token.key for token in span.before]
     others = [token.word for token in span.before + span.after]
     keys = {word.key for word in others}
-    is_bound = any(match.group("since", "after", "until", "before", "unit", "open"))
-    is_bare = match["period"] == match[0] and re.search(rf"\0|\b{_DAY}|^19|^200", match[0])
+    is_bound = any(match.group(*_BOUND_GROUPS))
+    is_bare = match["period"] == match[0] and re.search(rf"\0|\b{_DAY}|^{_YEAR}$", match[0])
     is_event = is_bare or (match["first"] or "").lower() in WEEKDAYS  # "Monday to Friday" recurs.
     if not is_event and _SEARCH_WORDS.isdisjoint(before):
         # "Who won in 2015?" asks about the event, and "I am on a case this week" is the asker's.
@@ -135,10 +166,12 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
         is_event = is_factual or is_opening or not {"i", "we"}.isdisjoint(before[:6])
     if (is_event and not is_bound) or match["on"] or _EVENT_WORDS.intersection(before[:1]):
         return False
+    if is_bound and not before and any(token.is_request for token in span.after[:1]):
+        return True  # "Since March, has anyone seen"
     if question.is_narrative:
         return first.is_request and not keys & {"i", "my"}  # Else a customer's own words.
     if first.is_request or not any(word.is_content for word in others):
-        return True
+        return first.is_request or len(question.sentences) == 1 or keys <= _RESTRICTING_WORDS
     verbs = [token.key for token in span.before[:-1] + span.after if token.word.is_verb]
     is_narration = len(question.sentences) > 1 or any(key.endswith("ed") for key in verbs)
     is_narration |= not keys.isdisjoint({"was", "were", "sent", *WORDS["pronoun"]})
@@ -154,16 +187,22 @@ def _compute_bounds(text: str, match: re.Match[str], today: date) -> tuple[date 
             return date(today.year, 1, 1), None
         if match["unit"]:
             return _subtract_units(today, match["count"] or "1", match["unit"]), None
-        start, end = _parse_period((last or period).lower(), expression, today)
-        if first:
+        start, end = _parse_period((last or period or first).lower(), expression, today)
+        if last:
             is_relative = re.search("(?i)last|this|ago|day", first)
-            return _parse_period(first.lower(), expression, today if is_relative else end)[0], end
+            other = _parse_period(first.lower(), expression, today if is_relative else end)
+            return min(other[0], start), max(other[1], end)
     except (ValueError, OverflowError):
         raise RefusalError("invalid_question", f'"{expression}" is not a valid date') from None
-    if match["after"] or match["before"]:
-        return (end + timedelta(1), None) if match["after"] else (None, start - timedelta(1))
-    is_open = match["open"] or match["since"] or (match["from"] and start == end)
-    return None if match["until"] else start, None if is_open else end
+    # A point inside a period has no exact day, so both of its sides include the whole period.
+    point = re.match("(?i)early|mid|late|the (?:(start|beginning)|(end))", period)
+    if match["after"]:
+        return start if point and not point[2] else end + timedelta(1), None
+    if match["before"]:
+        return None, end if point and not point[1] else start - timedelta(1)
+    is_open = any(match.group("open", "since", "now")) or (match["from"] and start == end)
+    is_open = is_open and not match["earlier"]
+    return None if match["until"] or match["earlier"] else start, None if is_open else end
 
 
 def _parse_period(text: str, expression: str, today: date) -> tuple[date, date]:

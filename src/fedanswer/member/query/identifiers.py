@@ -37,6 +37,15 @@ _STREET = re.compile(
     r"(?i)(?<![\w$#.,/-])(?!(?:19|20)\d\d\b)(?P<number>\d{3,5}|(?<=at )\d\d)"
     r" (?P<direction>(?:[nsew]|[ns][ew]|north|south|east|west)\.? )?(?P<street>[a-z]{4,})\b"
 )
+# A card as a receipt or an excerpt truncates it: at most its BIN, a mask, and four digits.
+_TRUNCATED_CARD = re.compile(
+    r"(?<![\w*])(?P<bin>[2-6]\d{3}[ -]?(?:\d\d){0,2}[ -]?)?"
+    r"(?P<mask>(?:[Xx*#\u2022\u25cf][ -]?){4,15}|(?<=\d{6})\.{3,6})(?P<last>\d{4})(?![\w*])"
+)
+_MIN_CARD_LENGTH = 13
+_USER_NAME = re.compile(
+    r"(?i)\b(?:user ?name|user ?id|screen ?name|gamer ?tag)s?(?: is|:)? ([a-z]{4,40})\b(?![.@_-]\w)"
+)
 _SORT_CODE = re.compile(r"(?i)(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b")
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value,
 # a signed count or a section of a statute.
@@ -57,9 +66,15 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
         yield question.create_span(*match.span(), "routing_number", match[1])
     for match in _PREFIX.finditer(text) if _PREFIX_MARKS.search(folded) else ():
         yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
-    spans = [span for value in values if (span := _convert_value(question, value))]
+    cards = list(_find_truncated_cards(question))
+    values = [v for v in values if not any(s.start < v.end and v.start < s.end for s in cards)]
+    spans = cards + [span for value in values if (span := _convert_value(question, value))]
+    spans.sort(key=lambda span: span.start)
     for first, second in pairwise(spans):
         gap = folded[first.end : second.start].strip(" ")
+        is_suffix = first.kind.endswith("last_four") and re.fullmatch(r"\d{4}", second.value)
+        if is_suffix and second.kind == "identifier" and gap.strip(", ") in ("", "and", "or", "&"):
+            second.kind, second.confidence = first.kind, first.confidence  # "x8170 and 4455"
         _mark_routing_number(first, gap, second)
         is_listed = first.kind == "account" and gap.strip(",; \n") in ("", "and", "or")
         if is_listed and (first.first_peer or first.get_key_before().endswith("s")):
@@ -67,6 +82,20 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
             second.kind = "account" if second.value.isdigit() else second.kind
     yield from spans
     yield from () if question.is_narrative else _find_streets(question)
+    for match in () if question.is_narrative else _USER_NAME.finditer(text):
+        if not (word := get_word(match[1])).frequencies.word and word.is_content:
+            yield question.create_span(*match.span(1), "identifier")
+
+
+def _find_truncated_cards(question: Question) -> Iterator[Span]:
+    """Yield the last four digits of each masked number that is as long as a card."""
+    for match in _TRUNCATED_CARD.finditer(question.text):
+        span = question.create_span(*match.span(), "card_last_four", match["last"])
+        is_long = len(re.sub("[ -]", "", match[0])) >= _MIN_CARD_LENGTH
+        if is_long and get_label_words("account").isdisjoint(span.list_keys_before(2)):
+            is_certain = not question.is_narrative or span.tokens[0].is_request
+            span.confidence = Confidence.CERTAIN if is_certain else Confidence.TENTATIVE
+            yield span
 
 
 def _find_streets(question: Question) -> Iterator[Span]:
@@ -120,7 +149,7 @@ def _convert_value(question: Question, value: Value) -> Span | None:
         is_card = get_label_words("card").intersection(span.list_keys_before(4))
         span.kind, span.values = "card_last_four" if is_card else "last_four", (span.value[-4:],)
         is_certain = not question.is_narrative or span.tokens[0].is_request
-    elif is_number and _QUANTITY.fullmatch(span.value):
+    elif is_number and _QUANTITY.fullmatch(span.value) and not _is_labelled_code(question, span):
         return None
     elif 5 <= digit_count <= 8 and {"ending", "ends", "last"} & {*span.list_keys_before(2)}:
         is_certain, span.partial_reading = True, [Part("last_four", span.value[-4:])]
@@ -130,11 +159,16 @@ def _convert_value(question: Question, value: Value) -> Span | None:
     return span
 
 
+def _is_labelled_code(question: Question, span: Span) -> bool:
+    """Return whether a label makes a code of what resembles a quantity: "device 4471kq"."""
+    is_requested = span.tokens[0].is_request or not question.is_narrative
+    is_code = re.fullmatch(r"(?=.*\d{3})(?=.*[A-WYZa-z])[\w-]+", span.value)
+    return bool(is_requested and is_code) and span.get_key_before() in WORDS["label"]
+
+
 def _find_bounds(question: Question, value: Value) -> tuple[int, int]:
     """Return the bounds of `value` as it is asked. The scanner reads a run of groups greedily."""
     text, start, end = question.text, value.start, value.end
-    if value.kind == "phone" and start and text.startswith("+ ", start):  # "Ann Lee + 555-0188"
-        return start + 2, end
     if value.kind != "identifier" and not (value.kind == "account" and " " in text[start:end]):
         return start, end
     span = question.create_span(start, end, "identifier")

@@ -5,16 +5,24 @@ from datetime import UTC, date, datetime
 from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
-from fedanswer.common.protocol.query import NotSearched, Query, validate_query
-from fedanswer.member.disclosure import normalize_text
+from fedanswer.common.protocol.query import (
+    NotSearched,
+    Query,
+    Subject,
+    validate_query,
+    validate_sizes,
+)
 from fedanswer.member.glossary.cues import add_cues
+from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.patterns import list_terms
+from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.resolver import list_private_texts, resolve_pattern, resolve_query
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason
 from fedanswer.member.query.tokens import Question
-from fedanswer.member.text.words import split_words, stem_word
+from fedanswer.member.text.words import compact_text, split_words, stem_word
 
 REMOVAL_MARK = "[...]"
+_SEPARATOR = "\ud800"  # No valid text has a lone surrogate.
 
 _REQUIREMENTS = {
     "birth_date": "the form YYYY-MM-DD or YYYY",
@@ -78,27 +86,41 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
 
     Unless `is_parsed`, the asker may have edited `not_searched`, so the question is read again.
     """
-    is_read = is_parsed or not query.question
-    parsed = query if is_read else resolve_query(Question(query.question))
-    notices = (*parsed.not_searched, *query.not_searched)
-    texts = {notice.text for notice in notices if notice.reason in PRIVATE_REASONS}
-    texts -= {part.value for subject in query.subjects for part in subject.list_parts()}
-    if not (texts := {text for text in texts if any(map(str.isalnum, text))}):
+    private_texts = _list_private_notices(query)
+    if query.question and not is_parsed:
+        private_texts |= _list_private_notices(resolve_query(Question(query.question)))
+        private_texts |= _list_masked_texts(query.question)
+    parts = [part for each in query.subjects for part in each.list_parts() + each.list_exclusions()]
+    searched = {compact_text(part.value) for part in parts}
+    private_texts = {text for text in private_texts if compact_text(text) not in searched}
+    if not (private_texts := {text for text in private_texts if any(map(str.isalnum, text))}):
         return query
+    notices = [notice for notice in query.not_searched if notice.reason != Reason.IN_RESTRICTED]
+    joined = _SEPARATOR.join([normalize_question(query.question), *(n.text for n in notices)])
+    for text in sorted(private_texts, key=len, reverse=True):
+        joined = joined.replace(text, REMOVAL_MARK)
+    question, *texts = joined.split(_SEPARATOR)
+    private_keys, remaining = set(map(compact_text, private_texts)), {}
+    for notice, text in zip(notices, texts, strict=True):
+        is_public = text == notice.text and private_keys.isdisjoint(_list_keys(notice.subject))
+        redacted = notice if is_public else NotSearched(text, notice.reason)
+        remaining[repr(redacted)] = redacted
+    return replace(query, question=question, not_searched=list(remaining.values()))
 
-    def redact_text(text: str) -> str:
-        for private_text in sorted(texts, key=len, reverse=True):
-            text = text.replace(private_text, REMOVAL_MARK)
-        return text
 
-    remaining = []
-    for notice in query.not_searched:
-        text = redact_text(notice.text)
-        redacted = notice if text == notice.text else NotSearched(text, notice.reason)
-        if redacted not in remaining and notice.reason != Reason.IN_RESTRICTED:
-            remaining.append(redacted)
-    question = redact_text(normalize_text(query.question))
-    return replace(query, question=question, not_searched=remaining)
+def _list_private_notices(query: Query) -> set[str]:
+    return {notice.text for notice in query.not_searched if notice.reason in PRIVATE_REASONS}
+
+
+def _list_masked_texts(text: str) -> set[str]:
+    """Return the cards, tax IDs and identity numbers of a question, even those that it asks for."""
+    question = Question(text)
+    spans = [span for span in propose_spans(question, None) if span.is_masked]
+    return {question.text[span.start : span.end] for span in spans}
+
+
+def _list_keys(subject: Subject | None) -> list[str]:
+    return [compact_text(part.value) for part in subject.list_parts()] if subject else []
 
 
 def _add_negated_terms(query: Query) -> Query:
@@ -114,6 +136,7 @@ def _add_negated_terms(query: Query) -> Query:
 
 def _reduce_pattern(query: Query) -> Query:
     """Reduce `query.pattern` until it is a fixed point."""
+    validate_sizes(query)
     query = _add_negated_terms(query)
     reduced = resolve_pattern(Question(query.pattern))
     if reduced.not_searched and query.question:

@@ -12,6 +12,7 @@ from fedanswer.member.query.roles import assign_roles
 from fedanswer.member.query.scoring import grade_names
 from fedanswer.member.query.spans import NO_CUE, STATED_WEIGHT, Confidence, Span
 from fedanswer.member.query.tokens import Question
+from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.query.withholding import mark_redactions
 from fedanswer.member.text.scanning import scan_text
 from fedanswer.member.text.values import list_values
@@ -23,6 +24,7 @@ _BOILERPLATE = re.compile(
     r"|(?:(?:u\.?s\.? ?c(?:ode)?|sec(?:tion)?s?|fcra|fdcpa)\.? |\u00a7 ?)1?\d{3})"
     r"(?:[a-z]{1,2}\d?)?(?:[-.]\d{1,3}[a-z]?)?\b(?![- ]?\d\d|[-@.]\w)(?-i: [A-H]\b(?!'))?)"
 )
+_CODE_LABELS = WORDS["label"] - {"code"} | {"invoice", "order", "serial"}
 # Between spans of equal length, any other kind is more specific than these.
 _GENERALITY = {"date": 1, "identifier": 2}
 
@@ -31,8 +33,11 @@ def propose_spans(question: Question, today: date | None) -> list[Span]:
     """Return the longest of overlapping proposals, in order, and consume the redacted tokens."""
     scan = scan_text(question.text)
     for match in _BOILERPLATE.finditer(question.text):
-        question.consume_range(*match.span())
-    scanned = list_values(scan)
+        span = question.create_span(*match.span(), "identifier")
+        if not (span.value.isalnum() and span.get_key_before() in _CODE_LABELS):  # "plate 7USC123"
+            question.consume_range(*match.span())
+    text = re.sub(r"(?<=\w) \+ ", " ; ", question.text)  # "Ann Lee + 555-0188" has no country code.
+    scanned = list_values(scan if text == question.text else scan_text(text))
     values = [*find_identifiers(question, scanned), *find_dates(question, scanned, today)]
     values += mark_redactions(question, values, scan)
     values = [span for span in values if span.tokens and not span.tokens[0].is_consumed]

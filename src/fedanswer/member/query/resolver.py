@@ -9,10 +9,12 @@ from functools import lru_cache
 
 from fedanswer.common.protocol.query import QUALIFIER_KINDS, Query
 from fedanswer.member.query import patterns
+from fedanswer.member.query.alternatives import report_remainder, select_alternatives
+from fedanswer.member.query.periods import resolve_periods
 from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.selection import is_pattern_requested, select_spans
 from fedanswer.member.query.spans import Confidence, Reason, Role, Span
-from fedanswer.member.query.subjects import create_subjects, find_excluding_token, list_subjects
+from fedanswer.member.query.subjects import create_subjects, list_subjects
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.withholding import mark_redactions
 
@@ -25,11 +27,12 @@ def resolve_query(question: Question, today: date | None = None) -> Query:
     """Return the query. It is not validated, and its `question` is empty."""
     spans = propose_spans(question, today)
     dates = [span for span in spans if span.kind == "date"]
-    since, until = _resolve_dates(question, dates) if dates else (None, None)
     spans = [span for span in spans if span.kind != "date"]
+    since, until = resolve_periods(question, dates, spans) if dates else (None, None)
     selected, withheld = select_spans(question, spans) if spans else ([], {})
     for span, reason in withheld.items():
         _withhold_span(question, span, reason)
+    selected = select_alternatives(question, selected, [s for s in spans if s not in withheld])
     subjects = list_subjects(question, selected) if selected else []
     for match in () if question.is_narrative else patterns.FRAME_PHRASE.finditer(question.text):
         question.consume_range(*match.span())
@@ -40,6 +43,8 @@ def resolve_query(question: Question, today: date | None = None) -> Query:
     is_ranking_only = bool(subjects) and not is_pattern_requested(question, selected, content)
     terms, negated_terms = _create_pattern(question, content, is_ranking_only)
     _report_omissions(question, set(spans).difference(selected), terms, is_ranking_only)
+    if is_ranking_only:
+        report_remainder(question, selected)
     return Query(
         subjects=subjects,
         pattern=" ".join(terms),
@@ -78,24 +83,9 @@ def list_private_texts(text: str) -> list[str]:
 
 
 def _add_notice(question: Question, span: Span, reason: Reason) -> None:
-    is_selectable = span.kind not in ("date", *QUALIFIER_KINDS)
+    is_selectable = span.kind not in QUALIFIER_KINDS
     subject = create_subjects([span], [])[0] if is_selectable else None
     question.add_notice(span.start, span.end, reason, subject)
-
-
-def _resolve_dates(question: Question, spans: list[Span]) -> tuple[date | None, date | None]:
-    """Return the bounds that cover all periods, and give notice of the other dates."""
-    periods = [span for span in spans if span.bounds and not span.tokens[0].is_consumed]
-    periods = [span for span in periods if not find_excluding_token(span)]
-    since = min(filter(None, [span.bounds[0] for span in periods]), default=None)
-    until = max(filter(None, [span.bounds[1] for span in periods]), default=None)
-    if periods[1:] and since and until and since > until:
-        periods, since, until = [], None, None
-    for span in spans:
-        question.consume_range(span.start, span.end)
-        if span not in periods and not span.tokens[0].is_restricted:
-            _add_notice(question, span, Reason.DISJOINT_DATES if span.bounds else Reason.EVENT_DATE)
-    return since, until
 
 
 def _report_omissions(

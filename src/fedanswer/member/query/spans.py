@@ -58,8 +58,11 @@ class Reason(StrEnum):
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
     UNREAD_DATE = "It was not read as a date, so it is no filter. Write a day, month or year."
     DISJOINT_DATES = "The dates do not form one range, so they are no filter."
+    PARTIAL_DATE = "It may not bound all of the requested records, so it is no filter."
     LONE_QUALIFIER = "A birth date or routing number is searched only with its name or account."
     LONE_EXCLUSION = "An exclusion applies only to a name or identifier."
+    NAMESAKE = "An exclusion of the asked name itself needs a birth date or an identifier."
+    MEMBERS = "The wording does not select members. Exclude a member by its silo's name."
     NEGATION = "Records can match whether or not they agree with this negation."
 
 
@@ -99,6 +102,7 @@ class Span:
     confidence: Confidence = Confidence.CERTAIN
     log_odds: float | None = None  # That it is a name, if `caseless` has delimited it.
     bounds: tuple[date | None, ...] = ()  # The first and last day, if it is a date filter.
+    has_operator: bool = False  # It is a date filter with a word such as "since".
     is_masked: bool = False
     partial_reading: Sequence[Part] = ()  # Parts of the value, whose holders are possible matches.
     cues: set[Cue] = field(default_factory=set)

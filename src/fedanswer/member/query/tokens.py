@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, NotSearched, Subject
-from fedanswer.member.disclosure import normalize_text, split_sentences
+from fedanswer.member.disclosure import split_sentences
 from fedanswer.member.query.lexicon import Word, get_word
+from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason, Span, SpanKind
 from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.lexicon import parse_words
@@ -85,7 +86,7 @@ class Question:
         if len(text) > MAX_QUESTION_LENGTH or len(text.split()) > MAX_QUESTION_WORDS:
             limits = f"{MAX_QUESTION_WORDS} words or {MAX_QUESTION_LENGTH} characters"
             raise RefusalError("question_too_long", f"The question has more than {limits}")
-        self.text = normalize_text(text)
+        self.text = normalize_question(text)
         self.private_terms: set[str] = set()  # Of the withheld spans.
         self._notices: list[tuple[int, NotSearched]] = []
         self.addressed_indexes: set[int] = set()  # Of the sentences that explicitly ask members.
@@ -170,6 +171,10 @@ class Question:
     def add_notice(self, start: int, end: int, reason: str, subject: Subject | None = None) -> None:
         """Report `text[start:end]` as not searched. `subject` is what would search it."""
         self._notices.append((start, NotSearched(self.text[start:end], str(reason), subject)))
+
+    def has_notice(self, start: int, end: int) -> bool:
+        """Return whether a notice overlaps `text[start:end]`."""
+        return any(first < end and start < first + len(n.text) for first, n in self._notices)
 
     def list_notices(self, subjects: Sequence[Subject] = ()) -> list[NotSearched]:
         """Return the ordered notices, but none of `subjects`. Dates share one, as do negations."""

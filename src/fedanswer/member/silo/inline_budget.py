@@ -8,12 +8,19 @@ would make it costlier when it has the least CPU time (journal/slow-silos.md).
 
 MAX_WORK = 10**9  # Of one group of batches: a few milliseconds.
 COLUMN_OVERHEAD = 200_000  # The work of a term or subject in an empty index.
+# A plan's bytes beyond this many are long values, which the interpreter may have to read.
+ORDINARY_PLAN_BYTES, PLAN_BYTE_WORK = 512, 200_000
 MAX_DURATION_S = 0.02
 
 
 def estimate_work(passage_count: int, column_count: int) -> int:
     """Return a bound on the postings that a search reads, plus its cost for each column."""
     return (passage_count + COLUMN_OVERHEAD) * column_count
+
+
+def estimate_reading_work(plan_size: int, query_count: int) -> int:
+    """Return the work of deriving the terms of a batch's unusually long values."""
+    return PLAN_BYTE_WORK * max(plan_size - ORDINARY_PLAN_BYTES * query_count, 0)
 
 
 class InlineBudget:

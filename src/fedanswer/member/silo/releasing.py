@@ -37,6 +37,7 @@ from fedanswer.member.silo.inline_budget import (
     MAX_DURATION_S,
     MAX_WORK,
     InlineBudget,
+    estimate_reading_work,
     estimate_work,
 )
 from fedanswer.member.silo.record_log import RecordLog
@@ -170,6 +171,9 @@ class Releaser:
     def _enqueue_job(self, job: _Job) -> None:
         passage_count = self._collection.passage_count
         job.work = estimate_work(passage_count, job.column_count)
+        job.work += estimate_reading_work(
+            job.search.get_parameter("plan_size"), job.search.query_count
+        )
         # A large index's backlog needs several cores.
         backlog_work = len(self._inline_queue.jobs) * passage_count * job.column_count
         if not self._inline_budget.admit_work(job.work + backlog_work, time.monotonic()):
@@ -310,16 +314,23 @@ class Releaser:
         job.stage_start_s = now_s
 
     def _search_plans(self, job: _Job) -> None:
-        batch, collection = job.batch, self._collection
+        collection = self._collection
         retraction_version = collection.retraction_version
+        for query_index in self._refuse_blocked_queries(job):
+            job.search.get_field("is_active")[query_index] = False
         collection.run_search(job.search, job.deadline_s)
         job.is_releasing = True
-        askers = batch.list_askers() if self._gate.blocked_members else ()
-        for query_index, asker in enumerate(askers):
-            if asker.partition("/")[0] in self._gate.blocked_members:
-                job.charge.refusals[query_index] = Outcome.BLOCKED
+        self._refuse_blocked_queries(job)  # A block can be acknowledged during the search.
         if collection.retraction_version != retraction_version:
             collection.remove_retracted(job.search)
+
+    def _refuse_blocked_queries(self, job: _Job) -> list[int]:
+        """Refuse the queries of blocked members, and return their indexes."""
+        members = self._gate.blocked_members
+        askers = job.batch.list_askers() if members else ()
+        indexes = [i for i, asker in enumerate(askers) if asker.partition("/")[0] in members]
+        job.charge.refusals.update(dict.fromkeys(indexes, Outcome.BLOCKED))
+        return indexes
 
     def _charge_reply(self, job: _Job) -> None:
         batch, search = job.batch, job.search

@@ -1,0 +1,100 @@
+"""Finds what a question excludes. A comment or an inclusive phrase with "not" excludes nothing."""
+
+from itertools import pairwise, zip_longest
+
+from fedanswer.member.query.spans import Reason, Span
+from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.text.lexicon import parse_words
+
+MAX_EXCLUDED_PHRASE_WORDS = 3
+RELATING_WORDS = frozenset(["with", "w", "to", "by", "where", "who", "whose", "that", "using"])
+
+_EXCLUDING_PAIRS = ("other than", "rather than", "dont want", "dont need", "not want", "not need")
+# Besides labels and titles, only these stand between "not" and what it excludes.
+_REFERRING_WORDS = parse_words(
+    "the that this those one ones a an his her their any of at in on from with to for who was is"
+)
+_CONDITIONAL_WORDS = parse_words("or if whether why maybe perhaps possibly probably")
+_MEMBER_WORDS = parse_words("anyone anybody who else member members bank banks institutions")
+
+
+def find_excluding_token(span: Span) -> Token | None:
+    """Return the word that excludes `span`: "not" in "but not the one born 1951"."""
+    following_key, is_referring = "", True
+    for index, token in enumerate([] if span.tokens[0].gap in (", ", "; ") else span.before[:7]):
+        key = token.key
+        before = span.before[index + 1 :][:1] if token.gap == " " else []
+        if "excluding" in token.tags or f"{key} {following_key}" in _EXCLUDING_PAIRS:
+            return None if any(each.key in WORDS["negating"] for each in before) else token
+        if key in ("not", "without"):  # "We have not seen X" and "X is not Y" are statements.
+            is_open = any("auxiliary" in t.tags or t.key in _CONDITIONAL_WORDS for t in before)
+            return token if is_referring and not is_open else None
+        if token.word.is_content or token.gap.strip(" (") or key == "but":
+            break
+        is_referring &= key in _REFERRING_WORDS or token.word.word_class == "request"
+        following_key = key
+    return None
+
+
+def find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
+    """Return the excluded spans and short phrases, and consume the words that exclude them."""
+    exclusions: list[Span] = []
+    if question.asked_keys.isdisjoint(WORDS["negating"]) and "than" not in question.asked_keys:
+        return exclusions
+    phrases = [span for span in list_free_phrases(question) if spans[0].start < span.start]
+    for span in sorted(spans + phrases, key=lambda span: span.start):
+        end = exclusions[-1].end if exclusions else 0
+        token = find_excluding_token(span)
+        if token and (token.is_request or not question.is_narrative):
+            is_excluded = span in spans or _is_contrast(question, token, span)
+        else:  # A further item of a list, or the excluded person's birth date.
+            gap = question.text[end : span.start].strip(" ,(").lower()
+            is_excluded = end > 0 and gap in ("or", "and", "nor", "dob", "born")
+        if is_excluded and span.start >= end:
+            exclusions.append(span)
+            question.consume_range((token or span).start, span.end)
+    return exclusions
+
+
+def remove_inapplicable(
+    question: Question, exclusions: list[Span], asked: list[Span]
+) -> list[Span]:
+    """Return `exclusions` without the names of members and of `asked`, which get a notice."""
+    applicable, names = [], {span.keys for span in asked if span.is_name}
+    for span, following in zip_longest(exclusions, exclusions[1:]):
+        token = find_excluding_token(span)
+        before = question.get_sentence(token)[: token.index][-1:] if token else []
+        is_member = any(each.key in _MEMBER_WORDS and not each.is_consumed for each in before)
+        if is_member and span.kind in ("name", "organization", "phrase"):
+            question.add_notice((token or span).start, span.end, Reason.MEMBERS)
+        elif not (span.is_name and span.keys in names):
+            applicable.append(span)
+        elif following is None or following.is_name:
+            question.add_notice((token or span).start, span.end, Reason.NAMESAKE)
+    return applicable
+
+
+def _is_contrast(question: Question, token: Token, span: Span) -> bool:
+    """Return whether `token` excludes a referent, unlike ", not sure" or "(not his real name)"."""
+    if token.key not in ("not", "without"):
+        return True
+    keys = {each.key for each in question.get_tokens(token.end, span.start)}
+    is_referent = bool(keys & {"the", "one", "ones"}) or span.value.istitle()
+    is_referent |= bool(keys & WORDS["pronoun"] and span.tokens[-1].word.noun)  # "not his father"
+    is_whole = all(t.gap != " " or t.word.word_class == "grammar" for t in span.after[:1])
+    before = span.before[span.before.index(token) + 1 :][:1]
+    is_new_clause = token.gap != " " or any(t.is_consumed or t.key == "but" for t in before)
+    # A record says "without the card" in the same words.
+    return is_referent and is_whole and is_new_clause and (token.key == "not" or not keys)
+
+
+def list_free_phrases(question: Question) -> list[Span]:
+    """Return the short runs of content words that no subject covers, like "dentist"."""
+    runs: list[list[Token]] = []
+    for previous, token in pairwise(question.tokens[:1] + question.tokens):
+        if token.word.is_content and not (token.is_consumed or token.key in RELATING_WORDS):
+            is_adjacent = runs and runs[-1][-1] is previous and token.gap == " "
+            runs.append([*runs.pop(), token] if is_adjacent else [token])
+    runs = [run for run in runs if len(run) <= MAX_EXCLUDED_PHRASE_WORDS]
+    return [question.create_span(run[0].start, run[-1].end, "phrase") for run in runs]

@@ -1,0 +1,26 @@
+"""Keeps the items of a pasted list apart, since normalization joins tabs and wrapped lines."""
+
+import re
+from itertools import pairwise
+
+from fedanswer.member.disclosure import normalize_text
+
+_ROW_NUMBER = re.compile(r"(?m)^ ?(\d\d?)[\t ]+(?=[+(]|\d{3}\W\d{3}|\d{5})")
+_CELL = re.compile(r"([^\t\r\n]+)")
+# A shorter cell can be one group of a number.
+_NUMERIC_CELL = re.compile(r"[ (+]*(?:\d[ ().-]*){5,}")
+
+
+def normalize_question(text: str) -> str:
+    """Return the normalized `text`, with punctuation after row numbers and numeric cells."""
+    numbers = [int(row[1]) for row in _ROW_NUMBER.finditer(text)]
+    if numbers[1:] and all(second == first + 1 for first, second in pairwise(numbers)):
+        text = _ROW_NUMBER.sub(r"\1. ", text)
+    pieces = _CELL.split(text)  # Separators and cells alternate.
+    for index in range(2, len(pieces) - 1, 2):
+        left, right = pieces[index - 1].strip(), pieces[index + 1].strip()
+        are_numeric = [bool(_NUMERIC_CELL.fullmatch(cell)) for cell in (left, right)]
+        is_adjacent = left[-1:].isdigit() and right.lstrip("(+")[:1].isdigit()
+        if is_adjacent and (any if "\t" in pieces[index] else all)(are_numeric):
+            pieces[index - 1] = f"{pieces[index - 1].rstrip()},"
+    return normalize_text("".join(pieces))

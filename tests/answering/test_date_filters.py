@@ -1,0 +1,99 @@
+"""A date removes a holder only if the request bounds the records with it."""
+
+from datetime import date
+
+import pytest
+
+from tests.answering.support import grade_record
+from tests.query.support import parse_text
+
+RECORD = "Mara Quill of August Moon LLC opened account 66120993415."
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Can you check account 66120993415 today?",
+        "Please run Mara Quill before Friday",
+        "check account 66120993415 this week",
+        "Any history on account 66120993415 from yesterday's alert?",
+        "Has anyone seen account 66120993415, which hit us last week?",
+        "Has anyone seen Mara Quill, who has been wanted since 2026?",
+        "Has anyone seen Mara Quill, a customer of ours since January?",
+        "Has anyone seen Mara Quill (arrested in 2022)?",
+        "Has anyone seen a woman arrested in 2022 named Mara Quill?",
+        "Has anyone seen Mara Quill? She was here last week.",
+        "Mara Quill. Active since January.",
+        "Has anyone seen Mara Quill driving a 2019 sedan?",
+        "Has anyone seen Mara Quill filing for 2023 tax refunds?",
+        "Has anyone seen Mara Quill with check number 2024?",
+        "Has anyone seen account 77310045992 since March or Mara Quill?",
+        "Has anyone seen Mara Quill outside of March 2025?",
+        "Has anyone seen Mara Quill around May 2025?",
+        "Has anyone seen Mara Quill following March 2025?",
+        "Has anyone seen Mara Quill in 2024 or around May 2025?",
+        "Has anyone seen Mara Quill in March 2025 or thereafter?",
+        "Has anyone seen Mara Quill before 2024 or since March 2025?",
+    ],
+)
+def test_date_that_is_not_the_requests_bound_is_listed_and_no_filter(question):
+    query = parse_text(question)
+    assert (query.since, query.until) == (None, None)
+    assert query.not_searched
+    assert grade_record(RECORD, question) == "match"
+
+
+def test_month_that_starts_a_name_is_no_filter():
+    assert grade_record(RECORD, "Has anyone seen checks from August Moon LLC?") == "match"
+
+
+@pytest.mark.parametrize(
+    ("phrase", "expected_since", "expected_until"),
+    [
+        ("between March 2025 and now", "2025-03-01", None),
+        ("from March 2025 until the present", "2025-03-01", None),
+        ("from March 2025 on", "2025-03-01", None),
+        ("going back to March 2025", "2025-03-01", None),
+        ("as far back as 2023", "2023-01-01", None),
+        ("starting in March 2025", "2025-03-01", None),
+        ("in or after March 2025", "2025-03-01", None),
+        ("in March 2025 or later", "2025-03-01", None),
+        ("in March 2025 or earlier", None, "2025-03-31"),
+        ("no later than March 2025", None, "2025-03-31"),
+        ("before the end of 2025", None, "2025-12-31"),
+        ("before the start of 2025", None, "2024-12-31"),
+        ("after the start of 2025", "2025-01-01", None),
+        ("after the end of 2025", "2026-01-01", None),
+        ("after mid-March 2025", "2025-03-01", None),
+        ("in 2024 or since March 2025", "2024-01-01", None),
+        ("before 2024 or in March 2025", None, "2025-03-31"),
+        ("in 2025 or 2023", "2023-01-01", "2025-12-31"),
+        ("since 03/22/2005", "2005-03-22", None),
+        ("today", "2026-06-30", "2026-06-30"),
+    ],
+)
+def test_explicit_period_is_read_whole(phrase, expected_since, expected_until):
+    query = parse_text(f"Has anyone seen account 66120993415 {phrase}?")
+    bounds = [day and day.isoformat() for day in (query.since, query.until)]
+    assert (bounds, query.pattern, query.not_searched) == ([expected_since, expected_until], "", [])
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Can you check Mara Quill since January?",
+        "Has anyone seen Mara Quill or account 77310045992 in 2026?",
+        "Has anyone seen Mara Quill, who sells cars, since January?",
+        "Has anyone seen Mara Quill? Only records since January, please.",
+        "Since January, has anyone seen Mara Quill?",
+        "Have you seen Mara Quill this year?",
+    ],
+)
+def test_explicit_period_filters(question):
+    assert grade_record(RECORD, question) is None
+    assert grade_record(RECORD, question, date(2026, 2, 1)) == "match"
+
+
+def test_nul_character_is_no_date():
+    query = parse_text("Mara Quill \0\0 phone 415 555 0134")
+    assert [subject.label for subject in query.subjects] == ["Mara Quill", "415 555 0134"]

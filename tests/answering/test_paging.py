@@ -1,0 +1,68 @@
+"""Following `has_next_page` returns every record once, or the last page says that more exist."""
+
+from datetime import UTC, datetime, timedelta
+from itertools import count
+from random import Random
+
+import pytest
+
+from fedanswer import Part, Query, Subject
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.query import MAX_PAGE
+from fedanswer.member.answers.expansion import expand_answer
+from tests.answers.replies import Replies, get_chain
+from tests.index.support import open_collection, search_plans
+
+ACCOUNTS = ["6612099341", "7731004599", "5501288170", "4839201744"]
+PATTERN_NOTE = "The lavozak voucher was forged."
+
+
+def list_pages(collection, query):
+    for page in count(1):
+        replies = Replies(query, 1, page)
+        replies.records[0] = search_plans(collection, [create_plan(query, page)])
+        answer = expand_answer(replies.save_answer(), get_chain(1))
+        yield answer
+        if not answer.has_next_page:
+            return
+
+
+def import_texts(collection, texts):
+    start = datetime(2025, 1, 1, tzinfo=UTC)
+    texts = [*texts, *["The branch opened at nine."] * 50]
+    collection.add_documents(
+        [Document(str(i), text, created_at=start + timedelta(i)) for i, text in enumerate(texts)]
+    )
+
+
+def create_query(accounts, pattern=""):
+    return Query(
+        subjects=[Subject(identifiers=[Part("account", a)]) for a in accounts], pattern=pattern
+    )
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_pages_cite_every_record_once(tmp_path, seed):
+    random = Random(seed)
+    accounts = ACCOUNTS[: random.randint(1, 4)]
+    holdings = [[account] for account in accounts for _ in range(random.randint(0, 6))]
+    holdings += [accounts[:2]] * random.randrange(3)
+    texts = [" ".join(f"Account {each} was paid." for each in held) for held in holdings]
+    texts += [PATTERN_NOTE] * (seed % 2 * random.randint(1, 4))
+    random.shuffle(texts)
+    query = create_query(accounts, "lavozak voucher forged" * (seed % 2))
+    with open_collection(tmp_path) as collection:
+        import_texts(collection, texts)
+        citations = [each for answer in list_pages(collection, query) for each in answer.citations]
+        cited_ids = collection.resolve_references([bytes.fromhex(c.reference) for c in citations])
+    assert sorted(map(int, cited_ids)) == list(range(len(texts)))
+
+
+@pytest.mark.parametrize(("record_count", "expected_notice_count"), [(29, 0), (31, 1)])
+def test_last_page_says_that_more_records_exist(tmp_path, record_count, expected_notice_count):
+    with open_collection(tmp_path) as collection:
+        import_texts(collection, [f"Account {ACCOUNTS[0]} was paid."] * record_count)
+        *_, last = list_pages(collection, create_query(ACCOUNTS[:1]))
+    assert (last.page, len(last.not_searched)) == (MAX_PAGE, expected_notice_count)
+    assert ("records after page 10" in last.text) == bool(expected_notice_count)
