@@ -443,9 +443,9 @@ def test_possible_pin_is_reported_as_not_searched_whether_or_not_a_record_has_it
     assert present.text == absent.text
 
 
-@pytest.mark.parametrize("number", ["483920", "4839201745"])
-def test_number_that_is_found_or_too_long_for_a_pin_has_no_notice(number):
-    silos = [[ROUTINE_NOTE], ["We reset the PIN for account 483920."]]
+@pytest.mark.parametrize("number", ["48392017", "4839201745"])
+def test_long_number_that_is_found_or_too_long_for_a_pin_has_no_notice(number):
+    silos = [[ROUTINE_NOTE], ["We reset the PIN for account 48392017."]]
     assert ask_question(silos, f"Who has seen account {number}?").not_searched == []
 
 

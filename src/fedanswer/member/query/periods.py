@@ -81,7 +81,8 @@ def _is_event(question: Question, span: Span, dates: list[Span], subjects: list[
     has_content = any(token.word.is_content for token in before)
     is_participle = before[0].word.is_verb and before[0].key.endswith("ed")
     if follows_subject and before[-1].gap.strip(" ."):  # "Ann Lee, a customer of ours since 2019"
-        return has_content or is_participle or before[-1].key in ("a", "an", "our", "the")
+        is_apposition = before[-1].key in ("a", "an", "our", "the", "seen", "last", "first")
+        return has_content or is_apposition or any(token.key.endswith("ed") for token in before)
     if subjects and is_participle and before[0].word.is_content:
         return True
     is_remark = subjects and subjects[0].end < sentence[0].start and not first.is_request

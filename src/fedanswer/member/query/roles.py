@@ -165,6 +165,11 @@ def _list_following_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
         if token.gap != " ":  # A parenthesis continues after an age, and over "of Memphis".
             is_clause = word.is_verb and (index or any("determiner" in t.tags for t in after[1:2]))
             is_apposition = after[0].gap in (", ", " (") and not is_clause
+            # "X, reported by a teller" and "X (not a customer)" give X no role.
+            is_passive = word.is_verb and any(t.key == "by" for t in after[index + 1 :][:1])
+            if word.key == "not" and not index:
+                return
+            position = "passive" if is_passive else position
         if word.key in ("was", "were", "is", "are", "been", "as"):
             position, is_apposition = "passive", is_subject and index < 2
         elif is_apposition and word.noun and word.key != "called":

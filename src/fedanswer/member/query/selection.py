@@ -6,8 +6,8 @@ from itertools import pairwise
 
 from fedanswer.common.protocol.query import MASKED_KINDS, QUALIFIER_KINDS
 from fedanswer.member.query.patterns import list_content_tokens
+from fedanswer.member.query.qualifiers import NARROWING_KINDS
 from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
-from fedanswer.member.query.subjects import NARROWING_KINDS
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import GENDERS, OFFENDERS, REFERENTS, WORDS, get_cue
 from fedanswer.member.text.words import compact_text

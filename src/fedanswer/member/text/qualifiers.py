@@ -5,6 +5,7 @@ unknown wording lowers a grade and removes no record. Editing these lists change
 """
 
 import re
+from collections.abc import Container
 
 from fedanswer.member.text.lexicon import parse_words
 
@@ -57,7 +58,7 @@ def _list_words(text: str) -> list[str]:
     return _WORD.findall(text.lower())
 
 
-def _list_party_words(text: str) -> set[str]:
+def _list_party_words(text: str) -> frozenset[str]:
     words = _list_words(text)
     return _PARTY_WORDS.intersection(words + [word.removesuffix("s") for word in words])
 
@@ -66,7 +67,7 @@ def _get_last_clause(text: str) -> str:
     return _CLAUSE_BREAK.split(text)[-1]
 
 
-def _has_only_attributes(clause: str, known_words: set[str], allows_names: bool) -> bool:
+def _has_only_attributes(clause: str, known_words: Container[str], allows_names: bool) -> bool:
     """Return whether `clause` has only _ATTRIBUTE_WORDS, `known_words` and allowed names."""
     clause = re.sub(r"(?<![^\s,])[^\s,@\d]*[@\d][^\s,]*", "", clause)
     return all(
