@@ -169,3 +169,22 @@ def test_lost_deletion_is_repeated_although_the_index_is_corrupt(tmp_path):
     flip_column_bit(path, "reference_slots", slots.tolist().index(2) * slots.itemsize)
     with open_collection(tmp_path) as collection:
         assert find_ids(collection, "item2 item3") == ["D3"]
+
+
+@pytest.mark.parametrize("is_scrubbed", [False, True], ids=["closed", "scrubbed"])
+@pytest.mark.parametrize("pattern", ["segments/*", "segments", "catalog.sqlite", "*-wal", "cat*"])
+def test_deleted_files_are_written_again(tmp_path, is_mapped, pattern, is_scrubbed):
+    directory = tmp_path / "data"
+    with open_collection(directory) as collection:
+        fill_collection(collection)
+        for path in list(directory.glob(pattern)):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        needs_restart = is_mapped and pattern.startswith("segments")
+        if is_scrubbed:
+            collection.scrub_files()
+            assert collection.is_damaged == needs_restart
+            assert reopen_collection(shutil.copytree(directory, tmp_path / "crashed")) == "intact"
+        if is_scrubbed and not needs_restart:
+            collection.retract_documents(["other"])
+            collection.compact()
+    assert reopen_collection(directory) == "intact"

@@ -92,13 +92,17 @@ class SegmentBuilder:
         """Map and verify a segment."""
         return Segment(self.directory / f"{name}{SEGMENT_SUFFIX}")
 
+    def list_segments(self) -> set[str]:
+        """Return the name of each segment that has a file, even an incomplete one."""
+        return {path.name.partition(".")[0] for path in self.directory.iterdir()}
+
     def remove_segment(self, name: str) -> None:
         """Remove a segment's files. Snapshots that have it open can still read it."""
         for path in [p for p in self.directory.iterdir() if p.name.startswith(f"{name}.")]:
             if path.is_dir():  # Release 0.1.0 could keep a tantivy index beside a segment.
                 shutil.rmtree(path)
             else:
-                path.unlink()
+                path.unlink(missing_ok=True)
 
     def build_segment(self, encoded: list[bytes], references: Array, is_compressed: bool) -> str:
         """Analyze MessagePack documents into a new segment, and return its name."""

@@ -5,6 +5,7 @@ opening. Afterwards a verified copy in memory serves reads, backups and repair.
 """
 
 import sqlite3
+import tempfile
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing
@@ -17,8 +18,9 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from fedanswer.common.config import PRIVATE_MODE
+from fedanswer.common.config import PRIVATE_MODE, sync_directory
 from fedanswer.common.errors import FedanswerError, ProtocolError, UsageError
+from fedanswer.common.logs import log_event
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.segment import DAMAGE_REMEDY
 
@@ -69,6 +71,17 @@ class Commit:
     arrival_times: dict[str, Array] = field(default_factory=dict)  # By segment name.
 
 
+def _connect(name: Path | str) -> sqlite3.Connection:
+    return sqlite3.connect(name, timeout=0, check_same_thread=False)
+
+
+def read_key_check(directory: Path) -> bytes:
+    """Return the `key_check` of a backup's catalog, which is not modified."""
+    uri = f"{(directory / CATALOG_NAME).absolute().as_uri()}?immutable=1"
+    with closing(sqlite3.connect(uri, uri=True)) as connection:
+        return bytes(connection.execute("SELECT key_check FROM header").fetchone()[0])
+
+
 def _encode_runs(values: Array) -> bytes:
     starts = np.flatnonzero(np.diff(values, prepend=-1))
     return np.array([values[starts], np.diff(starts, append=len(values))], "<u4").tobytes()
@@ -94,14 +107,12 @@ class Catalog:
 
     def __init__(self, directory: Path, key_check: bytes, has_segments: bool) -> None:
         self._path = directory / CATALOG_NAME
+        self._log_path = directory / f"{CATALOG_NAME}-wal"
         if not self._path.exists():
             self._path.touch(PRIVATE_MODE)
         with ExitStack() as stack:
             self._file, self._memory = (
-                stack.enter_context(
-                    closing(sqlite3.connect(name, timeout=0, check_same_thread=False))
-                )
-                for name in (str(self._path), ":memory:")
+                stack.enter_context(closing(_connect(name))) for name in (self._path, ":memory:")
             )
             self._memory.executescript(_SCHEMA + _ARRIVALS_SCHEMA)
             header = _FORMAT_VERSION, key_check
@@ -114,7 +125,12 @@ class Catalog:
                 _insert_rows(self._memory, tables or [[] for _ in _TABLES])
             if tables is None:
                 self.rewrite_file()
-            self.close = stack.pop_all().close
+            self._inodes = self._read_inodes()
+            stack.pop_all()
+
+    def close(self) -> None:
+        self._file.close()
+        self._memory.close()
 
     def _read_verified_tables(self, key_check: bytes) -> list[list[_Row]] | None:
         """Return the rows of `_TABLES`, or None if the file is empty."""
@@ -200,11 +216,32 @@ class Catalog:
         self._memory.backup(self._file)
         self._file.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
 
+    def is_file_deleted(self) -> bool:
+        """Return whether the file or its log is no longer the open one. This is thread-safe."""
+        return self._read_inodes() != self._inodes
+
+    def restore_file(self) -> None:
+        """Replace the file by a copy of memory, and open that. After a failure, call it again."""
+        with tempfile.TemporaryDirectory(dir=self._path.parent, prefix=".catalog-") as name:
+            self.write_backup(Path(name))
+            self._inodes = []
+            self._file.close()
+            self._log_path.unlink(missing_ok=True)
+            Path(name, CATALOG_NAME).replace(self._path)
+        sync_directory(self._path.parent)
+        self._file = _connect(self._path)
+        self._file.executescript(_SETTINGS)
+        self._inodes = self._read_inodes()
+        log_event("catalog_repaired")
+
     def write_backup(self, output_directory: Path) -> None:
         """Copy the catalog into `output_directory`."""
         (output_directory / CATALOG_NAME).touch(PRIVATE_MODE)
         with closing(sqlite3.connect(output_directory / CATALOG_NAME)) as target:
             self._memory.backup(target)
+
+    def _read_inodes(self) -> list[int | None]:
+        return [p.stat().st_ino if p.exists() else None for p in (self._path, self._log_path)]
 
     def _read_arrivals(self, name: str) -> list[_Row]:
         return self._memory.execute("SELECT * FROM arrivals WHERE segment = ?", [name]).fetchall()

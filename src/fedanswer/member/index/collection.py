@@ -94,9 +94,10 @@ class Collection:
 
     @property
     def is_damaged(self) -> bool:
-        """Whether calls fail on a damaged file until the collection is opened again."""
-        views = self._store.snapshot.views
-        return self._store.retractions.is_damaged or any(view.segment.is_damaged for view in views)
+        """Whether the collection must be opened again, to verify or map its files anew."""
+        segments = [view.segment for view in self._store.snapshot.views]
+        has_stale_mapping = any(each.is_damaged or each.maps_deleted_file for each in segments)
+        return has_stale_mapping or self._store.retractions.is_damaged
 
     def set_population(self, population: int) -> None:
         """Grade the rarity of names as in a consortium whose records hold `population` people."""
@@ -239,6 +240,7 @@ class Collection:
     def compact(self) -> None:
         """Merge small segments, and remove retracted and replaced text from the disk."""
         self._merger.compact_segments()
+        self._store.remove_orphaned_segments()
 
     @report_storage_errors()
     def rebuild_index(self) -> None:

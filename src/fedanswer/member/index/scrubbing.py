@@ -1,5 +1,6 @@
 """Finds damage to a collection's files while it is open, and repairs what memory can repair."""
 
+import sqlite3
 import threading
 import time
 
@@ -12,7 +13,7 @@ SCRUB_INTERVAL_S = 3600.0
 
 
 class Scrubber:
-    """Reads a modified segment file within POLL_INTERVAL_S, and all files each SCRUB_INTERVAL_S."""
+    """Finds a changed file within POLL_INTERVAL_S, and reads all files each SCRUB_INTERVAL_S."""
 
     def __init__(self, store: DocumentStore) -> None:
         self._store = store
@@ -22,6 +23,7 @@ class Scrubber:
 
     def scrub_files(self, is_full_pass: bool) -> None:
         """Raise at a damaged mapped segment or retraction run, and repair other files."""
+        self._store.restore_deleted_files()
         if is_full_pass:
             self._store.rewrite_catalog()
         for view in self._store.snapshot.views:
@@ -29,6 +31,8 @@ class Scrubber:
             if not self._stopped.is_set() and (is_full_pass or segment.is_file_modified()):
                 segment.scrub_file()
         self._store.retractions.verify_runs(is_full_pass)
+        if is_full_pass:
+            self._store.remove_orphaned_segments()
 
     def close(self) -> None:
         """Stop after the current file."""
@@ -42,5 +46,5 @@ class Scrubber:
                 scrubbed_at_s = time.monotonic()
             try:
                 self.scrub_files(is_full_pass)
-            except (ProtocolError, OSError) as error:
+            except (ProtocolError, OSError, sqlite3.Error) as error:
                 log_error("scrub_failed", error)

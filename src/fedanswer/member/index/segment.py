@@ -101,12 +101,13 @@ class Segment:
 
     def __init__(self, path: Path) -> None:
         self.path, self.name = path, path.stem
-        self.may_be_committed = self.is_damaged = False
+        self.may_be_committed = self.is_damaged = self.maps_deleted_file = False
         self.handle_damage: Callable[[], None] = lambda: None
         self._verified_ranges: list[tuple[int, int, int]] = []  # Offset, size and checksum.
         try:
             self._descriptor = os.open(path, os.O_RDONLY)
             weakref.finalize(self, os.close, self._descriptor)
+            self._file_status = os.fstat(self._descriptor)
             self._file_version = self._read_file_version()
             self.content = memoryview(mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ))
             footer = self._read_footer()
@@ -134,6 +135,21 @@ class Segment:
     def is_file_modified(self) -> bool:
         """Return whether a process has written to the file since it was verified."""
         return self._read_file_version() != self._file_version
+
+    def is_file_deleted(self) -> bool:
+        """Return whether `path` no longer names the file that was opened or restored."""
+        return not (self.path.exists() and os.path.samestat(self.path.stat(), self._file_status))
+
+    def replace_file(self, copy_path: Path) -> None:
+        """Move the result of `write_copy` to `path`."""
+        copy_path.replace(self.path)
+        sync_directory(self.path.parent)
+        with self.path.open("rb") as file:
+            self._file_status = os.fstat(file.fileno())
+            if not self.is_compressed:
+                os.dup2(file.fileno(), self._descriptor, inheritable=False)
+        log_event("segment_repaired", file=self.path.name)
+        self.maps_deleted_file = self.is_compressed
 
     def check_mapping(self) -> None:
         """Raise if a write to the file may have changed `content`. This costs one system call."""

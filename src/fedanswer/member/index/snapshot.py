@@ -6,6 +6,8 @@ from typing import Self
 
 import numpy as np
 
+from fedanswer.member.index.arrays import get_workspace
+from fedanswer.member.index.kernels.deletions import subtract_passages
 from fedanswer.member.index.kernels.dictionary import find_documents, mark_live_passages
 from fedanswer.member.index.kernels.layout import (
     ABSENT,
@@ -16,6 +18,7 @@ from fedanswer.member.index.kernels.layout import (
     MIN_DAY,
     SEGMENT_DTYPE,
     Array,
+    Columns,
 )
 from fedanswer.member.index.kernels.patterns import find_term_words
 from fedanswer.member.index.segment import Segment
@@ -29,14 +32,19 @@ LENGTH_CLASS_LIMITS = 16 * 2 ** (np.arange(LENGTH_CLASS_COUNT + 1) / 8) - 16
 
 
 class SegmentView:
-    """A segment with its deletion masks. `deleted_at` is the Unix time of the oldest deletion."""
+    """A segment with its deletion masks. `deleted_at` is the Unix time of the oldest deletion.
+
+    Kernels see `passage_frequencies` and `totals` without the deleted passages, and `totals` ends
+    with the number of the others. `previous` is a view of the segment with fewer deletions.
+    """
 
     def __init__(
         self,
         segment: Segment,
         is_live: Array | None = None,
         deleted_at: float = math.inf,
-        term_words: Array | None = None,
+        previous: "SegmentView | None" = None,
+        is_searchable: bool = False,
     ) -> None:
         columns = segment.columns
         self.segment, self.deleted_at = segment, deleted_at
@@ -48,9 +56,16 @@ class SegmentView:
         self._live_passages = np.zeros(len(columns.passage_days) // 64, np.int64)
         documents = columns.passage_documents[: 0 if segment.fingerprint is None else None]
         self.passage_count = mark_live_passages(self.is_live, documents, self._live_passages)
-        self._term_words = _list_term_words(segment) if term_words is None else term_words
+        self._term_words: Array = previous._term_words if previous else _list_term_words(segment)
+        self._frequencies: Array = columns.passage_frequencies
+        if previous and is_searchable:
+            self._frequencies = previous._frequencies.copy()
+        self.totals = np.array([*np.resize(columns.totals, 2), self.passage_count], np.int32)
+        addresses = list(segment.column_addresses)
+        addresses[Columns._fields.index("totals")] = self.totals.ctypes.data
+        addresses[Columns._fields.index("passage_frequencies")] = self._frequencies.ctypes.data
         self.table_row = (
-            segment.column_addresses,
+            addresses,
             0,
             segment.passage_count,
             len(self._live_passages),
@@ -68,19 +83,33 @@ class SegmentView:
             segment.arrival_times.max(initial=0),
             self._term_words.ctypes.data,
         )
+        if previous and is_searchable:
+            self._subtract_passages(previous)
 
-    def delete_documents(self, documents: Array, deleted_at: float) -> Self:
-        """Return a view without `documents`."""
+    def delete_documents(
+        self, documents: Array, deleted_at: float, is_searchable: bool = True
+    ) -> Self:
+        """Return a view without `documents`. Kernels read only an index that `is_searchable`."""
+        if not len(documents):
+            return self
         is_live = self.is_live.copy()
         is_live[documents] = False
-        return type(self)(self.segment, is_live, min(deleted_at, self.deleted_at), self._term_words)
+        deleted_at = min(deleted_at, self.deleted_at)
+        return type(self)(self.segment, is_live, deleted_at, self, is_searchable)
+
+    def _subtract_passages(self, previous: "SegmentView") -> None:
+        deleted = (previous._live_passages & ~self._live_passages).view(np.uint8)
+        indexes = np.flatnonzero(np.unpackbits(deleted, bitorder="little"))
+        table = np.array([self.table_row], SEGMENT_DTYPE)
+        length = subtract_passages(table, indexes, self._frequencies, get_workspace())
+        self.totals[0] = previous.totals[0] - length
 
 
 class Snapshot:
     """The segments at one commit, newest first. A reference is live in at most one of them.
 
     `table` holds raw addresses, so a caller keeps the snapshot alive while a kernel reads it.
-    Counts include deleted passages, as the segments' passage frequencies do.
+    `passage_count` and `total_length` include deleted passages.
     """
 
     def __init__(self, views: Sequence[SegmentView]) -> None:
@@ -91,7 +120,9 @@ class Snapshot:
         self.total_length = sum(int(view.segment.columns.totals[0]) for view in views)
         self.record_bytes = sum(view.segment.record_bytes for view in views)
         self.outdated_count = sum(len(view.outdated_documents) for view in views)
-        self.saturations = _compute_saturations(self.total_length / max(self.passage_count, 1))
+        live_length = sum(int(view.totals[0]) for view in views)
+        live_count = sum(view.passage_count for view in views)
+        self.saturations = _compute_saturations(live_length / max(live_count, 1))
 
     def find_documents(
         self, references: Array, older: "Snapshot | None" = None

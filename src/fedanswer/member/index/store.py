@@ -4,6 +4,7 @@ Writers build segment files with no lock held. Under the lock they write one cat
 and then publish a new snapshot, so a search never sees what a crash could undo.
 """
 
+import os
 import sqlite3
 import tempfile
 import threading
@@ -114,9 +115,11 @@ class DocumentStore:
         self._pending_tokens: list[bytes] = []  # For the next commit of the retraction set.
         self.changed = threading.Event()
         self._lock = threading.Lock()
+        self._stagings: set[threading.Event] = set()  # Each is set when its writer has ended.
         self._watcher = FileWatcher()
         self.get_reference = create_reference_function(reference_key)
         create_directory(directory, 0o700)
+        self._directory, self._directory_status = directory, directory.stat()
         has_segments = any(builder.directory.glob("*"))
         self._catalog = Catalog(directory, self.get_reference(""), has_segments)
         try:
@@ -124,7 +127,7 @@ class DocumentStore:
             self.retractions = RetractionSet(directory / "retractions")
             sync_directory(directory)
             views = [
-                SegmentView(self._open_segment(name)).delete_documents(documents, deleted_at)
+                self._delete_from_view(SegmentView(self._open_segment(name)), documents, deleted_at)
                 for name, documents, deleted_at in self._catalog.read_segments()
             ]
         except BaseException:
@@ -132,9 +135,7 @@ class DocumentStore:
             self._watcher.close()
             raise
         self.snapshot = Snapshot(views)
-        names = {path.name.partition(".")[0] for path in builder.directory.iterdir()}
-        for name in names - {view.segment.name for view in views}:
-            builder.remove_segment(name)  # A crash left it before its commit or after its merge.
+        self._remove_unlisted_segments(builder.list_segments())
         self._migrate_retractions()
         self._migrate_hash_keys()
         self.rewrite_catalog()
@@ -320,12 +321,37 @@ class DocumentStore:
     def stage_segments(self) -> Iterator[list[Segment]]:
         """Yield a list for new segments, and on exit remove the files of the uncommitted ones."""
         segments: list[Segment] = []
+        self._stagings.add(ended := threading.Event())
         try:
             yield segments
         finally:
+            self._stagings.remove(ended)
+            ended.set()
             for segment in segments:
                 if not segment.may_be_committed:
                     self.builder.remove_segment(segment.name)
+
+    def remove_orphaned_segments(self) -> None:
+        """Remove the files that a dead worker, a failed commit or a failed removal has left."""
+        names = self.builder.list_segments() - {view.segment.name for view in self.snapshot.views}
+        if names:
+            for ended in self._stagings.copy():  # One of them may still commit a listed file.
+                ended.wait()
+            with self._lock:
+                self._catalog.rewrite_file()  # A commit whose sync failed may be in the file.
+            self._remove_unlisted_segments(names)
+
+    def restore_deleted_files(self) -> None:
+        """Write each file that another process has deleted or replaced, from its open copy."""
+        with suppress(FileNotFoundError):  # A directory that was moved away is not created again.
+            if not os.path.samestat(self._directory.stat(), self._directory_status):
+                return
+            if self._catalog.is_file_deleted():
+                with self._lock:
+                    self._catalog.restore_file()
+            for segment in (view.segment for view in self.snapshot.views):
+                if segment.is_file_deleted():
+                    self._restore_segment(segment)
 
     def resolve_references(self, references: Sequence[bytes]) -> list[str | None]:
         """Return the document ID of each live or retracted reference, or None."""
@@ -401,10 +427,31 @@ class DocumentStore:
 
     def close(self) -> None:
         """Release the catalog."""
+        try:
+            self.restore_deleted_files()
+        except (FedanswerError, OSError, sqlite3.Error) as error:
+            log_error("scrub_failed", error)
         self.rewrite_catalog()
         with self._lock:
             self._catalog.close()
         self._watcher.close()
+
+    def _remove_unlisted_segments(self, names: set[str]) -> None:
+        for name in names - {view.segment.name for view in self.snapshot.views}:
+            self.builder.remove_segment(name)
+
+    def _restore_segment(self, segment: Segment) -> None:
+        """A merge removes its sources only after their replacement, which holds the lock."""
+        self.builder.directory.mkdir(exist_ok=True)
+        copy_path = segment.path.with_suffix(".copy")
+        try:
+            segment.write_copy(copy_path)
+            with self._lock:
+                if any(view.segment is segment for view in self.snapshot.views):
+                    segment.replace_file(copy_path)
+        finally:
+            copy_path.unlink(missing_ok=True)
+        sync_directory(self._directory)
 
     def _open_segment(self, name: str) -> Segment:
         segment = self.builder.open_segment(name)
@@ -508,12 +555,21 @@ class DocumentStore:
             except sqlite3.Error as error:  # The documents are committed, and must be recorded.
                 log_error("arrival_time_not_stored", error)
 
+    def _delete_from_view(
+        self, view: SegmentView, documents: Array, deleted_at: float
+    ) -> SegmentView:
+        return view.delete_documents(
+            documents, deleted_at, self.builder.is_searchable(view.segment)
+        )
+
     def _create_snapshot(self, commit: Commit, segments: Sequence[Segment]) -> Snapshot:
         views = []
         for view in (*map(SegmentView, reversed(segments)), *self.snapshot.views):
             name = view.segment.name
             if name in commit.deletions:
-                views.append(view.delete_documents(commit.deletions[name], commit.deleted_at))
+                views.append(
+                    self._delete_from_view(view, commit.deletions[name], commit.deleted_at)
+                )
             elif name not in commit.removed_segments:
                 views.append(view)
         return Snapshot(views)

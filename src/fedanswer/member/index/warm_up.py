@@ -21,6 +21,7 @@ from fedanswer.member.index.kernels.accounts import (
 )
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, add_call_ids
 from fedanswer.member.index.kernels.compiler import fill_cache
+from fedanswer.member.index.kernels.deletions import subtract_passages
 from fedanswer.member.index.kernels.dictionary import fill_slots
 from fedanswer.member.index.kernels.plans import count_lookups
 from fedanswer.member.index.kernels.search import search_batch
@@ -67,6 +68,7 @@ def _load_admission_kernels() -> None:
     accounts, counts = np.zeros(1, ACCOUNT_DTYPE), np.zeros(0, np.int64)
     slots, askers = create_slots(0), msgspec.msgpack.encode([])
     fill_slots(np.zeros(0, np.uint64), slots)
+    subtract_passages(Snapshot([]).table, counts, np.zeros(0, np.int32), get_workspace())
     are_columns_ascii(askers, askers, 0)
     add_call_ids(np.zeros(1, CALL_TABLE_DTYPE), b"", 1, 1)
     find_accounts(accounts, slots, np.zeros(0, np.uint8), 1, askers, counts, counts)

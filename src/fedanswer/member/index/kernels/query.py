@@ -43,7 +43,7 @@ def prepare_batch(batch: Array, segments: Array, workspace: Struct) -> None:
             fields.outcomes[query_index] = _TRUNCATED
             _insert_query(batch, query_index)
     for segment in segments:
-        fields.passage_count[0] += segment.passage_count
+        fields.passage_count[0] += get_columns(segment).totals[2]  # See `SegmentView`.
         fields.total_length[0] += get_columns(segment).totals[0]
         for depth in range(3):
             _look_up_terms(batch, segment, depth)
