@@ -24,8 +24,10 @@ from fedanswer.common.config import (
     write_file,
     write_json,
 )
+from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.ledger_files import HEAD_DIRECTORY_NAME, SEGMENT_SUFFIX, LedgerFiles
 from fedanswer.member.silo.locks import lock_data_directory
@@ -95,6 +97,28 @@ def _sync_tree(directory: Path) -> None:
             os.close(descriptor)
 
 
+def _find_ancestor(path: Path) -> Path:
+    return next(each for each in (path, *path.parents) if each.exists())
+
+
+def identify_ancestor(path: Path) -> tuple[int, int]:
+    """Return the device and inode of the longest prefix of the absolute `path` that exists."""
+    status = _find_ancestor(path).stat()
+    return status.st_dev, status.st_ino
+
+
+def check_output_directory(path: Path, client_ancestor: tuple[int, int] | None) -> None:
+    """Refuse a path that the silo's sandbox makes private or read-only."""
+    is_private = client_ancestor not in (None, identify_ancestor(path))
+    if is_private or os.statvfs(_find_ancestor(path)).f_flag & os.ST_RDONLY:
+        cause = "is another directory" if is_private else "is read-only"
+        message = (
+            f"No backup was written: for the silo's process, output_directory={path} {cause}. "
+            "Use a directory outside /tmp and /var/tmp that its unit lists in ReadWritePaths."
+        )
+        raise UsageError("invalid_argument", message)
+
+
 def write_backup(
     config: SiloConfig, collection: "Collection", ledger: LedgerFiles, output_directory: Path
 ) -> None:
@@ -124,7 +148,7 @@ def restore_backup(config: SiloConfig, backup_directory: Path) -> Path | None:
 
     Nothing is deleted: log files are added to those that the data directory still holds.
     """
-    manifest = read_json(backup_directory / MANIFEST_NAME, BackupManifest)
+    manifest = _read_manifest(backup_directory / MANIFEST_NAME)
     if (manifest.member, manifest.service_id) != (config.member, config.service_id):
         message = f"The backup is of member={manifest.member!r}, service_id={manifest.service_id}"
         raise UsageError("wrong_backup", message)
@@ -134,6 +158,7 @@ def restore_backup(config: SiloConfig, backup_directory: Path) -> Path | None:
         if differences := manifest.digests.items() ^ _compute_digests(staged).items():
             message = f"{min(differences)[0]!r} in {backup_directory} differs from {MANIFEST_NAME}"
             raise FedanswerError("corrupt_backup", message)
+        _check_key(config, staged)
         _sync_tree(staged)
         head_directory = config.ledger_directory / HEAD_DIRECTORY_NAME
         for directory in (config.ledger_directory, head_directory, config.release_log_directory):
@@ -144,6 +169,24 @@ def restore_backup(config: SiloConfig, backup_directory: Path) -> Path | None:
         (staged / config.collection_directory.name).replace(config.collection_directory)
     sync_directory(data_directory)
     return previous_directory
+
+
+def _read_manifest(path: Path) -> BackupManifest:
+    try:
+        return read_json(path, BackupManifest)
+    except FedanswerError as error:
+        raise FedanswerError("corrupt_backup", error.message) if path.exists() else error from None
+
+
+def _check_key(config: SiloConfig, staged: Path) -> None:
+    """Another key's ledger files would keep the silo from starting, even after a second restore."""
+    from fedanswer.member.index.catalog import read_key_check  # Other commands need no numpy.
+
+    reference_key = PrivateKeys.read(config.key_file).derive_data_key("reference")
+    key_check = create_reference_function(reference_key)("")
+    if read_key_check(staged / config.collection_directory.name) != key_check:
+        message = f"The backup was written with another key than key_file={config.key_file}"
+        raise UsageError("wrong_backup", message)
 
 
 def _add_log_files(source: Path, destination: Path) -> None:

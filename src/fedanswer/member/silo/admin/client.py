@@ -34,6 +34,7 @@ from fedanswer.member.silo.admin.call import open_call
 from fedanswer.member.silo.admin.control_changes import edit_controls, notify_silo
 from fedanswer.member.silo.admin.feed import Feed
 from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
+from fedanswer.member.silo.backup import identify_ancestor
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.controls import AWAIT_IMPORT, BLOCK_PREFIX, PAUSE
 from fedanswer.member.silo.ledger import LogAnchor
@@ -214,7 +215,8 @@ class SiloAdmin:
 
     def write_backup(self, output_directory: str | Path) -> None:
         """Write a consistent copy of the data directory to the new `output_directory`."""
-        command = messages.Backup(os.fsencode(Path(output_directory).absolute()))
+        path = Path(output_directory).absolute()
+        command = messages.Backup(os.fsencode(path), identify_ancestor(path))
         self._send_command(command, type(None), has_timeout=False)
 
     def set_paused(self, is_paused: bool) -> None:

@@ -1,9 +1,9 @@
 """Hand the items of an iterable from an event loop to a thread, in bounded memory."""
 
 import asyncio
-from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Mapping
 from queue import SimpleQueue
-from typing import Generic, TypeVar
+from typing import Generic, TypeVar, cast
 
 T = TypeVar("T")
 
@@ -33,7 +33,8 @@ class Feed(Generic[T]):
     async def _produce_chunks(self, items: Iterable[T] | AsyncIterable[T]) -> None:
         chunk: list[T] = []
         async for item in _iterate_asynchronously(items):
-            chunk.append(item)
+            # The generator may reuse a mapping for its next record.
+            chunk.append(cast(T, dict(item)) if isinstance(item, Mapping) else item)
             if len(chunk) == CHUNK_ITEM_COUNT:
                 await self._capacity.acquire()
                 self._chunks.put(chunk)

@@ -86,9 +86,10 @@ class Compact(Command, frozen=True):
 
 
 class Backup(Command, frozen=True):
-    """None."""
+    """None. `ancestor` is the client's `identify_ancestor(output_directory)`."""
 
     output_directory: bytes
+    ancestor: tuple[int, int] | None = None
 
 
 class Request(msgspec.Struct, frozen=True):

@@ -24,7 +24,7 @@ from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.authentication import authenticate_client
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
-from fedanswer.member.silo.backup import write_backup
+from fedanswer.member.silo.backup import check_output_directory, write_backup
 from fedanswer.member.silo.controls import AWAIT_IMPORT
 from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S
 from fedanswer.member.silo.finding_references import resolve_finding_references
@@ -158,9 +158,10 @@ class _RequestHandler:
             case messages.Compact():
                 with self._admit_long_request():
                     collection.compact()
-            case messages.Backup(output_directory):
+            case messages.Backup(output_directory, ancestor):
                 with self._admit_long_request():
                     path = Path(os.fsdecode(output_directory))
+                    check_output_directory(path, ancestor)
                     write_backup(silo.config, collection, silo.ledger.files, path)
         return None
 
