@@ -291,3 +291,40 @@ async def test_scrub_repairs_either_archive_and_names_a_segment_that_both_lack(g
         await asyncio.sleep(0.05)
     assert [f"{digest.hex()}.answers.v1" for digest in scrubber.damaged_digests] == [path.name]
     task.cancel()
+
+
+async def wait_for_condition(predicate):
+    async with asyncio.timeout(60):
+        while not predicate():
+            await asyncio.sleep(0.01)
+
+
+async def test_copy_whose_read_fails_is_rewritten(group, tmp_path):
+    await group.archive_files(0)
+    backend, unreadable_path = group.backends[0], min(tmp_path.glob("first/*/*.answers.v1"))
+    inode, read_object = unreadable_path.stat().st_ino, backend.read_object
+
+    def read_with_checksum(name, byte_range):
+        if name.endswith(unreadable_path.name) and unreadable_path.stat().st_ino == inode:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_object(name, byte_range)
+
+    with patch.object(backend, "read_object", read_with_checksum):
+        task = asyncio.create_task(group.create_archiver(2).scrub_forever())
+        await wait_for_condition(lambda: unreadable_path.stat().st_ino != inode)
+        task.cancel()
+
+
+async def test_emptied_archive_is_reported_until_it_is_refilled(group, tmp_path):
+    await group.archive_files(0)
+    store, segment_count = group.create_archiver(2), len(list(tmp_path.glob("first/*/*.v1")))
+    await store._check_identities()
+    shutil.rmtree(tmp_path / "second")
+    locations = [str(tmp_path / name) for name in ("first", "second")]
+    initialize_archives(locations, locations, "service")
+    await store._check_identities()
+    assert "refill" in store.describe_wait()
+    task = asyncio.create_task(store.refill_forever())
+    await wait_for_condition(lambda: not store.describe_wait())
+    task.cancel()
+    assert len(list(tmp_path.glob("second/*/*.v1"))) == segment_count > 1

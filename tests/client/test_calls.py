@@ -436,3 +436,19 @@ def test_fetches_neither_start_nor_meet_a_throttle(harness):
         harness.add_calls(20, cost=cost)
         assert len(harness.attempts) == expected_count
         harness.refuse_attempts(OVERLOADED)
+
+
+def test_fetch_takes_no_slot_of_a_full_window(harness):
+    harness.add_calls(2 * calls.MAX_CALLS_IN_FLIGHT)
+    harness.add_calls(1, "reader", cost=0)
+    assert harness.attempts[-1].call.investigator == "reader"
+
+
+def test_outage_is_not_explained_by_an_old_refusal(harness):
+    harness.add_calls(1)
+    harness.refuse_attempts(BELOW_QUORUM)
+    harness.advance_time(15)
+    harness.send_reports(**dict.fromkeys("abc", State.DOWN))
+    harness.add_calls(1000, "bob")
+    harness.advance_time(10)
+    assert Counter(code for name, code, _ in harness.refused if name == "bob") == {"unavailable": 1000}

@@ -154,11 +154,8 @@ def test_call_is_repeated_without_a_charge_if_its_aggregator_fails(cluster, clie
         assert (second.previous_answer_id, second.contributed) == (first.id, SILOS)
         admin = SiloAdmin.from_config(cluster.get_silo_config_path("bank-c"))
         assert admin.get_usage()[f"bank-a/{name}"] == 1
-        with (
-            Client.from_profile(cluster.get_profile_path("bank-a")) as other,
-            expect_error("unavailable"),
-        ):
-            other.wait_for_missed(first, investigator=name)
+        with Client.from_profile(cluster.get_profile_path("bank-a")) as other:
+            assert other.wait_for_missed(first, investigator=name) is first
 
 
 def test_repeat_that_misses_a_contributor_does_not_replace_the_first_answer(cluster, client):
@@ -183,8 +180,8 @@ def test_repeat_that_outlasts_the_retention_does_not_renew_it(cluster, client, m
             first = client.ask(QUESTION, investigator="omar")
             failure.enter_context(fail_aggregator(cluster, client, first))
             assert client.wait_for_missed(first, investigator="omar") == first
-        with expect_error("unavailable"):
-            client.wait_for_missed(first, investigator="omar")
+        assert client.wait_for_missed(first, investigator="omar") is first
+        assert first.id not in calls._calls
 
 
 @pytest.mark.parametrize("availability", [(False, True), (True, False)])
@@ -199,6 +196,17 @@ async def test_aggregator_that_fails_or_resumes_between_two_calls_gives_one_resu
     calls.add_call(first.id, create_ask(QUESTION), "aggregator")
     arguments = first, WaitForMissed(first.id, None), "joan"
     assert await calls.complete_answer(*arguments) is await calls.complete_answer(*arguments)
+
+
+@pytest.mark.parametrize("code", ["unavailable", "overloaded", "quorum_not_met"])
+async def test_refused_repeat_returns_the_first_answer(code):
+    async def request_answer(operation, call):
+        raise RefusalError("unavailable" if call.is_follow_up else code, "")
+
+    calls = IncompleteCalls(request_answer)
+    first = SimpleNamespace(id="first", audit=SimpleNamespace(investigator="joan"))
+    calls.add_call(first.id, create_ask(QUESTION), "aggregator")
+    assert await calls.complete_answer(first, WaitForMissed(first.id, None), "joan") is first
 
 
 async def test_repeat_cannot_claim_to_complete_another_call(cluster):

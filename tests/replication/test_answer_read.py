@@ -27,3 +27,17 @@ def test_next_store_reads_the_archives_as_soon_as_one_fails():
 
 def test_one_more_store_joins_a_silent_one():
     assert get_archive_flags(start_archived_read(), ARCHIVE_HEDGE_DELAY_S) == {0: True, 2: True}
+
+
+def test_one_hedge_passes_any_minority_of_hung_stores():
+    read = AnswerRead(ReadAnswer(7, b"", b""), range(5), lambda payloads: True)
+    assert sum(get_archive_flags(read, 0).values()) == 1
+    assert sum(get_archive_flags(read, ARCHIVE_HEDGE_DELAY_S).values()) == 3
+
+
+def test_read_that_met_a_full_queue_times_out_as_overloaded():
+    reads = start_archived_read(), start_archived_read()
+    reads[0].handle_reply(2, Refused(7, "overloaded"), 1)
+    for read in reads:
+        read.fail_as_unavailable()
+    assert [read.error.code for read in reads] == ["overloaded", "unavailable"]

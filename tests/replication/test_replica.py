@@ -2,7 +2,7 @@
 
 from contextlib import nullcontext
 from itertools import count
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -23,6 +23,8 @@ from fedanswer.common.replication.streams import (
 )
 from fedanswer.common.replication.writer import Writer
 from fedanswer.enclave.store.replica import Replica
+from fedanswer.enclave.store.service import StoreService
+from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.enclave.store.storage import Storage
 from verification.simulation.memory_log import MemoryLog
 from verification.simulation.run import MUTATIONS
@@ -271,3 +273,23 @@ def test_booting_silo_backs_off_from_recovering_stores():
             request_times_s += [now_s] * (slot == 0)
     assert request_times_s[1] < 0.2
     assert request_times_s[-1] - request_times_s[-2] == pytest.approx(1, abs=0.02)
+
+
+def test_summary_is_written_after_its_answers():
+    group, writer = ScriptedGroup(3), Writer(3, AGGREGATOR.boot_key)
+    (append,) = writer.create_appends([b"first answer", b"second answer"], b"summary")
+    storage = group.replicas[0].storage
+    with patch.object(storage, "commit_records", wraps=storage.commit_records) as commit:
+        group.deliver_operation(writer, AGGREGATOR, append, [0])
+    payloads = [record.payload for record in commit.call_args.args[0]]
+    assert payloads == [b"first answer", b"second answer", b"summary"]
+
+
+def test_store_that_repairs_an_answer_tells_aggregators_that_it_votes(tmp_path):
+    replica = ScriptedGroup(3).replicas[0]
+    replica.is_repairing = True
+    service, link = StoreService(replica, tmp_path, None), Mock(dialed_role=None)
+    link.peer.role = "aggregator"
+    service.handle_open(link)
+    service._send_heartbeats()
+    assert decode_message(link.send.call_args.args[1], tuple[bool, bool])[0]

@@ -6,8 +6,10 @@ import sys
 from datetime import date
 
 from fedanswer.cli.request import create_client, create_parser
+from fedanswer.common.errors import RefusalError
 
 CONCURRENT_FETCH_COUNT = 16
+MAX_FAILED_FETCHES = 256  # One lost batch must not hide the answers after it.
 
 
 def list_answers(arguments: list[str], prog_name: str) -> None:
@@ -28,11 +30,22 @@ async def _print_answers(options: argparse.Namespace) -> None:
         if not options.json:
             sys.stdout.writelines(f"{each.asked_at:%FT%TZ} {each.id}\n" for each in listed)
             return
+        errors: dict[str, RefusalError] = {}
         for start in range(0, len(listed), CONCURRENT_FETCH_COUNT):
             group = listed[start : start + CONCURRENT_FETCH_COUNT]
             fetches = (client.fetch(each.id, investigator=name) for each in group)
-            for answer in await asyncio.gather(*fetches):
-                sys.stdout.buffer.write(answer.to_json() + b"\n")
+            results = await asyncio.gather(*fetches, return_exceptions=True)
+            for each, result in zip(group, results, strict=True):
+                if not isinstance(result, BaseException):
+                    sys.stdout.buffer.write(result.to_json() + b"\n")
+                elif isinstance(result, RefusalError) and len(errors) < MAX_FAILED_FETCHES:
+                    errors[each.id] = result
+                else:
+                    raise result
+        if errors:
+            error = next(iter(errors.values()))
+            message = f"The export lacks the answers {list(errors)}: {error.message}"
+            raise RefusalError(error.code, message)
 
 
 app = list_answers

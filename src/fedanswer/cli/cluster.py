@@ -66,7 +66,7 @@ def start_cluster(
     }
     changes = {name: value for name, value in options.items() if value is not None}
     settings = cluster.topology.settings if cluster.exists else ClusterSettings()
-    cluster.up(corpus, msgspec.structs.replace(settings, **changes), image)
+    cluster.up(corpus, msgspec.structs.replace(settings, **changes), image, changes)
 
     nodes = cluster.get_status().nodes
     unready_nodes = [node for node in nodes if node.state != "ready"]

@@ -23,11 +23,15 @@ Reporter = Callable[[str], object]
 
 
 class CorpusRecord(msgspec.Struct):
-    """The corpus whose import is unfinished, and the fingerprints of the imported sources."""
+    """The corpus whose import is unfinished, and each imported source's last fingerprint.
+
+    `fingerprints` is from releases up to 0.3.0, whose fingerprints ignored subdirectories' names.
+    """
 
     format_version: Literal[1] = 1
     pending_path: bytes = b""
     fingerprints: set[bytes] = set()
+    last_fingerprints: dict[str, bytes] = {}  # By the source's name.
 
 
 def read_corpus_record(layout: Layout) -> CorpusRecord:
@@ -48,6 +52,11 @@ def list_sources(corpus: Path) -> dict[str, list[Path]]:
                 message = f"{path.name!r} cannot name a silo; rename it. {error}"
                 raise UsageError("invalid_silo_name", message) from None
             sources.setdefault(name, []).append(path)
+    for name, paths in sources.items():
+        if len(paths) > 1 and any(path.is_dir() and path.name != name for path in paths):
+            names = [path.name for path in paths]
+            message = f"{names} would all be silo={name!r}; remove the periods from their names"
+            raise UsageError("invalid_silo_name", message)
     if not sources:
         raise UsageError("empty_corpus", f"corpus={str(corpus)!r} has no files or subdirectories")
     return dict(sorted(sources.items()))
@@ -76,11 +85,15 @@ def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
         document_count = 0
         for path in paths:
             fingerprint = _compute_fingerprint(path)
-            if fingerprint not in record.fingerprints:
+            if path.name in record.last_fingerprints:
+                is_changed = fingerprint != record.last_fingerprints[path.name]
+            else:
+                is_changed = _compute_fingerprint(path, has_paths=False) not in record.fingerprints
+            if is_changed:
                 document_count += _import_source(admin, path, report)
-                record.fingerprints.add(fingerprint)
             elif admin.get_status().missing_imports:
                 document_count += _repeat_source(admin, path, report)
+            record.last_fingerprints[path.name] = fingerprint
         if not document_count:  # The corpus says that this member has no more documents.
             admin.accept_empty_collection()
         return document_count
@@ -123,7 +136,8 @@ def _import_source(admin: SiloAdmin, path: Path, report: Reporter) -> int:
     return sum(counts) - counts.retracted_count
 
 
-def _compute_fingerprint(source: Path) -> bytes:
+def _compute_fingerprint(source: Path, has_paths: bool = True) -> bytes:
     files = [path for path in [source, *sorted(source.rglob("*"))] if path.is_file()]
-    versions = [(path.name, path.stat().st_size, path.stat().st_mtime_ns) for path in files]
+    names = [str(path.relative_to(source.parent)) if has_paths else path.name for path in files]
+    versions = [(name, path.stat().st_size, path.stat().st_mtime_ns) for name, path in zip(names, files, strict=True)]
     return compute_digest(ascii((source.name, versions)).encode())

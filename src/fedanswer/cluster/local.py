@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import ExitStack, closing
 from itertools import islice
 from pathlib import Path
@@ -102,6 +102,7 @@ class LocalCluster:
         corpus: Path | None = None,
         settings: ClusterSettings | None = None,
         image_file: Path | None = None,
+        given_settings: Collection[str] = (),
     ) -> None:
         """Create or reopen the cluster, import `corpus`, and return when the cluster answers.
 
@@ -133,7 +134,7 @@ class LocalCluster:
                     topology = replace(topology, word_vector_digest=digest)
                 corpus = self._record_pending_corpus(corpus)
                 write_json(self.layout.topology_file, previous or topology)
-                provision_cluster(self.layout, topology, measurement, previous)
+                provision_cluster(self.layout, topology, measurement, previous, given_settings)
                 write_json(self.layout.topology_file, topology)
                 self._start_all_nodes(fork_server)
                 if corpus:

@@ -6,10 +6,11 @@ machines. Every function can be repeated after an interruption.
 
 import os
 import time
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedanswer.cluster.settings import Layout, Node, Topology
 from fedanswer.common.config import (
@@ -49,29 +50,42 @@ _SILO_SETTINGS = ("daily_limit", "word_vector_directory")
 
 
 def provision_cluster(
-    layout: Layout, topology: Topology, measurement: str, previous: Topology | None = None
+    layout: Layout,
+    topology: Topology,
+    measurement: str,
+    previous: Topology | None = None,
+    given_settings: Collection[str] = (),
 ) -> None:
-    """Create what is missing, apply what changed since `previous`, and approve `measurement`."""
+    """Create what is missing, apply what changed since `previous`, and approve `measurement`.
+
+    Members' votes and edits of the configuration files stay, unless `given_settings` names them.
+    """
     if not layout.policy_file.exists():
         _create_genesis_policy(layout, topology, measurement)
     chain = _read_newest_chain(layout, topology)
-    values = _get_policy_values(topology)
+    _initialize_new_archives(layout, topology, chain.service_id)
     if measurement not in (approved := chain.current.measurements):
         changes = PolicyChanges(approved_measurements=[measurement], revoked_measurements=approved)
         _append_policy(layout, topology, chain, changes)
-    if previous and values != _get_policy_values(previous):
+    previous_values = _get_policy_values(previous or topology)
+    values = {
+        name: value
+        for name, value in _get_policy_values(topology).items()
+        if value != getattr(chain.current, name)
+        and (value != previous_values[name] or name in given_settings)
+    }
+    if values:
         _append_policy(layout, topology, chain, PolicyChanges(values=values))
     if (addresses := _list_enclave_addresses(topology)) != chain.current.enclave_addresses:
         changes = PolicyChanges(values={"enclave_addresses": addresses})
         _append_policy(layout, topology, chain, changes)
     chain.write(layout.policy_file)
-    _initialize_new_archives(layout, topology, chain.service_id)
 
     for node in topology.list_nodes():
         if node.role == "silo":
             _configure_member(layout, topology, previous, node, chain)
-        elif topology != previous or not layout.get_config_file(node).exists():
-            _configure_node(layout, topology, node)
+        else:
+            _configure_node(layout, topology, previous, node)
 
 
 def create_storage_key(layout: Layout, topology: Topology) -> None:
@@ -219,13 +233,15 @@ def _set_config_field(config_file: Path, name: str, value: object) -> None:
     write_file(config_file, msgspec.toml.encode(fields), PRIVATE_MODE)
 
 
-def _configure_node(layout: Layout, topology: Topology, node: Node) -> None:
-    config_file = layout.get_config_file(node)
-    relative = Layout(Path(os.path.relpath(layout.directory, config_file.parent)))
+def _get_relative_layout(layout: Layout, node: Node) -> Layout:
+    return Layout(Path(os.path.relpath(layout.directory, layout.get_config_file(node).parent)))
+
+
+def _create_node_config(layout: Layout, topology: Topology, node: Node) -> msgspec.Struct:
+    relative = _get_relative_layout(layout, node)
     aggregator_addresses = [each for slot in topology.aggregator_addresses for each in slot]
-    config: msgspec.Struct
     if node.role == "platform":
-        config = PlatformConfig(
+        return PlatformConfig(
             key_file=KEY_FILE,
             socket_file=relative.get_socket_file(node),
             image_directory=relative.image_directory,
@@ -233,8 +249,8 @@ def _configure_node(layout: Layout, topology: Topology, node: Node) -> None:
             quote_latency_ms=topology.settings.quote_latency_ms,
             evidence_lifetime_s=topology.settings.evidence_lifetime_s,
         )
-    elif node.role == "replica":
-        config = ReplicaConfig(
+    if node.role == "replica":
+        return ReplicaConfig(
             slot=topology.store_addresses.index(node.addresses[0]),
             platform_socket_file=relative.get_socket_file(node.platform),
             image_file=relative.image_file,
@@ -247,18 +263,35 @@ def _configure_node(layout: Layout, topology: Topology, node: Node) -> None:
             store_addresses=topology.store_addresses,
             aggregator_addresses=aggregator_addresses,
         )
-    elif node.role == "coordinator":
-        config = CoordinatorConfig(
-            listen_address=node.addresses[0],
-            aggregator_addresses=aggregator_addresses,
-            store_addresses=topology.store_addresses,
-        )
-    else:
+    return CoordinatorConfig(
+        listen_address=node.addresses[0],
+        aggregator_addresses=aggregator_addresses,
+        store_addresses=topology.store_addresses,
+    )
+
+
+def _configure_node(
+    layout: Layout, topology: Topology, previous: Topology | None, node: Node
+) -> None:
+    """Write the node's file, or only those of its fields that differ from `previous`."""
+    config_file = layout.get_config_file(node)
+    old_nodes = {each.name: each for each in previous.list_nodes()} if previous else {}
+    old_node = old_nodes.get(node.name) if config_file.exists() else None
+    if node.role == "gateway" and old_node is None:
+        relative = _get_relative_layout(layout, node)
         write_local_config(
             config_file,
             profile=relative.get_profile_file(topology.silo_names[0]),
             data_directory=relative.get_data_directory(node),
             port=parse_address(node.addresses[0])[1],
         )
-        return
-    write_config(config_file, config)
+    elif node.role == "gateway":
+        if node != old_node:
+            _set_config_field(config_file, "listen_address", node.addresses[0])
+    elif previous and old_node:
+        old_config = _create_node_config(layout, previous, old_node)
+        for name, value in asdict(_create_node_config(layout, topology, node)).items():
+            if value != getattr(old_config, name):
+                _set_config_field(config_file, name, value)
+    else:
+        write_config(config_file, _create_node_config(layout, topology, node))

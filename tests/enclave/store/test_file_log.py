@@ -176,3 +176,14 @@ def test_records_survive_a_crash_between_the_steps_of_a_snapshot(tmp_path, step_
             records += batch
     assert (tmp_path / SNAPSHOT_NAME).exists() == (step_count == len(streams))
     assert read_records(tmp_path, records) == records
+
+
+def test_commit_after_a_deleted_segment_goes_to_a_new_one(tmp_path):
+    with open_storage(tmp_path) as storage:
+        storage.commit_records(RECORDS[:1])
+        next(tmp_path.iterdir()).unlink()
+        with pytest.raises(FileNotFoundError):
+            storage.commit_records(RECORDS[1:])
+        storage.commit_records(RECORDS[1:])
+        assert storage.read_record(RECORDS[0].key) is None
+    assert read_records(tmp_path, RECORDS) == [None, *RECORDS[1:]]

@@ -88,8 +88,8 @@ class Operation:
 class AnswerRead(Operation):
     """Completes with the first payloads that `is_valid` accepts.
 
-    Every store looks on its disk, but only the first of `slots` that can reads the archives. One
-    more joins it after each ARCHIVE_HEDGE_DELAY_S.
+    Every store looks on its disk, but only the first of `slots` that can reads the archives. After
+    each ARCHIVE_HEDGE_DELAY_S, as many join it as may have failed.
     """
 
     def __init__(
@@ -105,16 +105,24 @@ class AnswerRead(Operation):
         self._archive_slots: list[int] = []
         self._disk_request = replace(request, may_read_archive=False)
         self._started_at_s = math.inf
+        self._has_met_overload = False
 
     def create_requests(self, now_s: float) -> list[tuple[int, Request]]:
         self._started_at_s = min(self._started_at_s, now_s)
-        count = 1 + int((now_s - self._started_at_s) / ARCHIVE_HEDGE_DELAY_S)
+        step = max(self._slot_count - messages.get_majority(self._slot_count), 1)
+        count = 1 + step * int((now_s - self._started_at_s) / ARCHIVE_HEDGE_DELAY_S)
         self._archive_slots = [slot for slot in self._slots if slot in self._send_at_s][:count]
         for slot in self._archive_slots:
             if self.refusals.get(slot) == "archived":
                 del self.refusals[slot]
                 self._send_at_s[slot] = _IMMEDIATELY
         return super().create_requests(now_s)
+
+    def fail_as_unavailable(self) -> None:
+        if not self.is_complete and self._has_met_overload:
+            self.is_complete = True
+            self.error = RefusalError("overloaded", "Too many archived answers are being read")
+        super().fail_as_unavailable()
 
     def _get_request(self, slot: int) -> Request:
         return self.request if slot in self._archive_slots else self._disk_request
@@ -123,6 +131,7 @@ class AnswerRead(Operation):
         return math.inf if self.refusals[slot] == "archived" else REFUSAL_RETRY_DELAY_S
 
     def _process_reply(self, slot: int, reply: Reply) -> None:
+        self._has_met_overload |= self.refusals.get(slot) == "overloaded"
         if not isinstance(reply, messages.Payloads):
             return
         del self._send_at_s[slot]

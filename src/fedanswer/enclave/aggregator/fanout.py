@@ -205,6 +205,9 @@ class FanOut:
             return
         self._sessions_by_member[session.member].remove(session)
         self._select_session(session.member)
+        self._abandon_replies(session)
+
+    def _abandon_replies(self, session: SiloSession) -> None:
         for batch in list(self.batches.values()):
             silo = batch.silo_indexes.get(session.link, -1)
             if silo in batch.collector.pending_silos:
@@ -251,6 +254,7 @@ class FanOut:
             previous = self._last_sessions.get(session.member)
             if previous and previous.boot == hello.boot:
                 session.monitor.inherit_lag(previous.monitor)
+                self._abandon_replies(previous)  # A paused coordinator keeps its link open.
             self._last_sessions[session.member] = session
         session.boot = hello.boot
         self._select_session(session.member)

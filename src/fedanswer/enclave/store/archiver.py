@@ -55,6 +55,9 @@ class Archiver:
         self._check_error = self._archiving_error = self._disk_error = ""
         self.damaged_digests: dict[bytes, str] = {}
         self._has_failed_check = False  # Since the scrub's pass began.
+        self._archive_ids = b""
+        self._is_refilling = False  # An archive is new, or was found to lack a segment.
+        self._refill_due = asyncio.Event()
         self._replica, self._log, self._settings = replica, log, settings
         self._manifests = replica.storage.manifests
         self._verifications: dict[bytes, bool] = {}
@@ -93,7 +96,7 @@ class Archiver:
     def describe_wait(self) -> str:
         """Return what archiving or the repair of an archive waits for, or an empty string."""
         causes = self._check_error, self._archiving_error, *islice(self.damaged_digests.values(), 1)
-        cause = next(filter(None, causes), "")
+        cause = next(filter(None, causes), "a refill is in progress" * self._is_refilling)
         return f"two working archives ({cause})" if cause else self._disk_error
 
     async def check_forever(self) -> None:
@@ -105,6 +108,7 @@ class Archiver:
             except ProxyError as error:
                 self._check_error, self._has_failed_check = str(error), True
                 self._verifications.clear()
+                self._refill_due.set()
             await asyncio.sleep(min(self._settings.after_s + 1, MAX_CHECK_INTERVAL_S))
 
     async def archive_forever(self) -> None:
@@ -144,6 +148,24 @@ class Archiver:
             resume_at_s = time.monotonic() + min(self._settings.after_s, pause_s)
             while time.monotonic() < resume_at_s and not self._has_failed_check:
                 await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def refill_forever(self) -> None:
+        """Find the absent copies at a boot, after a failed check and in a new archive."""
+        while await self._refill_due.wait():
+            self._refill_due.clear()
+            digests = list(self._manifests.digests)
+            random.shuffle(digests)  # Each store then refills other segments.
+            for digest in digests:
+                while self._check_error:
+                    await asyncio.sleep(POLL_INTERVAL_S)
+                request = "POST", f"{digest.hex()}/refill"
+                try:
+                    is_refilled = bool(await asyncio.to_thread(self._send_request, *request))
+                    self._is_refilling |= is_refilled
+                except ProxyError as error:
+                    self.damaged_digests[digest] = str(error)
+                    self._has_failed_check = True  # The scrub retries it.
+            self._is_refilling &= self._refill_due.is_set()
 
     async def archive_file(self, number: int) -> None:
         """Delete the oldest log file, once nothing depends on it."""
@@ -225,7 +247,11 @@ class Archiver:
         """The proxy adopts an archive without an identity only if it has the sampled segments."""
         digests = list(islice(self._manifests.digests, SAMPLED_DIGEST_COUNT))
         request = "POST", "check", encode_message(digests), CHECK_TIMEOUT_S
-        await asyncio.to_thread(self._send_request, *request)
+        archive_ids = await asyncio.to_thread(self._send_request, *request)
+        if archive_ids != self._archive_ids:
+            self._is_refilling |= bool(self._archive_ids and digests)
+            self._archive_ids = archive_ids
+            self._refill_due.set()
 
     def _send_request(
         self,

@@ -13,7 +13,7 @@ import re
 import struct
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,6 +21,7 @@ import msgspec
 
 from fedanswer.common.config import sync_directory
 from fedanswer.common.errors import ProtocolError
+from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
 
 SEGMENT_BYTES = 2**30
@@ -63,6 +64,7 @@ class FileLog:
         self, directory: Path, segment_bytes: int = SEGMENT_BYTES, prefix: str = ""
     ) -> None:
         self.segment_bytes = segment_bytes
+        self.handle_deletion: Callable[[], None] = lambda: None  # Of the active segment's file.
         self._directory, self._prefix = directory, prefix
         self._snapshot_path = directory / (prefix + SNAPSHOT_NAME)
         paths = sorted(directory.iterdir())
@@ -99,6 +101,9 @@ class FileLog:
             content = content[os.pwrite(self._writer, content, end - len(content)) :]
         os.fdatasync(self._writer)
         if os.fstat(self._writer).st_nlink == 0:
+            log_event("log_file_missing", file=self._get_path(self._active).name)
+            self._start_segment()
+            self.handle_deletion()
             raise OSError(errno.ENOENT, "The active segment was deleted")
         if self._sizes[self._active] == 0:
             sync_directory(self._directory)

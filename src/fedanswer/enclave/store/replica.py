@@ -187,9 +187,6 @@ class Replica:
             return Refused(request.request_id, "recovering")
         if isinstance(request, messages.AppendAnswers):
             stream = streams.get_answer_stream(sender.boot_key)
-            if summary := request.summary:
-                record = Record(stream, summary[0], streams.FIRST_PREVIOUS_DIGEST, summary[1])
-                staged[record.key] = record
         else:
             self.storage.merge_head(sender.member, LedgerHead(request.boot))
             fenced = self._check_fence(sender.member, request)
@@ -204,6 +201,10 @@ class Replica:
             # The authenticated writer overrides a differing copy, which only a disk can have made.
             if key not in self.storage.inventory or self._read_record(key) != record:
                 staged[key] = record
+        # The summary comes last, so that a torn commit lists no answer that it lacks.
+        if isinstance(request, messages.AppendAnswers) and (summary := request.summary):
+            record = Record(stream, summary[0], streams.FIRST_PREVIOUS_DIGEST, summary[1])
+            staged[record.key] = record
         return None
 
     def _check_fence(

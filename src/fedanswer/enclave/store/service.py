@@ -133,6 +133,10 @@ class StoreService:
                 status = self.get_status()
                 log_event("store_state", state=status.state, waiting_for=status.waiting_for)
 
+    def restart_scrubber(self) -> None:
+        """Find the records of a deleted log file now, so that repair copies them again."""
+        self._scrubber, self._scrub_at_s = self._replica.scrub_records(), 0.0
+
     def _schedule_batch(self, delay_s: float) -> None:
         if self._timer:
             self._timer.cancel()
@@ -140,7 +144,7 @@ class StoreService:
 
     def _send_heartbeats(self) -> None:
         has_free_space = shutil.disk_usage(self._data_directory).free >= RESERVED_DISK_BYTES
-        heartbeat = encode_message((self._replica.is_ready, has_free_space))
+        heartbeat = encode_message((self._replica.is_operational, has_free_space))
         for link in self._aggregator_links:
             link.send(messages.HEARTBEAT_KIND, heartbeat)
 
@@ -231,13 +235,19 @@ async def serve_store(enclave: Enclave) -> None:
         replica = Replica(config.slot, enclave.keys.signing_key, storage)
         archiver = Archiver(replica, log, config.archive) if config.archive else None
         service = StoreService(replica, data_directory, archiver)
+        log.handle_deletion = retained_log.handle_deletion = service.restart_scrubber
         await enclave.listen(service, service.get_status)
         for slot, address in enumerate(config.store_addresses):
             if slot != config.slot:
                 enclave.network.dial(address, "store", service)
         async with asyncio.TaskGroup() as group:
             loops = (
-                (archiver.check_forever(), archiver.archive_forever(), archiver.scrub_forever())
+                (
+                    archiver.check_forever(),
+                    archiver.archive_forever(),
+                    archiver.scrub_forever(),
+                    archiver.refill_forever(),
+                )
                 if archiver
                 else ()
             )

@@ -24,6 +24,7 @@ MAX_PREPARING_CALLS = 16  # Their parsing blocks the event loop, and so all call
 MAX_LOST_ATTEMPTS = 4  # Each may have been searched, and silos waive the charge of three repeats.
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
 RETRY_DELAY_S = 0.25  # On the same route.
+OUTAGE_REFUSAL_LIFETIME_S = 10.0  # No longer can a report show the outage that it explained.
 RETRY_TOKENS_PER_CALL = 0.25
 MAX_RETRY_TOKENS = 2 * MAX_CALLS_IN_FLIGHT
 
@@ -133,14 +134,14 @@ class CallScheduler:
         self._preparing: set[Call] = set()  # Admitted after a wait, and not yet started.
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
         self._retry_tokens: float = MAX_RETRY_TOKENS
-        self._outage_refusal = TIMED_OUT
+        self._outage_refusal, self._outage_at_s = TIMED_OUT, -math.inf
 
     def get_oldest_start_s(self) -> float:
         return next((call.deadline_s - DEADLINE_S for call in self._started), math.inf)
 
     def add_call(self, call: Call, now_s: float) -> None:
         call.deadline_s = now_s + DEADLINE_S + call.extension_s - call.spent_s
-        if call.is_follow_up or self._window.add_entry(call, now_s):
+        if call.is_follow_up or not call.cost or self._window.add_entry(call, now_s):
             self._admit_call(call)
 
     def start_call(self, call: Call, now_s: float) -> None:
@@ -206,7 +207,8 @@ class CallScheduler:
             is_serving &= not has_met_failures or self._is_congested()
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:
-                refusal = self._outage_refusal
+                is_current = now_s < self._outage_at_s + OUTAGE_REFUSAL_LIFETIME_S
+                refusal = self._outage_refusal if is_current else TIMED_OUT
         self._refuse_call(call, refusal)
 
     def _record_failure(
@@ -222,7 +224,7 @@ class CallScheduler:
         if cause > Cause.UNAVAILABLE or cause is Cause.NOT_HELD:
             call.refusing_aggregators[route.aggregator] = cause
         if cause in (Cause.UNAVAILABLE, Cause.BELOW_QUORUM):
-            self._outage_refusal = refusal
+            self._outage_refusal, self._outage_at_s = refusal, now_s
         # A failure that the report explains needs no breaker, because reports show its end too.
         if Cause.LOST <= cause < Cause.OVERLOADED and route.state <= AggregatorState.SLOW:
             route.breaker.record_failure(now_s)

@@ -40,6 +40,17 @@ class IncompleteCalls:
     async def complete_answer(
         self, first: Answer, operation: WaitForMissed, investigator: str
     ) -> Answer:
+        """Return `first`, which is saved and lists its missed silos, unless it can be improved."""
+        try:
+            return await self._request_second(first, operation, investigator)
+        except RefusalError as error:
+            if error.code not in ("unavailable", "overloaded", "quorum_not_met"):
+                raise
+        return first
+
+    async def _request_second(
+        self, first: Answer, operation: WaitForMissed, investigator: str
+    ) -> Answer:
         """A repeat has the call's ID, so silos do not charge it. It never depends on a match."""
         self._remove_expired()
         call, started_at_s = self._calls.get(first.id), time.monotonic()

@@ -24,7 +24,7 @@ LIGHT_COST, LIGHT_COST_PER_S = 3, 2  # The leaky bucket that a light investigato
 class WindowEntry:
     investigator: str
     _: KW_ONLY
-    cost: int = 1  # In short questions. A fetch has 0, so it neither meets nor starts a throttle.
+    cost: int = 1  # In short questions. A fetch has 0, and takes no slot of the window.
     deadline_s: float = 0.0
     is_light: bool = False
 
@@ -57,7 +57,7 @@ class CallWindow(Generic[E]):
         entry.is_light = level < LIGHT_COST
         self._update_burst(now_s)
         is_throttled = self._get_flow(entry, now_s) in self._throttled_until_s
-        is_limited = entry.cost and (is_throttled or self.held.get_cost(name))
+        is_limited = is_throttled or self.held.get_cost(name)
         if len(self._admitted) < (self._size if is_limited else MAX_CALLS_IN_FLIGHT):
             self._admitted.add(entry)
         else:

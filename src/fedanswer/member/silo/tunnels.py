@@ -3,22 +3,34 @@
 import asyncio
 import random
 import socket
+import time
 from collections.abc import Sequence
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 import aiohttp
 
 from fedanswer.common.websocket_bridge import MAX_CHUNK_BYTES, bridge_stream
 from fedanswer.member.client.connector import create_connector
 
+PROBE_INTERVAL_S = 0.3
+PROBE_TIMEOUT_S = 5.0
+MAX_SILENCE_S = 0.9  # Beyond that of the coordinator that answered last.
+
 
 class WebSocketTunnels:
-    """Each attempt takes a random coordinator, so that none can keep an enclave from the silo."""
+    """Each attempt takes a random coordinator, so that none can keep an enclave from the silo.
+
+    A paused coordinator holds its connections open, and with them a share of every aggregator's
+    quorum. Its tunnels are therefore closed as soon as only the others answer their probes.
+    """
 
     def __init__(self, coordinators: Sequence[str], https_proxy: str | None) -> None:
-        self._coordinators = coordinators
+        urls = [url.rstrip("/") for url in coordinators]
         self._proxy = https_proxy
-        self._bridges: set[asyncio.Task[None]] = set()
+        self._bridges: dict[str, set[asyncio.Task[None]]] = {url: set() for url in urls}
+        self._heard_at_s = dict.fromkeys(urls, time.monotonic())
+        self._silent_urls: set[str] = set()
+        self._prober: asyncio.Task[None] | None = None
 
     async def open_tunnel(self, host: str, port: int) -> socket.socket:
         """Return a socket that is connected to the enclave at `host`, or raise OSError."""
@@ -27,17 +39,51 @@ class WebSocketTunnels:
             async with resources:
                 await bridge_stream(websocket, *await asyncio.open_connection(sock=bridge_socket))
 
-        url = f"{random.choice(self._coordinators).rstrip('/')}/v1/tunnel"
+        if len(self._bridges) > 1 and self._prober is None:
+            self._prober = asyncio.create_task(self._probe_coordinators())
+        url = random.choice(sorted(self._bridges.keys() - self._silent_urls))
         async with AsyncExitStack() as stack:
             session = aiohttp.ClientSession(connector=create_connector(self._proxy))
             await stack.enter_async_context(session)
             try:
                 websocket = await session.ws_connect(
-                    url, params={"host": host, "port": port}, max_msg_size=2 * MAX_CHUNK_BYTES
+                    f"{url}/v1/tunnel",
+                    params={"host": host, "port": port},
+                    max_msg_size=2 * MAX_CHUNK_BYTES,
                 )
             except aiohttp.ClientError as error:
-                raise ConnectionError(f"{url}: {error}") from None
+                raise ConnectionError(f"{url}/v1/tunnel: {error}") from None
             link_socket, bridge_socket = socket.socketpair()
-            self._bridges.add(bridge := asyncio.create_task(run_bridge(stack.pop_all())))
-            bridge.add_done_callback(self._bridges.discard)
+            self._bridges[url].add(bridge := asyncio.create_task(run_bridge(stack.pop_all())))
+            bridge.add_done_callback(self._bridges[url].discard)
             return link_socket
+
+    async def _probe_coordinators(self) -> None:
+        """Probes have their own connections, so that no upload on a tunnel delays them."""
+
+        async def probe_coordinator(url: str) -> None:
+            while True:
+                sent_at_s = time.monotonic()
+                with suppress(aiohttp.ClientError, OSError):
+                    async with session.get(f"{url}/healthz", allow_redirects=False) as response:
+                        await response.content.read(MAX_CHUNK_BYTES)
+                    self._record_response(url, sent_at_s)
+                await asyncio.sleep(PROBE_INTERVAL_S)
+
+        timeout = aiohttp.ClientTimeout(PROBE_TIMEOUT_S)
+        connector = create_connector(self._proxy)
+        async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
+            await asyncio.gather(*map(probe_coordinator, self._bridges))
+
+    def _record_response(self, url: str, sent_at_s: float) -> None:
+        """After a pause of this process, no coordinator has had the time to answer."""
+        now_s, previous_s = time.monotonic(), self._heard_at_s[url]
+        self._heard_at_s[url] = now_s
+        self._silent_urls.discard(url)
+        for other, heard_at_s in self._heard_at_s.items():
+            if sent_at_s - previous_s > MAX_SILENCE_S or now_s - sent_at_s > MAX_SILENCE_S:
+                self._heard_at_s[other] = now_s
+            elif sent_at_s - heard_at_s > MAX_SILENCE_S:
+                self._silent_urls.add(other)
+                for bridge in self._bridges[other]:
+                    bridge.cancel()

@@ -3,19 +3,23 @@
 import base64
 import hashlib
 import os
+import threading
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 import boto3
 from botocore import UNSIGNED
 from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
+from botocore.exceptions import ClientError
 
 from fedanswer.common.config import create_directory, write_file
 from fedanswer.common.directories import open_directory
 from fedanswer.operator.archive.locations import S3Location, parse_location
+
+if TYPE_CHECKING:
+    from types_boto3_s3 import S3Client
 
 MAX_CONNECTIONS = 16
 CONNECT_TIMEOUT_S = 5
@@ -61,19 +65,40 @@ class S3Backend:
         self._bucket, self._prefix = location.bucket, location.prefix
         # Off AWS, the search for an instance role delays every start. An operator can enable it.
         os.environ.setdefault("AWS_EC2_METADATA_DISABLED", "true")
+        self._location, self._lock = location, threading.Lock()
+        self._client: S3Client | None = None
         with _convert_errors():
-            session = boto3.Session(profile_name=location.profile, region_name=location.region)
-            config = Config(
-                signature_version=None if session.get_credentials() else UNSIGNED,
-                max_pool_connections=MAX_CONNECTIONS,
-                connect_timeout=CONNECT_TIMEOUT_S,
-                read_timeout=READ_TIMEOUT_S,
-                retries={"mode": "standard", "total_max_attempts": 2},
-                # Many S3 servers reject these checksums, and stores verify SHA-256 themselves.
-                request_checksum_calculation="when_required",
-                response_checksum_validation="when_required",
-            )
-            self._client = session.client("s3", endpoint_url=location.endpoint_url, config=config)
+            self._create_session()  # An unknown profile is an error of the configuration.
+
+    def _create_session(self) -> boto3.Session:
+        return boto3.Session(profile_name=self._location.profile, region_name=self._location.region)
+
+    @contextmanager
+    def _use_client(self) -> Iterator["S3Client"]:
+        """Credentials are looked up on first use, and again after the bucket has refused them."""
+        with _convert_errors():
+            with self._lock:
+                client = self._client = self._client or self._create_client()
+            try:
+                yield client
+            except ClientError as error:
+                if error.response["ResponseMetadata"].get("HTTPStatusCode") in (401, 403):
+                    self._client = None
+                raise
+
+    def _create_client(self) -> "S3Client":
+        session = self._create_session()
+        config = Config(
+            signature_version=None if session.get_credentials() else UNSIGNED,
+            max_pool_connections=MAX_CONNECTIONS,
+            connect_timeout=CONNECT_TIMEOUT_S,
+            read_timeout=READ_TIMEOUT_S,
+            retries={"mode": "standard", "total_max_attempts": 2},
+            # Many S3 servers reject these checksums, and stores verify SHA-256 themselves.
+            request_checksum_calculation="when_required",
+            response_checksum_validation="when_required",
+        )
+        return session.client("s3", endpoint_url=self._location.endpoint_url, config=config)
 
     def pin_location(self) -> AbstractContextManager[Backend]:
         return nullcontext(self)
@@ -81,16 +106,16 @@ class S3Backend:
     def write_object(self, name: str, content: bytes) -> None:
         # A bucket with Object Lock requires a checksum, and many S3 servers know only this one.
         checksum = base64.b64encode(hashlib.md5(content, usedforsecurity=False).digest()).decode()
-        with _convert_errors():
-            self._client.put_object(
+        with self._use_client() as client:
+            client.put_object(
                 Bucket=self._bucket, Key=self._prefix + name, Body=content, ContentMD5=checksum
             )
 
     def read_object(self, name: str, byte_range: range) -> bytes:
         key, header = self._prefix + name, f"bytes={byte_range[0]}-{byte_range[-1]}"
-        with _convert_errors():
+        with self._use_client() as client:
             try:
-                response = self._client.get_object(Bucket=self._bucket, Key=key, Range=header)
+                response = client.get_object(Bucket=self._bucket, Key=key, Range=header)
             except ClientError as error:
                 if error.response["Error"].get("Code") in ("NoSuchKey", "InvalidRange"):
                     return b""
@@ -111,5 +136,5 @@ def _convert_errors() -> Iterator[None]:
         yield
     except ClientError as error:
         raise OSError(None, error.response["Error"].get("Code")) from error
-    except BotoCoreError as error:
+    except Exception as error:  # Credential sources and TLS raise other types than BotoCoreError.
         raise OSError(None, type(error).__name__) from error

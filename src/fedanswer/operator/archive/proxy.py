@@ -1,10 +1,11 @@
 """The HTTP service through which one store reaches both archives. It sees only ciphertext.
 
-POST /check                                    Check both identities. The body samples the digests.
+POST /check                                    Verify and return both IDs. The body samples digests.
 PUT  /DIGEST                                   Write the segment to both archives.
 GET  /DIGEST/copies/INDEX                      One archive's copy, which is empty if it is lost.
 GET  /DIGEST/payloads/ORDINAL/COUNT/PREFIX     Consecutive payloads, from the first intact copy.
 POST /DIGEST                                   Verify both copies, and repair either from the other.
+POST /DIGEST/refill                            The same, only if a copy is absent. Returns whether.
 
 The body of an error response names the cause.
 """
@@ -65,6 +66,7 @@ class ArchiveProxy:
             web.post(f"/{token}/check", self._check_archives),
             web.put(path, self._write_segment),
             web.post(path, self._scrub_segment),
+            web.post(path + "/refill", self._refill_segment),
             web.get(path + "/copies/{index:[01]}", self._read_copy),
             web.get(
                 path + r"/payloads/{ordinal:\d+}/{count:\d+}/{prefix:[0-9a-f]*}",
@@ -76,8 +78,8 @@ class ArchiveProxy:
 
     async def _check_archives(self, request: web.Request) -> web.Response:
         digests = decode_message(await request.read(), list[bytes])
-        await self._verify_identities([digest.hex() for digest in digests])
-        return web.Response()
+        identities = await self._verify_identities([digest.hex() for digest in digests])
+        return web.Response(text=" ".join(sorted(each.archive_id for each in identities.values())))
 
     async def _verify_identities(
         self, digests: Sequence[str] = ()
@@ -142,12 +144,29 @@ class ArchiveProxy:
                 task.cancel()
         raise ArchiveError("neither archive supplied the payloads")
 
+    async def _refill_segment(self, request: web.Request) -> web.Response:
+        digest = request.match_info["digest"]
+        with suppress(ArchiveError):
+            if all([await archive.read_segment(digest, range(1)) for archive in self._archives]):
+                return web.Response()
+        await self._scrub_segment(request)
+        return web.Response(text="refilled")
+
     async def _scrub_segment(self, request: web.Request) -> web.Response:
         digest = request.match_info["digest"]
-        copies = [await archive.read_intact_segment(digest) for archive in self._archives]
+        copies: list[bytes | None] = []
+        errors = []
+        for archive in self._archives:
+            try:
+                copies.append(await archive.read_intact_segment(digest))
+            except ArchiveError as error:  # Storage with its own checksums fails a corrupt read.
+                copies.append(None)
+                errors.append(error)
         # An unmounted archive lacks every segment, which is neither a loss nor to be repaired.
         identities = {} if all(copies) else await self._verify_identities()
         if (content := next(filter(None, copies), None)) is None:
+            if errors:
+                raise errors[0]
             log_event("archived_segment_lost", name=get_object_name(digest))
             raise ArchiveError("both archives have lost a segment")
         for archive, copy in zip(self._archives, copies, strict=True):

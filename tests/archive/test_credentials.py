@@ -1,0 +1,28 @@
+"""A failing source of credentials fails only its own archive's calls, which can be repeated."""
+
+import json
+
+import pytest
+
+from fedanswer.operator.archive.backends import open_backend
+
+EXPIRED = {
+    "Version": 1,
+    "AccessKeyId": "test",
+    "SecretAccessKey": "test",
+    "Expiration": "2020-01-01T00:00:00Z",
+}
+
+
+@pytest.mark.parametrize("script", ["exit 1", f"echo '{json.dumps(EXPIRED)}'"])
+def test_credential_failure_is_an_os_error_of_each_call(tmp_path, monkeypatch, script):
+    (tmp_path / "credentials.sh").write_text(f"echo >> {tmp_path}/calls\n{script}\n")
+    config = f"[profile vault]\ncredential_process = sh {tmp_path}/credentials.sh\n"
+    (tmp_path / "config").write_text(config)
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    backend = open_backend("s3://answers?endpoint_url=http://127.0.0.1:9&profile=vault")
+    for call_count in (1, 2):
+        with pytest.raises(OSError, match=r"CredentialRetrievalError|RuntimeError"):
+            backend.read_object("identity.json", range(1))
+        assert len((tmp_path / "calls").read_text()) >= call_count

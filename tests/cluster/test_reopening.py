@@ -1,0 +1,87 @@
+"""A later `cluster up` keeps votes and edits, and notices every change of a source."""
+
+import os
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fedanswer.cluster import corpus, provisioning
+from fedanswer.cluster.planning import plan_topology
+from fedanswer.cluster.settings import ClusterSettings, Layout, Node
+from fedanswer.common.config import read_config
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.governance.changes import PolicyChanges
+from fedanswer.platform.config import ReplicaConfig
+from tests.consortium import MEASUREMENT
+from tests.support import expect_error
+
+
+@pytest.fixture
+def layout(tmp_path):
+    return Layout(tmp_path / "cluster")
+
+
+@pytest.fixture
+def topology(layout):
+    with plan_topology(ClusterSettings(quorum=2), ["a", "b", "c"], None) as planned:
+        provisioning.provision_cluster(layout, planned, MEASUREMENT)
+        return planned
+
+
+def reopen_cluster(layout, previous, **changes):
+    topology = replace(previous, settings=replace(previous.settings, **changes))
+    provisioning.provision_cluster(layout, topology, MEASUREMENT, previous, changes)
+    return PolicyChain.read(layout.policy_file).current
+
+
+def test_voted_quorum_changes_only_if_it_is_given(layout, topology):
+    chain = PolicyChain.read(layout.policy_file)
+    provisioning._append_policy(layout, topology, chain, PolicyChanges(values={"quorum": 3}))
+    chain.write(layout.policy_file)
+    policy = reopen_cluster(layout, topology, population=777)
+    assert (policy.quorum, policy.population) == (3, 777)
+    assert reopen_cluster(layout, topology, quorum=2).quorum == 2
+
+
+def test_failed_archive_leaves_the_policy_unchanged(layout, topology, tmp_path):
+    (tmp_path / "file").touch()
+    archives = [str(tmp_path / "file/first"), str(tmp_path / "second")]
+    with pytest.raises(FedanswerError):
+        reopen_cluster(layout, topology, quorum=1, archives=archives)
+    assert PolicyChain.read(layout.policy_file).current.quorum == 2
+
+
+def test_edited_archives_survive_another_change(layout, topology, tmp_path):
+    config_file = layout.get_config_file(Node("replica-1", "replica"))
+    archives = [str(tmp_path / name) for name in ("first", "second")]
+    provisioning._set_config_field(config_file, "archives", archives)
+    reopen_cluster(layout, topology, daily_limit=5000, archive_after_s=60)
+    config = read_config(config_file, ReplicaConfig)
+    assert (config.archives, config.archive_after_s) == (archives, 60)
+
+
+def test_moved_file_and_restored_version_are_imported(layout, tmp_path, monkeypatch):
+    admin = mock.Mock(**{"get_status.return_value.missing_imports": []})
+    monkeypatch.setattr(corpus.SiloAdmin, "from_config", lambda _: admin)
+    monkeypatch.setattr(corpus, "_import_source", import_source := mock.Mock(return_value=1))
+    (source := tmp_path / "corpus/bank").mkdir(parents=True)
+    (source / "notes.jsonl").touch()
+
+    def count_imports():
+        corpus.import_corpus(layout, source.parent, print)
+        return import_source.call_count
+
+    assert [count_imports(), count_imports()] == [1, 1]
+    os.renames(source / "notes.jsonl", source / "restricted/notes.jsonl")
+    assert count_imports() == 2
+    os.renames(source / "restricted/notes.jsonl", source / "notes.jsonl")
+    assert count_imports() == 3
+
+
+def test_directories_whose_names_differ_after_a_period_are_not_merged(tmp_path):
+    for name in ("St. Louis Bank", "St. Paul Bank"):
+        (tmp_path / name).mkdir()
+    with expect_error("invalid_silo_name"):
+        corpus.list_sources(tmp_path)
