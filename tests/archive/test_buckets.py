@@ -15,6 +15,7 @@ def test_bucket_verifies_checksums_and_its_alias_is_refused(bucket):
     assert "alias" in error.value.message
 
     backend = open_backend(locations[0])
+    backend._client = backend._create_client()
     backend._client.meta.events.register(
         "provide-client-params.s3.PutObject", lambda params, **_: params.update(Body=b"altered")
     )

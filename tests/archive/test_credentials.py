@@ -1,6 +1,7 @@
 """A failing source of credentials fails only its own archive's calls, which can be repeated."""
 
 import json
+import socket
 
 import pytest
 
@@ -14,14 +15,21 @@ EXPIRED = {
 }
 
 
+@pytest.fixture
+def closed_port():
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        yield reserved.getsockname()[1]
+
+
 @pytest.mark.parametrize("script", ["exit 1", f"echo '{json.dumps(EXPIRED)}'"])
-def test_credential_failure_is_an_os_error_of_each_call(tmp_path, monkeypatch, script):
+def test_credential_failure_is_an_os_error_of_each_call(tmp_path, monkeypatch, closed_port, script):
     (tmp_path / "credentials.sh").write_text(f"echo >> {tmp_path}/calls\n{script}\n")
     config = f"[profile vault]\ncredential_process = sh {tmp_path}/credentials.sh\n"
     (tmp_path / "config").write_text(config)
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    backend = open_backend("s3://answers?endpoint_url=http://127.0.0.1:9&profile=vault")
+    backend = open_backend(f"http://127.0.0.1:{closed_port}/answers?profile=vault")
     for call_count in (1, 2):
         with pytest.raises(OSError, match=r"CredentialRetrievalError|RuntimeError"):
             backend.read_object("identity.json", range(1))

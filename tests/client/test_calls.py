@@ -451,4 +451,6 @@ def test_outage_is_not_explained_by_an_old_refusal(harness):
     harness.send_reports(**dict.fromkeys("abc", State.DOWN))
     harness.add_calls(1000, "bob")
     harness.advance_time(10)
-    assert Counter(code for name, code, _ in harness.refused if name == "bob") == {"unavailable": 1000}
+    assert Counter(code for name, code, _ in harness.refused if name == "bob") == {
+        "unavailable": 1000
+    }

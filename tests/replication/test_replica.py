@@ -6,6 +6,7 @@ from unittest.mock import Mock, patch
 
 import pytest
 
+from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.replication.messages import (
     Checkpoint,
     CopyRecords,
@@ -24,7 +25,6 @@ from fedanswer.common.replication.streams import (
 from fedanswer.common.replication.writer import Writer
 from fedanswer.enclave.store.replica import Replica
 from fedanswer.enclave.store.service import StoreService
-from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.enclave.store.storage import Storage
 from verification.simulation.memory_log import MemoryLog
 from verification.simulation.run import MUTATIONS

@@ -13,7 +13,9 @@ URLS = ["http://127.0.0.1:1", "http://127.0.0.1:2"]
 @pytest.mark.parametrize(
     ("interval_s", "expected_silent"), [(PROBE_INTERVAL_S, {URLS[1]}), (2 * MAX_SILENCE_S, set())]
 )
-def test_tunnels_close_if_only_another_coordinator_answers(monkeypatch, interval_s, expected_silent):
+def test_tunnels_close_if_only_another_coordinator_answers(
+    monkeypatch, interval_s, expected_silent
+):
     monkeypatch.setattr(time, "monotonic", clock := mock.Mock(return_value=0.0))
     tunnels, bridges = WebSocketTunnels(URLS, None), {url: mock.Mock() for url in URLS}
     for url, bridge in bridges.items():

@@ -139,5 +139,8 @@ def _import_source(admin: SiloAdmin, path: Path, report: Reporter) -> int:
 def _compute_fingerprint(source: Path, has_paths: bool = True) -> bytes:
     files = [path for path in [source, *sorted(source.rglob("*"))] if path.is_file()]
     names = [str(path.relative_to(source.parent)) if has_paths else path.name for path in files]
-    versions = [(name, path.stat().st_size, path.stat().st_mtime_ns) for name, path in zip(names, files, strict=True)]
+    versions = [
+        (name, path.stat().st_size, path.stat().st_mtime_ns)
+        for name, path in zip(names, files, strict=True)
+    ]
     return compute_digest(ascii((source.name, versions)).encode())

@@ -1,0 +1,13 @@
+# `cluster up` removed the archives of `replica.toml`
+
+**Found by:** an independent, model-written test of the operator's tools.
+
+**How it showed:** After any changed option, archived answers were `unavailable`.
+
+**Cause:** Every node's file was written again from `cluster.json`.
+
+**Fix:** Only the fields that changed are written.
+
+**Cost:** Nothing on the path of a question changed.
+
+**Test:** `test_edited_archives_survive_another_change` in `tests/cluster/test_reopening.py`.
