@@ -7,7 +7,9 @@ counted the primary.
 
 **Cause:** Only second answers read the fences again.
 
-**Fix:** Any answer that is composed later than the grace period reads them again.
+**Fix:** Any answer with a reply from after the grace period reads them again.
+
+**Failed attempts:** Reading them for every late answer added a round trip to calls that had merely waited for a silent silo.
 
 **Cost:** One round trip to the stores for a batch that takes over 250 ms.
 

@@ -2,8 +2,10 @@
 
 import json
 import socket
+from unittest import mock
 
 import pytest
+from urllib3.exceptions import SSLError
 
 from fedanswer.operator.archive.backends import open_backend
 
@@ -34,3 +36,11 @@ def test_credential_failure_is_an_os_error_of_each_call(tmp_path, monkeypatch, c
         with pytest.raises(OSError, match=r"CredentialRetrievalError|RuntimeError"):
             backend.read_object("identity.json", range(1))
         assert len((tmp_path / "calls").read_text()) >= call_count
+
+
+def test_error_while_a_body_is_read_is_an_os_error(closed_port):
+    backend = open_backend(f"http://127.0.0.1:{closed_port}/answers")
+    body = mock.Mock(**{"read.side_effect": SSLError()})
+    backend._client = mock.Mock(**{"get_object.return_value": {"Body": body}})
+    with pytest.raises(OSError, match="SSLError"):
+        backend.read_object("identity.json", range(1))

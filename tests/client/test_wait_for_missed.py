@@ -117,7 +117,7 @@ def test_late_over_limit_reply_refuses_only_the_second_answer(cluster, client):
     assert client.fetch(first.id, investigator="hana") == first
 
 
-def test_late_limit_at_one_silo_does_not_discard_the_late_reply_of_another(start_cluster):
+def test_late_limit_at_one_silo_refuses_the_second_answer_although_another_replies(start_cluster):
     documents = ({"id": "1", "text": "Cash left account 4471902238 within an hour."},)
     corpus = dict.fromkeys([*SILOS, "bank-d"], documents)
     corpus["bank-a"] = corpus["bank-b"] = [{"id": "1", "text": "The branch closed early."}]
@@ -128,8 +128,10 @@ def test_late_limit_at_one_silo_does_not_discard_the_late_reply_of_another(start
                 client.ask(QUESTION, investigator="al", exclude_silos=["bank-c"], wait_for_all=True)
         with pause_nodes(cluster, "bank-c", "bank-d"):
             first = client.ask(QUESTION, investigator="al")
-        outcomes = client.wait_for_missed(first, investigator="al").audit.outcomes
-    assert (outcomes["bank-c"], outcomes["bank-d"]) == ("contributed", "limit_exceeded")
+        with pytest.raises(RefusalError) as refusal:
+            client.wait_for_missed(first, investigator="al")
+        assert (refusal.value.code, refusal.value.silos) == ("release_limit_exceeded", ["bank-d"])
+        assert client.fetch(first.id, investigator="al") == first
 
 
 def test_terminal_prints_both_answers_and_json_only_the_first(cluster):

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.faults.injection import pause_nodes
 from fedanswer.cluster import corpus, provisioning
 from fedanswer.cluster.planning import plan_topology
 from fedanswer.cluster.settings import ClusterSettings, Layout, Node
@@ -15,6 +16,7 @@ from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.governance.changes import PolicyChanges
 from fedanswer.platform.config import ReplicaConfig
 from tests.consortium import MEASUREMENT
+from tests.governance.commands import invoke_command
 from tests.support import expect_error
 
 
@@ -85,3 +87,30 @@ def test_directories_whose_names_differ_after_a_period_are_not_merged(tmp_path):
         (tmp_path / name).mkdir()
     with expect_error("invalid_silo_name"):
         corpus.list_sources(tmp_path)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(dict.fromkeys("abc", ()), replica_count=1, coordinator_count=1)
+
+
+def test_status_fails_just_after_a_replica_is_paused(cluster):
+    options = {
+        "chain": cluster.layout.policy_file,
+        "coordinator": cluster.topology.coordinator_urls[0],
+    }
+    invoke_command("policy", "status", **options, timeout_s=60)
+    with pause_nodes(cluster, "replica-0"), expect_error("unavailable"):
+        invoke_command("policy", "status", **options)
+
+
+def test_removed_member_is_not_started(cluster, image_file):
+    cluster.down()
+    chain, changes = (
+        PolicyChain.read(cluster.layout.policy_file),
+        PolicyChanges(removed_members=["c"]),
+    )
+    provisioning._append_policy(cluster.layout, cluster.topology, chain, changes)
+    chain.write(cluster.layout.policy_file)
+    cluster.up(image_file=image_file)
+    assert [cluster.get_node(name).state for name in "abc"] == ["ready", "ready", "stopped"]

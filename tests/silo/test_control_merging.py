@@ -15,7 +15,7 @@ from fedanswer.common.protocol.credentials import (
     VetoRegistry,
 )
 from fedanswer.common.protocol.signatures import Signed, verify_signature
-from fedanswer.member.silo.controls import PAUSE, Controls
+from fedanswer.member.silo.controls import BLOCK_PREFIX, PAUSE, Controls
 from fedanswer.member.silo.ledger import LedgerState
 from fedanswer.member.silo.ledger_controls import merge_controls
 from fedanswer.member.silo.trust import TrustDirectory
@@ -160,3 +160,11 @@ def test_revocation_of_a_replaced_key_stays_in_effect_and_is_not_passed_on():
     revocations.discard_replaced_keys(consortium.chain)
     assert revocations.signed_revocations == set()
     assert is_revoked(revocations, "eve", 4.0)
+
+
+def test_copied_controls_enter_an_empty_ledger():
+    controls, new_state, standby = Controls(), LedgerState(), Controls()
+    controls.change_control(f"{BLOCK_PREFIX}bank-2", True)
+    for each, state in ((controls, LedgerState()), (controls, new_state), (standby, new_state)):
+        synchronize_controls(each, state)
+    assert standby.blocked_members == {"bank-2"}

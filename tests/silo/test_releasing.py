@@ -486,3 +486,11 @@ async def test_blocked_members_query_is_not_searched(harness):
     harness.gate.blocked_members = frozenset([ALICE.partition("/")[0]])
     reply = await harness.ask(HIT)
     assert (activity, reply["outcomes"].tolist()) == ([0], [Outcome.BLOCKED])
+
+
+async def test_blocked_asker_is_not_refused_for_a_spent_limit(harness):
+    harness.set_limit(5, commits_top_ups=True)
+    await harness.ask(HIT)
+    assert_is_blank(await harness.ask(HIT), Outcome.LIMIT_EXCEEDED)
+    harness.gate.blocked_members = {ALICE.partition("/")[0]}
+    assert_is_blank(await harness.ask(HIT), Outcome.BLOCKED)

@@ -31,7 +31,6 @@ from fedanswer.member.vectors.model import HUB_DIGEST
 
 app = create_app("Propose, review, sign and apply the consortium's policy.")
 
-# Longer than the coordinator's poll interval, so a status from before a restart is never read.
 STATUS_POLL_INTERVAL_S = 0.5
 
 ProposalArgument = Annotated[Path, Argument(help="The proposal file.")]
@@ -281,7 +280,10 @@ def check_rollout(
     timeout_s: Annotated[float, Option(min=0, help="Wait this long for all to be ready.")] = 0,
 ) -> None:
     """Print each enclave's measurement. Exits with 1 unless all serve under the current policy."""
+    from fedanswer.operator.coordinator.monitor import MAX_STATUS_AGE_S  # Loads prometheus_client.
+
     deadline_s = time.monotonic() + timeout_s
+    time.sleep(MAX_STATUS_AGE_S)  # No status is then from before this command.
     while True:
         time.sleep(STATUS_POLL_INTERVAL_S)
         try:

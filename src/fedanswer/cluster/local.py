@@ -27,6 +27,7 @@ from fedanswer.cluster.status import ClusterStatus, NodeStatus, fetch_cluster_st
 from fedanswer.common.config import read_json, write_json
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.gateway.config import get_console_url
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
@@ -251,7 +252,9 @@ class LocalCluster:
             self._supervisor.stop_nodes(self._list_nodes(*roles))
 
     def _start_all_nodes(self, fork_server: ForkServer) -> None:
-        replicas, silos = self._list_nodes("replica"), self._list_nodes("silo")
+        roster = PolicyChain.read(self.layout.policy_file).current.members_by_name
+        silos = [node for node in self._list_nodes("silo") if node.name in roster]
+        replicas = self._list_nodes("replica")
         self._report(f"Starting {len(replicas)} attested replicas and {len(silos)} silos.")
         self._start_nodes(self._list_nodes("platform"))
         operator_nodes = replicas + self._list_nodes("coordinator")

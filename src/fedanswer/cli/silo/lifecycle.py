@@ -137,7 +137,7 @@ def rotate_key(
     settings = read_config(config, SiloConfig)
     write_public_file(output, member := create_next_keys(settings))
     print(f"Created {get_next_key_file(settings)} with signing key {member.signing_key.hex()}.")
-    print("Copy it to your key backup and to each standby.")
+    print(f"Copy both it and {settings.key_file} to your key backup and to each standby.")
     print(f"Send {output} to the operator, for `fedanswer policy propose --update-member`.")
 
 

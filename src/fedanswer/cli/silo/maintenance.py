@@ -71,7 +71,10 @@ def accept_loss(
         return
     if ledger:
         is_paused = SiloAdmin.from_config(config).accept_ledger_loss()
-        advice = "The silo is paused. Repeat your retractions, then run `fedanswer silo resume`."
+        advice = (
+            "The silo is paused. Repeat your retractions, revocations, blocks and vetoes, then run "
+            "`fedanswer silo resume`."
+        )
         print(f"Accepted. {advice if is_paused else 'The ledger is complete.'}")
         return
     lost_imports = SiloAdmin.from_config(config).accept_loss()

@@ -48,7 +48,7 @@ class Batch:
         self.policy = policy
         self.timestamp_s = time.time()
         self.key = create_batch_key(self.timestamp_s)
-        self.sent_at_s = time.monotonic()
+        self.sent_at_s = self.replied_at_s = time.monotonic()
         self.expires_at_s = max(query.deadline_s for query in queries)
         plans = [create_plan(query.ask.query, query.ask.page) for query in queries]
         self.plans = PlanBatch(plans, policy.top_k)
@@ -115,7 +115,7 @@ class Batch:
         return encode_message(batch)
 
     def record_reply(self, silo: int, reply: memoryview, now_s: float) -> None:
-        size = self._reply_size
+        size, self.replied_at_s = self._reply_size, now_s
         if len(reply) == size:
             self._buffer[silo * size : (silo + 1) * size] = reply
             self.collector.record_reply(silo, bytes(reply[self._outcomes]), now_s)

@@ -169,7 +169,7 @@ class Completer:
         self._save_times_s.append(started_at_s := time.monotonic())
         try:
             await batch.fence_read
-            is_late = started_at_s > batch.sent_at_s + batch.policy.grace_period_ms / 1000
+            is_late = batch.replied_at_s > batch.sent_at_s + batch.policy.grace_period_ms / 1000
             if is_late or any(each.previous for each in group):  # A standby may have taken over.
                 await self._store.start_fence_read()
             await self._save_answers(batch, {batch.queries.index(c.query): c for c in group})
@@ -210,8 +210,6 @@ class Completer:
                 columns = received[:, index], outcomes[:, index]
                 if not extends_answer(previous, self._enclave.chain, policy, *columns):
                     result = result or previous
-                elif (outcomes[:, index] == Outcome.CONTRIBUTED).sum() >= policy.quorum:
-                    result = None  # A late silo's limit must not discard another's charged reply.
             if result:
                 group.pop(index).result = result
         if not group:

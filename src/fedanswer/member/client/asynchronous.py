@@ -39,6 +39,7 @@ from fedanswer.member.client.arguments import (
 )
 from fedanswer.member.client.calls import Call
 from fedanswer.member.client.directory import CoordinatorApi
+from fedanswer.member.client.fetching import FetchQueue
 from fedanswer.member.client.late_replies import IncompleteCalls
 from fedanswer.member.client.listing import ListedAnswer, collect_answers
 from fedanswer.member.client.policy_proof import CachedChain
@@ -51,12 +52,12 @@ if TYPE_CHECKING:
     from fedanswer.member.screening.subject_list import ListPreview
 
 MAX_ANSWER_ID_LENGTH = 256
-MAX_CONCURRENT_FETCHES = 256  # Any number of others wait, so that no saved answer seems lost.
 MAX_INLINE_PARSE_LENGTH = 4000  # A longer question could block the event loop for over 50 ms.
 
 
 class AsyncClient:
-    """Asks and fetches. One instance serves any number of concurrent calls on one event loop.
+    """Asks and fetches. One instance serves any number of concurrent calls on one event loop
+    at a time.
 
     Every failure of a call is a RefusalError with a stable `code`.
     """
@@ -67,9 +68,28 @@ class AsyncClient:
         self._profile = profile
         self._chain = chain or PolicyChain(profile.service_id)
         self._transport: Transport | None = None
+        self._owner: tuple[int, asyncio.AbstractEventLoop] | None = None  # With its process's ID.
+        self._inherited_transports: list[Transport] = []
+        self._create_loop_state()
+
+    def _create_loop_state(self) -> None:
         self._parser_lock = asyncio.Lock()
-        self._fetch_slots = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
+        self._fetches = FetchQueue()
         self._incomplete_calls = IncompleteCalls(self._request_answer)
+
+    def _adopt_running_loop(self) -> None:
+        """Leave behind the connections of an event loop that has ended, or of a parent process."""
+        owner = os.getpid(), asyncio.get_running_loop()
+        if self._owner and self._owner != owner:
+            pid, loop = self._owner
+            if pid == os.getpid() and loop.is_running():
+                message = "The client is in use on another event loop; create one for each loop"
+                raise RefusalError("invalid_request", message)
+            if self._transport and not loop.is_closed():  # Its sockets may still be the parent's.
+                self._inherited_transports.append(self._transport)
+            self._transport = None
+            self._create_loop_state()
+        self._owner = owner
 
     @classmethod
     def from_profile(cls, profile_path: str | os.PathLike[str]) -> Self:
@@ -101,6 +121,7 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
+        self._adopt_running_loop()
         transport, self._transport = self._transport, None
         if transport:
             await transport.close()
@@ -126,6 +147,7 @@ class AsyncClient:
         new query for the next records. `wait_for_all` waits up to 2.5 s for slow silos.
         `call_id` is 16 unguessable bytes, random by default. A prompt repeat is charged once.
         """
+        is_collection = isinstance(exclude_silos, Iterable) and not isinstance(exclude_silos, str)
         create_operation = partial(
             create_ask,
             question,
@@ -136,11 +158,12 @@ class AsyncClient:
             page=page,
             wait_for_all=wait_for_all,
             call_id=os.urandom(CALL_ID_BYTES) if call_id is None else call_id,
-            exclude_silos=exclude_silos if isinstance(exclude_silos, str) else [*exclude_silos],
+            exclude_silos=[*exclude_silos] if is_collection else exclude_silos,
         )
         call = Call(self._validate_investigator(investigator), bool(wait_for_all))
         call.cost = estimate_cost(question)
         load_parser()
+        self._adopt_running_loop()
         ask: Ask | None = None
         if measure_question(question) > MAX_INLINE_PARSE_LENGTH:
             async with self._parser_lock:  # More threads would take the GIL from the event loop.
@@ -159,9 +182,9 @@ class AsyncClient:
     ) -> Answer:
         """Return a second saved answer that adds the replies which came too late for `answer`.
 
-        If none comes by the deadline, the result is `answer`. No silo charges again, and repeated
-        calls return one ID. If the aggregator has died, the client that asked sends the call to
-        another. It is `unavailable` from 5 s after `answer` was saved. `owner` is as for `fetch`.
+        If none can be added, as from 5 s after `answer` was saved, the result is `answer`. No silo
+        charges again, and repeated calls return one ID. If the aggregator has died, the client
+        that asked sends the call to another. `owner` is as for `fetch`.
         """
         if not isinstance(answer, Answer):
             raise RefusalError("invalid_request", f"Invalid answer: got {type(answer).__name__}")
@@ -216,9 +239,11 @@ class AsyncClient:
         """
         answer_id = validate_argument("answer_id", answer_id, str).strip()[:MAX_ANSWER_ID_LENGTH]
         operation: Fetch = validate_argument("owner", Fetch(answer_id, owner), Fetch)
-        call = Call(self._validate_investigator(investigator), cost=0)
-        async with self._fetch_slots:
-            return await self._request_answer(operation, call)
+        name = self._validate_investigator(investigator)
+        self._adopt_running_loop()
+        return await self._fetches.run_fetch(
+            lambda: self._request_answer(operation, Call(name, cost=0))
+        )
 
     async def list_answers(
         self,
@@ -262,5 +287,6 @@ class AsyncClient:
         return validate_argument("investigator", name, InvestigatorName)
 
     async def _run_call(self, operation: Operation | Callable[[], Operation], call: Call) -> Result:
+        self._adopt_running_loop()
         self._transport = self._transport or Transport(self._profile, self._chain)
         return await self._transport.run_call(call, operation)

@@ -375,7 +375,8 @@ class Quota:
 def _refuse_queries(admission: Admission, bitmap: int) -> None:
     for index in list_query_indexes(bitmap):
         max_count = admission.max_counts.item(index)
-        admission.refusals[index] = admission.day.get_refusal(admission.rows[index], max_count)
+        refusal = admission.day.get_refusal(admission.rows[index], max_count)
+        admission.refusals.setdefault(index, refusal)  # A block takes precedence.
 
 
 def _reserve_block(day: _Day, row: int, top_up: TopUp) -> AccountRecord:

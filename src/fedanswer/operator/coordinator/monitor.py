@@ -34,6 +34,7 @@ from fedanswer.operator.coordinator.config import CoordinatorConfig
 POLL_INTERVAL_S = 0.25
 READY_POLL_INTERVAL_S = 1.0
 POLL_TIMEOUT_S = 2.0
+MAX_STATUS_AGE_S = READY_POLL_INTERVAL_S + POLL_TIMEOUT_S
 
 
 class Monitor(Collector):
