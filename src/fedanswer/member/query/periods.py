@@ -96,7 +96,8 @@ def _is_delimited(question: Question, span: Span, dates: list[Span], subjects: l
         is_link = token.key in ("and", "or", "but") and _is_covered(span.before[:2][-1], dates)
         is_bare = not span.has_operator and first.key not in WORDS["preposition"]
         is_open = token.word.word_class == "grammar" and token.key not in _OBJECTS
-        is_open |= token.key in _OPERATORS or (is_bare and bool(subjects) and token.word.is_content)
+        is_unread = token.word.is_content and not token.word.may_be_name and bool(subjects)
+        is_open |= token.key in _OPERATORS or (is_bare and is_unread)
         if is_open and not (is_link or _is_covered(token, others)):
             return False
     if question.text.startswith(("'", "+", "-"), span.end) or span.tokens[-1].end > span.end:

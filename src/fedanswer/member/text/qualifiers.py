@@ -9,6 +9,7 @@ from collections.abc import Container
 
 from fedanswer.member.text.lexicon import parse_words
 
+_MAX_NAME_WORDS = 4
 _WORD = re.compile(r"[^\W\d_]+")
 _CLAUSE_BREAK = re.compile(r"[\n|;]|(?<=\w{4})[.!?] |(?<=[\d)])[.!?] ")
 _FIELD_LABEL = re.compile(r"(?:^|[\n|;,.])([^\n|;,.:]+):[ \t\"]*\Z")
@@ -21,7 +22,7 @@ _POSSESSED_LABEL = re.compile(
 )
 # These describe the named person, although they have a word for a party.
 _OWN_DESCRIPTION = re.compile(
-    r"(?i)\A, (?:an?|the|our)(?: [\w-]+){1,2}(?=,)|\b(?:sex|gender):? \w+"
+    r"(?i)\A(?:-\w+|, (?:an?|the|our)(?: [\w-]+){1,2}(?=,))|\b(?:sex|gender):? \w+"
     r"|\b(?:member|customer|client) (?:number|no|id|since)\b"
 )
 _LISTED_DATE = re.compile(r"(?i)(?: and | & | ?/ ?)\d|[^.\n]*\brespectively")
@@ -88,7 +89,7 @@ def is_plain_birth_date(before: str, name: str, gap: str, after: str) -> bool:
     """Return whether the date between `gap` and `after` is that of `name`, which `gap` follows."""
     if end := (_LOWER_CASE_NAME_END if name.islower() else _NAME_END).search(name):
         name, gap = name[: end.start()], name[end.start() :] + gap
-    role = " ".join([_get_last_clause(before), *name.split()[:2]])
+    role = " ".join([_get_last_clause(before), *name.split()[:_MAX_NAME_WORDS]])
     gap = _OWN_DESCRIPTION.sub("", gap)
     relation = _RELATION.search(before)  # "the mother of Lena Marchetti, born 1951"
     if _LISTED_DATE.match(after) or (relation and _list_party_words(relation[1])):

@@ -140,6 +140,7 @@ export const REASONS = {
   common_name: "a common name",
   near_birth_date: "a similar birth date",
   partial_identifier: "only part of an identifier",
+  doubtful_qualifier: "another birth date or routing number, whose owner is unclear",
 };
 
 export const NO_EXCERPT_REASONS = {
