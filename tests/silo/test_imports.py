@@ -1,5 +1,7 @@
 """Recovery of imports, one case at a time. See also test_import_model.py."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -110,6 +112,21 @@ def test_crash_between_commit_and_append_needs_no_recovery_and_loses_no_repetiti
     assert primary.import_documents("fix", CORRECTION)[0].unchanged_count == 1
     primary.replace_disk()
     assert primary.list_missing_sources() == ["export", "fix"]
+
+
+def test_only_a_disk_that_may_differ_from_the_ledger_is_compared(primary, monkeypatch):
+    def count_comparisons():
+        with monkeypatch.context() as patch:
+            patch.setattr(imports, "list_versions", spy := Mock(wraps=imports.list_versions))
+            primary.start_silo()
+        return spy.call_count
+
+    primary.import_documents("export", EXPORT)
+    assert count_comparisons() == 0
+    next(primary.run_import("fix", CORRECTION))
+    assert [count_comparisons(), count_comparisons()] == [1, 1]
+    primary.import_documents("fix", CORRECTION)
+    assert count_comparisons() == 0
 
 
 def test_correction_during_an_import_is_recorded_after_the_batch_that_it_replaces(primary):

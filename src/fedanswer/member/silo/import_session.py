@@ -149,7 +149,7 @@ class _BatchRecorder:
             )
 
     def get_token(self) -> bytes | None:
-        return self._token if self._tracker.is_complete else None
+        return self._tracker.get_catalog_token(self._token)
 
     def record_commit(self, plan: ImportPlan, commit: ImportCommit) -> None:
         session = self._session

@@ -2,7 +2,9 @@
 
 A silo is complete if it has each unretracted document's last recorded version, or that of a later
 import that failed. The catalog holds the token of each entry at which the disk was complete, so the
-other versions of a disk that has the newest token are later ones.
+other versions of a disk that has the newest token are later ones. If the disk also had no such
+version, the number of the catalog's tokens follows that token. While both are current, a boot has
+nothing to compare.
 """
 
 import secrets
@@ -36,6 +38,10 @@ MAX_ENTRY_PAIRS = TARGET_ENTRY_BYTES // PAIR_BYTES
 UNKNOWN_SOURCE = "the imports before release 0.4.0"
 
 
+def _append_count(token: bytes, token_count: int) -> bytes:
+    return token + token_count.to_bytes(8)
+
+
 class ImportTracker:
     """Creates the entries for `collection`, which wait in `pending_entries` for the ledger.
 
@@ -58,7 +64,7 @@ class ImportTracker:
         self._legacy_sources: list[MissingImport] = []
         self._repeated_sources: frozenset[str] = frozenset()
         self._head_token = self._stored_token = b""
-        self._epoch = 0
+        self._epoch = self._token_count = 0
 
     def load_ledger(self, state: LedgerState, boot_counter: int) -> None:
         """Call this once, after the ledger's retractions are applied and before any import."""
@@ -67,14 +73,18 @@ class ImportTracker:
         lost_batches = list_lost_batches(legacy_entries, tokens)
         with self.lock:
             self._epoch = max([boot_counter, *(entry.sequence[0] + 1 for entry in entries)])
-            if chain:
+            self._token_count = len(tokens)
+            if chain and (token := _append_count(chain[-1].token, len(tokens))) in tokens:
+                self._head_token, self._stored_token = chain[-1].token, token
+            elif chain:
                 batches = list_lost_batches(legacy_entries, ())
                 self.legacy_digests = {entry.digest for entry in batches}
                 self._legacy_sources = describe_batches(batches)
                 stored_sources = {e.source for e in batches} - {e.source for e in lost_batches}
                 self._repeated_sources = frozenset(stored_sources)
                 self._head_token = chain[-1].token
-                self._stored_token = self._head_token if self._head_token in tokens else b""
+                if self._head_token in {token[:TOKEN_BYTES] for token in tokens}:
+                    self._stored_token = self._head_token
                 self._compare_versions(chain)
                 self._finish_recovery()
             elif lost_batches:
@@ -102,6 +112,12 @@ class ImportTracker:
         fallback = self._legacy_sources or [MissingImport(UNKNOWN_SOURCE, counts[None])]
         return [*(sources or fallback), *missing]
 
+    def get_catalog_token(self, token: bytes) -> bytes | None:
+        """Return what the next commit stores for the entry `token`. Hold `lock`."""
+        if not self.is_complete:
+            return None
+        return token if self._is_unrecorded.any() else _append_count(token, self._token_count + 1)
+
     def record_batch(
         self,
         token: bytes,
@@ -116,12 +132,12 @@ class ImportTracker:
         Even an unchanged batch gets one, which supersedes other disks' failed imports. Return how
         many of the documents were missing. Hold `lock`.
         """
+        if stored_token := self.get_catalog_token(token):
+            self._stored_token, self._token_count = stored_token, self._token_count + 1
         is_found, positions = find_sorted(self._unrecorded_keys, keys)
         is_recorded, recovered_count = is_written.copy(), 0
         is_recorded[is_found] |= self._is_unrecorded[positions]
         self._is_unrecorded[positions] = False
-        if self.is_complete:  # The commit has stored `token`.
-            self._stored_token = token
         if self.recovery:
             is_recorded, recovered_count = self.recovery.add_versions(keys, digests, origin)
         pairs = encode_pairs(keys[is_recorded], digests[is_recorded])
@@ -179,10 +195,12 @@ class ImportTracker:
         """Note on the disk that it is complete. If that fails, a boot only expects more imports."""
         if self.is_complete and not self._recovery_user_count:
             self.recovery = None
-        if self.is_complete and self._stored_token != self._head_token:
+        token = self._head_token and self.get_catalog_token(self._head_token)
+        is_stored = self._stored_token[:TOKEN_BYTES] == self._head_token
+        if token and not (is_stored and len(self._stored_token) >= len(token)):
             with suppress(FedanswerError):
-                self.collection.add_import_token(self._head_token)
-                self._stored_token = self._head_token
+                self.collection.add_import_token(token)
+                self._stored_token, self._token_count = token, self._token_count + 1
 
     def _compare_versions(self, chain: list[Versions]) -> None:
         expected = create_table(*list_versions(chain))
