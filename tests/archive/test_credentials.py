@@ -5,6 +5,7 @@ import socket
 from unittest import mock
 
 import pytest
+from botocore.exceptions import ClientError
 from urllib3.exceptions import SSLError
 
 from fedanswer.operator.archive.backends import open_backend
@@ -44,3 +45,14 @@ def test_error_while_a_body_is_read_is_an_os_error(closed_port):
     backend._client = mock.Mock(**{"get_object.return_value": {"Body": body}})
     with pytest.raises(OSError, match="SSLError"):
         backend.read_object("identity.json", range(1))
+
+
+def test_credentials_are_looked_up_again_after_a_refusal(closed_port):
+    backend = open_backend(f"http://127.0.0.1:{closed_port}/answers")
+    response = {"Error": {"Code": "AccessDenied"}, "ResponseMetadata": {"HTTPStatusCode": 403}}
+    client = mock.Mock(**{"get_object.side_effect": ClientError(response, "GetObject")})
+    with mock.patch.object(backend, "_create_client", return_value=client) as create_client:
+        for _ in range(2):
+            with pytest.raises(OSError, match="AccessDenied"):
+                backend.read_object("identity.json", range(1))
+    assert create_client.call_count == 2

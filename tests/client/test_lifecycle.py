@@ -114,3 +114,11 @@ async def test_audit_prints_every_answer_that_it_can_fetch(monkeypatch, capsysbi
     with pytest.raises(RefusalError, match=r"lacks the answers \['3'\]"):
         await audit._print_answers(mock.Mock(json=True))
     assert len(capsysbinary.readouterr().out.split()) == 39
+
+
+def test_receipt_ignores_the_callers_changes_of_an_answer(profile_file):
+    with Client.from_profile(profile_file) as client:
+        answer = client.ask(QUESTION, investigator="alice")
+        expected_receipt = client.encode_receipt(answer)
+        answer.matches.clear()
+        assert client.encode_receipt(answer) == expected_receipt

@@ -104,6 +104,14 @@ def test_status_fails_just_after_a_replica_is_paused(cluster):
         invoke_command("policy", "status", **options)
 
 
+def test_mistyped_archive_leaves_a_running_cluster_running(cluster, image_file, tmp_path):
+    (tmp_path / "file").touch()
+    archives = [str(tmp_path / "file/first"), str(tmp_path / "second")]
+    with expect_error("io_error"):
+        cluster.up(None, replace(cluster.topology.settings, archives=archives), image_file)
+    assert "stopped" not in {node.state for node in cluster.get_status().nodes}
+
+
 def test_removed_member_is_not_started(cluster, image_file):
     cluster.down()
     chain, changes = (

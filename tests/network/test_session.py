@@ -224,3 +224,12 @@ def test_corrupted_handshake_fails_cleanly_or_reaches_the_true_peers(step, posit
         pair.deliver_all()
     peer = pair.initiator.peer
     assert peer is None or (step < 2 and peer.signing_key == pair.enclave.keys.signing_key)
+
+
+def test_expired_policy_still_reaches_an_enclave_that_lacks_it():
+    pair = SessionPair()
+    pair.member.chain.extend([CONSORTIUM.sign_successor(values={"expires_at_s": 1})])
+    with expect_error("policy_expired"):
+        pair.connect()
+    pair.deliver_all()
+    assert pair.enclave.chain.version == 2

@@ -19,6 +19,7 @@ from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.provisioning import (
     create_storage_key,
     has_exposed_key,
+    initialize_new_archives,
     provision_cluster,
     rotate_exposed_key,
 )
@@ -124,6 +125,8 @@ class LocalCluster:
                 population = corpora.estimate_population(self.layout, corpus)
                 settings = replace(settings, population=population)
             was_running = previous is not None and self._is_running()
+            if was_running:  # A mistyped archive must not stop the nodes.
+                initialize_new_archives(self.layout, settings.archives)
             fork_server = stack.enter_context(closing(ForkServer(self.layout)))
             try:
                 measurement = self._install_image(image_file, settings)

@@ -63,7 +63,7 @@ def provision_cluster(
     if not layout.policy_file.exists():
         _create_genesis_policy(layout, topology, measurement)
     chain = _read_newest_chain(layout, topology)
-    _initialize_new_archives(layout, topology, chain.service_id)
+    initialize_new_archives(layout, topology.settings.archives)
     if measurement not in (approved := chain.current.measurements):
         changes = PolicyChanges(approved_measurements=[measurement], revoked_measurements=approved)
         _append_policy(layout, topology, chain, changes)
@@ -117,14 +117,14 @@ def _append_storage_key(layout: Layout, topology: Topology, chain: PolicyChain) 
     chain.write(layout.policy_file)
 
 
-def _initialize_new_archives(layout: Layout, topology: Topology, service_id: str) -> None:
+def initialize_new_archives(layout: Layout, locations: list[str]) -> None:
     """An archive that a replica already has may be unmounted, so it is never created again."""
-    locations = topology.settings.archives
     config_file = layout.get_config_file(Node("replica-0", "replica"))
     known = read_config(config_file, ReplicaConfig).archives if config_file.exists() else []
     if new_locations := set(locations) - set(known):
         from fedanswer.operator.archive.identity import initialize_archives  # boto3 imports slowly.
 
+        service_id = PolicyChain.read(layout.policy_file).service_id
         initialize_archives(locations, new_locations, service_id)
 
 

@@ -267,7 +267,7 @@ class AsyncClient:
     def encode_receipt(self, answer: Answer) -> bytes:
         """Return the JSON receipt that came with `answer`, for `fedanswer verify`."""
         saved, evidence = vars(answer)["_proof"]
-        receipt = create_receipt(answer, saved, evidence, self._chain)
+        receipt = create_receipt(expand_answer(saved, self._chain), saved, evidence, self._chain)
         return msgspec.json.format(msgspec.json.encode(receipt))
 
     async def _request_answer(
