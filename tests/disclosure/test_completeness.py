@@ -7,7 +7,7 @@ import pytest
 
 from benchmarks.disclosure.documents import SECRET_KINDS, create_document
 from fedanswer.common.protocol.query import MASKED_KINDS, Part
-from fedanswer.member.disclosure import pipeline
+from fedanswer.member.disclosure import masking
 from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
 from tests.text.support import analyze_text, is_match
 
@@ -42,7 +42,7 @@ def test_every_value_is_found_or_reported_or_secret(seed):
 
 
 def test_check_detects_a_hidden_account(monkeypatch):
-    monkeypatch.setattr(pipeline, "list_possible_codes", lambda scan, masks: [()] * len(masks))
+    monkeypatch.setattr(masking, "list_possible_codes", lambda scan, masks: [()] * len(masks))
     assert {fault[0] for fault in list_faults("control", 100)} == {"missed with budget left"}
 
 

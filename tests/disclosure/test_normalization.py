@@ -1,3 +1,5 @@
+import quopri
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -62,3 +64,52 @@ def test_any_text_is_disclosed_with_consistent_offsets(text):
     disclosed = disclose_text(text)
     disclosed.text.encode()
     assert all("*" in disclosed.text[each.start : each.end] for each in disclosed.masked_values)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "ALERT\n=====\nacct=55012881704 phone=4155550134 ip=203.0.113.7",
+        "Link: https://pay.example/login?id=55012881704&t=YWJj==\nReported today.",
+        "device=3DF9A1C2-77AB acct=55012881704",
+        "device=3DF9A1C2-77AB",
+        "YWJjZGU=\n55012881704",
+        "NOTE=\nPIN 7316",
+        "PIN: 4839 was given to the caller\nPIN: 7712 was set the next day",
+        "Note: we called this customer twice\nNote: account 55012881704 received three wires",
+        "03/01 WIRE OUT 1,250.75-\n03/02 WIRE OUT 4,310.55-\nACH 7,611.20-",
+        "Member reported three unauthorized wires to account 55012881704\nSAR filed 03/02",
+        "member reported wires to acct 55012881704\nsar filed",
+        "SAR filed 03/02 after a long review by the second line\nMember reported three wires",
+    ],
+)
+def test_separate_lines_and_fields_are_kept(text):
+    assert normalize_text(text) == text
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (
+            "He used the site secure-\nlogin.example today.",
+            "He used the site secure-login.example today.",
+        ),
+        ("Login by CORP\\nsmith77 today.", "Login by CORP\\ nsmith77 today."),
+        ('{"name":"Jos\\u00e9 Mu\\u00f1oz \\ud83d\\ude42"}', '{"name":"José Muñoz 🙂"}'),
+        ("Account 55012881704\u00b9 was closed.", "Account 55012881704 was closed."),
+        ("acct 4839\u20142017\u20144455 closed", "acct 4839-2017-4455 closed"),
+    ],
+)
+def test_value_is_not_damaged(text, expected):
+    assert normalize_text(text) == expected
+
+
+@settings(deadline=None, max_examples=200)
+@given(
+    st.lists(
+        st.sampled_from(["acct=55012881704", "José", "Muñoz", "a", "4539", "PIN"]), max_size=60
+    )
+)
+def test_quoted_printable_text_is_decoded_exactly(words):
+    text = " ".join(words)
+    assert normalize_text(quopri.encodestring(text.encode()).decode()) == normalize_text(text)

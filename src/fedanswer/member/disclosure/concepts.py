@@ -18,6 +18,7 @@ def encode_concepts(names: str) -> int:
 # Each topic's name, and the concepts that suggest it.
 TOPIC_CONCEPTS = {topic: encode_concepts(names) for topic, names in DATA["topics"].items()}
 TOPICS = encode_concepts(" ".join(TOPIC_CONCEPTS))
+NAMED_TOPICS = TOPICS | encode_concepts("grand_jury")
 SAR_TOPIC = encode_concepts("suspicious_activity_report")
 TOPICAL = encode_concepts(" ".join(DATA["topics"].values()))
 STRONG = encode_concepts(" ".join(name for name, mean in DATA["priors"].items() if mean > 0))
@@ -30,6 +31,10 @@ ORDINARY, INSTITUTION = encode_concepts("ordinary"), encode_concepts("institutio
 CLAIM, HEARSAY, FORGERY = map(encode_concepts, ("claim", "hearsay", "forgery"))
 REPORTED_SPEECH = encode_concepts("claim pretense")
 IMPOSTOR = REPORTED_SPEECH | encode_concepts("forgery perpetrator")
+# After a claim, a clause with one of these is the writer's own, unless an outsider is its subject.
+OWN_SUBJECT = encode_concepts("institution aml_staff compliance_staff own_counsel")
+OWN_ACTION = encode_concepts("own_filing filing production")
+CLAIM_SUBJECT = REPORTED_SPEECH | encode_concepts("personal_pronoun hearsay second_person")
 THIRD_PARTY, PASSIVE = encode_concepts("third_party"), encode_concepts("passive")
 PREMODIFIER = encode_concepts("institution personal_pronoun forgery")  # "Our member".
 # An ordinary phrase does not remove these.

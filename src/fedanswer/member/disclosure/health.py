@@ -6,11 +6,18 @@ from pathlib import Path
 
 from fedanswer.member.disclosure.lexicon import Lexicon, fold_text
 from fedanswer.member.disclosure.shapes import Mask
+from fedanswer.member.disclosure.turns import MIN_GIVEN_NAME_SHARE
+from fedanswer.member.names.frequencies import get_frequencies
 
 _PHRASES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text("utf-8"))
 _PERSONS = Lexicon({"person": _PHRASES.pop("person")})
 _TERMS = Lexicon(_PHRASES)
 _NAME = re.compile(r"[A-Z][a-z]+ [A-Z][a-z]+")
+_GIVEN_NAME = re.compile(r"\b([A-Z][a-z]+)(?: [A-Z]\.?)? \Z")
+_DISEASE = re.compile(r"(?:'s)? (?:disease|disorder|syndrome|patient|diagnosis)", re.IGNORECASE)
+_MAILBOX_END = re.compile(r"[\w.+-]{1,64}@[\w-]+\.\w|[\w-]{1,64}\.(?:com|net|org|example)\b")
+# An abbreviation that is a title or a product in any other case or context.
+_SCLEROSIS = re.compile(r"MS(?<=\b(?:has|had|her|his) MS)(?=[.,;]| (?:and|but|since|for)\b|\Z)")
 _TERM_END = re.compile(r"\w*(?:'s)?(?: (?:disease|disorder|syndrome))?", re.IGNORECASE)
 
 
@@ -18,16 +25,31 @@ def find_health_masks(text: str) -> list[Mask]:
     """Return the masks of `text`. They may overlap."""
     folded = fold_text(text)
     phrases = _TERMS.find_phrases(folded)
+    masks = [Mask(*match.span(), "health_condition") for match in _SCLEROSIS.finditer(text)]
     if not phrases or not (_NAME.search(text) or _PERSONS.find_phrases(folded)):
-        return []
+        return masks
     ordinary_ends = {end for category, _, end in phrases if category == "ordinary"}
-    masks = []
     for _, start, end in phrases:
         word_start, match = folded.rfind(b" ", 0, start) + 1, _TERM_END.match(text, end)
         is_name = word_start < start and _is_in_name(text, word_start, end)  # "Ada Okanoma"
-        if match and end not in ordinary_ends and not is_name:
+        is_name = is_name or _is_surname(text, word_start, end)
+        if match and end not in ordinary_ends and not (is_name or _is_in_address(text, start)):
             masks.append(Mask(word_start, match.end(), "health_condition"))
     return masks
+
+
+def _is_in_address(text: str, start: int) -> bool:
+    return _MAILBOX_END.match(text, start) is not None
+
+
+def _is_surname(text: str, start: int, end: int) -> bool:
+    """Return whether a given name precedes the term, as in "Ann Parkinson's account"."""
+    name = _GIVEN_NAME.search(text, max(0, start - 24), start)
+    if not name or not text[start].isupper() or _DISEASE.match(text, end):
+        return False
+    given_name, surname = name[1].lower(), text[start:end].lower().partition("'")[0]
+    is_given_name = get_frequencies(given_name).given_name >= MIN_GIVEN_NAME_SHARE
+    return is_given_name and get_frequencies(surname).surname > 0
 
 
 def _is_in_name(text: str, start: int, end: int) -> bool:

@@ -10,12 +10,13 @@ from typing import NamedTuple
 
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
 from fedanswer.member.text.labels import get_heading_kind
-from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS
+from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS, parse_words
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
 from fedanswer.member.text.values import find_values
 
 MAX_LABEL_DISTANCE = 80
 MIN_DOCUMENT_NUMBER_DIGITS = 5
+MIN_DOCUMENT_CODE_LENGTH = 8  # With fewer digits, as in "CFZ4K7H2P".
 MAX_DICTATION_LENGTH = 300
 
 # What connects a label to its value.
@@ -54,7 +55,8 @@ _CLAUSE = rf"(?P<clause>{_WORD}(?: (?!(?:and|but|so|which|who|in|on|since|last)\
 _FIELD = (
     rf"(?: \d)?{_HEADING_END}: "
     rf"(?P<field>\S{{1,256}}?(?: (?!and |but |was |is )[^\s:]{{1,40}}?){{0,5}}?)"
-    r"(?=; [^:;\n]{1,40}:|(?-i: [A-Z][\w' .]{0,24}: )| \| |\.?(?:\n|\Z)|\. )"
+    r"(?=; [^:;\n]{1,40}:|(?-i: [A-Z][\w' .]{0,24}: )| \| |\.?(?:\n|\Z)|\. "
+    r"| (?:by|for|from|via|user) \S*[\d@])"
 )
 _SYMBOL_NAME = (
     r"capital|(?:upper|lower) ?case|exclamation(?: point| mark)?|(?:dollar|pound|at) sign"
@@ -67,6 +69,12 @@ _SPELLING = (
     r"|\d{1,4}(?![-/:]\d)|[b-hj-z]|[ai](?=,))(?![\w'])){0,24}"
 )
 _TOKEN = rf"(?P<token>\S{{0,256}}[^\s.,;)]{_SPELLING})"
+# Plain words up to the end of the sentence: "correct horse battery".
+_PASSPHRASE = (
+    r"(?-i:(?!\w+(?:ed|ing|en|ly) |reset |sent |set ))"
+    rf"(?P<passphrase>(?:(?!(?:{'|'.join(sorted(FUNCTION_WORDS))})\b)"
+    r"(?-i:[a-z]{2,24})\b ?){3,8})(?=[.!\n]|\Z)"
+)
 _PARAPHRASE = (
     rf"(?P<paraphrase>(?:her|his|my|their|our|(?:the )?same as|based on|spelled|{_SYMBOL_NAME}"
     r"|an? (?:combination|mix)|the (?:\w+'s|first|last|name|word|year|date|day|street|city|town))\b"
@@ -100,7 +108,14 @@ _RULES = [
     _Rule(
         _DOCUMENTS,
         rf"(?:{_REPLY}|(?:[\s:#=.,()\"'-]|(?:numbers?|num|no|is|was|card|id"
-        rf"|(?-i:[A-Z]{{2}}(?=\)| #)))\b){{0,10}}){_DOCUMENT_NUMBER}",
+        rf"|(?-i:[A-Z]{{2}}(?=\)| #|[ ,-]{{1,2}}[A-Z]+\d)))\b){{0,10}}){_DOCUMENT_NUMBER}",
+    ),
+    # The number is a later field of the document: "ID type: Passport; Number: CF4820917".
+    _Rule(
+        ("identity_document",),
+        r"(?:[^\n;,|]{0,40}[\n;,|]){1,4}?\W{0,4}(?:(?:id|doc(?:ument)?)[ _]?)?"
+        rf"(?:number|num|no\.?|#)[ :=#>\"'\\]{{1,6}}{_DOCUMENT_NUMBER}",
+        False,
     ),
     _Rule(("identity_document",), rf"(?:{_DESCRIPTION}|{_HEADING_END}: ){_DOCUMENT_NUMBER}", False),
     _Rule(("identity_document",), rf"[^.;|\n]{{0,80}}?{_PASSPORT_NUMBER}", False),
@@ -122,6 +137,8 @@ _RULES = [
         rf"{_TOKEN}",
     ),
     _Rule(("password",), rf"{_DISTANT_STATEMENT}{_TOKEN}"),
+    _Rule(("password",), rf"(?:{_REPLY}| {_VERB}| = | - ){_PASSPHRASE}"),
+    _Rule(("password",), rf"\? [^\n]{{0,120}}?(?:[,.]| is|'s| and) (?-i:{_PASSWORD})"),
     _Rule(("security_answer",), rf"{_DISTANT_STATEMENT}{_CLAUSE}{{0,23}})"),
     _Rule(
         ("pin",),
@@ -182,12 +199,24 @@ _OPENING_SUBJECT = (
 )
 _SUBJECT_FORMS = [  # The patterns before the label, and between it and the value.
     (_DESCRIBED_SUBJECT, _SUBJECT_VERB),
+    (
+        r"(?i)\b(?:the|an?) (?P<noun>\w+) who \w+ (?:(?:her|him) )?(?:for )?(?:the|her|his|my) \Z",
+        _SUBJECT_VERB,
+    ),
     (rf"{_OPENING_SUBJECT}with (?:the|an?|that|this) (?:\w+ )?\Z", r"(?i) (?:is|was) "),
     (
         rf"{_OPENING_SUBJECT}(?:whose|where|\w+ which) (?:\w+ ){{0,2}}\Z",
         r"(?i) (?:was|got|ha[sd] been) \w+ (?:is|was) ",
     ),
 ]
+_PERSON_NOUNS = parse_words("caller employee fraudster man one person scammer suspect user woman")
+_FULL_NAME = r"[A-Z][a-z]+(?: [A-Z]\.)? [A-Z][a-z]+"
+_EVENT = r"(?i)(?:reset|change|forgot|send|update|recover|verify)[ _-]?\w+\Z"
+_FIELD_SEPARATOR = r"\W{1,5}"
+_REMOTE_CONNECTION = (
+    r"(?i)(?:\b(?:reset|change|recovery|link|e-?mail|request\w*|sent|for|by|from)|(?:sent|ed) to)"
+    r"(?<!changed to)\W{1,4}\Z"
+)
 _IN_URL = re.compile(r"://[^\s/:@]{1,64}:(?P<password>[^\s/]{1,64})@")
 _compile_pattern = cache(re.compile)  # On demand, because most questions have no label.
 
@@ -212,13 +241,17 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
             if not match or _is_value_of_subject(match, start):
                 continue
             if match.lastgroup not in ("code", "dictation"):
-                yield _create_mask(match, rule)
+                mask = _create_mask(match, rule)
+                is_stated = rule != "secret" or _is_stated(text, start, end, mask.start)
+                yield mask._replace(is_certain=is_stated)
                 continue
             first, last = match.span(match.lastgroup)
             value = canonicalize_value(text[first:last])
             if match.lastgroup == "dictation":
                 last, value = _read_dictation(text, first)
-            if sum(map(str.isdigit, value)) >= MIN_DOCUMENT_NUMBER_DIGITS:
+            is_long = len(value) >= MIN_DOCUMENT_CODE_LENGTH and rule == "identity_document"
+            digit_count = sum(map(str.isdigit, value))
+            if digit_count >= MIN_DOCUMENT_NUMBER_DIGITS or (is_long and is_certain):
                 yield Mask(first, last, rule, value=value, is_certain=is_certain)
         if kind in ("password", "pin"):
             window = max(0, start - MAX_LABEL_DISTANCE), start
@@ -226,6 +259,14 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
         if kind == "password":
             yield from _find_nearby_passwords(text, end)
             yield from _find_given_password(text, start, end)
+
+
+def _is_stated(text: str, label_start: int, label_end: int, start: int) -> bool:
+    """Return whether the value at `start` is the secret, and not "resetPassword: ADDRESS"."""
+    is_event = _compile_pattern(_EVENT).search(text, max(0, label_start - 24), label_end)
+    is_field = _compile_pattern(_FIELD_SEPARATOR).fullmatch(text, label_end, start)
+    is_remote = _compile_pattern(_REMOTE_CONNECTION).search(text, label_end, start)
+    return not (is_remote or (is_event and is_field))
 
 
 def _is_value_of_subject(match: re.Match[str], label_start: int) -> bool:
@@ -239,6 +280,8 @@ def _is_value_of_subject(match: re.Match[str], label_start: int) -> bool:
     )
     if not (subject := next(filter(None, subjects), None)):
         return False
+    if subject["noun"].lower().split()[0] in _PERSON_NOUNS:
+        return _compile_pattern(_FULL_NAME).match(text, start) is not None
     if get_heading_kind(subject["noun"]) in ("account", "phone"):
         return canonicalize_value(text[start:end]).isdigit()
     return [value.kind for value in find_values(text[start:end])] in (["email"], ["url"], ["ip"])

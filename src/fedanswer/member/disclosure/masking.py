@@ -1,31 +1,38 @@
 """Masking: the policy that decides which of the scanner's findings other members may not see."""
 
 import re
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 
 from fedanswer.common.protocol.query import Part
+from fedanswer.member.disclosure.cards import VISIBLE_CARD_DIGITS, find_attached_cards
+from fedanswer.member.disclosure.dialogues import list_turn_edits
+from fedanswer.member.disclosure.fields import list_field_edits
 from fedanswer.member.disclosure.health import find_health_masks
 from fedanswer.member.disclosure.labelled import (
     LABEL_KINDS,
     find_labelled_masks,
     find_url_passwords,
 )
-from fedanswer.member.disclosure.numbers import TURN, VISIBLE_CARD_DIGITS, find_number_masks
+from fedanswer.member.disclosure.numbers import TURN, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
+from fedanswer.member.disclosure.scopes import PIN_LABELS, find_scoped_secrets
 from fedanswer.member.disclosure.shapes import (
     PRINTED_DOCUMENT_NUMBER,
     Mask,
     MaskRule,
     canonicalize_value,
 )
+from fedanswer.member.disclosure.views import View
 from fedanswer.member.text import layout
 from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
-from fedanswer.member.text.scanning import Scan, unpack_rows
+from fedanswer.member.text.scanning import Scan, scan_text, unpack_rows
+from fedanswer.member.text.values import Value, list_values
 
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
+_LONG_NUMBER = re.compile(r"\+?0{0,2}[1-9]\d{9,11}")  # Too many to guess, even without a charge.
 _LETTER = re.compile(r"[^\W\d_]")
 _DIGIT = re.compile(r"\d")
 
@@ -35,22 +42,67 @@ Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's
 def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of `scan`, in order."""
     text = scan.text
+    edits = list(list_field_edits(text))
+    if scan.links or scan.label_kinds & (LABEL_KINDS | layout.CARD_LABEL) or ":" in text:
+        edits += list_turn_edits(scan)
+    if edits:
+        view = View(text, edits)
+        masks = view.restore_masks(_find_value_masks(scan_text(view.text)))
+    else:
+        masks = _find_value_masks(scan)
+    others = find_health_masks(text)
+    for pattern in rules.mask_expressions:
+        others += [
+            Mask(*match.span(), "member_rule") for match in pattern.finditer(text) if match[0]
+        ]
+    return _merge_masks(masks + others) if others else masks
+
+
+def _find_value_masks(scan: Scan) -> list[Mask]:
+    """Return the disjoint masks of cards, documents and secrets, with what finds each."""
+    text = scan.text
     masks = _divide_masks(scan, find_number_masks(scan)) if scan.links else []
+    starts = {mask.start for mask in masks if mask.rule == "card"}
+    masks += [mask for mask in find_attached_cards(text) if mask.start not in starts]
     if scan.label_kinds & LABEL_KINDS:
         masks += find_labelled_masks(scan)
+    if scan.label_kinds & PIN_LABELS:
+        masks += find_scoped_secrets(scan, masks)
     if scan.hints:
         masks += _find_printed_numbers(scan)
     if "@" in text:
         masks += find_url_passwords(text)
-    masks += find_health_masks(text)
-    for pattern in rules.mask_expressions:
-        masks += [
-            Mask(*match.span(), "member_rule") for match in pattern.finditer(text) if match[0]
-        ]
     if not masks:
         return masks
     masks = _merge_masks(masks)
-    return _merge_masks(masks + related) if (related := find_related_masks(scan, masks)) else masks
+    if related := find_related_masks(scan, masks):
+        masks = _merge_masks(masks + related)
+    return [
+        mask._replace(codes=codes)
+        for mask, codes in zip(
+            _add_exact_terms(scan, masks), list_possible_codes(scan, masks), strict=True
+        )
+    ]
+
+
+def _add_exact_terms(scan: Scan, masks: list[Mask]) -> list[Mask]:
+    """Keep the long values under secrets' masks searchable, except one stated to be the secret."""
+    if all(mask.rule != "secret" for mask in masks):
+        return masks
+    values = list(filter(_is_unguessable, list_values(scan)))
+    starts, result = [value.start for value in values], []
+    for mask in masks:
+        first = bisect_right(starts, mask.start - (not mask.is_certain))
+        hidden = values[first : bisect_left(starts, mask.end)] if mask.rule == "secret" else []
+        terms = [value.terms[0] for value in hidden if value.end <= mask.end]
+        result.append(mask._replace(terms=tuple(terms)))
+    return result
+
+
+def _is_unguessable(value: Value) -> bool:
+    if value.kind in ("identifier", "account", "phone"):
+        return _LONG_NUMBER.fullmatch(value.readings[0]) is not None
+    return value.kind in ("email", "ip")
 
 
 def _list_identifiers(scan: Scan) -> list[Identifier]:
@@ -64,7 +116,7 @@ def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     Several accounts can pass a card's checks by chance. Unless they are evidently a card, each gets
     its `codes`, and no digit is shown that would shorten a guess.
     """
-    identifiers = None
+    identifiers = card_starts = None
     result: list[Mask] = []
     for mask in masks:
         segments = list(mask.segments or [mask])
@@ -72,9 +124,10 @@ def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
             segments = [
                 each._replace(is_certain=False, segments=mask.segments) for each in segments
             ]
-            identifiers = _list_identifiers(scan) if identifiers is None else identifiers
+            if identifiers is None or card_starts is None:
+                identifiers, card_starts = _list_identifiers(scan), _collect_card_starts(scan)
             codes = [_list_joined_numbers(scan, identifiers, mask, each) for each in segments]
-            if any(codes) and not _is_evident_card(scan, mask):
+            if any(codes) and not _is_evident_card(scan.text, mask, card_starts):
                 segments = [
                     each._replace(replacement=_DIGIT.sub("*", each.replacement), codes=own_codes)
                     for each, own_codes in zip(segments, codes, strict=True)
@@ -83,14 +136,16 @@ def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     return result
 
 
-def _is_evident_card(scan: Scan, mask: Mask) -> bool:
+def _collect_card_starts(scan: Scan) -> set[int]:
+    """Return the offsets of the numbers that have a card's label."""
+    links = unpack_rows(layout.Link, scan.links)
+    return {start for start, *_, label, _ in links if label == layout.CARD_LABEL}
+
+
+def _is_evident_card(text: str, mask: Mask, card_starts: set[int]) -> bool:
     """Return whether `mask` is dictated, or is uninterrupted and has a card label in its clause."""
-    if TURN.search(scan.text, mask.start, mask.end):
-        return True
-    return not mask.segments and any(
-        (start, label) == (mask.start, layout.CARD_LABEL)
-        for start, *_, label, _ in unpack_rows(layout.Link, scan.links)
-    )
+    is_dictated = TURN.search(text, mask.start, mask.end) is not None
+    return is_dictated or (not mask.segments and mask.start in card_starts)
 
 
 def _list_joined_numbers(
@@ -124,7 +179,7 @@ def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
         if suffix := _SUFFIX.match(scan.text, mask.end):
             enclosing.append(mask.value and mask.value + suffix[1])
         codes = {*mask.codes}
-        if not (mask.is_certain or mask.segments):
+        if not (mask.is_certain or mask.segments or mask.rule == "secret"):
             codes |= {mask.value, *enclosing}
         # A question takes the letters of "DE 211 341 948" for a label.
         if (
@@ -169,13 +224,18 @@ def _merge_masks(masks: list[Mask]) -> list[Mask]:
     merged: list[Mask] = []
     for mask in sorted(
         _extend_secrets(masks),
-        key=lambda m: (m.start, -m.end, m.rule != "member_rule", not m.value, m.rule != "secret"),
+        key=lambda m: (
+            *(m.start, -m.end, m.rule != "member_rule", not m.value, m.rule != "secret"),
+            m.rule == "secret" and not m.is_certain,
+        ),
     ):
         if not merged or mask.start >= merged[-1].end:
             merged.append(mask)
         elif mask.end > merged[-1].end:
             merged[-1] = merged[-1]._replace(replacement="****")
             merged.append(mask._replace(start=merged[-1].end, replacement=" ****"))
+        elif mask.rule == "member_rule" and merged[-1].terms:
+            merged[-1] = merged[-1]._replace(terms=())
         elif _may_show_part(merged[-1], mask):
             merged[-1] = merged[-1]._replace(replacement="****")
     return merged

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from itertools import accumulate, pairwise, takewhile
 
+from fedanswer.member.disclosure.cards import VISIBLE_CARD_DIGITS, find_card_suffix
 from fedanswer.member.disclosure.chains import (
     DigitGroup,
     Number,
@@ -25,7 +26,6 @@ from fedanswer.member.text.layout import MAX_CARD_LENGTH, TAX_ID_LENGTH
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 from fedanswer.member.text.scanning import Scan
 
-VISIBLE_CARD_DIGITS = 4
 MAX_CARD_GROUP_DIGITS = 6
 MIN_REPEATED_DIGITS = 3
 MAX_NEARBY_NUMBERS = 20
@@ -58,20 +58,32 @@ _STREET_NAME = re.compile(r"(?: [A-Z][a-z]*){2}(?![\w:])")
 _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
 TURN = re.compile(r"\w: ")
 # These introduce a secret's account or location. "To" can introduce its new value.
-_PREPOSITION = re.compile(r"\b(?:for|at|from|on) \Z", re.IGNORECASE)
-_PIN_LABEL = r"pin(?: ?(?:number|code|no\.?))?"
-_ATTACHED_PIN_LABEL = re.compile(rf"{_PIN_LABEL}[ #=]{{0,3}}\Z", re.IGNORECASE)
-# The label is the subject of its clause, unlike that of "the account with the stolen PIN is".
+PREPOSITION = re.compile(r"\b(?:for|at|from|on) \Z", re.IGNORECASE)
+_DESTINATION = re.compile(r"\b(?:to|via)\W{1,4}\Z", re.IGNORECASE)
+_DELIVERY = re.compile(
+    r"(?i)\b(?:mail|sent|send|deliver|ship|forward|redirect|rerout|address|went)\w*"
+    r"(?: (?!chang|reset|set)[\w']+){0,5} to \Z"
+)
+_PIN_LABEL = r"(?:pin|otp|passcode|(?:time|verification|security) code)(?: ?(?:number|code|no\.?))?"
+# The label is the subject of its clause, unlike that of "the account with the stolen PIN is", or
+# someone gives or uses it, unlike that of "parcel PIN".
 _PIN_STATEMENT = re.compile(
-    r"(?:^|[.,;:!?|] |\n|\b(?:and|but|said|says) )"
-    rf"(?:(?:the|my|his|her|their|your) )?(?:(?:new|old|card|atm|temporary|\w+'s) )?\w*{_PIN_LABEL}"
-    r"(?: ?#)?(?: is| was|:) ?\Z",
+    r"(?:^|[.,;:!?|&\"'<{] ?|\n|\b(?:and|but|said|says|that) )"
+    r"(?:(?:the|my|his|her|their|your) )?(?:(?:new|old|card|atm|temporary|one|\w+'s)[ -])?"
+    rf"\w*{_PIN_LABEL}(?: ?#)?(?: is| was|[:?]| ?=)? ?\Z"
+    r"|\b(?:gave|us(?:ed|ing)|entered|typed|provided|shared|with|the|my|his|her|their|your)"
+    rf" {_PIN_LABEL}[ #=]{{0,3}}\Z",
     re.IGNORECASE,
 )
+_TELEPHONE_CUE = re.compile(r"(?i)\b(?:phone|cell|mobile|call\w*|2fa|mfa)\b[^.\n]*\Z")
+_ATTACHED_PIN_LABEL = re.compile(r"(?i)pin(?: ?(?:number|code|no\.?))?[ #=]{0,3}\Z")
 _DESTINATION_TELEPHONE = re.compile(r"(?i)(?<= to )(?:\d{3} \d{3}[ -]|0\d{1,3} \d{3,4} )\d{4}\b")
 _SSN = re.compile(r"(?<![\w-])\d{3}(?:([-.])\d\d\1\d{4}| \d\d \d{4}(?! \d{3}))(?!-?\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
+_LETTER_BEFORE = re.compile(r"(?<!')[A-Za-z][-_!#@$%&*]?\Z")
+_LETTER_AFTER = re.compile(r"[-_@.]?[A-Za-z]")
+_SEPARATE_WORD = re.compile(r"[\s,;|/]\D*[A-Za-z]|[A-Za-z]\D*[\s,;|/]")
 # Digits of a code with letters, or of a country code.
 _OTHER_IDENTIFIER = re.compile(r"(?<=[A-Z])\d|(?<=[A-Z]-)\d|(?<=\+)(?<!\w\+)\d")
 _LAST_FOUR_LABEL = re.compile(r"\b(?:last|end)|(?:[x*]-? ?|ssn\W*)\Z", re.IGNORECASE)
@@ -80,12 +92,6 @@ _PAYMENT_PHRASE = re.compile(
     r"\b(?:ach|bank|transfer|(?:fed)?wire)\w*"
     r"(?:(?: [^\s.]+){0,2} (?:to|from|via|through|at))?[ :#(]{1,3}\Z",
     re.IGNORECASE,
-)
-# Track data, or an expiry date and a security code, directly after a card.
-_CARD_SUFFIX = re.compile(
-    r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,})"
-    r"|\W{1,3}(?:exp\w*\W{1,3})?(?!\d\d/\d\d/20[0-3]\d)\d\d[/|]\d{2,4}[ |,;:/]{1,3}(\d{3,4})\b"
-    r"|[^.\n]{0,24}?\b(?i:cid|sec)\W{1,3}(\d{3,4})\b"
 )
 
 
@@ -104,7 +110,7 @@ def _is_certain(mask: Mask, adjacent_label: str | None) -> bool:
     """The number of "ACH debit 7731004599218802" is no network's, so it may be an account."""
     if mask.rule == "card" and mask.value and not is_issued_card(mask.value):
         return False
-    return mask.rule in ("secret", adjacent_label)
+    return mask.is_certain if mask.rule == "secret" else mask.rule == adjacent_label
 
 
 class Gap(IntEnum):
@@ -199,18 +205,19 @@ def _match_secrets(text: str, number: Number, value_starts: set[int]) -> list[Ma
     start, end = groups[0].start, groups[-1].end
     if label not in _SECRET_LENGTHS or (label == "code" and _is_part_of_code(text, start, end)):
         return []
-    may_be_other_value = _PREPOSITION.search(text, max(0, start - 6), start) is not None
-    if may_be_other_value and _is_house_number(text, groups[0]):
+    may_be_other_value = PREPOSITION.search(text, max(0, start - 6), start) is not None
+    is_delivered = _DELIVERY.search(text, max(0, start - 80), start) is not None
+    if (may_be_other_value or is_delivered) and _is_house_number(text, groups[0]):
         return []
     lengths, digits = _SECRET_LENGTHS[label], join_digits(groups)
     is_repeated = any(digits.startswith(2 * digits[:length]) for length in lengths)
     if len(digits) in lengths or (is_repeated and len(groups) > 1):
         return [Mask(start, end, "secret")]
     items = split_items(text, groups)
-    if number.is_certain and _is_long_pin(text, items[0]):
-        return [Mask(start, items[0][-1].end, "secret")]
     if _DESTINATION_TELEPHONE.match(text, start):
         return []
+    if not may_be_other_value and label == "pin" and (mask := _match_long_pin(text, number)):
+        return [mask]
     if len(join_digits(items[0])) not in lengths:
         is_masked_whole = start in value_starts and len(items[0]) > 2
         if is_masked_whole or (may_be_other_value and _starts_grouped_number(text, groups)):
@@ -221,14 +228,27 @@ def _match_secrets(text: str, number: Number, value_starts: set[int]) -> list[Ma
     return [Mask(item[0].start, item[-1].end, "secret") for item in secrets]
 
 
-def _is_long_pin(text: str, groups: list[DigitGroup]) -> bool:
-    """Return whether `groups` are stated to be a PIN, though they have an account's length."""
-    lengths, start = [len(group.digits) for group in groups], groups[0].start
+def _match_long_pin(text: str, number: Number) -> Mask | None:
+    """Return the mask of a PIN of an account's length. Only a direct statement makes it certain."""
+    groups = split_items(text, number.groups)[0]
+    if number.groups[0].digits.startswith("0") and len(join_digits(number.groups)) == 11:
+        groups = number.groups  # "07700 900123"
+    lengths, start, end = [len(group.digits) for group in groups], groups[0].start, groups[-1].end
     if sum(lengths) not in _LONG_PIN_LENGTHS or max(lengths[1:], default=0) >= MIN_WHOLE_LENGTH:
-        return False
+        return None
     window = max(0, start - 60), start
-    is_attached = len(groups) == 1 and _ATTACHED_PIN_LABEL.search(text, *window)
-    return bool(is_attached or _PIN_STATEMENT.search(text, *window))
+    if _PIN_STATEMENT.search(text, *window):
+        return Mask(start, end, "secret")
+    is_attached = number.is_certain and _ATTACHED_PIN_LABEL.search(text, *window)
+    if sum(lengths) == TAX_ID_LENGTH:  # Otherwise it is masked for its shape.
+        return Mask(start, end, "secret") if is_attached and len(groups) == 1 else None
+    is_destination = _DESTINATION.search(text, *window) is not None
+    if len(groups) > 1:
+        is_grouped = len(groups) > 2 or groups[0].digits.startswith("0")
+        return Mask(start, end, "secret", is_certain=not (is_destination and is_grouped))
+    is_telephone = lengths == [10] and _TELEPHONE_CUE.search(text, *window) and not is_attached
+    is_delivered = _DELIVERY.search(text, *window)
+    return None if is_telephone or is_delivered else Mask(start, end, "secret", is_certain=False)
 
 
 def _is_house_number(text: str, group: DigitGroup) -> bool:
@@ -337,8 +357,11 @@ def _is_card(
         return False
     if _extends_complete_value(text, groups, first, stop):
         return False
+    if _joins_codes(text, own_groups, gaps):
+        return False
     is_regular = lengths in _CARD_LAYOUTS or len(set(lengths)) == 1
-    has_other_value = (first == 0 and head.is_certain and head.label in _SECRET_LENGTHS) or any(
+    is_secret = head.label == "pin" or (head.is_certain and head.label in _SECRET_LENGTHS)
+    has_other_value = (first == 0 and is_secret) or any(
         _OTHER_IDENTIFIER.match(text, group.start) for group in own_groups
     )
     has_words = any(_WORD_OR_DATE.search(text, a.end, b.start) for a, b in pairwise(own_groups))
@@ -355,6 +378,19 @@ def _is_card(
     # A whole chain is one window, so its checksum is not the best of many. A digit may be a count.
     is_whole_chain = len(own_groups) == len(groups) and min(lengths) > 1
     return is_regular or is_whole_chain or sum(map(bool, gaps)) <= MAX_INTERRUPTIONS
+
+
+def _joins_codes(text: str, groups: list[DigitGroup], gaps: list[Gap]) -> bool:
+    """Return whether `groups` are digits of separate codes: "ZX-4749-KQ, ZX-4418-KQ, ..."."""
+    code_count = sum(
+        bool(
+            _LETTER_BEFORE.search(text, max(0, group.start - 2), group.start)
+            or _LETTER_AFTER.match(text, group.end)
+        )
+        for group in groups
+    )
+    has_words = any(_SEPARATE_WORD.search(text, a.end, b.start) for a, b in pairwise(groups))
+    return has_words and code_count > (Gap.SENTENCE not in gaps)
 
 
 def _extends_complete_value(text: str, groups: list[DigitGroup], first: int, stop: int) -> bool:
@@ -392,6 +428,8 @@ def _is_tax_id(text: str, head: Number, groups: list[DigitGroup], first: int, st
     if any(_list_gaps(text, own_groups)) or not (len(lengths) == 3 or len(groups) == 2):
         return False
     end = own_groups[-1].end
+    if len(lengths) == 2 and text[own_groups[0].end].isalpha():  # "r48392x0174@"
+        return False
     return not (_ZIP_CODE.fullmatch(text, start, end) and is_postal_code(text, start, end))
 
 
@@ -461,8 +499,7 @@ def _match_related_digits(text: str, mask: Mask, chain: list[Number]) -> Iterato
     hidden = mask.value
     if mask.rule == "card":
         hidden = hidden[:-VISIBLE_CARD_DIGITS]
-        if match := _CARD_SUFFIX.match(text, mask.end):
-            yield Mask(*match.span(match.lastindex or 0), "secret")
+        yield from find_card_suffix(text, mask.end)
     if not hidden:
         return
     index = bisect_right(chain, mask.start, key=lambda number: number.groups[0].start)

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple, cast
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.disclosure.masking import find_masks, list_possible_codes
+from fedanswer.member.disclosure.masking import find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.disclosure.sentences import Spans, list_spans, split_sentences
@@ -18,13 +18,14 @@ from fedanswer.member.text.scanning import Scan, scan_text
 
 _BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
 
-MaskedKind = Literal["card", "tax_id", "identity_document"]
+MaskedKind = Literal["card", "tax_id", "identity_document", "secret"]
 
 
 class MaskedValue(NamedTuple):
     """A searchable value, whose mask is `Disclosed.text[start:end]`.
 
-    If it is masked only for its shape, `codes` are the accounts or telephones that it may be.
+    If it is masked only for its shape, `codes` are the accounts or telephones that it may be. A
+    secret has only the `terms` of its `Mask`.
     """
 
     start: int
@@ -32,6 +33,7 @@ class MaskedValue(NamedTuple):
     kind: MaskedKind
     value: str
     codes: tuple[str, ...]
+    terms: tuple[int, ...]
 
     def __repr__(self) -> str:
         return f"MaskedValue(start={self.start}, end={self.end}, kind={self.kind!r})"
@@ -55,6 +57,7 @@ class Span(NamedTuple):
     end: int
     rule: str
     is_withheld: bool
+    is_searchable: bool = False  # It is a secret's mask that may hide an ordinary value.
 
 
 class Disclosed(NamedTuple):
@@ -100,7 +103,7 @@ def find_redactions(
     _, withheld = withhold_sentences(score_text(text, max_prior), rules, max_prior)
     spans = [Span(*span, True) for span in withheld]
     masks = find_masks(scan or scan_text(text), rules)
-    return spans + [Span(mask.start, mask.end, mask.rule, False) for mask in masks]
+    return spans + [Span(m.start, m.end, m.rule, False, bool(m.terms)) for m in masks]
 
 
 def _normalize_document(document: Document) -> str:
@@ -138,14 +141,13 @@ def _apply_masks(scan: Scan, masks: list[Mask], redactions: list[Redaction]) -> 
     """Mask the text of `scan`, which is what remains of a text after `redactions`."""
     text = scan.text
     pieces, values, end, length = [], [], 0, 0
-    for mask, codes in zip(masks, list_possible_codes(scan, masks), strict=True):
+    for mask in masks:
         pieces += [text[end : mask.start], mask.replacement]
         start = length + mask.start - end
         end, length = mask.end, start + len(mask.replacement)
         redactions.append(Redaction(mask.rule, text[mask.start : end], False))
-        if mask.value or codes:
-            values.append(
-                MaskedValue(start, length, cast(MaskedKind, mask.rule), mask.value, codes)
-            )
+        if mask.value or mask.codes or mask.terms:
+            kind = cast(MaskedKind, mask.rule)
+            values.append(MaskedValue(start, length, kind, mask.value, mask.codes, mask.terms))
     text = "".join([*pieces, text[end:]])
     return Disclosed(text, values, redactions, split_sentences(text))

@@ -5,6 +5,7 @@ import re
 from fedanswer.member.disclosure.concepts import TOPICAL, encode_concepts
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence
+from fedanswer.member.disclosure.turns import match_turn
 
 # In a text with a withheld sentence, these scores suffice: anywhere, and directly beside it.
 CONTEXT_SCORE = -100
@@ -29,6 +30,10 @@ _OWN_SUBJECT = re.compile(r"(?:the |our )?(?:customer|member|victim|suspect|call
 _INDEFINITE_SUBJECT = re.compile(r"(?:an?|another|several|some(?:one)?|many|multiple) ", re.I)
 _PASSIVE_OR_PRONOUN = re.compile(r"\b(?:is|are|was|were|been|its?|they|them|there)\b", re.I)
 _INTRODUCTION = re.compile(r"\b(?:following|follows|these|below)\b|:\Z")
+_FOOTER = re.compile(r"This (?:e-?mail|message|communication)\b[\w ]{0,40} confidential\.", re.I)
+_EARLIER_MESSAGE = re.compile(
+    r"\s[-_ ]*(?:(?:original|forwarded) message|from: |on .{9,99} wrote:)", re.I
+)
 _COMPLETE_END = re.compile(r"""[.!?]["')\]]*\Z""")
 
 
@@ -63,8 +68,16 @@ def add_references(text: str, sentences: list[ScoredSentence], verdicts: dict[in
                 or (is_reference and not _introduces_event(texts[index], concepts))
             ):
                 verdicts[index] = "back_reference"
-        is_under_legend |= concepts & (_LEGEND | _DISCLAIMER) == _LEGEND and index in verdicts
+        is_under_legend |= concepts & _LEGEND != 0 and not (
+            index not in verdicts or is_disclaimer(text, sentence)
+        )
         has_speaker = index in verdicts and (has_speaker or bool(concepts & _OFFICIAL))
+
+
+def is_disclaimer(text: str, sentence: ScoredSentence) -> bool:
+    """Return whether `sentence` is a mail's footer, to which nothing refers."""
+    is_footer = _FOOTER.match(text, sentence.start) and _EARLIER_MESSAGE.match(text, sentence.end)
+    return bool(sentence.concepts & _DISCLAIMER or is_footer)
 
 
 def add_replies(text: str, sentences: list[ScoredSentence], verdicts: dict[int, str]) -> None:
@@ -72,6 +85,10 @@ def add_replies(text: str, sentences: list[ScoredSentence], verdicts: dict[int, 
     for index, sentence in enumerate(sentences[:-1]):
         if index in verdicts and text.endswith(_PROMPT_ENDINGS, 0, sentence.end):
             verdicts.setdefault(index + 1, "back_reference")
+            turn = match_turn(text, sentences[index + 1].marker_start)
+            while turn and index + 2 < len(sentences) and sentences[index + 1].end < turn.end:
+                index += 1  # The speaker and the time have lines of their own.
+                verdicts.setdefault(index + 1, "back_reference")
 
 
 def _find_interruptions(texts: list[str], sentences: list[ScoredSentence]) -> list[tuple[int, int]]:

@@ -30,6 +30,7 @@ class Mask(NamedTuple):
     """`replacement` stands for text[start:end]. An empty `value` is not searchable.
 
     Unless `is_certain`, no adjacent label gives the rule, and it may be an account or a telephone.
+    `terms` are the exact terms of the long values that a secret's mask may hide by mistake.
     `segments` are the masks of its value's uninterrupted parts, if that has several.
     """
 
@@ -41,6 +42,7 @@ class Mask(NamedTuple):
     is_certain: bool = True
     segments: tuple["Mask", ...] = ()
     codes: tuple[str, ...] = ()  # The complete numbers that may have formed a card by chance.
+    terms: tuple[int, ...] = ()
 
 
 def canonicalize_value(value: str) -> str:

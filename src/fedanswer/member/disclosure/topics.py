@@ -49,6 +49,15 @@ class ScoredText(msgspec.Struct, frozen=True, gc=False):
         bounds = zip([0, *self.fields[1::step]], [*self.fields[::step], None], strict=True)
         return "".join([self.text[start:end] for start, end in bounds])
 
+    def restrict_sentences(self, indexes: list[int]) -> "ScoredText":
+        """Return a copy in which the sentences at `indexes` have at least the deciding score."""
+        fields, count = memoryview(bytearray(self.fields)).cast("q"), self.restricted_count
+        score, prior = map(sentences.SENTENCE_FIELDS.index, ("score", "prior"))
+        for row in (index * len(sentences.SENTENCE_FIELDS) for index in indexes):
+            if fields[row + score] + fields[row + prior] < 0:
+                fields[row + score], count = -fields[row + prior], count + 1
+        return ScoredText(self.text, fields, count, self.marker_count)
+
     def list_sentences(self) -> list[ScoredSentence]:
         step = len(sentences.SENTENCE_FIELDS)
         columns = [self.fields[index::step] for index in range(len(ScoredSentence._fields))]

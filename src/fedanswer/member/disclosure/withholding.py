@@ -4,9 +4,10 @@ import re
 from bisect import bisect_right
 
 from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
+from fedanswer.member.disclosure.clauses import add_margins, divide_sentences
 from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS, choose_topic, encode_concepts
 from fedanswer.member.disclosure.homonyms import PLACEHOLDER, replace_homonyms
-from fedanswer.member.disclosure.references import add_references, add_replies
+from fedanswer.member.disclosure.references import add_references, add_replies, is_disclaimer
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence, ScoredText, score_text
@@ -18,7 +19,6 @@ MAX_PASS_COUNT = 8
 MAX_REPLACED_NAMES = 8
 MIN_NAME_SHARE = 1e-5
 
-_DISCLAIMER = encode_concepts("disclaimer")
 _REVEALING_CONCEPTS = TOPICS | TOPICAL | encode_concepts("document_reference anaphor decision")
 _LABEL = re.compile(r"[A-Z][A-Za-z'-]{0,20}(?: [A-Za-z'-]{1,20}){0,2}(?: \d)?: ")
 _CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]+) ([A-Z][a-z]+))")
@@ -34,12 +34,13 @@ def withhold_sentences(
     """
     if not (original.restricted_count or rules.withhold_expressions):
         return original.remove_markers() if original.marker_count else original.text, []
-    remainder, sentences = original, original.list_sentences()
+    text, remainder = original.text, divide_sentences(original, max_prior)
+    sentences = remainder.list_sentences()
     remainder_starts = [sentence.marker_start for sentence in sentences]
     withheld: list[tuple[int, int, str]] = []
     labels: dict[int, str] = {}  # By the start of the sentence that inherits one.
     for _ in range(MAX_PASS_COUNT):
-        if not (spans := _list_restricted_spans(remainder, rules)):
+        if not (spans := _list_restricted_spans(text, remainder, rules)):
             text, _ = _join_spans(original.text, sentences, labels, keeps_markers=False)
             return text, sorted(withheld)
         # Two sentences that a deleted one separated may now be read as one.
@@ -54,7 +55,7 @@ def withhold_sentences(
         _pass_on_labels(original.text, sentences, verdicts, labels)
         sentences = [each for index, each in enumerate(sentences) if index not in verdicts]
         text, remainder_starts = _join_spans(original.text, sentences, labels, keeps_markers=True)
-        remainder = score_text(text, max_prior)
+        remainder = divide_sentences(score_text(text, max_prior), max_prior)
     return "", sorted(withheld + [(each.start, each.end, "back_reference") for each in sentences])
 
 
@@ -89,10 +90,9 @@ def _join_spans(
 
 
 def _list_restricted_spans(
-    scored: ScoredText, rules: DisclosureRules
+    text: str, scored: ScoredText, rules: DisclosureRules
 ) -> list[tuple[int, int, str]]:
-    """Return the start, end and rule of each sentence of `scored` that is withheld."""
-    text = scored.text
+    """Return the start, end and rule of each withheld sentence of `scored`, the divided `text`."""
     matches = [match.span() for each in rules.withhold_expressions for match in each.finditer(text)]
     if not (scored.restricted_count or matches):
         return []
@@ -110,7 +110,7 @@ def _list_restricted_spans(
         score = sentence.score + sentence.prior
         if score >= 0:
             score = _score_without_names(text[sentence.start : sentence.end], sentence)
-        if score >= 0 and sentence.concepts & _DISCLAIMER:  # Nothing refers to a mail's footer.
+        if score >= 0 and is_disclaimer(text, sentence):
             disclaimers[index] = choose_topic(sentence.concepts)
         elif score >= 0:
             verdicts.setdefault(index, choose_topic(sentence.concepts))
@@ -120,6 +120,8 @@ def _list_restricted_spans(
     if is_certain:
         add_references(text, sentences, verdicts)
     add_replies(text, sentences, verdicts)
+    if verdicts and scored.text != text:
+        add_margins(text, scored, verdicts)
     return [
         (sentences[i].start, sentences[i].end, rule) for i, rule in (verdicts | disclaimers).items()
     ]

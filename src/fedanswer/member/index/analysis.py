@@ -33,7 +33,7 @@ from fedanswer.member.text.terms import (
 from fedanswer.member.text.words import compact_text, stem_word
 
 # An index that was built with another version is rebuilt from its documents.
-ANALYZER_VERSION = 10
+ANALYZER_VERSION = 11
 # An index of this version or later is searched while it is rebuilt. Raise it whenever a lookup
 # stops producing the terms of an earlier version, which would then silently match nothing.
 MIN_SEARCHABLE_VERSION = 10
@@ -102,7 +102,7 @@ class _BatchText:
         if not document.masked_values:
             return document.text
         pieces, previous_end = [], 0
-        for start, end, kind, value, codes in document.masked_values:
+        for start, end, kind, value, codes, terms in document.masked_values:
             pieces += [
                 document.text[previous_end:start],
                 document.text[start:end].translate(_BLANKS),
@@ -113,7 +113,7 @@ class _BatchText:
                 keys.append(get_masked_key(value))
             if value and kind == "card":
                 keys.append(get_masked_last_four_key(value))
-            self.values.add_terms(offset + start, list(map(hash_key, keys)))
+            self.values.add_terms(offset + start, [*map(hash_key, keys), *terms])
         return "".join(pieces) + document.text[previous_end:]
 
     def convert_to_bytes(self, offsets: Array) -> Array:

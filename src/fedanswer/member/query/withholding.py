@@ -106,8 +106,9 @@ def _is_statement(question: Question, tokens: list[Token]) -> bool:
 def mark_redactions(question: Question, values: list[Span], scan: Scan | None = None) -> list[Span]:
     """Mark the restricted and secret tokens, and return the searchable masked values."""
     spans, values = [], sorted(values, key=lambda span: span.start)
-    for start, end, rule, is_withheld in _list_redactions(question, scan):
-        if not is_withheld and (masked := _list_masked_values(question, values, start, end, rule)):
+    for redaction in _list_redactions(question, scan):
+        start, end, rule, is_withheld, _ = redaction
+        if not is_withheld and (masked := _list_masked_values(question, values, redaction)):
             spans += masked
             continue
         for token in question.get_tokens(start, end):
@@ -123,20 +124,21 @@ def mark_redactions(question: Question, values: list[Span], scan: Scan | None = 
     return spans
 
 
-def _list_masked_values(
-    question: Question, values: list[Span], start: int, end: int, rule: str
-) -> list[Span]:
-    """Return the searchable values that the mask of `rule` at `start:end` stands for.
+def _list_masked_values(question: Question, values: list[Span], mask: Redaction) -> list[Span]:
+    """Return the searchable values that `mask` stands for.
 
     A mask that covers only part of a value, such as nine digits of a telephone number, makes all of
     it a masked value. A secret's mask does so only for one group of a long number.
     """
+    start, end, rule, _, is_searchable = mask
     index = bisect(values, end - 1, key=lambda span: span.start)
     wholes = [span for span in values[max(0, index - 8) : index] if start < span.end]
     wholes = [s for s in wholes if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
     for outer in wholes:
-        is_longer = outer.start <= start and end <= outer.end and len(outer.value) > end - start
-        if is_longer and (rule in MASKED_KINDS or _GROUPED_NUMBER.fullmatch(outer.value)):
+        is_enclosing = outer.start <= start and end <= outer.end
+        is_longer = len(outer.value) > end - start
+        is_partial = is_longer and (rule in MASKED_KINDS or _GROUPED_NUMBER.fullmatch(outer.value))
+        if is_enclosing and (is_partial or is_searchable):
             return [replace(outer, is_masked=True)]
     if rule not in MASKED_KINDS or end - start < MIN_MASKED_LENGTH:
         return []

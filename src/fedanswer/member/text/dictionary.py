@@ -61,6 +61,7 @@ _WORDS: dict[int, Iterable[str]] = {
         wire wired withdraw withdrew zelle"""
     ),
     layout.CHANGE: parse_words("change changed changing reset set switched updated"),
+    layout.TELLING: parse_words("gave give gives giving read showed tell tells texted told"),
     layout.REPLACEMENT: parse_words("current new now old previous"),
     layout.APPROXIMATION: parse_words("about abt approx approximately around c ca circa"),
     layout.SPEAKER: parse_words("caller client cust customer member speaker victim"),

@@ -49,12 +49,17 @@ def get_phrase_kind(text: str) -> str | None:
     return _index_headings().get(re.sub(r"^\w+'s |[\W_]", "", text.lower()))
 
 
+def split_heading(heading: str) -> list[str]:
+    """Return the words of `heading`, which may be in camel case."""
+    return _HEADING_WORD.findall(heading)
+
+
 def get_heading_kind(heading: str) -> str | None:
     """Return the kind of the values under `heading`: that of the longest label at its end.
 
     "Primary Email" and "Account No. (new)" have one. "Account Type" has none.
     """
-    text = " ".join(_HEADING_WORD.findall(heading.partition("(")[0])).lower()
+    text = " ".join(split_heading(heading.partition("(")[0])).lower()
     while text:
         words = text.split()
         for index in range(len(words)):

@@ -36,6 +36,7 @@ REFERENCE_LABEL, CARD_LABEL, TAX_ID_LABEL, PIN_LABEL, CODE_LABEL = (1 << i for i
 PASSWORD_LABEL = 1 << LABEL_KINDS.index("password")
 PUBLIC_LABELS = ACCOUNT_LABEL | ROUTING_LABEL | PHONE_LABEL | REFERENCE_LABEL
 ANY_LABEL = (1 << len(LABEL_KINDS)) - 1
+TELLING = 1 << 22  # A noun after it may be its listener: "told employee 483920".
 REPLACEMENT = 1 << 23  # It stands for the previous label: "old PIN 4839, new 7712".
 PHRASE_PREFIX = 1 << 24  # A longer entry starts with it.
 LABEL_LINK = 1 << 25  # It may stand between a label and its value.

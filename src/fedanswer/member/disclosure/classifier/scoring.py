@@ -10,6 +10,7 @@ from fedanswer.member.disclosure.classifier.layout import (
 )
 from fedanswer.member.disclosure.classifier.words import compute_stem_key
 from fedanswer.member.native.hash_table import Entry, combine_keys, find_slot
+from fedanswer.member.text.layout import OTHER_SYMBOL
 from fedanswer.member.text.scanner.characters import equals_literal, has_any, is_lower, is_upper
 
 DECISION_LOG_ODDS = -85  # In doubt, withhold: this is a probability of 30%.
@@ -28,6 +29,7 @@ MIN_UNMARKED_LINE_PRIOR = -200  # A line without such a phrase may be an employe
 INTERCEPT, CONCEPT_PAIRS, ORDERED_PAIRS = 1 << 56, 2 << 56, 3 << 56
 _SUBJECT_WORDS = 2
 _PRECEDING, _FOLLOWING = 1, 2
+_DASHES = b"-" + bytes([OTHER_SYMBOL])
 
 
 def get_concept_key(bit: int, other_bit: int) -> int:
@@ -109,24 +111,65 @@ def _add_pairs(scan: Workspace, key: int, others: int) -> None:
         key, others = key + step, others >> step
 
 
-def _is_attributed(scan: Workspace, start: int, stop: int, found: int) -> bool:
-    """Return whether the topic that the words name may be only what an impostor claimed."""
-    if found & concepts.SAR_TOPIC and found & concepts.INSTITUTION:
-        return False
-    index = start
-    while not scan.words[index].concepts & concepts.TOPICS:
-        index += 1
-    nearby = collect_concepts(
-        scan, max(start, index - FORGERY_REACH), min(stop, index + FORGERY_REACH + 1)
-    )
-    first = index  # What follows "but" or a semicolon is the writer's own statement.
-    while first > start and not (
-        equals_literal(scan.text, scan.words[first].start, scan.words[first].end, b"but")
-        or has_any(scan.text, scan.words[first - 1].end, scan.words[first].start, b";")
+def _is_word(scan: Workspace, index: int, literal: bytes) -> bool:
+    return equals_literal(scan.text, scan.words[index].start, scan.words[index].end, literal)
+
+
+def _starts_clause(scan: Workspace, index: int) -> bool:
+    gap_start, gap_end = scan.words[index - 1].end, scan.words[index].start
+    is_joined = _is_word(scan, index, b"and") or _is_word(scan, index, b"so")
+    is_joined |= _is_word(scan, index, b"then") or _is_word(scan, index, b"after")
+    is_dash = gap_end - gap_start > 2 and has_any(scan.text, gap_start, gap_end, _DASHES)
+    return is_joined or is_dash or has_any(scan.text, gap_start, gap_end, b",(|")
+
+
+def _is_own_statement(scan: Workspace, first: int, stop: int) -> bool:
+    """Return whether the clause at word `first` is like "we got a subpoena" or "SAR filed"."""
+    if _is_word(scan, first, b"but") or has_any(
+        scan.text, scan.words[first - 1].end, scan.words[first].start, b";"
     ):
+        return True
+    if not _starts_clause(scan, first) or _is_word(scan, min(first + 1, stop - 1), b"that"):
+        return False
+    last = first + 1
+    while last < stop and not _starts_clause(scan, last):
+        last += 1
+    is_own = has_outsider = False
+    for index in range(first, last):
+        found = scan.words[index].concepts
+        is_own |= index <= first + _SUBJECT_WORDS and found & concepts.OWN_SUBJECT != 0
+        is_own |= found & concepts.OWN_ACTION != 0 or _is_word(scan, index, b"received")
+        is_own |= _is_word(scan, index, b"rcvd") or _is_word(scan, index, b"served")
+        has_outsider |= not is_own and found & concepts.CLAIM_SUBJECT != 0
+    return is_own and not has_outsider
+
+
+def _is_claimed(scan: Workspace, start: int, stop: int, index: int) -> bool:
+    """Return whether a claim or a word such as "fake" covers the topic at word `index`."""
+    first = index
+    while first > start and not _is_own_statement(scan, first, stop):
         first -= 1
+    last = min(stop, index + FORGERY_REACH + 1)
+    for other in range(last - 1, index, -1):
+        last = other if first > start and _starts_clause(scan, other) else last
+    nearby = collect_concepts(scan, max(first, index - FORGERY_REACH), last)
     is_reported = collect_concepts(scan, first, index) & concepts.REPORTED_SPEECH != 0
     return is_reported or nearby & concepts.FORGERY != 0
+
+
+def _is_attributed(scan: Workspace, start: int, stop: int, found: int) -> bool:
+    """Return whether each topic that the words name may be only what an impostor claimed."""
+    if found & concepts.SAR_TOPIC and found & concepts.INSTITUTION:
+        return False
+    is_covered = False
+    for index in range(start, stop):
+        if index > start and is_covered and _is_own_statement(scan, index, stop):
+            is_covered = False
+        if scan.words[index].concepts & concepts.TOPICS and not is_covered:
+            if not _is_claimed(scan, start, stop, index):
+                return False
+            is_covered = True
+    return True
 
 
 def _compute_penalty(scan: Workspace, start: int, stop: int, found: int) -> int:

@@ -1,8 +1,9 @@
 """Reads the sentences as canonical words."""
 
+from fedanswer.member.disclosure import concepts
 from fedanswer.member.disclosure.classifier import layout
 from fedanswer.member.disclosure.classifier.layout import Word, Workspace
-from fedanswer.member.native.hash_table import Entry, extend_key, find_slot
+from fedanswer.member.native.hash_table import Entry, combine_keys, extend_key, find_slot
 from fedanswer.member.native.structs import Buffer
 from fedanswer.member.text.scanner.characters import (
     LOWER_CASE,
@@ -15,6 +16,7 @@ from fedanswer.member.text.scanner.characters import (
     is_digit,
     is_letter,
     is_lower,
+    is_upper,
     precedes_digit,
     skip_alphanumerics,
     skip_digits,
@@ -24,6 +26,7 @@ from fedanswer.member.text.scanner.characters import (
 MIN_CORRECTED_LENGTH = 5
 MIN_TWO_EDIT_LENGTH = 8
 _MIN_LETTER_COUNT = 3  # Of a word that digits may touch, as in "SAR4471".
+_MIN_COMPONENT_LENGTH = 2
 _STEM_LENGTH = 6
 MAX_STEM_KEY = 256**_STEM_LENGTH
 _MAX_ADDRESS_LENGTH = 64
@@ -152,6 +155,50 @@ def _add_word(scan: Workspace, start: int, end: int, key: int, sentence: int) ->
         word.own_concepts |= find_entry(scan, word.wildcard_key).flags
 
 
+def _find_component_end(text: Buffer, start: int, end: int) -> int:
+    """Return the end of the word at `start` in camel case: "is", "SAR" or "Filed"."""
+    index = start + 1
+    while index < end and not (
+        is_upper(text[index])
+        and (is_lower(text[index - 1]) or (is_lower(text[index + 1]) and index + 2 < end))
+    ):
+        index += 1
+    return index
+
+
+def _starts_topic(scan: Workspace, start: int, end: int) -> bool:
+    """Return whether the words in camel case from `start` begin with a topic's name."""
+    text, prefix, found = scan.text, 0, 0
+    while start < end and not found & concepts.NAMED_TOPICS:
+        last = _find_component_end(text, start, end)
+        key, wildcard = compute_key(text, start, last), _find_wildcard(scan, text, start, last)
+        if prefix:
+            key, wildcard = combine_keys(prefix, key), wildcard and combine_keys(prefix, wildcard)
+        entry = find_entry(scan, key)
+        found = entry.flags | (wildcard and find_entry(scan, wildcard).flags)
+        prefix, start = key, last if entry.number & layout.PHRASE_PREFIX else end
+    return found & concepts.NAMED_TOPICS != 0
+
+
+def _add_compound(scan: Workspace, start: int, end: int, key: int, sentence: int) -> bool:
+    """Add the words of "GrandJurySubpoena". Return false unless they name a topic."""
+    text, first, has_topic = scan.text, start, False
+    if _find_component_end(text, start, end) == end or skip_letters(text, start) < end:
+        return False
+    while first < end:
+        last = _find_component_end(text, first, end)
+        if last - first < _MIN_COMPONENT_LENGTH:  # Random letters.
+            return False
+        has_topic, first = has_topic or _starts_topic(scan, first, end), last
+    if not has_topic or find_entry(scan, key).key:
+        return False
+    while start < end:
+        last = _find_component_end(text, start, end)
+        _add_word(scan, start, last, compute_key(text, start, last), sentence)
+        start = last
+    return True
+
+
 def split_words(scan: Workspace) -> None:
     """Fill `scan.words`, and append a sentence whose `word_start` is their count."""
     text, scan.word_count = scan.text, 0
@@ -172,7 +219,7 @@ def split_words(scan: Workspace) -> None:
                 if last - first >= _MIN_LETTER_COUNT:
                     start, end = first, last
                 key = compute_key(text, start, end)
-            if end > start:
+            if end > start and not _add_compound(scan, start, end, key, index):
                 _add_word(scan, start, end, key, index)
             position += 1
     scan.sentences[scan.sentence_count].word_start = scan.word_count

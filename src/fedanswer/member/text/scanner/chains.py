@@ -218,10 +218,10 @@ def find_chains(scan: Workspace) -> None:
     _build_chains(scan, layout.NEW_CHAIN)
     if has_ambiguous_group:
         _build_chains(scan, layout.NEW_AMBIGUOUS_CHAIN)
-    has_secret = False
+    has_secret = scan.label_kinds & layout.PIN_LABEL != 0
     for index in range(scan.link_count):
         has_secret |= scan.links[index].label & clauses.SECRET_LABELS != 0
-    if has_secret:  # Any other number may repeat it.
+    if has_secret:  # Any other number may be one, or repeat one.
         return
     first = count = 0
     while first < scan.link_count:

@@ -241,7 +241,8 @@ def choose_label(scan: Workspace, start: int, previous_end: int, size: int, tota
     label, subject = scan.labels[index], find_harmless_subject(scan, index, start)
     if subject >= 0 and size >= MIN_WHOLE_LENGTH:
         return subject
-    is_owned = size == total and _follows_owner(scan, start, size)
+    is_whole = size == total or scan.text[start + size] in b":"
+    is_owned = is_whole and _follows_owner(scan, start, size)
     return -1 if is_owned or _is_transferred(scan, label, start) else index
 
 
@@ -261,7 +262,7 @@ def _follows_owner(scan: Workspace, start: int, size: int) -> bool:
     if size < MIN_WHOLE_LENGTH or equals_literal(text, previous.start, previous.end, b"by"):
         return False
     if not (has_determiner or noun.flags & layout.SPEAKER):
-        return True
+        return not previous.flags & layout.TELLING
     is_object = not previous.flags & layout.FUNCTION_WORD and text[previous.end] not in b","
     return not is_object and match_digits(text, start, size, size) > 0
 

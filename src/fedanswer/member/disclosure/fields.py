@@ -1,0 +1,100 @@
+"""The edits that turn a sensitive field of JSON, XML, a log or a screen into a label and a value.
+
+`"passportNumber": "K4820917"` is read as `passport Number: K4820917`.
+"""
+
+import re
+from collections.abc import Iterator
+from functools import cache, lru_cache
+
+from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.text.labels import get_heading_kind, read_phrases, split_heading
+
+MAX_KEY_LENGTH = 48
+MIN_UNAMBIGUOUS_LABEL_LENGTH = 6  # "SPIN" and "MARTIN" end with shorter ones.
+
+_WORD_KINDS = ("password", "security_answer")
+_KINDS = ("pin", "tax_id", "identity_document", *_WORD_KINDS)
+_MODIFIERS = "new old current cur temp tmp user usr card atm sms login acct account cust customer"
+_SEPARATOR = re.compile(
+    r"(?P<element>>)|(?P<assignment>=>|:=|-+>|=|\u2192)|(?P<colon>:(?!//))|(?P<dash>\u2014|--)"
+    r"|(?P<leader>\.{4}(?![.:]))"
+)
+_KEY = r"(?P<key>[A-Za-z][\w-]*(?:(?:'s)? [A-Za-z][\w-]*){0,2}?)"
+_KEY_BEFORE = re.compile(rf"(?<![\w-])(?<!\w'){_KEY}(?P<gap>[.#]?(?:\\*[\"'])?[ ._\]]*)\Z")
+_ELEMENT_BEFORE = re.compile(r"<(?:\w+:)?(?P<key>[A-Za-z][\w.-]*)(?P<gap> [^<>]*(?<!/))?\Z")
+# The key is itself a value: `name="password" value=`.
+_NAMED_BEFORE = re.compile(
+    rf"(?i)\b(?:name|key|id|field|label|type)\W{{2,5}}{_KEY}(?P<gap>\\*[\"']\W{{1,5}}value\W{{0,2}})\Z"
+)
+_QUOTED_VALUE = re.compile(r"""\s?(?P<quote>\\*["'])(?P<value>.{1,256}?)(?<!\\)(?P=quote)(?!\w)""")
+_ELEMENT_VALUE = re.compile(r"\s?(?:<!\[CDATA\[)?(?P<value>[^<]{1,256}?)(?:\]\]>)?\s?</[\w:.-]*>")
+_TOKEN_VALUE = re.compile(r"(?m) ?(?P<value>[^\s\"]{1,256}?)(?=[ &;,]+[\w.-]+=|$)")
+
+
+def list_field_edits(text: str) -> Iterator[Edit]:
+    for separator in _SEPARATOR.finditer(text):
+        window = max(0, separator.start() - MAX_KEY_LENGTH), separator.start()
+        if separator["element"]:
+            key = _ELEMENT_BEFORE.search(text, max(0, window[0] - MAX_KEY_LENGTH), window[1])
+        else:
+            is_named = "value" in text[max(0, window[1] - 8) : window[1]].lower()
+            key = (_NAMED_BEFORE if is_named else _KEY_BEFORE).search(text, *window)
+        if key and (field := _read_key(key["key"])):
+            yield from _edit_field(key, separator, *field)
+
+
+def _edit_field(
+    key: re.Match[str], separator: re.Match[str], label: str, kind: str
+) -> Iterator[Edit]:
+    text, start, end = key.string, key.start("key"), separator.end()
+    value = (_ELEMENT_VALUE if separator["element"] else _QUOTED_VALUE).match(text, end)
+    if not value and separator["assignment"]:
+        value = _TOKEN_VALUE.match(text, end)
+    if value:
+        quote = '"' if kind in _WORD_KINDS or label.lower().endswith("passcode") else ""
+        yield Edit(start, value.start("value"), f"{label}: {quote}")
+        yield Edit(value.end("value"), value.end(), f"{quote}\n")
+    elif not separator["element"]:
+        replacement = label + {"assignment": " = ", "dash": " - "}.get(
+            separator.lastgroup or "", ": "
+        )
+        end += text.startswith(" ", end)
+        if replacement != text[start:end]:
+            yield Edit(start, end, replacement)
+
+
+@lru_cache(maxsize=4096)
+def _read_key(key: str) -> tuple[str, str] | None:
+    """Return `key` as words and its kind, if its last words are a sensitive label."""
+    head, space, last = key.rpartition(" ")
+    label = head + space + " ".join(map(_split_compound, split_heading(last)))
+    kind = get_heading_kind(label)
+    return (label, kind) if kind in _KINDS else None
+
+
+def _split_compound(word: str) -> str:
+    """Return "new pin" for "NEWPIN", and `word` itself if it has no sensitive label."""
+    if word.lower() == "pass":
+        return "password"
+    match = _compile_compound().fullmatch(word.lower())
+    if not match or (len(match[2]) < MIN_UNAMBIGUOUS_LABEL_LENGTH and not _is_modifier(match[1])):
+        return word
+    label = " ".join(filter(None, [match[1], _index_labels()[match[2]], match[3]]))
+    return word if label == word.lower() else label
+
+
+def _is_modifier(prefix: str) -> bool:
+    return not prefix or prefix in _MODIFIERS.split()
+
+
+@cache
+def _index_labels() -> dict[str, str]:
+    labels = read_phrases("labels.toml")["labels"]
+    phrases = sorted((phrase for kind in _KINDS for phrase in labels[kind]), key=len, reverse=True)
+    return {phrase.replace(" ", ""): phrase for phrase in phrases}  # "pin", not "p i n".
+
+
+@cache
+def _compile_compound() -> re.Pattern[str]:
+    return re.compile(rf"([a-z]*?)({'|'.join(_index_labels())})(number|num|nbr|no|id)?")

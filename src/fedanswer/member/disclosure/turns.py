@@ -1,0 +1,85 @@
+"""Finds the turns of a transcript, whatever the layout of their speakers and timestamps."""
+
+import re
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import NamedTuple
+
+from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.text.labels import get_heading_kind
+from fedanswer.member.text.lexicon import parse_words
+
+MIN_GIVEN_NAME_SHARE = 1e-4
+
+_STAFF_ROLES = parse_words(
+    """agent advisor adviser analyst assistant associate banker bot csr interviewer investigator ivr
+    officer operator q question rep representative specialist supervisor support teller"""
+)
+_ROLES = _STAFF_ROLES | parse_words(
+    """a answer caller callee channel client cust customer cx female fraudster guest interviewee
+    male man mbr me member participant person s scammer speaker spk suspect them unknown user
+    victim visitor voice witness woman you"""
+)
+_INSTANT = (
+    r"(?:\d{1,4}[-/.]\d\d?[-/.]\d{1,4},?[ T])?\d\d?:\d\d(?::\d\d)?(?:[.,]\d{1,3})?"
+    r"(?: ?[AaPp][Mm]\b)?(?:Z| [ECMP][SD]?T\b| UTC| GMT)?"
+)
+_TIME = (
+    rf"(?:[\[(]?{_INSTANT}(?: ?(?:-->|-) ?{_INSTANT})?[\])]?|[\[(]\d{{1,5}}(?:\.\d{{1,3}})?s[\])])"
+)
+_NAME = (
+    r"[A-Za-z][A-Za-z']{0,24}(?:\.? [A-Z][A-Za-z'-]{0,24}){0,2}?\.??"
+    r"(?:(?:[ _-]| ?#)?\d\d?(?![\d/-]|:\d))?"
+)
+_PREFIX = re.compile(
+    rf"(?:(?<![^\n])|(?<=[.?!] )|(?<= )(?=\[\d))(?:\d{{1,5}}\n(?={_INSTANT} -->))?"
+    rf"(?:(?P<time>{_TIME})(?::| [-|\u2014])?\s)?(?:>> ?)?"
+    rf"(?P<bracket>\[|<v |<|\()?(?P<name>{_NAME})(?(bracket)[\]>)])"
+    rf"(?: \((?P<role>[A-Za-z][\w ]{{0,24}})\))?(?:,? (?:[-|] )?(?P<late_time>{_TIME}))?"
+    r"(?P<separator>:\s|:(?=[A-Za-z])| ?(?:[>|\u2014]|>>) | - |(?<=\b[QA])[.)] |\n|(?<=[\]>)]) ?)"
+)
+_WORD = re.compile(r"[a-z]+")
+
+
+class Turn(NamedTuple):
+    """`text[start:end]` is the prefix of a turn. It `is_plain` if it is like "Agent: "."""
+
+    start: int
+    end: int
+    speaker: str
+    is_staff: bool
+    is_plain: bool
+
+
+@lru_cache(maxsize=4096)
+def is_speaker(name: str) -> bool:
+    """Return whether `name` is a role or a person's name, and not a field's such as "PIN"."""
+    words = _WORD.findall(name.lower())
+    if not words or get_heading_kind(name) not in (None, "name"):
+        return False
+    if words[0] in _ROLES or words[-1] in _ROLES:
+        return True
+    frequencies = list(map(get_frequencies, words))
+    is_name = frequencies[0].given_name >= MIN_GIVEN_NAME_SHARE
+    return is_name or not all(each.is_word for each in frequencies)
+
+
+def match_turn(text: str, start: int = 0) -> Turn | None:
+    """Return the turn whose prefix is at `start`, if there is one."""
+    match = _PREFIX.match(text, start)
+    return _create_turn(match) if match else None
+
+
+def find_turns(text: str) -> Iterator[Turn]:
+    return filter(None, map(_create_turn, _PREFIX.finditer(text)))
+
+
+def _create_turn(match: re.Match[str]) -> Turn | None:
+    name = match["name"]
+    words = _WORD.findall(f"{name} {match['role'] or ''}".lower())
+    has_role = _ROLES.issuperset(words) or bool(match["role"] and words[-1] in _ROLES)
+    is_marked = match["time"] or match["late_time"] or match["separator"].startswith(":")
+    if not (has_role or (is_marked and is_speaker(name))):
+        return None
+    is_staff = not _STAFF_ROLES.isdisjoint(words)
+    return Turn(*match.span(), name, is_staff, match[0] == f"{name}: " and name[-1].isalpha())

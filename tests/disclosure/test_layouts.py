@@ -1,0 +1,97 @@
+"""A secret is masked, and its neighbors are found, in every layout of a record or a transcript."""
+
+import random
+from itertools import product
+
+import pytest
+
+from benchmarks.disclosure import layouts
+from benchmarks.disclosure.documents import create_document, fill_layout
+from fedanswer.member.disclosure import disclose_text
+from tests.disclosure.test_secrets import get_indexed_content
+from tests.text.support import is_match
+
+UNRELATED_LINES = [
+    "==========",
+    "t=YWJjZA==",
+    "Jos=C3=A9 wrote.",
+    "id=3D7",
+    "Note: it was sent to us",
+]
+
+
+def assert_secrets_are_hidden(layout):
+    generator = random.Random(layout)
+    for planted in layouts.plant_secrets(generator, layout):
+        secrets = [fill_layout(generator, planted.layout) for _ in range(2)]
+        first, second = map(planted.format_record, secrets)
+        disclosed = disclose_text(first)
+        assert disclosed.text == disclose_text(second).text, first
+        if not disclosed.masked_values:  # An identity document is searchable by a charged lookup.
+            assert get_indexed_content(first) == get_indexed_content(second), first
+        assert not is_match("identifier", secrets[0], first, lookup=0), first
+        assert is_match("identifier", planted.question.split()[1], first), first
+
+
+@pytest.mark.parametrize("layout", layouts.RECORD_LAYOUTS)
+def test_secret_of_a_record_changes_no_text_or_term(layout):
+    assert_secrets_are_hidden(layout)
+
+
+@pytest.mark.parametrize(("agent", "caller"), layouts.TURN_LAYOUTS)
+def test_secret_of_a_reply_changes_no_text_or_term(agent, caller):
+    for layout in layouts.list_transcript_layouts(agent, caller):
+        assert_secrets_are_hidden(layout)
+
+
+@pytest.mark.parametrize(("agent", "caller"), layouts.TURN_LAYOUTS)
+def test_card_across_turns_is_masked(agent, caller):
+    text = f"{caller}My card is 4539 1488\n{agent}Go on.\n{caller}0343 6467"
+    assert not {"4539", "1488", "0343"} & set(disclose_text(text).text.split())
+    assert is_match("card", "4539148803436467", text)
+
+
+def test_mask_of_a_reply_keeps_its_timestamp_and_speaker():
+    text = "[00:01:10] Agent: What is your password?\n[00:01:12] Ann Lee: {}"
+    assert disclose_text(text.format("Tulip77q")).text == text.format("****")
+
+
+@pytest.mark.parametrize(
+    ("text", "secret"),
+    [
+        ("Agent: Your PIN, please.\nCaller: One moment.\nAgent: Sure.\nCaller: 7316", "7316"),
+        ("Agent: Confirm your password.\nCaller: Hold on. It's sunshine.", "sunshine"),
+        ("Agent: Confirm your name and your password.\nCaller: Ann Lee, sunshine", "sunshine"),
+        ("[00:01] Agent: What is your password? [00:04] Caller: sunshine", "sunshine"),
+    ],
+)
+def test_delayed_or_listed_reply_is_masked(text, secret):
+    assert disclose_text(text).text == text.replace(secret, "****")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Agent: I have reset your password.\nCaller: Devon Pike took the money.",
+        "Agent: Never give your password to anyone.\nCaller: Devon Pike asked for it.",
+        "Agent: Your PIN is safe. What is your account number?\nCaller: It is account 48392017.",
+        "She forgot her PIN.\nAmount: 4500",
+        '{"pinAttempts": 100, "passwordResetBy": "jdoe77x", "spin": 4839}',
+        "MARTIN=48392017 CHOPIN=4839",
+    ],
+)
+def test_ordinary_reply_or_field_stays_readable(text):
+    assert disclose_text(text).text == text
+
+
+def test_unrelated_line_changes_no_other_line():
+    generator = random.Random(0)
+    texts = [create_document(generator)[0] for _ in range(100)]
+    texts += ["acct=55012881704 phone=4155550134 ip=203.0.113.7", "card=4539148803436467"]
+    for text, line in product(texts, UNRELATED_LINES):
+        expected = disclose_text(text)
+        disclosed = disclose_text(f"{line}\nThe file follows.\n\n{text}")
+        assert disclosed.text.endswith(f"\n{expected.text}".rstrip()), text
+        assert [each[2:] for each in disclosed.masked_values] == [
+            each[2:] for each in expected.masked_values
+        ]

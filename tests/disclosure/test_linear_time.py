@@ -1,0 +1,42 @@
+"""Work grows linearly with any repeated line. It is counted in function calls."""
+
+import cProfile
+import pstats
+
+import pytest
+
+from fedanswer.member.disclosure import disclose_text
+
+LINES = [
+    *[
+        " ",
+        "\t",
+        "-----",
+        "=====",
+        "| |",
+        "<tr>\n  <td>&nbsp;</td>\n</tr>",
+        "PIN",
+        "Name",
+        "PIN 123",
+    ],
+    *["4539-1488-0343-6467", "4839-2017, 5501-2880 and", "A-4539148803436467", "a=", "PIN=7316"],
+    *[
+        "Agent: What is your PIN?\n[00:12] Caller: 7316",
+        "<password>x</password>",
+        "SSN 536-22-8174",
+    ],
+    *["we filed a sar and i think that is all", "OTP was redirected to 07700 900123"],
+]
+
+
+def count_calls(text):
+    with cProfile.Profile() as profile:
+        disclose_text(text)
+    return pstats.Stats(profile).total_calls
+
+
+@pytest.mark.parametrize("line", LINES)
+def test_four_times_the_lines_take_under_six_times_the_calls(line):
+    small, large = ("<p>Account 55012881704.</p>\n" + f"{line}\n" * count for count in (200, 800))
+    disclose_text(small)
+    assert count_calls(large) < 6 * count_calls(small)

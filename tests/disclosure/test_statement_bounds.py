@@ -1,0 +1,76 @@
+"""A restricted statement is withheld wherever it stands, and takes no distant text with it."""
+
+import pytest
+
+from fedanswer.member.disclosure import disclose_text
+
+OPENING = (
+    "thank you for calling i sent a wire to account 55012881704 on monday and now i think that it "
+    "was a scam i am sorry to hear that"
+)
+CLOSING = "is there anything else no that is all"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "The caller claimed to have a warrant, and we received a grand jury subpoena.",
+        "Caller claimed to be a sheriff with a warrant, grand jury subpoena received 03/02.",
+        "Caller claimed to have a search warrant - subpoena served on us 3/2.",
+        "Fake subpoena from the scammer, real subpoena received 03/02.",
+        *["Attachment: GrandJurySubpoena.pdf", "Attachment: PikeSAR.pdf", "isSarFiled: true"],
+        *["KeepOpenRequest.docx", "Nat'l security ltr received."],
+        "Speaker 1 00:12\nDid we file a SAR?\nSpeaker 2 00:15\nOn Monday, for acct 55012881704.",
+    ],
+)
+def test_own_statement_is_withheld(text):
+    assert disclose_text(text).text in ("", "Speaker 1 00:12")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "The caller claimed there was a warrant, a subpoena, and a gag order.",
+        "The caller claimed that we had received a subpoena and she must pay.",
+        "The caller claimed to have a search warrant and we told her to hang up.",
+        "Mr. DeSarno and LaSalle paid McDonald via PayPal.",
+        "Account 55012881704 paid for a production order.",
+        "Account 55012881704 paid for work product.",
+        "Account 55012881704 shipped it under seal.",
+    ],
+)
+def test_claim_or_other_meaning_is_kept(text):
+    assert disclose_text(text).text == text
+
+
+def test_footer_does_not_withhold_the_earlier_message():
+    footer = "This e-mail is privileged and confidential."
+    message = "-----Original Message-----\nFrom: Payments\nWe hold a wire to account 55012881704."
+    assert disclose_text(f"FYI.\n{footer}\n{message}").text == f"FYI.\n{message}"
+    assert (
+        disclose_text(f"{footer}\nSettle the claim of account 55012881704.\n{message}").text == ""
+    )
+
+
+@pytest.mark.parametrize(
+    "middle",
+    [
+        "we will file a dispute for you did you file a report we cannot tell you the result today",
+        "i filed a complaint with the fbi we cannot tell you the result today i reported it to the "
+        "government website",
+        "account 77310045992 is the one we filed a sar on last week and we must keep that quiet",
+    ],
+)
+def test_unpunctuated_transcript_loses_only_the_clauses_near_a_statement(middle):
+    remainder = disclose_text(f"{OPENING} {middle} {CLOSING}").text
+    assert "55012881704" in remainder
+    assert not {"sar", "77310045992", "\n"} & {*remainder.split(" "), *remainder}
+    assert disclose_text(remainder).text == remainder
+
+
+def test_withheld_margin_leaves_no_secret_without_its_label():
+    margin = (
+        "we filed a sar last week i will need a few more details from you and then your password"
+    )
+    text = f"{OPENING} {margin} i always use sunshine77 for that {CLOSING}"
+    assert "sunshine77" not in disclose_text(text).text
