@@ -12,6 +12,7 @@ from fedanswer.member.query import patterns
 from fedanswer.member.query.alternatives import report_remainder, select_alternatives
 from fedanswer.member.query.periods import resolve_periods
 from fedanswer.member.query.proposals import propose_spans
+from fedanswer.member.query.purposes import find_purpose_names
 from fedanswer.member.query.selection import is_pattern_requested, select_spans
 from fedanswer.member.query.spans import Confidence, Reason, Role, Span
 from fedanswer.member.query.subjects import create_subjects, list_subjects
@@ -77,9 +78,9 @@ def list_private_texts(text: str) -> list[str]:
     """Return the restricted statements, secrets, names and identifiers of `text`."""
     question = Question(text)
     spans = propose_spans(question, None)
-    return [notice.text for notice in question.list_notices()] + [
-        question.text[span.start : span.end] for span in filter(_is_specific, spans)
-    ]
+    texts = [notice.text for notice in question.list_notices()]
+    texts += [question.text[span.start : span.end] for span in filter(_is_specific, spans)]
+    return [*texts, *find_purpose_names(question)]
 
 
 def _add_notice(question: Question, span: Span, reason: Reason) -> None:

@@ -26,6 +26,8 @@ _REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
     "everything": lambda span: True,
 }
 _SPECIFIC_KINDS = ("organization", "person", "customer", "value")
+_POSSESSORS = {"her", "customer", "victim", "member"}
+_SUBORDINATORS = {"who", "which", "after", "when", "because"}
 _LIST_SEPARATOR = re.compile(r"(?i)\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*")
 _AFFILIATE = re.compile(r",? (?:or|and) (?:its|his|her) \w+,? ")  # "X or its owner Y"
 _ROLE_NOUNS = r"th(?:e|is|at) \w+(?: (?:or|and)(?: th(?:e|is|at))? \w+)?"
@@ -70,7 +72,13 @@ def _is_requested(question: Question, span: Span, is_alone: bool) -> bool:
         return is_open and span.noun in " ".join(roles).split()
     is_detail = span.cue.position in ("form", "home") and not is_alone
     is_own = {"our", "my"}.intersection(span.list_keys_before(6))
-    return span.tokens[0].is_request and not (is_detail or is_own)
+    return span.tokens[0].is_request and not (is_detail or is_own or _is_described(span))
+
+
+def _is_described(span: Span) -> bool:
+    """Return whether `span` only describes the request's object: "the man who took her SSN X"."""
+    keys = [token.key for token in span.before if token.is_request]
+    return not (_POSSESSORS.isdisjoint(keys[:4]) or _SUBORDINATORS.isdisjoint(keys[:-1]))
 
 
 def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:

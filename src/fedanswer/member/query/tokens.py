@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, NotSearched, Subject
 from fedanswer.member.disclosure import split_sentences
+from fedanswer.member.query.asides import is_aside
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason, Span, SpanKind
@@ -129,8 +130,11 @@ class Question:
                 keys = [token.key for token in tokens if token.is_request]
                 is_inside = MAX_FRAME_SENTENCES <= index < len(self.sentences) - MAX_FRAME_SENTENCES
                 is_quoted = is_inside or not _COMPLAINT_WORDS.isdisjoint(keys)
-                for token in tokens if is_quoted and index not in self.addressed_indexes else ():
-                    token.is_request = False
+                is_addressed = index in self.addressed_indexes
+                if (is_quoted and not is_addressed) or is_aside(self.text, tokens, is_addressed):
+                    self.addressed_indexes.discard(index)
+                    for token in tokens:
+                        token.is_request = False
 
     def _split_tokens(self, start: int, end: int) -> list[Token]:
         text, index = self.text[start:end], len(self.sentences)

@@ -1,0 +1,47 @@
+"""Tells a narrative's requests from the questions that it quotes, and from its writer's doubts.
+
+A request sends its values, even a victim's. A question mark alone therefore does not make one.
+"""
+
+from __future__ import annotations
+
+import re
+from typing import TYPE_CHECKING
+
+from fedanswer.member.text.lexicon import parse_words
+
+if TYPE_CHECKING:
+    from fedanswer.member.query.tokens import Token
+
+_SEARCH_WORDS = parse_words(
+    """any anybody anyone anything appear appears bell else elsewhere familiar file hit hits known
+    match matches members records recognise recognize see seeing seen"""
+)
+_OWN_WORDS = parse_words("she her he him his your customer victim member client")
+_SPEECH = re.compile(
+    r"(?i)\b(?:ask(?:ed|s|ing)|said|says|wrote|read|texted|demanded)"
+    r"(?: (?:her|him|them|us|me))?(?:[:,]| if| whether| to)? [\"']?\Z"
+)
+
+
+def is_aside(text: str, tokens: list[Token], is_addressed: bool) -> bool:
+    """Return whether the question that `tokens` of `text` form asks the members nothing.
+
+    It `is_addressed` if it has the words of a request, such as "has anyone".
+    """
+    request = [token for token in tokens if token.is_request]
+    start = request[0].start
+    is_quoted = text.count('"', 1, request[-1].start) % 2 and not text.startswith('"')
+    if is_quoted and text.startswith(('?"', '."'), request[-1].end):
+        return True
+    if _SPEECH.search(text, max(0, start - 32), start):
+        return True
+    if is_addressed or not any(token.word.word_class == "number" for token in request):
+        return False
+    keys = {token.key for token in request}
+    if keys >= {"you", "have"} and keys.isdisjoint(_OWN_WORDS):
+        return False
+    has_verb = any(
+        (t.word.is_verb and "label" not in t.tags) or "auxiliary" in t.tags for t in request
+    )
+    return not keys.isdisjoint(_OWN_WORDS) or (has_verb and keys.isdisjoint(_SEARCH_WORDS))

@@ -1,0 +1,72 @@
+"""A question mark in a narrative sends no value of the victim, and a purpose sends no name."""
+
+import pytest
+
+from fedanswer import RefusalError
+from fedanswer.member.client.arguments import create_ask
+
+NARRATIVE = (
+    "Our customer Ann Lee came to the branch on Monday and reported that she had been tricked by a "
+    "caller last week. {} She then wired the money to Kestrel Motors LLC, account 55012881704. {}"
+)
+
+
+def list_sent_values(question):
+    query = create_ask(question).query
+    return [part.value for subject in query.subjects for part in subject.list_parts()]
+
+
+@pytest.mark.parametrize(
+    ("aside", "value"),
+    [
+        ('The caller asked, "Is your card {}?"', "4539148803436467"),
+        ('The caller asked, "Is your SSN {}?"', "536-22-8174"),
+        ('The caller asked, "Is anyone else using SSN {}?"', "536-22-8174"),
+        ("Did she give out her card {}? She is not sure.", "4539148803436467"),
+        ("Was her account {} compromised? We think so.", "77310045992"),
+        ("Did the caller get SSN {}?", "536-22-8174"),
+        ("Could SSN {} have leaked too?", "536-22-8174"),
+        ("She asked us to please check SSN {}.", "536-22-8174"),
+        ("Has anyone seen the man who took her SSN {}?", "536-22-8174"),
+    ],
+)
+@pytest.mark.parametrize("request_text", ["Has anyone seen this?", ""])
+def test_aside_sends_no_value_of_the_victim(aside, value, request_text):
+    sent = list_sent_values(NARRATIVE.format(aside.format(value), request_text))
+    assert value not in sent
+    assert "55012881704" in sent or "Has anyone" in aside
+
+
+@pytest.mark.parametrize(
+    "request_text",
+    ["Has anyone seen SSN {}?", "Is SSN {} familiar?", "SSN {}?", "Do you have SSN {} on file?"],
+)
+def test_request_sends_its_value(request_text):
+    question = NARRATIVE.format("", request_text.format("412-90-3318"))
+    assert "412-90-3318" in list_sent_values(question)
+
+
+@pytest.mark.parametrize(
+    "purpose",
+    [
+        *["fraud review for Ann Lee", "investigation of Li Wu", "investigation of Mr. Cox"],
+        *["fraud review for Bill White", "Devon Pike elder abuse case", "fraud review for 王小明"],
+        *["review of ann lee", "ANN LEE FRAUD REVIEW", "Lee, Ann case", "Will Smith case"],
+        *["Ann M. Lee review", "Cox case", "re: J. Fox", "review for 김민수"],
+    ],
+)
+def test_purpose_with_a_short_or_common_name_is_refused(purpose):
+    with pytest.raises(RefusalError, match="Every member records the purpose"):
+        create_ask("mule accounts", purpose=purpose)
+
+
+@pytest.mark.parametrize(
+    "purpose",
+    [
+        *["Bill Pay fraud", "Grant Fraud", "June review", "May Alert Review", "White Collar Crime"],
+        *["Black Friday card testing", "Wells Fargo recall", "Hong Kong wires", "Reg E. Claim"],
+        *["will review new cases", "Young Adult Mule Review", "Gift Card Scam", "欺诈调查"],
+    ],
+)
+def test_purpose_whose_words_are_also_names_is_accepted(purpose):
+    assert create_ask("mule accounts", purpose=purpose).purpose == purpose
