@@ -62,6 +62,9 @@ def test_mask_of_a_reply_keeps_its_timestamp_and_speaker():
         ("Agent: Your PIN, please.\nCaller: One moment.\nAgent: Sure.\nCaller: 7316", "7316"),
         ("Agent: Confirm your password.\nCaller: Hold on. It's sunshine.", "sunshine"),
         ("Agent: Confirm your name and your password.\nCaller: Ann Lee, sunshine", "sunshine"),
+        ("Agent: Your password?\nCaller: Um, it should be Tulip77q, I think.", "Tulip77q"),
+        ("Rep: Password?\nMember: sunshine", "sunshine"),
+        ('[{"role":"agent","text":"Your PIN?"},{"role":"caller","text":"7316"}]', "7316"),
         ("[00:01] Agent: What is your password? [00:04] Caller: sunshine", "sunshine"),
     ],
 )
@@ -77,6 +80,9 @@ def test_delayed_or_listed_reply_is_masked(text, secret):
         "Agent: Your PIN is safe. What is your account number?\nCaller: It is account 48392017.",
         "She forgot her PIN.\nAmount: 4500",
         '{"pinAttempts": 100, "passwordResetBy": "jdoe77x", "spin": 4839}',
+        '"password": "", "email": "ann@mail.example"',
+        "Password reset - Devon Pike called the branch.",
+        "Called twice; ID not shown at branch 12.",
         "MARTIN=48392017 CHOPIN=4839",
     ],
 )

@@ -35,6 +35,8 @@ def test_card_beside_letters_is_masked_and_found(template):
         (f"{CARD}|1227|123", f"{MASKED_CARD}|1227|****"),
         (f"Card {CARD}, 123, 12/27", f"Card {MASKED_CARD}, ****, 12/27"),
         (f"Card and CVV: {CARD}, 123", f"Card and CVV: {MASKED_CARD}, ****"),
+        (f"Card/PIN: {CARD}/7316", f"Card/PIN: {MASKED_CARD}/****"),
+        ("PIN for card 4539 1488 0343 6467 7316", "PIN for card **** **** **** 6467 ****"),
         ("Card/CVV 4539 1488 0343 6468, 123", "Card/CVV **** **** **** 6468, ****"),
     ],
 )
@@ -54,6 +56,8 @@ def test_card_by_chance_in_an_iban_or_a_hash_stays_readable():
     [
         *["PIN for account 48392017: {}", "PIN for member 48392017: {}"],
         "We reset the PIN for member 48392017 and she chose {}",
+        *["PIN for card ending 6467: {}", "Account and PIN: 55012881704, {}"],
+        *["Account/PIN 55012881704/{}", "login --password {} --user jdoe77x"],
         *["newPin = {}", "NEWPIN={}", "She gave the four digits she uses at the ATM, {}."],
     ],
 )
@@ -91,6 +95,9 @@ def test_stated_secret_is_neither_shown_nor_found(template, secret):
         ("ID type: Driver License\nID State: TX\nID #: {}", "48209175"),
         ("ID type: Passport; Number: {}", "CF4820917"),
         ("Passport no. {}", "CFZ4K7H2P"),
+        ("Bo Lee; ID CA {}.", "D1234567"),
+        ("Bo Lee; ID {}; 203.0.113.7.", "BELLWOJ123AB"),
+        ("Bo Lee; tax ID {}.", "ABCDE1234F"),
     ],
 )
 def test_document_number_after_other_fields_is_masked_and_found(template, number):
@@ -134,6 +141,7 @@ def test_long_value_that_may_be_a_secret_is_hidden_and_found_only_whole(template
             "k.r48392x0174@mail.example",
         ),
         ("She wrote to {}.", "identifier", "cancer.relief@pay.example"),
+        ("Checks went to {}, April 2025.", "account", "538849842667"),
         ("{}'s account was closed.", "name", "Ann Parkinson"),
     ],
 )

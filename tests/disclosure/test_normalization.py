@@ -97,6 +97,7 @@ def test_separate_lines_and_fields_are_kept(text):
         ("Login by CORP\\nsmith77 today.", "Login by CORP\\ nsmith77 today."),
         ('{"name":"Jos\\u00e9 Mu\\u00f1oz \\ud83d\\ude42"}', '{"name":"José Muñoz 🙂"}'),
         ("Account 55012881704\u00b9 was closed.", "Account 55012881704 was closed."),
+        ("<p>Account 5511002241<sup>1</sup></p>", "Account 5511002241 1"),
         ("acct 4839\u20142017\u20144455 closed", "acct 4839-2017-4455 closed"),
     ],
 )

@@ -70,3 +70,32 @@ def test_purpose_with_a_short_or_common_name_is_refused(purpose):
 )
 def test_purpose_whose_words_are_also_names_is_accepted(purpose):
     assert create_ask("mule accounts", purpose=purpose).purpose == purpose
+
+
+@pytest.mark.parametrize(
+    ("statement", "name"),
+    [
+        ("Devon Pike called June Roe and told her to buy gift cards.", "roe"),
+        *[("Kite was scammed.", "kite"), ("Our customer Born reported it.", "born")],
+        *[
+            ("Our customer Gang reported it.", "gang"),
+            ("our customer driver reported it.", "driver"),
+        ],
+    ],
+)
+def test_name_of_a_victim_is_listed_and_not_sent(statement, name):
+    query = create_ask(NARRATIVE.format(statement, "Has anyone seen this?")).query
+    assert name not in repr((query.subjects, query.pattern)).lower()
+    assert any(name in notice.text.lower() for notice in query.not_searched)
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "After defrauding our customer Ann Lee, Devon Pike fled. Who has seen him?",
+        "Check Devon Pike from account 5501288170 here.",
+        NARRATIVE.format("Devon Pike called June Roe and told her to buy gift cards.", ""),
+    ],
+)
+def test_suspect_is_sent_and_the_customer_is_not(question):
+    assert {"Devon Pike", "Ann Lee"}.intersection(list_sent_values(question)) == {"Devon Pike"}

@@ -20,9 +20,9 @@ _SENSITIVE_LABELS = encode_label_kinds(
 )
 _SENTENCE = re.compile(r"\S(?:[^.?!\n]|\.(?=\S))*[.?!]?")
 _REQUEST = re.compile(
-    r"(?i)\b(?:what|confirm|verify|tell|give|provide|read|enter|type|state|say|spell|repeat|need"
-    r"|choose|pick|please|(?:can|could|may) (?:i|we) (?:have|get)|let's have|and your)\b"
-    r"|^(?:and )?(?:your|the) .*\?"
+    r"(?i)\b(?:whats?|confirm|verify|tell|give|provide|read|enter|type|state|say|spell|repeat"
+    r"|need|send|share|choose|pick|please|(?:can|could|may) (?:i|we) (?:have|get)"
+    r"|let's have|and your)\b|^(?:and )?(?:(?:your|the) .*|[\w']+(?: \w+){0,2})\?"
 )
 _NO_REQUEST = re.compile(r"(?i)\b(?:never|do not|don't|did|when|who|why|my)\b")
 _ENUMERATION = re.compile(r"(?i)(?:,| and) (?:your |the )?(?:[\w']+ )?\Z")
@@ -35,10 +35,12 @@ _STALLING = re.compile(
 
 
 def list_turn_edits(scan: Scan) -> Iterator[Edit]:
-    turns = list(find_turns(scan.text))
+    turns = find_turns(scan.text)
     for turn in turns:
         if not turn.is_plain:
-            yield Edit(turn.start, turn.end, "Agent: " if turn.is_staff else "Caller: ")
+            separator = "\n" if scan.text[turn.start] in '"{' else ""
+            prefix = "Agent: " if turn.is_staff else "Caller: "
+            yield Edit(turn.start, turn.end, separator + prefix)
     labels = sorted({label[1:] for label in scan.list_labels(_SENSITIVE_LABELS)})
     ends = [turn.start for turn in turns[1:]] + [len(scan.text)]
     for index, (turn, reply) in enumerate(pairwise(turns) if labels else ()):

@@ -27,7 +27,7 @@ _ELEMENT_BEFORE = re.compile(r"<(?:\w+:)?(?P<key>[A-Za-z][\w.-]*)(?P<gap> [^<>]*
 _NAMED_BEFORE = re.compile(
     rf"(?i)\b(?:name|key|id|field|label|type)\W{{2,5}}{_KEY}(?P<gap>\\*[\"']\W{{1,5}}value\W{{0,2}})\Z"
 )
-_QUOTED_VALUE = re.compile(r"""\s?(?P<quote>\\*["'])(?P<value>.{1,256}?)(?<!\\)(?P=quote)(?!\w)""")
+_QUOTED_VALUE = re.compile(r"""\s?(?P<quote>\\*["'])(?P<value>.{0,256}?)(?<!\\)(?P=quote)(?!\w)""")
 _ELEMENT_VALUE = re.compile(r"\s?(?:<!\[CDATA\[)?(?P<value>[^<]{1,256}?)(?:\]\]>)?\s?</[\w:.-]*>")
 _TOKEN_VALUE = re.compile(r"(?m) ?(?P<value>[^\s\"]{1,256}?)(?=[ &;,]+[\w.-]+=|$)")
 

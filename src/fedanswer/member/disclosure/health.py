@@ -6,7 +6,7 @@ from pathlib import Path
 
 from fedanswer.member.disclosure.lexicon import Lexicon, fold_text
 from fedanswer.member.disclosure.shapes import Mask
-from fedanswer.member.disclosure.turns import MIN_GIVEN_NAME_SHARE
+from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.names.frequencies import get_frequencies
 
 _PHRASES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text("utf-8"))
@@ -47,9 +47,8 @@ def _is_surname(text: str, start: int, end: int) -> bool:
     name = _GIVEN_NAME.search(text, max(0, start - 24), start)
     if not name or not text[start].isupper() or _DISEASE.match(text, end):
         return False
-    given_name, surname = name[1].lower(), text[start:end].lower().partition("'")[0]
-    is_given_name = get_frequencies(given_name).given_name >= MIN_GIVEN_NAME_SHARE
-    return is_given_name and get_frequencies(surname).surname > 0
+    surname = text[start:end].lower().partition("'")[0]
+    return is_given_name(name[1]) and get_frequencies(surname).surname > 0
 
 
 def _is_in_name(text: str, start: int, end: int) -> bool:

@@ -9,6 +9,7 @@ from functools import cache
 from typing import NamedTuple
 
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
+from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.text.labels import get_heading_kind
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS, parse_words
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
@@ -87,6 +88,7 @@ _DOCUMENT_NUMBER = (
     r"(?:(?:[-.]|(?<!\d{7})(?<!\d{3}\W\d\d\W\d{4}) "
     r"|[- ](?-i:[A-Z]{2})(?=\d\d?\b))\d[\dA-Z]{0,9}(?![/:\dA-Z])){0,5})"
 )
+_OTHER_LABEL = r"\b(?i:user\w*|login|id|device|phone|handle|name|alias|e-?mail)\b"
 _PASSPORT_NUMBER = r"\b(?P<code>(?-i:[A-Z]\d{7,14}|[A-Z]{2}\d{7}))\b"
 # A word with a digit or symbol that is no address, handle, ordinal, hexadecimal code or wallet.
 _PASSWORD = (
@@ -128,7 +130,7 @@ _RULES = [
     # Not "device ID" or "case ID". Among a party's fields, it is always a document.
     _Rule(
         ("id",),
-        r"(?<!\w id)[ :#]{1,3}(?P<code>[a-z]\d{7,14}\b|(?<=; id )[^\s;.]+(?: [^\sa-z;.]+)*)",
+        r"(?<!\w id)[ :#]{1,3}(?P<code>[a-z]\d{7,14}\b|(?<=; id )[^\s;.,]+(?: [^\sa-z;.,]+)*)",
     ),
     _Rule(
         ("password",),
@@ -138,7 +140,13 @@ _RULES = [
     ),
     _Rule(("password",), rf"{_DISTANT_STATEMENT}{_TOKEN}"),
     _Rule(("password",), rf"(?:{_REPLY}| {_VERB}| = | - ){_PASSPHRASE}"),
-    _Rule(("password",), rf"\? [^\n]{{0,120}}?(?:[,.]| is|'s| and) (?-i:{_PASSWORD})"),
+    _Rule(("password",), rf"\? (?:(?!{_OTHER_LABEL}).){{0,120}}?(?-i:{_PASSWORD})"),
+    # The label and one word are a whole line or an option: "Password sunshine", "--password x".
+    _Rule(
+        ("password",),
+        r"(?:(?<=--password)|(?<=^password)|(?<=\npassword)) \[?"
+        rf"{_NO_PREDICATE}(?P<token>[^\s\]]{{4,64}})\]?(?= --|\n|\Z)",
+    ),
     _Rule(("security_answer",), rf"{_DISTANT_STATEMENT}{_CLAUSE}{{0,23}})"),
     _Rule(
         ("pin",),
@@ -154,6 +162,10 @@ _RULES = [
         rf"(?:{_STATEMENT}|,? \(?(?=(?-i:[A-Z][a-z]))){_CLAUSE}{{0,23}})|{_QUOTED}",
     ),
     _Rule(("security_answer",), rf"[^\n]{{0,80}}?[;|?\n] ?answer{_FIELD}"),
+    _Rule(
+        ("security_answer",),
+        r"""[^\n]{0,120}?["'<]answer\d?(?:\\*["']: ?\\*["']|>)(?P<quoted>[^"<\\\n]{1,120})""",
+    ),
     _Rule(
         ("login",),
         r"(?: (?:is|was|are|were|details|info)){0,2}[ :=]{1,3}"
@@ -175,8 +187,7 @@ LABEL_KINDS = encode_label_kinds(*[kind for rule in _RULES for kind in rule.kind
 # A password's label ends with its clause, at another value's label, or at a proper noun.
 _NEARBY_TOKEN = (
     r"[.?!;]\s|\n|\b(?i:and|but|then|by|via|on|at)\b"
-    r"|\b(?i:user\w*|login|id|device|phone|handle|name|alias|e-?mail)\b"
-    rf"|{_PASSWORD}|\b[A-Z][a-z]+\b"
+    rf"|{_OTHER_LABEL}|\bfor \S{{1,40}}(?=: | is )|{_PASSWORD}|\b[A-Z][a-z]+\b"
 )
 _BEFORE_LABEL = (
     rf"(?:{_PASSWORD}[\"']?,? (?:as|is|was|for)"
@@ -209,6 +220,10 @@ _SUBJECT_FORMS = [  # The patterns before the label, and between it and the valu
         r"(?i) (?:was|got|ha[sd] been) \w+ (?:is|was) ",
     ),
 ]
+_PARTY_FIELD = r"(?: (?![a-z]{4,}\b)[^\s;]{1,40}?){1,8}?(?=; |\.(?:\n|\Z| [A-Z]))"
+_PARTY_ITEM = (
+    r"(?![A-Za-z]{2,} (?:[A-Za-z]|\d{7}))(?<![^\s,])[^\s,][^,]*"  # Without a state or type.
+)
 _PERSON_NOUNS = parse_words("caller employee fraudster man one person scammer suspect user woman")
 _FULL_NAME = r"[A-Z][a-z]+(?: [A-Z]\.)? [A-Z][a-z]+"
 _EVENT = r"(?i)(?:reset|change|forgot|send|update|recover|verify)[ _-]?\w+\Z"
@@ -243,7 +258,8 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
             if match.lastgroup not in ("code", "dictation"):
                 mask = _create_mask(match, rule)
                 is_stated = rule != "secret" or _is_stated(text, start, end, mask.start)
-                yield mask._replace(is_certain=is_stated)
+                if is_stated or not _is_person(text, mask.start):
+                    yield mask._replace(is_certain=is_stated)
                 continue
             first, last = match.span(match.lastgroup)
             value = canonicalize_value(text[first:last])
@@ -253,12 +269,30 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
             digit_count = sum(map(str.isdigit, value))
             if digit_count >= MIN_DOCUMENT_NUMBER_DIGITS or (is_long and is_certain):
                 yield Mask(first, last, rule, value=value, is_certain=is_certain)
+        if kind in ("id", "tax_id"):
+            yield from _find_party_documents(text, start, end, rule)
         if kind in ("password", "pin"):
             window = max(0, start - MAX_LABEL_DISTANCE), start
             yield from map(_create_mask, _compile_pattern(_BEFORE_LABEL).finditer(text, *window))
         if kind == "password":
             yield from _find_nearby_passwords(text, end)
             yield from _find_given_password(text, start, end)
+
+
+def _find_party_documents(text: str, start: int, end: int, rule: MaskRule) -> Iterator[Mask]:
+    """Yield the values of a party's field in any form: "Bo Lee; ID CA D1234567, K4820917."."""
+    is_field = text.startswith(("ID ", "tax ID "), start) and (
+        not start or text.endswith(("; ", "\n"), 0, start)
+    )
+    if is_field and (field := _compile_pattern(_PARTY_FIELD).match(text, end)):
+        for item in _compile_pattern(_PARTY_ITEM).finditer(text, end, field.end()):
+            if (value := canonicalize_value(item[0])) and not value.isalpha():
+                yield Mask(*item.span(), rule, value=value)
+
+
+def _is_person(text: str, start: int) -> bool:
+    name = _compile_pattern(_FULL_NAME).match(text, start)
+    return name is not None and is_given_name(name[0].partition(" ")[0])
 
 
 def _is_stated(text: str, label_start: int, label_end: int, start: int) -> bool:

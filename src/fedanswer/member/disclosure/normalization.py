@@ -54,6 +54,8 @@ class _TextExtractor(HTMLParser):
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
         if tag == "a":
             self._link_target = (dict(attrs).get("href") or "").removeprefix("mailto:")
+        if tag == "sup" and "".join(self.pieces[-1:])[-4:].isdigit():
+            self.pieces.append(" ")  # A footnote's number is no digit of an account.
         self.pieces.append(_CELL_START if tag in ("td", "th") else _TAG_SEPARATORS.get(tag, ""))
 
     def handle_startendtag(self, tag: str, attrs: object) -> None:

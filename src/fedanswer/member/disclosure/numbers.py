@@ -23,6 +23,7 @@ from fedanswer.member.disclosure.shapes import (
 )
 from fedanswer.member.text.addresses import is_postal_code, match_address
 from fedanswer.member.text.layout import MAX_CARD_LENGTH, TAX_ID_LENGTH
+from fedanswer.member.text.lexicon import MONTHS
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 from fedanswer.member.text.scanning import Scan
 
@@ -75,12 +76,14 @@ _PIN_STATEMENT = re.compile(
     rf" {_PIN_LABEL}[ #=]{{0,3}}\Z",
     re.IGNORECASE,
 )
+_PAIRED_LABEL = re.compile(rf"(?i)(?:acc(?:oun)?t|phone|number)(?: and | ?[/&] ?){_PIN_LABEL}\W*\Z")
 _TELEPHONE_CUE = re.compile(r"(?i)\b(?:phone|cell|mobile|call\w*|2fa|mfa)\b[^.\n]*\Z")
 _ATTACHED_PIN_LABEL = re.compile(r"(?i)pin(?: ?(?:number|code|no\.?))?[ #=]{0,3}\Z")
 _DESTINATION_TELEPHONE = re.compile(r"(?i)(?<= to )(?:\d{3} \d{3}[ -]|0\d{1,3} \d{3,4} )\d{4}\b")
 _SSN = re.compile(r"(?<![\w-])\d{3}(?:([-.])\d\d\1\d{4}| \d\d \d{4}(?! \d{3}))(?!-?\w)")
 _CODE_BEFORE = re.compile(r"(?:[A-Za-z]-?|\d[-.:])\Z")
 _CODE_AFTER = re.compile(r"-?[A-Za-z]|[-:]\d|\.\d\d|@")
+_YEAR = re.compile(rf"(?i)\b(?:{'|'.join(MONTHS)}|in|since|of|until)\.?,? (?:19|20)\d\d\Z")
 _LETTER_BEFORE = re.compile(r"(?<!')[A-Za-z][-_!#@$%&*]?\Z")
 _LETTER_AFTER = re.compile(r"[-_@.]?[A-Za-z]")
 _SEPARATE_WORD = re.compile(r"[\s,;|/]\D*[A-Za-z]|[A-Za-z]\D*[\s,;|/]")
@@ -237,6 +240,8 @@ def _match_long_pin(text: str, number: Number) -> Mask | None:
     if sum(lengths) not in _LONG_PIN_LENGTHS or max(lengths[1:], default=0) >= MIN_WHOLE_LENGTH:
         return None
     window = max(0, start - 60), start
+    if len(groups) < len(number.groups) and _PAIRED_LABEL.search(text, *window):
+        return None
     if _PIN_STATEMENT.search(text, *window):
         return Mask(start, end, "secret")
     is_attached = number.is_certain and _ATTACHED_PIN_LABEL.search(text, *window)
@@ -357,7 +362,9 @@ def _is_card(
         return False
     if _extends_complete_value(text, groups, first, stop):
         return False
-    if _joins_codes(text, own_groups, gaps):
+    last = own_groups[-1]
+    is_year = len(lengths) == 2 and _YEAR.search(text, max(0, last.start - 12), last.end)
+    if is_year or _joins_codes(text, own_groups, gaps):
         return False
     is_regular = lengths in _CARD_LAYOUTS or len(set(lengths)) == 1
     is_secret = head.label == "pin" or (head.is_certain and head.label in _SECRET_LENGTHS)

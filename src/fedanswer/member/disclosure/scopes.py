@@ -30,13 +30,17 @@ _CHOICE = (
 )
 _REPLACES_SECRET = re.compile(rf"(?i)(?:{_ARROW}|{_CHOICE})\Z")
 # Punctuation after a value, unlike the colon of another field's name.
-_FOLLOWS_VALUE = re.compile(r"(?:[\d)][:,=]|[\d)] [-=/]|[.@]\w+:|[.!?]|[\d)] \() ?[\"']?\Z")
+_FOLLOWS_VALUE = re.compile(
+    r"(?:[\d)][:,=]|[\d)] [-=/]|\d{7}[ /|]|[.@]\w+:|[.!?]|[\d)] \() ?[\"']?\Z"
+)
+_AFTER_CARD = re.compile(r"[ ,/|]{1,3}(\d{3,8})(?![\w-]|[.,/]\d| [a-z]+s\b| ea\b)")
 _FOLLOWS_VERB = re.compile(
     r"(?i)\b(?!deposited|moved|transferred|wired|charged|owed|received|totall?ed|requested)"
     r"[a-z]{2,}ed \Z"
 )
 _NO_SECRET_AFTER = re.compile(
     r"(?i)-?[a-z]|[-:.,/]\d|[@%]| (?!(?:was|is|as|has|this|his|yes)\b)(?:[a-z]+s|ea|each|in cash)\b"
+    r"| (?:was|went|is) (?:gone|missing|taken|withdrawn|stolen|sent|wired)\b"
 )
 
 
@@ -49,10 +53,14 @@ class _Item(NamedTuple):
 def find_scoped_secrets(scan: Scan, masks: list[Mask]) -> Iterator[Mask]:
     """Yield the numbers of a PIN's length that nothing but a secret's label explains."""
     text, items = scan.text, _list_untyped_items(scan)
+    after_cards = (_AFTER_CARD.match(text, mask.end) for mask in masks if mask.rule == "card")
+    card_items = {_Item(*match.span(1), len(match[1])) for match in after_cards if match}
+    items = sorted({*items, *card_items})
     secret_starts = sorted(
         mask.start
         for mask in masks
         if mask.rule == "secret"
+        and mask.is_certain
         and not PREPOSITION.search(text, max(0, mask.start - 6), mask.start)
     )
     for _, label_start, start in scan.list_labels(PIN_LABELS) if items else ():
@@ -66,7 +74,7 @@ def find_scoped_secrets(scan: Scan, masks: list[Mask]) -> Iterator[Mask]:
             is_first = item.start <= first_secret
             if min_digit_count <= item.digit_count <= MAX_PIN_DIGITS and (
                 _REPLACES_SECRET.search(text, *window)
-                or (is_first and _FOLLOWS_VALUE.search(text, *window))
+                or (is_first and (item in card_items or _FOLLOWS_VALUE.search(text, *window)))
                 or (
                     is_first
                     and item.digit_count < MIN_WHOLE_LENGTH
@@ -91,6 +99,7 @@ def _list_untyped_items(scan: Scan) -> list[_Item]:
             index = bisect_right(starts, item.start) - 1
             is_typed = index >= 0 and item.start < typed[index].end
             is_listed = is_public and abs(item.digit_count - items[0].digit_count) <= 1
+            is_listed &= item is items[0] or not scan.text.endswith((": ", "- "), 0, item.start)
             if not (is_typed or is_listed or _NO_SECRET_AFTER.match(scan.text, item.end)):
                 result.append(item)
     return result

@@ -8,6 +8,7 @@ import re
 from collections.abc import Iterator
 from itertools import takewhile
 
+from fedanswer.member.disclosure.turns import match_turn
 from fedanswer.member.text.grids import (
     CellKind,
     classify_cell,
@@ -294,7 +295,7 @@ def _get_cell_pattern(heading: str) -> str:
 def _read_spaced_table(lines: list[str], start: int) -> Rewrite | None:
     """Read a table whose cells only single spaces separate, by the shape of each column's kind."""
     headings = _split_spaced_header(lines[start])
-    if not any(map(_is_sensitive, headings)):
+    if not any(map(_is_sensitive, headings)) or match_turn(lines[start]):
         return None
     merged: list[str] = []  # "Customer SSN" may be one heading or two.
     for heading in headings:

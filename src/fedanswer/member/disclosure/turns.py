@@ -1,7 +1,6 @@
 """Finds the turns of a transcript, whatever the layout of their speakers and timestamps."""
 
 import re
-from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -38,6 +37,11 @@ _PREFIX = re.compile(
     rf"(?: \((?P<role>[A-Za-z][\w ]{{0,24}})\))?(?:,? (?:[-|] )?(?P<late_time>{_TIME}))?"
     r"(?P<separator>:\s|:(?=[A-Za-z])| ?(?:[>|\u2014]|>>) | - |(?<=\b[QA])[.)] |\n|(?<=[\]>)]) ?)"
 )
+_JSON_PREFIX = re.compile(
+    r"""(?i)(?:"[^"{}]{0,40}\},? ?\s?)?\{[^{}]{0,80}?"""
+    r""""(?:speaker|role|participant|author|from)\w*": ?"""
+    r""""(?P<name>[^"]{1,40})"[^{}]{0,160}?"(?:text|content|message|transcript|utterance)": ?\""""
+)
 _WORD = re.compile(r"[a-z]+")
 
 
@@ -51,6 +55,10 @@ class Turn(NamedTuple):
     is_plain: bool
 
 
+def is_given_name(word: str) -> bool:
+    return get_frequencies(word.lower()).given_name >= MIN_GIVEN_NAME_SHARE
+
+
 @lru_cache(maxsize=4096)
 def is_speaker(name: str) -> bool:
     """Return whether `name` is a role or a person's name, and not a field's such as "PIN"."""
@@ -59,9 +67,7 @@ def is_speaker(name: str) -> bool:
         return False
     if words[0] in _ROLES or words[-1] in _ROLES:
         return True
-    frequencies = list(map(get_frequencies, words))
-    is_name = frequencies[0].given_name >= MIN_GIVEN_NAME_SHARE
-    return is_name or not all(each.is_word for each in frequencies)
+    return is_given_name(words[0]) or not all(get_frequencies(word).is_word for word in words)
 
 
 def match_turn(text: str, start: int = 0) -> Turn | None:
@@ -70,8 +76,12 @@ def match_turn(text: str, start: int = 0) -> Turn | None:
     return _create_turn(match) if match else None
 
 
-def find_turns(text: str) -> Iterator[Turn]:
-    return filter(None, map(_create_turn, _PREFIX.finditer(text)))
+def find_turns(text: str) -> list[Turn]:
+    turns = list(filter(None, map(_create_turn, _PREFIX.finditer(text))))
+    for match in _JSON_PREFIX.finditer(text) if not turns and '{"' in text else ():
+        is_staff = match["name"].lower() in _STAFF_ROLES
+        turns.append(Turn(*match.span(), match["name"], is_staff, False))
+    return turns
 
 
 def _create_turn(match: re.Match[str]) -> Turn | None:

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from itertools import takewhile
 
 from fedanswer.member.query.log_odds import compute_log_odds
+from fedanswer.member.query.own_names import withhold_own_surnames
 from fedanswer.member.query.spans import NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 
@@ -31,6 +32,7 @@ def decide_parties(question: Question, spans: list[Span]) -> None:
                 is_full = span.tokens[1:] and span.confidence
                 least = Confidence.CERTAIN if is_full else Confidence.LIKELY
                 span.confidence, span.cue = max(span.confidence, least), Cue(3, role, "score")
+    withhold_own_surnames(question, spans)
 
 
 def _compute_penalty(span: Span) -> float:

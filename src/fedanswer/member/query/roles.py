@@ -24,6 +24,14 @@ _REFUSALS = {f"{word} {verb}" for verb in ("search", "run", "send") for word in 
 _LIST_GAP = re.compile(r"""(?i)[\s,;/&)"-]*(?:\.?\n\d\d?[.)] |\., )?(?:(?:and|or) )?"?""")
 _ADVANCED_AGE = re.compile(r"(?:,| is an?)? \(?(?:aged? )?(?:7[5-9]|[89]\d)(?:[,)]|.year)")
 _INTRODUCTION = re.compile(r"(?i)(?: (?:from|at)(?! the| a )(?: \w+){1,4})? here(?:[.,]| from)")
+_SEARCH_VERBS = {"check", "search", "screen", "run", "find", "seen"}
+_SUBORDINATORS = {"after", "before", "when", "while", "once", "having", "by"}
+_CONTACT_VERBS = {"called", "phoned", "texted", "emailed", "messaged", "contacted"}
+_INSTRUCTION = re.compile(
+    r",? and (?:told|asked|instructed|convinced|ordered) (?:her|him) to "
+    r"(?:buy|wire|send|withdraw|move|transfer|install|read|deposit)\b"
+)
+_CALL = re.compile(rf"(?: [A-Z][\w.'-]*){{1,4}}{_INSTRUCTION.pattern}")
 
 
 def assign_roles(question: Question, spans: list[Span]) -> None:
@@ -31,7 +39,7 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
     names: list[Span] = []
     for index, span in enumerate(spans):
         span.add_cues(*list_cues(question, span))
-        if index:
+        if index and not _opens_main_clause(question, span):
             _link_spans(question, spans[index - 1], span)
         if span.is_name:
             if names and span.cue.role is Role.SETTING and span.cue.weight < 5:  # Else a bank.
@@ -43,7 +51,7 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
 
 
 def list_cues(question: Question, span: Span) -> Iterator[Cue]:
-    text, before = question.text, span.before
+    text, before = question.text, [] if _opens_main_clause(question, span) else span.before
     is_contact = any(token.key in _CONTACT_WORDS for token in before[:6])
     is_contact &= not (question.is_pasted or text.count('"', 0, span.start) % 2)
     if is_contact and _CONTACT_REQUEST.search(text[: span.start][-64:]):
@@ -64,8 +72,36 @@ def list_cues(question: Question, span: Span) -> Iterator[Cue]:
         yield _find_form_cue(span)
         if _ADVANCED_AGE.match(text, span.end):
             yield Cue(7, Role.VICTIM, "age")
-        if len(before) < 3 and _INTRODUCTION.match(text, span.end):
+        is_object = not _SEARCH_VERBS.isdisjoint(token.key for token in before)
+        if len(before) < 3 and not is_object and _INTRODUCTION.match(text, span.end):
             yield Cue(8, Role.STAFF, "contact")
+        yield _find_instruction_cue(text, span, before)
+
+
+def _opens_main_clause(question: Question, span: Span) -> bool:
+    """Return whether `span` is like X in "After defrauding our customer Ann Lee, X fled"."""
+    if not (
+        span.is_name and span.after and span.tokens[0].gap == ", " and span.after[0].gap == " "
+    ):
+        return False
+    opening = question.get_sentence(span.tokens[0])[: span.tokens[0].index]
+    has_comma = any("," in token.gap for token in opening)
+    is_subordinate = opening[0].key in _SUBORDINATORS and not has_comma
+    return is_subordinate and opening[-1].text.istitle() and span.after[0].word.is_verb
+
+
+def _find_instruction_cue(text: str, span: Span, before: list[Token]) -> Cue:
+    """Return the cue of X or Y in "X called Y and told her to buy gift cards"."""
+    if _INSTRUCTION.match(text, span.end) and before[1:] and before[0].key in _CONTACT_VERBS:
+        is_own = any(
+            t.key in ("we", "our") or get_cue("noun", t.word.noun).role >= Role.CUSTOMER
+            for t in before
+        )
+        return NO_CUE if is_own else Cue(7, Role.VICTIM, "object")
+    is_caller = span.after and span.after[0].key in _CONTACT_VERBS and not before
+    if is_caller and _CALL.match(text, span.after[0].end):
+        return Cue(7, Role.PARTY, "subject")
+    return NO_CUE
 
 
 def _find_form_cue(span: Span) -> Cue:
