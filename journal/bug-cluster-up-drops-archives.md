@@ -8,6 +8,8 @@
 
 **Fix:** Only the fields that changed are written.
 
+**Failed attempts:** The first version made each edited file private, and a confined coordinator could not read its own.
+
 **Cost:** Nothing on the path of a question changed.
 
 **Test:** `test_edited_archives_survive_another_change` in `tests/cluster/test_reopening.py`.

@@ -1,6 +1,7 @@
 """A later `cluster up` keeps votes and edits, and notices every change of a source."""
 
 import os
+import stat
 from unittest import mock
 
 import pytest
@@ -60,6 +61,7 @@ def test_edited_archives_survive_another_change(layout, topology, tmp_path):
     archives = [str(tmp_path / name) for name in ("first", "second")]
     provisioning._set_config_field(config_file, "archives", archives)
     reopen_cluster(layout, topology, daily_limit=5000, archive_after_s=60)
+    assert config_file.stat().st_mode & stat.S_IROTH  # A confined node has another UID.
     config = read_config(config_file, ReplicaConfig)
     assert (config.archives, config.archive_after_s) == (archives, 60)
 

@@ -5,6 +5,7 @@ machines. Every function can be repeated after an interruption.
 """
 
 import os
+import stat
 import time
 from collections.abc import Collection
 from pathlib import Path
@@ -14,7 +15,6 @@ from msgspec.structs import asdict, replace
 
 from fedanswer.cluster.settings import Layout, Node, Topology
 from fedanswer.common.config import (
-    PRIVATE_MODE,
     parse_address,
     read_config,
     read_json,
@@ -230,7 +230,7 @@ def _set_config_field(config_file: Path, name: str, value: object) -> None:
     fields = msgspec.toml.decode(config_file.read_text("utf-8-sig")) | {name: value}
     if value is None:
         del fields[name]
-    write_file(config_file, msgspec.toml.encode(fields), PRIVATE_MODE)
+    write_file(config_file, msgspec.toml.encode(fields), stat.S_IMODE(config_file.stat().st_mode))
 
 
 def _get_relative_layout(layout: Layout, node: Node) -> Layout:
