@@ -1,8 +1,12 @@
 """One marked record in every format and spelling of a marking is marked, and no other is."""
 
+import io
 import json
+import zipfile
 
+import pypdf
 import pytest
+from openpyxl.packaging.custom import StringProperty
 
 from fedanswer.importers import read_documents
 from fedanswer.importers.markings import UNMARKED, Marking, get_marking
@@ -263,3 +267,26 @@ def test_stray_quotes_merge_no_rows_of_a_tsv(read_file):
     )
     documents, [rejection] = read_file("a.tsv", content)
     assert ([each.id for each in documents], rejection.row) == (["4"], 2)
+
+
+@pytest.mark.parametrize(
+    ("label", "expected"), [("Legal Privileged", RESTRICTED), ("General", UNMARKED)]
+)
+def test_sensitivity_label_in_the_properties_marks_its_file(read_file, label, expected):
+    name = "MSIP_Label_4f2a_Name"
+    workbook = writers.edit_workbook(
+        ROWS, lambda sheet: sheet.parent.custom_doc_props.append(StringProperty(name, label))
+    )
+    with zipfile.ZipFile(document := io.BytesIO(writers.write_docx([TEXT])), "a") as archive:
+        archive.writestr(
+            "docProps/custom.xml", zipfile.ZipFile(io.BytesIO(workbook)).read("docProps/custom.xml")
+        )
+    (pdf := pypdf.PdfWriter(io.BytesIO(writers.draw_pdf([(72, 700, TEXT)])))).add_metadata(
+        {f"/{name}": label}
+    )
+    files = {
+        "a.xlsx": workbook,
+        "a.docx": document.getvalue(),
+        "a.pdf": writers.serialize(pdf.write),
+    }
+    assert [read_marking(read_file, *file) for file in files.items()] == [expected] * 3

@@ -182,3 +182,83 @@ def test_unescaped_from_line_stays_in_its_message(read_file):
 def test_text_that_a_style_rule_conceals_is_not_imported(read_file, rule):
     [document], _ = read_file("a.html", f"<style>{rule}</style><p>Shown.<b>CANARY</b>")
     assert document.text == "Shown."
+
+
+@pytest.mark.parametrize(
+    ("style", "markup", "is_visible"),
+    [
+        ("", '<style media="print">p {display: none}</style><p>{}', True),
+        ("", '<div style="font-size: 0"><p style="font: bold 14px/1.2 Arial">{}', True),
+        ("", '<div style="font-size: 0"><p style="font-size: 1.2em">{}', False),
+        (
+            "p {display: none} @media screen and (min-width: 600px) {p {display: block}}",
+            "<p>{}",
+            True,
+        ),
+        ("@media (max-width: 30em), print {p {display: none}}", "<p>{}", True),
+        ("@media (width >= 1px) {p {display: none}}", "<p>{}", False),
+        (".a.b {display: block} .a, #c {display: none}", '<p class="a b">{}', True),
+        (":root {--ink: #fff} p {background: #000; color: var(--ink)}", "<p>{}", True),
+        (":root {--ink: #fff} p {color: var(--other, var(--ink))}", "<p>{}", False),
+        ("p {background: #121212; color: rgba(255, 255, 255, .87)}", "<p>{}", True),
+        ("p {color: rgba(0, 0, 0, 0.01)}", "<p>{}", False),
+        ("", '<p style="margin: 0 0 0 108pt; text-indent: -108.0pt">{}', True),
+        ("", '<p style="text-indent: -9999px">{}', False),
+        ("", '<p style="mso-hide: all">{}', True),
+        ("p {display: none !important}", '<p style="display: block">{}', False),
+        ("", "<dialog>{}</dialog>", False),
+        ("", "<dialog open>{}</dialog>", True),
+    ],
+)
+def test_html_text_is_imported_if_a_desktop_browser_shows_it(read_file, style, markup, is_visible):
+    [document], _ = read_file(
+        "a.html", f"<style>{style}</style><h1>Referral</h1>{markup.replace('{}', TEXT)}"
+    )
+    assert (TEXT in document.text) == is_visible
+
+
+SUPERSCRIPT = '<w:r><w:rPr><w:vertAlign w:val="superscript"/></w:rPr><w:t>1</w:t></w:r>'
+
+
+@pytest.mark.parametrize(
+    ("name", "create_content"),
+    [
+        ("a.html", lambda: "<p>On the 1<sup>st</sup> to <b>7110</b>0061<sup>1</sup>"),
+        ("a.html", lambda: '<p style="display: flex"><i>On the 1st to 71100061</i><i>1</i>'),
+        (
+            "a.docx",
+            lambda: write_docx_xml(
+                f"<w:p><w:r><w:t>On the 1st to 71100061</w:t></w:r>{SUPERSCRIPT}</w:p>"
+            ),
+        ),
+    ],
+)
+def test_numbers_that_are_drawn_apart_are_not_joined(read_file, name, create_content):
+    assert read_file(name, create_content())[0][0].text.endswith("On the 1st to 71100061 1")
+
+
+def test_chosen_entry_of_a_word_drop_down_field_is_read(read_file):
+    entries = '<w:result w:val="1"/><w:listEntry w:val="CANARY"/><w:listEntry w:val="71100061"/>'
+    field = f"<w:fldChar><w:ffData><w:ddList>{entries}</w:ddList></w:ffData></w:fldChar>"
+    [document], _ = read_file(
+        "a.docx", write_docx_xml(f"<w:p><w:r><w:t>Payee:</w:t>{field}</w:r></w:p>")
+    )
+    assert document.text.endswith("Payee: 71100061")
+
+
+@pytest.mark.parametrize(("width", "rejection_count"), [("468pt", 1), ("1in", 0)])
+def test_large_vml_picture_is_named(read_file, width, rejection_count):
+    attributes = f'xmlns="urn:schemas-microsoft-com:vml" style="width:{width};height:612pt"'
+    shape = f"<shape {attributes}><imagedata/></shape>"
+    _, rejections = read_file(
+        "a.docx", write_docx_xml(f"<w:p><w:r><w:pict>{shape}</w:pict></w:r></w:p>")
+    )
+    assert len(rejections) == rejection_count
+
+
+def test_word_text_without_a_fill_is_not_imported(read_file):
+    fill = f"<w14:textFill {nsdecls('w14')}><w14:noFill/></w14:textFill>"
+    [document], _ = read_file(
+        "a.docx", write_docx_xml(f"<w:p><w:r><w:rPr>{fill}</w:rPr><w:t>CANARY</w:t></w:r></w:p>")
+    )
+    assert document.text == TEXT

@@ -227,3 +227,27 @@ def test_attachment_is_named(read_file):
     content = edit_pdf(draw_pdf([VISIBLE]), lambda writer: writer.add_attachment("a", b"CANARY"))
     [_], [rejection] = read_file("a.pdf", content)
     assert rejection.code == "unsupported_format"
+
+
+@pytest.mark.parametrize("angle", [0, 45])
+def test_watermark_does_not_reveal_covered_text(read_file, angle):
+    def draw_covers(canvas):
+        canvas.rect(200, 200, 200, 400, stroke=0, fill=1)
+        canvas.setFillGray(0.6, 0.4)
+        canvas.setFont("Helvetica-Bold", 150)
+        canvas.translate(100, 250)
+        canvas.rotate(angle)
+        canvas.drawString(0, 0, "DRAFT")
+
+    lines = [(210, y, "71100050 71100061 71100072") for y in range(210, 590, 16)]
+    [document], _ = read_file("a.pdf", draw_pdf([VISIBLE, *lines, draw_covers]))
+    assert VISIBLE[2] in document.text
+    assert not any(map(str.isdigit, document.text))
+
+
+@pytest.mark.parametrize("size", [4, 5, 6, 6.5])
+def test_small_text_keeps_every_character(read_file, size):
+    texts = [f"I billed it to bill.ellis{number}@mail.example, in full." for number in range(16)]
+    lines = [(72 + index * 0.07, 700 - 12.03 * index, text) for index, text in enumerate(texts)]
+    [document], _ = read_file("a.pdf", draw_pdf([lambda canvas: canvas.setFontSize(size), *lines]))
+    assert document.text.split() == " ".join(texts).split()

@@ -13,12 +13,17 @@ from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.importers import read_documents
 from fedanswer.importers.identity import derive_id
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo import upgrade
 from fedanswer.member.silo.config import Disclosures, SiloConfig
-from tests.importers.writers import create_zip, write_csv
+from fedanswer.member.silo.import_session import open_session
+from fedanswer.member.silo.imports import ImportTracker
+from fedanswer.member.silo.ledger import LedgerState
+from tests.importers.writers import create_zip, write_csv, write_docx
 from tests.index.support import create_plan, find_ids, search_plans
 from tests.silo.machines import create_legacy_entry
 
@@ -38,12 +43,13 @@ def find_notes(collection, count=10):
     return [number for number in range(count) if find_ids(collection, subjects=[subjects[number]])]
 
 
-def mark_as_legacy(path):
-    """Remove the field that the footer of a segment of 0.2.0 lacks."""
+def mark_as_legacy(path, is_flattened):
+    """Remove the footer's fields that 0.3.0 lacks, or that 0.2.0 lacks if `is_flattened`."""
     content, trailer = path.read_bytes(), struct.Struct("<QQ8s")
     size, _, magic = trailer.unpack(content[-trailer.size :])
     footer = msgspec.msgpack.decode(content[-trailer.size - size : -trailer.size])
-    footer.pop("is_legacy", None)
+    for name in ["is_reviewed", *["is_legacy"] * is_flattened]:
+        footer.pop(name, None)
     encoded = msgspec.msgpack.encode(footer)
     tail = encoded + trailer.pack(len(encoded), xxh3_64_intdigest(encoded), magic)
     path.write_bytes(content[: -trailer.size - size] + tail)
@@ -51,7 +57,7 @@ def mark_as_legacy(path):
 
 class Member:
     def __init__(self, directory, monkeypatch, sar="exclude"):
-        self.directory, self.entries = directory, []
+        self.directory, self.entries, self.is_flattened = directory, [], True
         paths = ("key_file", "trust_directory", "data_directory", "admin_socket")
         self.config = SiloConfig(
             member="bank-a",
@@ -69,7 +75,7 @@ class Member:
         with self._open() as collection:
             yield collection
         for path in self.config.collection_directory.glob("segments/*"):
-            mark_as_legacy(path)
+            mark_as_legacy(path, self.is_flattened)
 
     def open_upgraded(self):
         upgrade_store = partial(upgrade.upgrade_store, self.config)
@@ -241,3 +247,104 @@ def test_new_reading_takes_the_id_and_the_retraction_of_its_alias(member):
         collection.retract_documents([form.id])
         collection.add_documents(readings)
         assert find_notes(collection) == [2, 4]
+
+
+LEGEND = "Privileged and confidential"
+
+
+def test_repeated_preparation_sees_a_file_that_is_back_and_a_new_setting(tmp_path, monkeypatch):
+    member = Member(tmp_path, monkeypatch, "excerpt")
+    member.import_documents("a.csv", [create_note(0)])
+    member.import_documents("b.csv", [create_note(1, title="SAR 114")])
+    assert upgrade.prepare_upgrade(member.config, 1).unchecked_sources == [
+        f"{tmp_path}/{n}.csv" for n in "ab"
+    ]
+    (tmp_path / "a.csv").write_text(
+        write_csv([[LEGEND], ["id", "text"], ["N0", create_note(0).text]])
+    )
+    assert upgrade.prepare_upgrade(member.config, 1).outdated_counts == {f"{tmp_path}/a.csv": 1}
+    member.config = replace(member.config, disclosure=Disclosures(sar="exclude"))
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == []
+
+
+@pytest.mark.parametrize("is_flattened", [False, True])
+@pytest.mark.parametrize(("title", "expected"), [(LEGEND, []), ("Notes of March", [0])])
+@pytest.mark.parametrize(
+    ("name", "value"), [("Memo", ""), ("text", "03/04/2026"), ("text", "Jos\xe9")]
+)
+def test_file_that_needs_options_is_reviewed(member, is_flattened, title, expected, name, value):
+    rows = [
+        [title],
+        ["id", name, "date" if "/" in value else "title"],
+        ["N0", create_note(0).text, value],
+    ]
+    (member.directory / "a.csv").write_text(write_csv(rows), "cp1252")
+    member.is_flattened = is_flattened
+    member.import_documents("a.csv", [create_note(0)])
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == expected
+
+
+def test_file_of_an_import_that_changed_nothing_is_reviewed(member):
+    member.import_documents("a.csv", [create_note(0)])
+    member.write_table("Privileged/a.csv", [create_note(0)])
+    member.entries.append(create_legacy_entry(b"\1", f"{member.directory}/Privileged/a.csv", []))
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == []
+
+
+def test_only_documents_of_0_3_0_that_lost_a_marking_are_outdated(member):
+    member.is_flattened, notes = False, list(map(create_note, range(5)))
+    (directory := member.directory / "export").mkdir()
+    rows = [["id", "text", "Restricted__c"], ["N0", notes[0].text, "Y"], ["N1", notes[1].text, "N"]]
+    (directory / "a.csv").write_text(write_csv(rows))
+    for name, note, cell in (("marked", notes[2], "PRIVILEGED"), ("plain", notes[3], "")):
+        (directory / f"{name}.docx").write_bytes(
+            write_docx([note.text, [[cell, ""], ["Name", "Bo Lee"]]])
+        )
+    member.import_documents(
+        "export", [replace(each, is_restricted=False) for each in read_documents([directory])]
+    )
+    member.import_documents("gone", notes[4:])
+    preparation = upgrade.prepare_upgrade(member.config, 1)
+    assert set(preparation.outdated_counts) == {f"{directory}/a.csv", f"{directory}/marked.docx"}
+    assert preparation.unchecked_sources == [f"{member.directory}/gone"]
+    with member.open_upgraded() as collection:
+        assert find_notes(collection) == [1, 3, 4]
+
+
+def test_repeated_import_of_a_listed_file_reverts_no_correction(member):
+    notes = list(map(create_note, range(3)))
+    rows = [[note.id, note.text, note is notes[0]] for note in notes]
+    (path := member.directory / "january.csv").write_text(
+        write_csv([["id", "text", "Is SAR"], *rows])
+    )
+    member.import_documents("january.csv", notes)
+    member.import_documents(
+        "february.csv", [replace(create_note(4), id="N1"), create_note(2, is_restricted=True)]
+    )
+    with member.open_upgraded() as collection:
+        (tracker := ImportTracker(collection)).load_ledger(LedgerState([]), 1)
+        for expected in ([4], [1, 2]):  # Once nothing is outdated, an import replaces as usual.
+            with open_session(tracker, str(path)) as session:
+                collection.import_batch(
+                    session.create_batch(encode_message(list(read_documents([path]))), list)
+                )
+            assert (find_notes(collection), collection.outdated_count) == (expected, 0)
+
+
+def test_listed_paths_keep_their_marking_and_add_no_files(member):
+    memos, pages = (
+        member.directory / "Privileged counsel memos",
+        [member.directory / f"{n}/page.html" for n in "ab"],
+    )
+    for path in (memos / "memo.html", *pages):
+        path.parent.mkdir()
+        path.touch()
+    member.import_documents(memos.name, [create_flat_document("memo", 0)])
+    member.import_documents(f"a/page.html, {pages[1]}", [create_flat_document("page", 1)])
+    assert set(upgrade.prepare_upgrade(member.config, 1).outdated_counts) == {
+        str(memos),
+        f"{pages[0]}, {pages[1]}",
+    }

@@ -16,8 +16,6 @@ from fedanswer.importers.parties import PARTY_FIELDS, format_party
 from fedanswer.importers.source import InputError
 from fedanswer.member.text.grids import CellKind, classify_cell, format_record, has_heading_words
 
-# The values of these columns may recur with other records.
-SHARED_ID_NAMES = ("caseid", "casenumber", "caseno", "jobname")
 # Field -> groups of normalized column names, by descending priority.
 _NAME_GROUPS = {
     "id": (

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.identity import compute_fingerprint, derive_id
-from fedanswer.importers.markings import is_restricting_legend, read_legends
+from fedanswer.importers.markings import UNMARKED, Marking, is_restricting_legend, read_legends
 from fedanswer.importers.source import InputError, Rows, Source, check_cell_count, check_text_length
 from fedanswer.member.text.grids import CellKind, classify_cell, format_table, join_paragraphs
 
@@ -34,6 +34,7 @@ class Content:
     legends: list[str] = field(default_factory=list)
     additions: list[str] = field(default_factory=list)
     has_fields: bool = False
+    marking: Marking = UNMARKED  # Of the file's properties.
     _length: int = 0
 
     def count_text(self, text: str) -> str:
@@ -70,6 +71,13 @@ def convert_table(
     return paragraphs + [cell for cell in legends if cell not in paragraphs]
 
 
+def is_joined_number(left: str, right: str) -> bool:
+    """Return whether two texts that are drawn apart would form one value. `1st` is one word."""
+    ends = left[-1:] + right[:1]
+    is_ordinal = right.rstrip() in ("st", "nd", "rd", "th")
+    return len(ends) == 2 and ends.isalnum() and not ends.isalpha() and not is_ordinal
+
+
 def format_link(text: str, target: str) -> str:
     """Return what follows a link's `text`: its external `target`, unless the text shows it."""
     scheme, _, address = target.strip().partition(":")
@@ -92,7 +100,9 @@ def convert_content(source: Source, content: Content, read_flat_text: Callable[[
     text, prefix = content.format_text(), get_id_prefix(source.path)
     full_text = append_texts(text, content.additions)
     if full_text or not content.unread_parts:
-        marking = read_legends([*content.margins, *content.legends], full_text)
+        marking = read_legends([*content.margins, *content.legends], full_text).combine(
+            content.marking
+        )
         document = build_document({"text": text or full_text}, source.options, prefix)
         if not source.is_attachment and (flat_text := read_flat_text()):
             flat_type = "sar" if source.marking.is_sar else document.type

@@ -11,7 +11,9 @@ from fedanswer.importers.source import InputError
 
 _YEAR_LAST = re.compile(r"(\d{1,2})[-/.](\d{1,2})[-/.](\d{4})(?!\d)")
 _YEAR_FIRST = re.compile(r"\d{4}")
-_SPREADSHEET_SERIAL = re.compile(r"[2-6]\d{4}(\.\d+)?")  # 1954 to 2091.
+SPREADSHEET_SERIAL = re.compile(r"[2-6]\d{4}(\.\d+)?")  # Up to 2091.
+_MIN_SERIAL = 25_569  # 1970. A smaller number may instead count the days since then.
+_SHORT_DATE = re.compile(r"(\d\d)(-?)(\d\d)\2(\d\d)(?!\d)")  # Its year may be first or last.
 _UNIX_SECONDS = re.compile(r"1\d{9}(\.\d+)?")  # 2001 to 2033.
 _UNIX_MILLISECONDS = re.compile(r"1\d{12}")
 _SPREADSHEET_EPOCH = datetime(1899, 12, 30, tzinfo=UTC)
@@ -52,7 +54,9 @@ def parse_timestamp(value: object, date_order: DateOrder | None) -> datetime:
 def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
     if len(text) > 100:
         raise ValueError
-    if _SPREADSHEET_SERIAL.fullmatch(text):
+    if SPREADSHEET_SERIAL.fullmatch(text):
+        if float(text) < _MIN_SERIAL:
+            raise ValueError
         return _SPREADSHEET_EPOCH + timedelta(seconds=round(float(text) * 86_400))
     if _UNIX_SECONDS.fullmatch(text):
         return datetime.fromtimestamp(float(text), UTC)
@@ -64,7 +68,7 @@ def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
         text = f"{match[3]}-{month:02}-{day:02}{text[match.end() :]}"
     with suppress(ValueError):
         return datetime.fromisoformat(text)
-    if _YEAR_FIRST.match(text):
+    if _YEAR_FIRST.match(text) and not _SHORT_DATE.match(text):
         date_order = "mdy"
     # The two results differ if `text` omits a component or depends on the order of day and month.
     first, second = (
@@ -75,7 +79,20 @@ def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
     )
     if first != second:
         raise ValueError
+    if match := _SHORT_DATE.match(text):
+        _check_year_position(int(match[1]), int(match[3]), int(match[4]), first, date_order)
     return first
+
+
+def _check_year_position(
+    first: int, second: int, third: int, result: datetime, date_order: DateOrder | None
+) -> None:
+    """Raise if the three numbers are also a date with its year first, unless told their order."""
+    stated = (second, first) if date_order == "dmy" else (first, second)
+    is_stated = date_order and (result.month, result.day) == stated
+    is_other_date = (first, second, third) != (result.year % 100, result.month, result.day)
+    if is_other_date and 1 <= second <= 12 and 1 <= third <= 31 and not is_stated:
+        raise ValueError
 
 
 def _order_month_and_day(first: int, second: int, date_order: DateOrder | None) -> tuple[int, int]:

@@ -15,13 +15,14 @@ from fedanswer.common.protocol.document import (
     INPUT_FIELDS,
     MAX_DOCUMENT_ID_LENGTH,
     MAX_DOCUMENT_LENGTH,
+    SHARED_ID_NAMES,
     Document,
     DocumentType,
 )
-from fedanswer.importers.columns import SHARED_ID_NAMES, Layout, check_layout, find_layout
+from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.dates import parse_timestamp
 from fedanswer.importers.identity import add_former_ids, derive_id
-from fedanswer.importers.marking_columns import UNCERTAIN_TYPE
+from fedanswer.importers.marking_columns import UNCERTAIN_TYPE, ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
 from fedanswer.importers.source import InputError, Source
@@ -88,6 +89,10 @@ def build_document(
     else:
         document_id = derive_id(id_prefix, text, title, created_at)
         former_ids = _list_former_ids(fields, id_prefix, text, title, created_at)
+    if isinstance(value, ImpliedValue) and not str(value.value).startswith("#"):  # No error cell.
+        created_at = (
+            None if value.value in _NULL_DATES else parse_timestamp(value.value, options.date_order)
+        )
     # Added after `derive_id`, so that an edited comment column cannot undo a retraction.
     if other_text:
         text = _parse_string("text", f"{text}\n\n{other_text}", MAX_DOCUMENT_LENGTH)

@@ -20,7 +20,13 @@ from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document, remove_import_fields
 from fedanswer.importers.compression import open_gzip, open_zip_member, reread_content, spool_stream
 from fedanswer.importers.identity import IdRegistry
-from fedanswer.importers.markings import UNMARKED, Marking, read_name_marking, read_whole_marking
+from fedanswer.importers.markings import (
+    UNMARKED,
+    Marking,
+    get_marking,
+    read_name_marking,
+    read_whole_marking,
+)
 from fedanswer.importers.options import DEFAULT_OPTIONS, FileFormat, ImportOptions
 from fedanswer.importers.plain_text import is_table
 from fedanswer.importers.source import (
@@ -83,7 +89,11 @@ def read_documents(
         OSError: if a directory cannot be listed.
     """
     rows = read_files(list_files(paths), options, report_progress, report_notice)
-    return (remove_import_fields(row) if isinstance(row, Document) else row for row in rows)
+    return (_get_input_form(row) if isinstance(row, Document) else row for row in rows)
+
+
+def _get_input_form(document: Document) -> Document:
+    return remove_import_fields(replace(document, id_column="") if document.id_column else document)
 
 
 def read_files(
@@ -106,6 +116,19 @@ def read_files(
             source.skipped_formats, source.report_notice = skipped_formats, report_notice
             rows = _read_file(path, source, report_progress)
             yield from _report_failure(name, rows)
+
+
+def read_file_markings(root: Path, path: Path) -> set[Marking | None]:
+    """Return the markings in a file, without the options that its import needs.
+
+    Its tables are read as a message's attachment is, with all columns. None is an unreadable part.
+    """
+    options = ImportOptions(encoding="latin-1")
+    with closing(IdRegistry()) as id_registry:
+        source = Source(str(path), io.BytesIO(), options, id_registry, is_attachment=True)
+        source.marking = read_path_marking(root, path)
+        rows = _report_failure(source.path, _read_file(path, source, lambda byte_count: None))
+        return {get_marking(row) if isinstance(row, Document) else None for row in rows}
 
 
 def _report_failure(name: str, rows: Rows) -> Rows:

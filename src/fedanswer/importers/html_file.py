@@ -16,6 +16,7 @@ from fedanswer.importers.content import (
     convert_table,
     format_link,
     get_id_prefix,
+    is_joined_number,
 )
 from fedanswer.importers.flat_text import flatten_html
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
@@ -38,7 +39,7 @@ from fedanswer.member.text.grids import (
 MAX_UNCLOSED_TAGS = 2000
 MAX_COLUMN_SPAN = 1000
 
-_BLOCKS = """address article aside blockquote body caption center dd details div dt fieldset
+_BLOCKS = """address article aside blockquote body caption center dd details dialog div dt fieldset
 figcaption figure footer form h1 h2 h3 h4 h5 h6 header hr legend li main nav ol p pre section
 summary text title ul"""
 _BLOCK_TAGS = frozenset(_BLOCKS.split())
@@ -100,6 +101,10 @@ class _Flow:
 
     paragraphs: list[str] = field(default_factory=list)
     pieces: list[str] = field(default_factory=list)
+    is_at_boundary: bool = False  # Of an element that a browser draws apart.
+
+    def mark_boundary(self) -> None:
+        self.is_at_boundary = True
 
     def end_paragraph(self) -> None:
         if text := "".join(self.pieces).strip():
@@ -160,11 +165,18 @@ class _TreeReader:
 
     def _add_text(self, text: str) -> None:
         self._content.count_text(text.strip())
-        self._flows[-1].pieces.append(text)
+        flow = self._flows[-1]
+        if flow.is_at_boundary and flow.pieces and is_joined_number(flow.pieces[-1], text):
+            text = f" {text}"
+        flow.is_at_boundary &= not text
+        flow.pieces += [text] * bool(text)
 
     def _open_element(self, node: LexborNode, style: TextStyle) -> bool:
         """Start `node`, schedule its end, and return whether its children are to be read."""
         flow, tag, attributes = self._flows[-1], node.tag, node.attributes
+        if style.is_separate or tag in ("sup", "sub"):
+            flow.mark_boundary()
+            self._pending.append(flow.mark_boundary)
         if tag in ("table", "dl"):
             flow.end_paragraph()
             if self._tables:

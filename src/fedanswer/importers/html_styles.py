@@ -1,120 +1,116 @@
 """The CSS properties that decide whether a reader sees an element's text."""
 
 import re
-from collections import defaultdict
-from collections.abc import Iterator
-from contextlib import suppress
-from functools import lru_cache
-from typing import Any, NamedTuple
+from collections import ChainMap
+from typing import NamedTuple
 
-import tinycss2  # type: ignore[import-untyped]
-from selectolax.lexbor import LexborHTMLParser, LexborNode, SelectolaxError
+from selectolax.lexbor import LexborHTMLParser, LexborNode
 from tinycss2.color3 import parse_color  # type: ignore[import-untyped]
 
 from fedanswer.importers.colors import BLACK, WHITE, Color, has_contrast
-from fedanswer.importers.source import InputError
+from fedanswer.importers.css_cascade import Cascade, parse_length
 
-MAX_SELECTOR_TESTS = 200_000_000
+MIN_OFF_SCREEN_PIXELS = 100
+MAX_VARIABLE_DEPTH = 4
+MAX_VALUE_LENGTH = 1000
 
-_PROPERTIES = """display visibility opacity mso-hide font-size color background background-color
-background-image height max-height width overflow left top text-indent"""
-_PROPERTY_NAMES = frozenset(_PROPERTIES.split())
-_SCREEN_MEDIA = ("all", "screen", "only screen")
 _ZERO = re.compile(r"(?:0+\.?0*|\.0+)[a-z%]*")
-_OFF_SCREEN = re.compile(r"-\d{3}")
+_RELATIVE_SIZE = re.compile(r"[\d.]+(?:em|%)|inherit|smaller|larger")
+_VARIABLE = re.compile(r"var\( ?(--[\w-]+) ?(?:,([^()]*(?:\([^()]*\))?))?\)")
+_INHERITED_COLORS = ("", "inherit", "currentcolor", "unset")
+_INLINE_DISPLAYS = ("", "inline", "contents", "inherit", "initial", "unset")
 
 
 class TextStyle(NamedTuple):
-    """The inherited properties. `background` is None over an image."""
+    """The inherited properties. A color is None if it is unknown, as over an image.
 
-    color: Color = BLACK
+    A browser draws an element that `is_separate` apart from the adjacent text, as it does each
+    child of one that `has_items`.
+    """
+
+    color: Color | None = BLACK
     background: Color | None = WHITE
     has_size: bool = True
     is_shown: bool = True
+    variables: ChainMap[str, str] | None = None
+    has_items: bool = False
+    is_separate: bool = False
 
     @property
     def is_visible(self) -> bool:
-        is_legible = self.background is None or has_contrast(self.color, self.background)
+        color, background = self.color, self.background
+        is_legible = color is None or background is None or has_contrast(color, background)
         return self.has_size and self.is_shown and is_legible
 
 
 class StyleSheet:
-    """The rules of a page's `style` elements that apply on every screen."""
-
     def __init__(self, tree: LexborHTMLParser, tag_count: int) -> None:
-        rules = [
-            (tinycss2.serialize(rule.prelude).strip(), declarations)
-            for element in tree.css("style")
-            for rule in _list_rules(element.text())
-            if rule.type == "qualified-rule" and (declarations := _parse_declarations(rule.content))
-        ]
-        if len(rules) * tag_count > MAX_SELECTOR_TESTS:
-            raise InputError("too_large", f"style rules times tags exceed {MAX_SELECTOR_TESTS}")
-        rules.sort(key=lambda rule: ("#" in rule[0], "." in rule[0]))  # By specificity.
-        self._properties: dict[int, dict[str, str]] = defaultdict(dict)
-        for selector, declarations in rules:
-            with suppress(SelectolaxError):  # A browser also ignores an invalid selector.
-                for node in tree.css(selector):
-                    self._properties[node.mem_id] |= declarations
+        self._cascade = Cascade(tree, tag_count)
 
     def compute_style(self, node: LexborNode, parent: TextStyle) -> TextStyle | None:
         """Return the style of `node`, or None if neither it nor its descendants are displayed."""
-        attributes, properties = node.attributes, self._properties.get(node.mem_id, {})
+        attributes, properties = node.attributes, self._cascade.get_properties(node)
+        if node.tag == "dialog" and "open" not in attributes and "display" not in properties:
+            return None
         if not attributes and not properties:
-            return parent
-        get = defaultdict(str, properties | _parse_style(attributes.get("style") or "")).__getitem__
+            return parent._replace(has_items=False, is_separate=parent.has_items)
+        variables = ChainMap[str, str]() if parent.variables is None else parent.variables
+        if own := {name: value for name, value in properties.items() if name.startswith("--")}:
+            variables = variables.new_child(own)
+
+        def get(name: str) -> str:
+            value = properties.get(name, "")
+            for _ in range(MAX_VARIABLE_DEPTH if "var(" in value else 0):
+                value = _VARIABLE.sub(
+                    lambda m: variables.get(m[1], m[2] or ""), value[:MAX_VALUE_LENGTH]
+                )
+            return value.strip()
+
         is_collapsed = any(_ZERO.fullmatch(get(name)) for name in ("height", "max-height", "width"))
+        # A list item's negative indent only takes back its margin.
+        indent = sum(parse_length(get(n)) for n in ("text-indent", "margin-left", "padding-left"))
         if (
             "hidden" in attributes
             or get("display") == "none"
-            or get("mso-hide") == "all"
             or _ZERO.fullmatch(get("opacity"))
             or (is_collapsed and get("overflow") == "hidden")
-            or any(_OFF_SCREEN.match(get(name)) for name in ("left", "top", "text-indent"))
+            or min(parse_length(get("left")), parse_length(get("top"))) <= -MIN_OFF_SCREEN_PIXELS
+            or max(indent, parse_length(get("text-indent"))) <= -MIN_OFF_SCREEN_PIXELS
         ):
             return None
         background = parent.background
-        fill = get("background-color") or get("background") or attributes.get("bgcolor")
+        fill = get("background") or attributes.get("bgcolor")
         if fill and fill not in ("transparent", "none", "inherit", "initial"):
-            background = _parse_background(fill)
-        has_image = "(" in get("background-image") or "background" in attributes
-        color = get("color") or attributes.get("color") or ""
+            background = _parse_background(fill, background)
+        if "(" in get("background-image") or "background" in attributes:
+            background = None
+        color, size = get("color") or attributes.get("color") or "", get("font-size")
         return TextStyle(
-            (background if color == "transparent" else _parse_color(color)) or parent.color,
-            None if has_image else background,
-            not _ZERO.fullmatch(get("font-size")) if get("font-size") else parent.has_size,
+            parent.color if color in _INHERITED_COLORS else _parse_color(color, background),
+            background,
+            not _ZERO.fullmatch(size)
+            and (parent.has_size or bool(size and not _RELATIVE_SIZE.fullmatch(size))),
             get("visibility") not in ("hidden", "collapse")
             and (parent.is_shown or get("visibility") == "visible"),
+            variables,
+            get("display").endswith(("flex", "grid")),
+            parent.has_items
+            or get("display") not in _INLINE_DISPLAYS
+            or get("vertical-align") == "super",
         )
 
 
-def _list_rules(source: str) -> Iterator[Any]:
-    for rule in tinycss2.parse_stylesheet(source, skip_comments=True):
-        yield rule
-        is_media = rule.type == "at-rule" and rule.lower_at_keyword == "media" and rule.content
-        if is_media and tinycss2.serialize(rule.prelude).strip().lower() in _SCREEN_MEDIA:
-            yield from tinycss2.parse_stylesheet(rule.content, skip_comments=True)
-
-
-def _parse_declarations(source: Any) -> dict[str, str]:
-    return {
-        item.lower_name: tinycss2.serialize(item.value).strip().lower()
-        for item in tinycss2.parse_blocks_contents(source, skip_comments=True)
-        if item.type == "declaration" and item.lower_name in _PROPERTY_NAMES
-    }
-
-
-_parse_style = lru_cache(maxsize=256)(_parse_declarations)
-
-
-def _parse_background(text: str) -> Color | None:
+def _parse_background(text: str, backdrop: Color | None) -> Color | None:
     """Return the color of the `background` shorthand, or None if it has an image."""
     words = [text] if "(" in text else text.split()
-    return next(filter(None, map(_parse_color, words)), None)
+    return next(filter(None, (_parse_color(word, backdrop) for word in words)), None)
 
 
-def _parse_color(text: str) -> Color | None:
-    color = parse_color(text) if text else None
-    if not isinstance(color, tuple) or color[3] < 1:
+def _parse_color(text: str, backdrop: Color | None) -> Color | None:
+    """Return the color that `text` has over `backdrop`."""
+    color = parse_color(text)
+    if not isinstance(color, tuple) or (color[3] < 1 and backdrop is None):
         return None
-    return bytes(min(max(round(255 * channel), 0), 255) for channel in color[:3])
+    pairs = zip(color[:3], backdrop or WHITE, strict=True)
+    channels = (255 * own * color[3] + behind * (1 - color[3]) for own, behind in pairs)
+    return bytes(min(max(round(channel), 0), 255) for channel in channels)

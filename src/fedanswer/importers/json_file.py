@@ -3,14 +3,21 @@
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
-from fedanswer.importers.fields import build_document, get_transcript_type, register_inferred_id
+from fedanswer.importers.fields import (
+    build_document,
+    get_transcript_type,
+    is_blank,
+    register_document,
+    register_inferred_id,
+)
 from fedanswer.importers.identity import add_former_ids
 from fedanswer.importers.json_lines import convert_object, decode_json
-from fedanswer.importers.marking_columns import find_marking_columns, read_nested_marking
+from fedanswer.importers.marking_columns import read_nested_marking
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import UNMARKED, Marking, read_legends, read_name_marking
 from fedanswer.importers.options import ColumnMap
@@ -21,6 +28,7 @@ MAX_JSON_FILE_LENGTH = 128 * 2**20
 MAX_ENVELOPE_DEPTH = 5
 
 _DESCRIPTION_KEYS = ("description", "details", "comment", "comments", "message", "summary")
+_OWN_FIELDS = ("id", "title", "created_at")
 _TITLE_KEYS = ("title", "name", "subject", "header", "footer", "legend", "notice", "report")
 
 
@@ -153,18 +161,27 @@ def _convert_record(record: Any, source: Source) -> Document:
             )
         case _:
             return convert_object(source, record)
-    fields = {"id": job_name, "text": text, "type": get_transcript_type(source.options)}
-    is_named = job_name and ("id", "") not in source.options.column_map
-    document = build_document(
-        fields, source.options, None if is_named else get_id_prefix(source.path)
-    )
-    if is_named and "id" not in dict(source.options.column_map):
+    return _build_transcript(source, record, job_name, text)
+
+
+def _build_transcript(source: Source, record: Any, job_name: object, text: str) -> Document:
+    """The other keys of a job may also identify, date and mark it."""
+    options, column_map = source.options, source.options.column_map
+    is_named = job_name and ("id", "") not in column_map
+    fields = {"id": job_name, "text": text, "type": get_transcript_type(options)}
+    document = build_document(fields, options, None if is_named else get_id_prefix(source.path))
+    if is_named and "id" not in dict(column_map):
         document = register_inferred_id(source, "jobname", document)
     elif job_name and not is_named:
         document = add_former_ids(document, [str(job_name)])
-    properties = {
-        key: value for key, value in record.items() if key not in ("results", "Transcript")
-    }
-    columns = find_marking_columns(list(properties), source.options.column_map)
-    marking = columns.read_marking([*properties.values()])
-    return marking.combine(read_nested_marking(properties)).mark_document(document)
+    properties = {key: each for key, each in record.items() if key not in ("results", "Transcript")}
+    layout, values = find_layout(list(properties), column_map), list(properties.values())
+    own = {name: values[i[0]] for name, i in layout.indexes.items() if name in _OWN_FIELDS}
+    if own := {name: value for name, value in own.items() if not is_blank(value)}:
+        stated = build_document(fields | {"id": document.id} | own, options)
+        document = replace(document, title=stated.title, created_at=stated.created_at)
+        if not job_name and stated.id != document.id:
+            document = replace(document, id=stated.id, alias_ids=(document.id,))
+            document = register_document(source, layout, document)
+    marking = layout.markings.read_marking(values).combine(read_nested_marking(properties))
+    return marking.mark_document(document)

@@ -79,12 +79,15 @@ _FLAGGED_VALUES = (*_TRUE_VALUES, "x", "on", "checked", "filed")
 
 
 class ImpliedValue(str):
-    """A cell without text that still marks its row by `value`: an error, or part of a merge."""
+    """A cell whose `value` marks or dates its row, such as an error or a part of a merge.
+
+    Every other field, and a derived ID, has its `text`.
+    """
 
     value: object
 
-    def __new__(cls, value: object) -> Self:
-        cell = super().__new__(cls)
+    def __new__(cls, value: object, text: str = "") -> Self:
+        cell = super().__new__(cls, text)
         cell.value = value
         return cell
 

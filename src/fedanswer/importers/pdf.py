@@ -25,6 +25,7 @@ from fedanswer.importers.pdf_words import (
     read_page_text,
     rotate_box,
 )
+from fedanswer.importers.properties import read_property_marking
 from fedanswer.importers.source import InputError, Rows, Source, report_damage
 from fedanswer.member.text.grids import CellKind, classify_cell, format_record, is_header
 
@@ -47,6 +48,8 @@ def read_rows(source: Source) -> Rows:
         with PDFIUM_LOCK, closing(pypdfium2.PdfDocument(data)) as document:
             _read_pages(reader, document, content)
         _report_embedded_content(reader, content)
+        properties = (reader.metadata or {}).items()
+        content.marking = read_property_marking((k[1:], _convert_text(v)) for k, v in properties)
     if not content.unread_parts and not (content.format_text() or any(content.additions)):
         raise InputError("no_text_layer", "the PDF has no text layer; if it is a scan, run OCR")
     yield from convert_content(source, content, lambda: flatten_pdf(reader))

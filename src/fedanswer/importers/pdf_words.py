@@ -7,7 +7,7 @@ whatever the means: a box or an image over it, the background's color, clipping 
 import ctypes
 import math
 import threading
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import compress, groupby, pairwise, starmap
 from typing import Any, NamedTuple
 
@@ -23,6 +23,9 @@ from fedanswer.importers.source import InputError
 PDFIUM_LOCK = threading.Lock()  # PDFium is not thread-safe, even across documents.
 MAX_PAGE_PIXELS = 8_000_000
 PIXELS_PER_POINT = 2
+MIN_PIXELS_PER_EM = 16
+MIN_LEGIBLE_SIZE = 3  # Points.
+MAX_THIN_PIXELS = 2.5
 MAX_LOGO_SHARE = 1 / 8  # Of a page's area.
 MAX_STAMP_WORDS = 25  # An image under more words than this is a background.
 MAX_UNMAPPED_SHARE = 0.1
@@ -98,28 +101,40 @@ def _is_opaque_box(path: Any) -> bool:
 class _Rendering:
     """Which parts of `page` show text. Afterwards the page's text objects are invisible."""
 
-    def __init__(self, page: Any) -> None:
+    def __init__(self, page: Any, glyphs: Glyphs) -> None:
         page.set_rotation(0)
         self._left, bottom, right, self._top = page.get_bbox()
         self.area = (right - self._left) * (self._top - bottom)
-        self._scale = min(PIXELS_PER_POINT, math.sqrt(MAX_PAGE_PIXELS / self.area))
+        sizes = glyphs.boxes[3] - glyphs.boxes[1]
+        small_size = sizes[sizes >= MIN_LEGIBLE_SIZE].min(initial=math.inf)
+        scale = max(PIXELS_PER_POINT, MIN_PIXELS_PER_EM / small_size)
+        self._scale = min(scale, math.sqrt(MAX_PAGE_PIXELS / self.area))
         self._pixels = self._render_page(page)
         self.images: list[Box] = []
         self._orders: dict[int, int] = {}  # Of the text objects, by address.
         self._captioned_boxes: list[tuple[int, Box]] = []
+        self._layers = _assign_layers(glyphs)
+        layers = dict(zip(glyphs.addresses.tolist(), self._layers.tolist(), strict=True))
+        texts: dict[int, list[Any]] = defaultdict(list)
         cover = None
         for order, item in enumerate(page.get_objects(max_depth=64)):
             if item.type == pdfium.FPDF_PAGEOBJ_TEXT:
-                self._orders[ctypes.addressof(item.raw.contents)] = order
+                self._orders[address := ctypes.addressof(item.raw.contents)] = order
+                texts[layers.get(address, 0)].append(item)
                 if cover and contains_center(box := _get_bounds(cover), _get_bounds(item)):
                     self._captioned_boxes.append((order, box))
                 cover = None
-                pdfium.FPDFTextObj_SetTextRenderMode(item, pdfium.FPDF_TEXTRENDERMODE_INVISIBLE)
             elif item.type == pdfium.FPDF_PAGEOBJ_IMAGE:
                 self.images.append(_get_bounds(item))
             elif item.type == pdfium.FPDF_PAGEOBJ_PATH and _is_opaque_box(item):
                 cover = item
-        self._text_offsets = _find_contrasts(self._pixels, self._render_page(page))
+        self._text_offsets: dict[int, Indexes] = {}  # Of the pixels that each layer changes.
+        pixels = self._pixels
+        for layer in sorted(texts, reverse=True):
+            for item in texts[layer]:
+                pdfium.FPDFTextObj_SetTextRenderMode(item, pdfium.FPDF_TEXTRENDERMODE_INVISIBLE)
+            previous, pixels = pixels, self._render_page(page)
+            self._text_offsets[layer] = _find_contrasts(previous, pixels)
 
     def _render_page(self, page: Any) -> Pixels:
         bitmap = page.render(self._scale, grayscale=True)
@@ -146,13 +161,26 @@ class _Rendering:
                 is_covered |= (orders < order) & contains_center(box, glyphs.ink_boxes)
         return is_covered
 
-    def find_shown(self, boxes: Boxes) -> Flags:
+    def find_shown(self, glyphs: Glyphs) -> Flags:
+        """Flag the `glyphs` that change pixels. A thin one may miss all, so its word decides."""
+        boxes, words = glyphs.ink_boxes, glyphs.word_indexes
+        is_shown = np.zeros(len(words), np.bool_)
+        for layer, offsets in self._text_offsets.items():
+            is_in_layer = self._layers == layer
+            is_shown[is_in_layer] = self._find_drawn(boxes[:, is_in_layer], offsets)
+        is_thin = (boxes[2:] - boxes[:2]).min(axis=0) * self._scale < MAX_THIN_PIXELS
+        shown_counts, hidden_counts = (
+            np.bincount(words, f & ~is_thin) for f in (is_shown, ~is_shown)
+        )
+        return np.asarray(is_shown | ((shown_counts > 0) & (hidden_counts == 0))[words])
+
+    def _find_drawn(self, boxes: Boxes, text_offsets: Indexes) -> Flags:
         """Flag the `boxes` in which text spans about half of the height.
 
         A box that is drawn by hand often leaves the tips of the tall letters uncovered.
         """
         tops, bottoms, lefts, rights = self._locate_boxes(boxes)
-        text_offsets, width = self._text_offsets, self._pixels.shape[1]
+        width = self._pixels.shape[1]
 
         def find_text_rows(rows: Indexes, step: int) -> Indexes:
             """Advance each of `rows` by `step` until it has text, or leaves its box."""
@@ -181,6 +209,18 @@ class _Rendering:
         return bool(edge_counts.max(initial=0) > 100)
 
 
+def _assign_layers(glyphs: Glyphs) -> Indexes:
+    """Return 0 for the body's glyphs, and up to 3 for large or rotated ones, such as a watermark's.
+
+    Each layer is rendered apart, so that its pixels do not count for the covered glyphs below it.
+    """
+    if not len(sizes := glyphs.boxes[3] - glyphs.boxes[1]):
+        return np.empty(0, np.intp)
+    is_large = sizes >= min(2 * np.median(sizes), MIN_WATERMARK_HEIGHT)
+    is_rotated = glyphs.angles != np.bincount(glyphs.angles).argmax()
+    return np.asarray(2 * is_large + is_rotated, np.intp)
+
+
 def _find_contrasts(left: Pixels, right: Pixels) -> Indexes:
     """Return the flat offsets at which the two images differ by MIN_CONTRAST or more."""
     offsets = np.flatnonzero(left != right)
@@ -205,7 +245,7 @@ def _join_glyphs(glyphs: Glyphs, is_selected: Flags) -> dict[int, Word]:
 def read_page_text(page: Any, redactions: list[Box]) -> PageText:
     """Return the visible text of `page` outside `redactions`. The caller holds PDFIUM_LOCK."""
     glyphs = read_glyphs(page.get_textpage())
-    rendering = _Rendering(page)
+    rendering = _Rendering(page, glyphs)
     image_area = sum((box[2] - box[0]) * (box[3] - box[1]) for box in rendering.images)
     has_large_image = image_area > MAX_LOGO_SHARE * rendering.area
     is_kept, is_on_image = ~rendering.find_covered(glyphs), np.zeros_like(glyphs.angles, np.bool_)
@@ -213,7 +253,7 @@ def read_page_text(page: Any, redactions: list[Box]) -> PageText:
         is_kept &= ~contains_center(box, glyphs.ink_boxes)
     for box in rendering.images if has_large_image else ():
         is_on_image |= contains_center(box, glyphs.ink_boxes)
-    is_shown = is_kept & rendering.find_shown(glyphs.ink_boxes)
+    is_shown = is_kept & rendering.find_shown(glyphs)
     shown_words, hidden_words = (_join_glyphs(glyphs, f) for f in (is_shown, is_kept & ~is_shown))
     ink_boxes, is_on_image = glyphs.ink_boxes[:, is_kept], is_on_image[is_kept]
     word_indexes, starts = np.unique(glyphs.word_indexes[is_kept], return_index=True)

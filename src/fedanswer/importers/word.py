@@ -1,15 +1,25 @@
 """Word documents: one document per file, with the text that Word shows, notes and comments."""
 
+import math
 import posixpath
 import re
 import zipfile
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import Any
 
 from lxml import etree  # type: ignore[import-untyped]
 
-from fedanswer.importers.content import Content, convert_content, convert_table, format_link
+from fedanswer.importers.content import (
+    Content,
+    convert_content,
+    convert_table,
+    format_link,
+    is_joined_number,
+)
+from fedanswer.importers.css_cascade import parse_length
 from fedanswer.importers.flat_text import flatten_docx
+from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import (
     MAX_MARKUP_BYTES,
     InputError,
@@ -35,6 +45,9 @@ _UNREAD_ELEMENTS = {
     "chart": "a chart",
     "relIds": "a SmartArt diagram",
 }
+_UNITS_PER_PIXEL = 9525
+_VML_SIZE = re.compile(r"(?<![\w-])(width|height):([^;]+)")
+_BOUNDARY = "\0"  # Around a superscript. XML cannot hold this character.
 _LINK_FIELD = re.compile(r'HYPERLINK\s+"([^"]+)"')
 
 
@@ -47,6 +60,7 @@ def read_rows(source: Source) -> Rows:
         source.budget.charge_bytes(size)
         check_markup_size(b"".join(map(archive.read, parts)))
         content = _PackageReader(archive).read_content()
+        content.marking = read_office_marking(archive)
     yield from convert_content(source, content, lambda: flatten_docx(stream))
 
 
@@ -121,9 +135,31 @@ class _PackageReader:
 
     def _read_paragraph(self, paragraph: Any) -> str:
         instructions: list[str] = []
-        text = "".join(self._read_inline(paragraph, instructions)).strip()
+        text = "".join(self._read_inline(paragraph, instructions))
+        if _BOUNDARY in text:
+            pieces = ["", *filter(None, text.split(_BOUNDARY))]
+            text = "".join(" " * is_joined_number(a, b) + b for a, b in pairwise(pieces))
+        text = text.strip()
+        if entries := [
+            entry
+            for field in paragraph.iterfind(f"{W}r//{W}ddList")
+            if (entry := self._read_choice(field))
+        ]:
+            self._content.additions.append(" ".join([text, *entries]).strip())
         targets = _LINK_FIELD.findall("".join(instructions))
         return self._content.count_text(text + "".join(format_link(text, url) for url in targets))
+
+    def _read_choice(self, field: Any) -> str:
+        """Return the entry that a drop-down `field` shows, which no run repeats."""
+        index = int(get_value(field, "result") or get_value(field, "default") or 0)
+        entries = field.findall(f"{W}listEntry")[index : index + 1]
+        is_concealed = self._styles.is_concealed(next(field.iterancestors(f"{W}r")))
+        return "" if is_concealed else "".join(entry.get(f"{W}val", "") for entry in entries)
+
+    def _report_picture(self, area: float) -> None:
+        if area > MAX_LOGO_AREA:
+            cause = "a large picture is not read; if it is a scan, run OCR on it"
+            self._content.add_unread_part("no_text_layer", cause)
 
     def _read_table(self, table: Any) -> list[str]:
         rows: list[list[str | None]] = []
@@ -162,14 +198,23 @@ class _PackageReader:
             self._content.add_unread_part("unsupported_format", cause)
         elif name == "pic":
             sizes = element.iterfind(".//{*}xfrm/{*}ext")
-            if any(int(size.get("cx")) * int(size.get("cy")) > MAX_LOGO_AREA for size in sizes):
-                cause = "a large picture is not read; if it is a scan, run OCR on it"
-                self._content.add_unread_part("no_text_layer", cause)
+            self._report_picture(
+                max((int(s.get("cx")) * int(s.get("cy")) for s in sizes), default=0)
+            )
+        elif name == "imagedata":
+            sizes = dict(_VML_SIZE.findall(element.getparent().get("style", "")))
+            self._report_picture(
+                math.prod(
+                    parse_length(sizes.get(n, "")) * _UNITS_PER_PIXEL for n in ("width", "height")
+                )
+            )
         else:
             instructions.append(element.get(f"{W}instr", ""))
             pieces = (
                 piece for child in element for piece in self._read_inline(child, instructions)
             )
-            yield (text := "".join(pieces))
+            text = "".join(pieces)
+            is_raised = name == "r" and get_value(element, "rPr", "vertAlign") == "superscript"
+            yield f"{_BOUNDARY}{text}{_BOUNDARY}" if is_raised else text
             if name == "hyperlink" and text:
                 yield format_link(text, self._links.get(element.get(_RELATIONSHIP_ID), ""))

@@ -76,6 +76,9 @@ class Styles:
         )
         if properties.get("vanish") in ("true", "1", "on"):
             return True
+        is_unfilled = run.find(f"{W}rPr/{{*}}textFill/{{*}}noFill") is not None
+        if is_unfilled and run.find(f"{W}rPr/{{*}}textOutline/{{*}}solidFill") is None:
+            return True
         color = _parse_color(properties.get("color"))
         highlight = _HIGHLIGHTS.get(properties.get("highlight", ""))
         if cover := _parse_color(highlight or direct.get("shd")):

@@ -6,7 +6,7 @@ import zipfile
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import replace
-from datetime import date
+from datetime import date, datetime
 from functools import partial
 from itertools import chain, islice, pairwise
 from string import digits
@@ -17,15 +17,18 @@ import openpyxl
 from lxml import etree  # type: ignore[import-untyped]
 from openpyxl.packaging.relationship import get_dependents, get_rels_path
 from openpyxl.utils import column_index_from_string, get_column_letter, range_boundaries
+from openpyxl.utils.datetime import WINDOWS_EPOCH, from_excel
 from openpyxl.utils.escape import unescape
 from openpyxl.xml.constants import ARC_WORKBOOK, DRAWING_NS, SHEET_MAIN_NS
 
 from fedanswer.importers.columns import find_layout
+from fedanswer.importers.dates import SPREADSHEET_SERIAL
 from fedanswer.importers.fields import FormattedNumber
 from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, find_header
 from fedanswer.importers.marking_columns import ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import UNMARKED, read_legends, read_name_marking
+from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import read_table
 
@@ -227,17 +230,38 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     for number in sorted(incomplete_numbers):
         yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))
     error = InputError("hidden_cells", "the row is hidden or filtered; show it to import it")
+    epoch = worksheet.parent.epoch
+    layout = find_layout(header, source.options.column_map)
+    date_indexes = layout.indexes.get("created_at", []) if epoch != WINDOWS_EPOCH else []
     body = (
-        (number, error if number in view.hidden_row_numbers else cells)
+        (
+            number,
+            error
+            if number in view.hidden_row_numbers
+            else _convert_serials(cells, date_indexes, epoch),
+        )
         for number, cells in chain(first_rows[index + 1 :], rows)
         if number not in incomplete_numbers
     )
     reread_rows = islice(read_cells(worksheet), index + 1, None)
     margins = [*_MARGIN_CODE.split("".join(view.margin_texts)), *text_boxes]
-    marking = read_name_marking(worksheet.title).combine(read_legends(margins))
+    label = read_office_marking(worksheet.parent._archive)
+    marking = read_name_marking(worksheet.title).combine(read_legends(margins), label)
     check_header = partial(_check_hidden_columns, source, view=view)
     documents = read_table(source, header, body, preamble, reread_rows, check_header)
     yield from mark_rows(documents, marking)
+
+
+def _convert_serials(cells: Cells, indexes: list[int], epoch: datetime) -> Cells:
+    """A date cell without a date format counts the days since its workbook's `epoch`."""
+    if not indexes:
+        return cells
+    return [
+        ImpliedValue(from_excel(float(cell), epoch), cell)
+        if index in indexes and isinstance(cell, str) and SPREADSHEET_SERIAL.fullmatch(cell)
+        else cell
+        for index, cell in enumerate(cells)
+    ]
 
 
 def _find_header_index(source: Source, first_rows: list[tuple[int, Cells]]) -> int:

@@ -1,6 +1,7 @@
 """Look after the data directory."""
 
 import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -12,6 +13,7 @@ from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.admin.messages import MissingImport
 from fedanswer.member.silo.backup import restore_backup
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.spreadsheets import escape_for_terminal
 
 
 def back_up_silo(
@@ -51,6 +53,9 @@ def prepare_upgrade(
     print(f"Prepared. {result.analyzed_count:,} documents were analyzed.")
     for item in sorted(result.outdated_counts.items()):
         print(f"After the upgrade, import again: {MissingImport(*item)}")
+    for source in result.unchecked_sources:
+        message = "Not checked for markings, because its files are gone or need options"
+        print(f"{message}: {escape_for_terminal(source)}", file=sys.stderr)
 
 
 def accept_loss(

@@ -9,6 +9,8 @@ MAX_DOCUMENT_ID_LENGTH = 256
 MAX_DOCUMENT_LENGTH = 2_000_000
 FINGERPRINT_BYTES = 8
 INPUT_FIELDS = ("id", "text", "type", "title", "created_at", "is_restricted")
+# The values of these ID columns may recur with other records.
+SHARED_ID_NAMES = ("caseid", "casenumber", "caseno", "jobname")
 
 DocumentType = Literal["case_note", "sar", "call_transcript"]
 Disclosure = Literal["excerpt", "match_only", "exclude"]
@@ -21,9 +23,9 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     internal (journal/import-identity.md): a silo may know the record by one of `alias_ids`, and its
     ledger by `flat_fingerprint`. An upgrade sets `outdated_source` to the file to import again.
 
-    A retraction of one of `former_ids` blocks the record's import. `id_column` names the column
-    that was inferred to hold its ID. Neither is stored. `linked_ids` are the other documents of
-    its message, which are retracted with an alias that it has taken.
+    A retraction of one of `former_ids`, which are not stored, blocks the record's import.
+    `linked_ids` are the other documents of its message, which are retracted with an alias that it
+    has taken. `id_column` names the column that was inferred to hold its ID.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -44,6 +46,6 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 def remove_import_fields(document: Document) -> Document:
-    if document.former_ids or document.linked_ids or document.id_column:
-        return msgspec.structs.replace(document, former_ids=(), linked_ids=(), id_column="")
+    if document.former_ids or document.linked_ids:
+        return msgspec.structs.replace(document, former_ids=(), linked_ids=())
     return document

@@ -61,7 +61,15 @@ def split_by_size(items: Iterable[bytes], max_bytes: int) -> Iterator[list[bytes
 
 def compute_digests(encoded_documents: Iterable[bytes]) -> Array:
     """Return the values by which an unchanged document is recognized."""
-    return np.fromiter(map(xxh3_64_intdigest, encoded_documents), np.uint64)
+    return np.fromiter(map(_compute_digest, encoded_documents), np.uint64)
+
+
+def _compute_digest(encoded: bytes) -> int:
+    """`id_column` is the last field. It is no content, and earlier releases did not store it."""
+    if b"id_column" in encoded[-40:]:
+        document = msgspec.structs.replace(_decode_document(encoded), id_column="")
+        encoded = msgspec.msgpack.encode(document)
+    return xxh3_64_intdigest(encoded)
 
 
 @dataclass(frozen=True)

@@ -18,11 +18,16 @@ from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuild
 from fedanswer.member.index.importing import Importer
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.merging import Merger
-from fedanswer.member.index.outdated import count_outdated_sources, restrict_outdated_documents
+from fedanswer.member.index.outdated import (
+    count_outdated_sources,
+    list_linked_ids,
+    restrict_outdated_documents,
+)
 from fedanswer.member.index.scrubbing import Scrubber
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.store import DocumentStore, report_storage_errors
+from fedanswer.member.index.superseded import read_row_keys
 from fedanswer.member.index.types import (
     CollectionStatistics,
     ImportBatch,
@@ -177,7 +182,8 @@ class Collection:
     @report_storage_errors()
     def expand_retraction(self, document_ids: Sequence[str]) -> list[str]:
         """Return the further items that a retraction of `document_ids` must block."""
-        return self._store.list_text_keys(document_ids)
+        linked_ids = list_linked_ids(self._store, document_ids)
+        return [*linked_ids, *self._store.list_text_keys([*document_ids, *linked_ids])]
 
     @report_storage_errors()
     def retract_documents(
@@ -230,6 +236,10 @@ class Collection:
     def count_outdated_sources(self, max_source_count: int) -> dict[str, int]:
         """Return the number of outdated documents, by the file to import again."""
         return count_outdated_sources(self._store.snapshot, max_source_count)
+
+    def read_superseded_keys(self) -> set[int]:
+        """Return the rows that an import must skip while any document is outdated."""
+        return read_row_keys(self._store.builder.directory.parent) if self.outdated_count else set()
 
     def restrict_outdated_documents(self) -> int:
         """Turn the outdated documents into restricted ones, and return their number."""

@@ -1,7 +1,7 @@
 """Runs imports: analysis in this process or in workers, and commits in the caller's order."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack
 from itertools import compress
@@ -12,6 +12,7 @@ import numpy as np
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.collisions import find_collisions
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import AliasResolver
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
@@ -24,6 +25,7 @@ from fedanswer.member.index.store import (
     report_storage_errors,
     select_all_versions,
 )
+from fedanswer.member.index.superseded import compute_row_key
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.index.workers import WorkerPool, build_segments
 
@@ -36,6 +38,13 @@ class ImportRecorder(Protocol):
 
     @property
     def lock(self) -> AbstractContextManager[object]: ...
+
+    @property
+    def superseded_keys(self) -> Collection[int]:
+        """The rows to skip, by `compute_row_key`."""
+
+    def record_refusals(self, document_ids: list[str]) -> None:
+        """Receive the IDs of the documents that would have replaced other records."""
 
     def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
         """During a recovery, return the confirmed versions of `document_ids`."""
@@ -69,19 +78,33 @@ class Importer:
         originals, recorder, commit = decode_documents(batch.documents), batch.recorder, None
         select_versions = recorder.select_versions if recorder else select_all_versions
         find_expected = recorder.find_expected_digests if recorder else lambda document_ids: {}
-        documents = self._aliases.resolve_aliases(originals, find_expected)
+        superseded_keys = recorder.superseded_keys if recorder else ()
+        current = [
+            d for d in originals if not (superseded_keys and compute_row_key(d) in superseded_keys)
+        ]
+        documents = self._aliases.resolve_aliases(current, find_expected)
+        refused_ids: list[str] = []
         while commit is None:
             self._wait_for_merges()
             plan = self._store.plan_import(documents, select_versions)
+            if any(collisions := find_collisions(self._store, plan, documents, find_expected)):
+                documents = collisions.apply_to_documents(documents)
+                refused_ids += collisions.refused_ids
+                continue
             with self._store.stage_segments() as segments:
                 segments.extend(self._build_segments(plan, executor))
                 if predecessor:
                     predecessor.result()
                 commit = self._commit_plan(batch, plan, segments)
         batch.report_blocked(list(compress(plan.document_ids, commit.is_retracted.tolist())))
+        if recorder:
+            recorder.record_refusals(refused_ids)
         counts = commit.counts
-        repeated_count = len(originals) - sum(counts)
-        return counts._replace(updated_count=counts.updated_count + repeated_count)
+        repeated_count = len(current) - len(refused_ids) - sum(counts)
+        return counts._replace(
+            updated_count=counts.updated_count + repeated_count,
+            unchanged_count=counts.unchanged_count + len(originals) - len(current),
+        )
 
     def import_batches(
         self, batches: Iterable[ImportBatch], process_count: int

@@ -41,7 +41,8 @@ _READ_BYTES = 1 << 20
 class _Footer(msgspec.Struct):
     fingerprint: str
     columns: dict[str, tuple[int, int, int]]  # Byte offset, element count and checksum.
-    is_legacy: bool = True  # Releases up to 0.2.0, whose documents an upgrade reviews, omit it.
+    is_legacy: bool = True  # Releases up to 0.2.0, which flattened files, omit it.
+    is_reviewed: bool = False  # Releases up to 0.3.0, whose documents an upgrade reviews, omit it.
 
 
 class _ThreadContext(threading.local):
@@ -72,7 +73,7 @@ def _compute_range_checksum(descriptor: int, offset: int, size: int) -> int:
 
 def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) -> None:
     """Write a durable segment. It belongs to a collection only once the catalog names it."""
-    footer = _Footer(fingerprint, {}, is_legacy=False)
+    footer = _Footer(fingerprint, {}, is_legacy=False, is_reviewed=True)
     path.touch(PRIVATE_MODE, exist_ok=False)
     offset = 0
     with path.open("wb", buffering=_SYNC_BYTES) as file:
@@ -111,7 +112,8 @@ class Segment:
             self._file_version = self._read_file_version()
             self.content = memoryview(mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ))
             footer = self._read_footer()
-            self.is_legacy = footer.is_legacy
+            self.is_flattened = footer.is_legacy
+            self.is_legacy = footer.is_legacy or not footer.is_reviewed
             self.is_compressed = footer.columns["block_offsets"][1] > 0
             if not self.is_compressed:
                 memory = mmap.mmap(-1, len(self.content), mmap.MAP_PRIVATE)

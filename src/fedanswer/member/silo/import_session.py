@@ -29,6 +29,7 @@ from fedanswer.member.silo.legacy_imports import (
 )
 
 MAX_NAMED_IDS = 3
+MAX_REFUSED_IDS = 20
 _LOSS_REMEDY = (
     "If the files that it names no longer exist, or no longer give the same records, run "
     "`fedanswer silo accept-loss` and then import them or a current export."
@@ -65,6 +66,8 @@ class ImportSession:
         self.origin = Origin(source, secrets.token_bytes(TOKEN_BYTES))
         self.is_source_missing = self._is_source_named()
         self.skipped_ids: set[str] = set()
+        self.refused_ids: list[str] = []
+        self.superseded_keys = tracker.collection.read_superseded_keys()
         self.has_progressed = False
         self._import_digest = b""
         self._repeated_imports: set[bytes] = set()  # Missing ones with the same batches so far.
@@ -108,6 +111,15 @@ class ImportSession:
         if self.is_source_missing and not self.has_progressed and self._is_source_named():
             message = "This import has none of the documents that `fedanswer silo status` awaits."
             raise FedanswerError("recovery_incomplete", f"{message} {_LOSS_REMEDY}")
+        if self.refused_ids:
+            examples = ", ".join(map(repr, self.refused_ids[:MAX_REFUSED_IDS]))
+            message = (
+                f"document_count={len(self.refused_ids)} (such as {examples}) were not imported, "
+                "because their inferred IDs are those of stored records with other text. The "
+                "others are imported. Set --column id=COLUMN to replace those records, or --column "
+                "id= to keep both under derived IDs."
+            )
+            raise FedanswerError("duplicate_id", message)
 
     def _is_source_named(self) -> bool:
         return any(item.source == self.origin.source for item in self.tracker.get_missing_imports())
@@ -117,13 +129,16 @@ class _BatchRecorder:
     """Implements `ImportRecorder` for one batch."""
 
     def __init__(self, session: ImportSession, import_digest: bytes) -> None:
-        self.lock = session.tracker.lock
+        self.lock, self.superseded_keys = session.tracker.lock, session.superseded_keys
         self.is_repetition = False  # Of a batch that an earlier release recorded.
         self.selected_ids: set[str] = set()  # What a replay may write.
         self.reordered_ids: set[str] = set()  # Of those, the ones whose last row it does not write.
         self._session, self._tracker = session, session.tracker
         self._import_digest = import_digest
         self._token = secrets.token_bytes(TOKEN_BYTES)
+
+    def record_refusals(self, document_ids: list[str]) -> None:
+        self._session.refused_ids += document_ids
 
     def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
         if not (recovery := self._session.recovery):

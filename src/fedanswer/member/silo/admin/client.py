@@ -116,17 +116,10 @@ class SiloAdmin:
         document that is skipped because it is retracted, and `report_withheld_parties` the ID of
         each one whose parties all occur in withheld text.
         """
-        from fedanswer.importers import parse_document  # Other calls start faster without it.
-
-        def parse_documents() -> Iterator[Document]:
-            for index, document in enumerate(documents):
-                try:
-                    yield parse_document(document)
-                except FedanswerError as error:
-                    raise FedanswerError(error.code, f"documents[{index}]: {error}") from None
+        from fedanswer.importers.records import parse_records  # Other calls start faster so.
 
         return self._send_documents(
-            parse_documents(), source, process_count, report_blocked, report_withheld_parties
+            parse_records(documents), source, process_count, report_blocked, report_withheld_parties
         )
 
     def import_files(

@@ -16,11 +16,13 @@ from fedanswer.common.config import PRIVATE_MODE, create_directory, write_file
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import UsageError
+from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuilder
 from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.index.snapshot import SegmentView
 from fedanswer.member.index.store import DocumentStore
+from fedanswer.member.index.superseded import write_row_keys
 from fedanswer.member.index.upgrade import KeySet, PreparedIndex, open_segments
 from fedanswer.member.index.warm_up import prepare_kernels
 from fedanswer.member.index.workers import WorkerPool
@@ -30,17 +32,21 @@ from fedanswer.member.silo.ledger_files import create_codec, read_local_ledger
 from fedanswer.member.silo.ledger_migration import read_unmigrated_entries
 from fedanswer.member.silo.record_log import list_log_files
 from fedanswer.member.silo.upgrade.inventory import Inventory
-from fedanswer.member.silo.upgrade.review import find_outdated_documents
+from fedanswer.member.silo.upgrade.review import review_inventory
 
 UPGRADE_DIRECTORY_NAME = "upgrade"
 _DIGEST_BYTES = len(compute_digest(b""))
 
 
 class Preparation(NamedTuple):
-    """`outdated_counts` has the number of documents of each file to import after the upgrade."""
+    """`outdated_counts` has the number of documents of each file to import after the upgrade.
+
+    The markings of some documents of the imports `unchecked_sources` could not be checked.
+    """
 
     analyzed_count: int
     outdated_counts: Counter[str]
+    unchecked_sources: list[str]
 
 
 class _Review(msgspec.Struct):
@@ -49,6 +55,9 @@ class _Review(msgspec.Struct):
     content_keys: bytes = b""
     tokens: set[bytes] = set()
     outdated: dict[int, str] = {}
+    unchecked_sources: set[str] = set()
+    superseded_keys: set[int] = set()
+    excludes_sars: bool = False
 
 
 def prepare_upgrade(config: SiloConfig, process_count: int) -> Preparation:
@@ -65,12 +74,15 @@ def prepare_upgrade(config: SiloConfig, process_count: int) -> Preparation:
     tokens = {entry.token for entry in _read_imports(config)}  # Their documents are stored now.
     views = [SegmentView(each) for each in open_segments(builder.directory) if each.is_legacy]
     if not views:
-        return Preparation(0, Counter())
+        return Preparation(0, Counter(), [])
     with _open_index(config, builder, process_count) as index:
-        outdated = _review_documents(config, views, tokens)
-        analyzed_count = index.add_documents(views, outdated)
+        (_get_directory(config) / "review").unlink(missing_ok=True)  # The files may have changed.
+        review = _review_documents(config, views, tokens)
+        analyzed_count = index.add_documents(views, review.outdated)
         index.finish_merges()
-    return Preparation(analyzed_count, Counter(outdated.values()))
+    return Preparation(
+        analyzed_count, Counter(review.outdated.values()), sorted(review.unchecked_sources)
+    )
 
 
 def upgrade_store(config: SiloConfig, store: DocumentStore) -> None:
@@ -78,7 +90,11 @@ def upgrade_store(config: SiloConfig, store: DocumentStore) -> None:
     if views := [view for view in store.snapshot.views if view.segment.is_legacy]:
         process_count = config.import_process_count or len(os.sched_getaffinity(0))
         with _open_index(config, store.builder, process_count) as index:
-            index.replace_segments(store, views, _review_documents(config, views, set()))
+            review = _review_documents(config, views, set())
+            log_event("markings_reviewed", unchecked_import_count=len(review.unchecked_sources))
+            if review.superseded_keys:
+                write_row_keys(config.collection_directory, review.superseded_keys)
+            index.replace_segments(store, views, review.outdated)
     with suppress(FileNotFoundError):
         shutil.rmtree(_get_directory(config))
 
@@ -107,22 +123,28 @@ def _read_imports(config: SiloConfig) -> list[Import]:
 
 def _review_documents(
     config: SiloConfig, views: Sequence[SegmentView], tokens: set[bytes]
-) -> dict[int, str]:
-    """Return the outdated documents. The result is saved, as the silo may not see the files."""
+) -> _Review:
+    """Extend the saved review, and save it again, as the silo may not see the files."""
     path, review = _get_directory(config) / "review", _Review()
     content = path.read_bytes() if path.exists() else b""
     if content[:_DIGEST_BYTES] == compute_digest(content[_DIGEST_BYTES:]):
         review = msgspec.msgpack.decode(content[_DIGEST_BYTES:], type=_Review)
+    excludes_sars = "sar" in config.disclosure.excluded_types
+    if excludes_sars != review.excludes_sars:
+        review.content_keys, review.tokens, review.excludes_sars = b"", set(), excludes_sars
     reference_key = PrivateKeys.read(config.key_file).derive_data_key("reference")
     reviewed = KeySet(np.frombuffer(review.content_keys, np.uint64))
     inventory = Inventory(views, reviewed, create_reference_function(reference_key))
     if len(inventory.content_keys):
         imports = [entry for entry in _read_imports(config) if entry.token not in review.tokens]
-        excludes_sars = "sar" in config.disclosure.excluded_types
-        for index, source in find_outdated_documents(inventory, imports, excludes_sars).items():
+        is_flattened = any(view.segment.is_flattened for view in views)
+        findings = review_inventory(inventory, imports, excludes_sars, is_flattened)
+        for index, source in findings.outdated.items():
             review.outdated[int(inventory.content_keys[index])] = source
+        review.unchecked_sources |= findings.unchecked_sources
+        review.superseded_keys |= findings.superseded_keys
         review.content_keys += inventory.content_keys.tobytes()
         review.tokens |= tokens
         content = msgspec.msgpack.encode(review)
         write_file(path, compute_digest(content) + content, PRIVATE_MODE)
-    return review.outdated
+    return review

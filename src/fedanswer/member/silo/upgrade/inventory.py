@@ -1,7 +1,8 @@
 """What is known about the origin of stored documents, which do not record their files."""
 
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -48,11 +49,12 @@ class Inventory:
         self._get_reference = get_reference
         self.file_prefixes: dict[int, str] = {}
         content_keys, reference_keys, fingerprints, markings = [], [], bytearray(), bytearray()
-        text_keys = bytearray()
+        text_keys, is_live = bytearray(), []
         self._segments: list[tuple[Segment, Array]] = []
-        for segment in (view.segment for view in views):
+        for view, segment in ((view, view.segment) for view in views):
             indexes = np.flatnonzero(~reviewed.contains_keys(keys := get_content_keys(segment)))
             content_keys.append(keys[indexes])
+            is_live.append(view.is_live[indexes])
             self._segments.append((segment, indexes))
             reference_keys.append(get_reference_keys(segment)[indexes])
             for encoded in map(get_encoded_document, segment.read_records(indexes.tolist())):
@@ -61,13 +63,20 @@ class Inventory:
                     self.file_prefixes[len(fingerprints) // FINGERPRINT_BYTES] = prefix
                 fingerprints += compute_digest(encoded)[:FINGERPRINT_BYTES]
                 text_keys += _compute_text_key(document)
-                markings.extend((document.type == "sar", document.is_restricted))
+                markings.extend(
+                    (
+                        document.type == "sar",
+                        document.is_restricted or bool(document.outdated_source),
+                    )
+                )
         self.content_keys = np.concatenate(content_keys)
+        self.is_live = np.concatenate(is_live)
         self._is_sar, self._is_restricted = np.frombuffer(markings, np.bool_).reshape(-1, 2).T
         self._fingerprints = np.frombuffer(fingerprints, "<u8")
         self._by_fingerprint = _SortedColumn(self._fingerprints)
         self._by_text = _SortedColumn(np.frombuffer(text_keys, "<u8"))
-        self._by_reference = _SortedColumn(np.concatenate(reference_keys))
+        self._reference_keys = np.concatenate(reference_keys)
+        self._by_reference = _SortedColumn(self._reference_keys)
 
     def select_unmarked(self, indexes: Array, marking: Marking) -> Array:
         """Return those of `indexes` that are disclosed more than `marking` allows."""
@@ -83,8 +92,21 @@ class Inventory:
             offset += len(indexes)
 
     def find_by_id(self, documents: Sequence[Document]) -> Array:
-        keys = b"".join(self._get_reference(document.id)[:8] for document in documents)
-        return self._by_reference.find_indexes(np.frombuffer(keys, "<u8"))
+        return self._by_reference.find_indexes(self._compute_keys(each.id for each in documents))
+
+    def find_by_alias(self, documents: Sequence[Document]) -> Array:
+        ids = (name for each in documents for name in each.alias_ids)
+        return self._by_reference.find_indexes(self._compute_keys(ids))
+
+    def select_by_id(self, documents: Sequence[Document], indexes: Array) -> list[Document]:
+        """Return those `documents` that have the ID of one of `indexes`."""
+        keys = self._compute_keys(each.id for each in documents)
+        return list(compress(documents, np.isin(keys, self._reference_keys[indexes]).tolist()))
+
+    def _compute_keys(self, document_ids: Iterable[str]) -> Array:
+        return np.frombuffer(
+            b"".join(self._get_reference(name)[:8] for name in document_ids), "<u8"
+        )
 
     def find_identical(self, documents: Sequence[Document]) -> Array:
         """Compare only the ID and the text, because an import's options set the other fields."""

@@ -2,62 +2,116 @@
 
 The ledger names the paths of each import. Where those still exist, this release's readers show what
 was lost. A container's other documents are outdated. Those of a single table or text file, which
-rarely lost anything, are outdated if their own fields show a trace of a marking.
+rarely lost anything, are outdated if their own fields show a trace of a marking. Release 0.3.0 lost
+only uncommon markings, so its documents are outdated only if their files show that.
 """
 
-import os
-import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache, partial
-from itertools import islice
-from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
-from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.document import Document
-from fedanswer.importers import FileFormat, RejectedRow
-from fedanswer.importers.content import get_id_prefix
-from fedanswer.importers.files import get_suffix_format, list_files, read_files, read_path_marking
-from fedanswer.importers.markings import UNMARKED, Marking, get_marking, has_marking_trace
+from fedanswer.importers.markings import Marking, has_marking_trace
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.silo.admin.messages import MAX_SOURCE_LENGTH
 from fedanswer.member.silo.ledger import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
+from fedanswer.member.silo.upgrade.sources import ANY_MARKING, ImportSource
 
 UNKNOWN_SOURCE = "a file that the local ledger does not name"
 # If this share of an import's documents has a trace of a marking, it probably held for all of them.
 MIN_MARKED_SHARE = 0.25
-_BATCH_SIZE = 2000
-
-_FLATTENED_FORMATS: tuple[FileFormat, ...] = ("pdf", "docx", "html", "eml", "mbox")
-# Their inner names and nested fields were not read as markings. None stands for a directory.
-_CONTAINER_FORMATS = (None, "zip", "xlsx", "parquet")
-_ANY_MARKING = Marking(is_sar=True, is_restricted=True)
 
 
-def find_outdated_documents(
-    inventory: Inventory, imports: list[Import], excludes_sars: bool
-) -> dict[int, str]:
-    """Return the file to import again, by the index of each outdated document."""
-    everything = np.arange(len(inventory.content_keys))
-    if not imports:
-        indexes = inventory.select_unmarked(everything, _ANY_MARKING)
-        return dict.fromkeys(indexes.tolist(), UNKNOWN_SOURCE)
-    sources = {e.source: _Source(e.source, inventory) for e in imports if e.document_count}
-    has_origin = np.zeros(len(everything), np.bool_)
+class Findings(NamedTuple):
+    """`outdated` has the file to import again, by a document's index.
+
+    `unchecked_sources` have searched documents that their files no longer give. `superseded_keys`
+    are the rows of the files to import again that a later import has replaced.
+    """
+
+    outdated: dict[int, str]
+    unchecked_sources: set[str]
+    superseded_keys: set[int]
+
+
+def review_inventory(
+    inventory: Inventory, imports: list[Import], excludes_sars: bool, is_flattened: bool
+) -> Findings:
+    """`is_flattened` says that a release before 0.3.0 stored the documents."""
+    imports = sorted(imports, key=lambda entry: entry.sequence)
+    names = reversed(dict.fromkeys(entry.source for entry in reversed(imports)))
+    sources = {name: ImportSource(name, inventory, is_flattened) for name in names}
+    has_origin = np.zeros(len(inventory.content_keys), np.bool_)
     for entry in {(e.source, e.digest): e for e in imports if e.document_count}.values():
         sources[entry.source].add_batch(entry, has_origin)
+    ordered = list(sources.values())  # By their last import.
+    for source in ordered:
+        source.review_files()
+    is_unchecked = np.zeros_like(has_origin)
+    is_unchecked[inventory.select_unmarked(np.flatnonzero(inventory.is_live), ANY_MARKING)] = True
+    is_unchecked[_concatenate(each for source in ordered for each in source.identified)] = False
+    if is_flattened:
+        outdated = _find_outdated(inventory, ordered, has_origin, excludes_sars)
+    else:
+        outdated = _find_unmarked(inventory, ordered, is_unchecked)
+    is_unchecked[list(outdated)] = False
+    unchecked = {each.name for each in ordered if is_unchecked[_concatenate(each.batches)].any()}
+    if (is_unchecked & ~has_origin).any():
+        unchecked |= {each.name for each in ordered if each.has_unlocated_batch} or {UNKNOWN_SOURCE}
+    return Findings(outdated, unchecked, _find_superseded(inventory, ordered, outdated))
+
+
+def _concatenate(arrays: Iterable[Array]) -> Array:
+    return np.unique(np.concatenate([np.empty(0, np.intp), *arrays]))
+
+
+def _find_unmarked(
+    inventory: Inventory, sources: list[ImportSource], is_unchecked: Array
+) -> dict[int, str]:
+    """Return the documents that lack the marking of the file that was imported last."""
+    outdated: dict[int, str] = {}
+    for source in sources:
+        indexes = _concatenate(source.batches)
+        for index in _concatenate([indexes, *source.verified]).tolist() if outdated else ():
+            outdated.pop(index, None)
+        unmarked = inventory.select_unmarked(indexes[is_unchecked[indexes]], source.table_marking)
+        outdated |= dict.fromkeys(unmarked.tolist(), source.name) | source.unmarked_documents
+    return outdated
+
+
+def _find_superseded(
+    inventory: Inventory, sources: list[ImportSource], outdated: dict[int, str]
+) -> set[int]:
+    is_current = inventory.is_live.copy()
+    is_current[list(outdated)] = False
+    is_later = np.zeros_like(is_current)
+    keys: set[int] = set()
+    for source in reversed(sources if outdated else []):
+        indexes = _concatenate(source.identified)
+        if len(indexes := indexes[is_later[indexes] & is_current[indexes]]):
+            keys.update(source.list_row_keys(indexes))
+        is_later[_concatenate([*source.batches, *source.verified])] = True
+    return keys
+
+
+def _find_outdated(
+    inventory: Inventory, sources: list[ImportSource], has_origin: Array, excludes_sars: bool
+) -> dict[int, str]:
+    everything = np.arange(len(inventory.content_keys))
+    if not sources:
+        indexes = inventory.select_unmarked(everything, ANY_MARKING)
+        return dict.fromkeys(indexes.tolist(), UNKNOWN_SOURCE)
     is_verified = np.zeros_like(has_origin)
-    for source in sources.values():
-        source.review_files(is_verified)
+    is_verified[_concatenate(each for source in sources for each in source.verified)] = True
     outdated: dict[int, str] = {}
     unlocated = everything[~has_origin & ~is_verified]
     # Any import with an unlocated batch may be the origin of all these, so they are read once.
     find_unlocated = cache(partial(_find_traces, inventory, unlocated, excludes_sars))
-    for source in sorted(sources.values(), key=lambda source: source.is_suspect):
-        indexes = np.unique(np.concatenate([everything[:0], *source.batches]))
+    for source in sorted(sources, key=lambda source: source.is_suspect):
+        indexes = _concatenate(source.batches)
         indexes = indexes[~is_verified[indexes]]
         if source.is_suspect:
             others = unlocated if source.has_unlocated_batch else everything[:0]
@@ -67,9 +121,9 @@ def find_outdated_documents(
             traced = _find_traces(inventory, indexes, excludes_sars)
             traced += find_unlocated() if source.has_unlocated_batch else []
             outdated |= dict.fromkeys(traced, source.name)
-    for source in sources.values():
+    for source in sources:
         outdated |= source.unmarked_documents
-    return outdated | dict(_find_flattened_documents(inventory, list(sources.values())))
+    return outdated | dict(_find_flattened_documents(inventory, sources))
 
 
 def _find_traces(inventory: Inventory, indexes: Array, excludes_sars: bool) -> list[int]:
@@ -84,10 +138,10 @@ def _find_traces(inventory: Inventory, indexes: Array, excludes_sars: bool) -> l
 
 
 def _find_flattened_documents(
-    inventory: Inventory, sources: list["_Source"]
+    inventory: Inventory, sources: list[ImportSource]
 ) -> Iterator[tuple[int, str]]:
     origins = np.full(len(inventory.content_keys), -1, np.int32)
-    by_prefix: dict[str, list[_Source]] = defaultdict(list)
+    by_prefix: dict[str, list[ImportSource]] = defaultdict(list)
     for number, source in enumerate(sources):
         for indexes in source.batches:
             origins[indexes] = number
@@ -95,7 +149,7 @@ def _find_flattened_documents(
             by_prefix[prefix].append(source)
     unlocated = [source for source in sources if source.has_unlocated_batch]
     indexes = np.fromiter(inventory.file_prefixes, np.int64)
-    for index in inventory.select_unmarked(indexes, _ANY_MARKING).tolist():
+    for index in inventory.select_unmarked(indexes, ANY_MARKING).tolist():
         prefix = inventory.file_prefixes[index]
         candidates = [sources[origins[index]]] if origins[index] >= 0 else by_prefix.get(prefix, [])
         if names := [s.flattened_files[prefix] for s in candidates if prefix in s.flattened_files]:
@@ -105,108 +159,3 @@ def _find_flattened_documents(
         ):
             name = ", ".join(source.name for source in candidates or unlocated) or UNKNOWN_SOURCE
             yield index, f"{name[:MAX_SOURCE_LENGTH]} ({prefix}.*)"
-
-
-class _Source:
-    """The paths of one `import` command, which `name` joins.
-
-    `lost_marking` is what any of its documents may lack, besides the `unmarked_documents` that are
-    known to lack one. `flattened_files` has the common path of the files of each ID prefix.
-    """
-
-    def __init__(self, name: str, inventory: Inventory) -> None:
-        self.name, self._inventory = name, inventory
-        self.batches: list[Array] = []
-        self.has_unlocated_batch = False
-        self.lost_marking = UNMARKED
-        self.unmarked_documents: dict[int, str] = {}
-        self.flattened_files: dict[str, str] = {}
-        self.plain_prefixes: set[str] = set()
-        self._imported_count = self._recognized_count = 0
-
-    @property
-    def is_suspect(self) -> bool:
-        return self.lost_marking != UNMARKED
-
-    def add_batch(self, entry: Import, has_origin: Array) -> None:
-        self._imported_count += entry.document_count
-        if (indexes := self._inventory.find_batch(entry)) is None:
-            self.has_unlocated_batch = True
-        else:
-            self.batches.append(indexes)
-            has_origin[indexes] = True
-
-    def review_files(self, is_verified: Array) -> None:
-        """Read the files again, and set `is_verified` for the documents that they still give."""
-        for root in self._list_roots():
-            try:
-                if root.is_dir():  # A marked file may have been removed from it.
-                    self._add_loss(_ANY_MARKING)
-                for _, path in list_files([root]):
-                    self._review_file(root, path, is_verified)
-            except (UsageError, OSError):
-                self._add_file(str(root))
-                is_container = get_suffix_format(root.name) in _CONTAINER_FORMATS
-                self._add_loss(_ANY_MARKING if is_container else read_path_marking(root, root))
-        if self._recognized_count == self._imported_count:
-            self.lost_marking = UNMARKED  # `unmarked_documents` is complete.
-
-    def _list_roots(self) -> list[Path]:
-        """A program's own label, and a pipe, name no file."""
-        names = re.split(", (?=/)", self.name) if self.name.startswith("/") else []
-        roots = [Path(name) for name in names if not name.startswith(("/dev/std", "/dev/fd/"))]
-        if len(self.name) == MAX_SOURCE_LENGTH:  # The other paths were cut off.
-            return sorted({root.parent for root in roots[:-1] or roots})
-        return [root for root in roots if root.name != "-" and not _is_special_file(root)]
-
-    def _add_loss(self, marking: Marking) -> None:
-        self.lost_marking = self.lost_marking.combine(marking)
-
-    def _add_file(self, name: str) -> None:
-        file_format = get_suffix_format(name)
-        prefix = "mail" if file_format in ("eml", "mbox") else get_id_prefix(name)
-        if file_format in _FLATTENED_FORMATS:
-            previous = self.flattened_files.get(prefix, name)
-            self.flattened_files[prefix] = os.path.commonpath([name, previous])
-        elif file_format in ("txt", "vtt", "json"):
-            self.plain_prefixes.add(prefix)
-
-    def _review_file(self, root: Path, path: Path, is_verified: Array) -> None:
-        name, file_format = (
-            str(path).encode(errors="replace").decode(),
-            get_suffix_format(path.name),
-        )
-        self._add_file(name)
-        if file_format in _FLATTENED_FORMATS:
-            return
-        rows = read_files([(root, path)], skipped_formats=_FLATTENED_FORMATS)
-        while batch := list(islice(rows, _BATCH_SIZE)):
-            documents = [row for row in batch if isinstance(row, Document)]
-            self._review_documents(name, documents, is_verified)
-            for row in batch:
-                if (
-                    isinstance(row, RejectedRow)
-                    and get_suffix_format(row.path) in _FLATTENED_FORMATS
-                ):
-                    self._add_file(row.path)
-                elif isinstance(row, RejectedRow):  # The import may have had options.
-                    self._add_loss(read_path_marking(root, path / row.path[len(name) + 1 :]))
-
-    def _review_documents(self, name: str, documents: list[Document], is_verified: Array) -> None:
-        inventory = self._inventory
-        for marking in set(map(get_marking, documents)):
-            group = [document for document in documents if get_marking(document) == marking]
-            identical = inventory.find_identical(group)
-            unmarked = inventory.select_unmarked(inventory.find_by_id(group), marking)
-            is_verified[identical] = True
-            self.plain_prefixes.update(
-                filter(None, map(inventory.file_prefixes.get, identical.tolist()))
-            )
-            self.unmarked_documents |= dict.fromkeys(unmarked.tolist(), name)
-            self._recognized_count += min(len(np.union1d(identical, unmarked)), len(group))
-            if len(unmarked) or not len(identical):
-                self._add_loss(marking)
-
-
-def _is_special_file(path: Path) -> bool:
-    return os.path.exists(path) and not (path.is_file() or path.is_dir())  # noqa: PTH110

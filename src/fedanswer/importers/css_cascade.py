@@ -1,0 +1,134 @@
+"""Which declarations of a page's `style` elements apply to each element, on a desktop screen."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import tinycss2  # type: ignore[import-untyped]
+from selectolax.lexbor import LexborHTMLParser, LexborNode, SelectolaxError
+
+from fedanswer.importers.source import InputError
+
+MAX_SELECTOR_TESTS = 200_000_000
+MAX_RULE_DEPTH = 8
+SCREEN_SIZES = {"width": 1280, "height": 800}  # In CSS pixels.
+
+_PROPERTIES = """display visibility opacity font-size color background height max-height width
+background-image overflow left top text-indent margin-left padding-left vertical-align"""
+_PROPERTY_NAMES = frozenset(_PROPERTIES.split())
+_PIXELS_BY_UNIT = {"": 1, "px": 1, "pt": 4 / 3, "em": 16, "rem": 16, "in": 96, "cm": 37.8}
+_LENGTH = re.compile(r"(-?(?:\d+\.?\d*|\.\d+))([a-z]*)")
+_FONT_SIZE = re.compile(r"(?<![^ ])(?:0|[\d.]+[a-z%]+|[a-z-]*(?:small|medium|large))(?=[ /])")
+_SIZE_FEATURE = re.compile(r"\((min|max)-(?:device-)?(width|height): ?([^()]+)\)")
+_SIZE_RANGE = re.compile(r"\((width|height) ?([<>])=? ?")
+_TRUE_CONDITIONS = ("all", "screen", "(orientation: landscape)", "(prefers-color-scheme: light)")
+
+
+class Declarations(NamedTuple):
+    normal: dict[str, str]
+    important: dict[str, str]
+
+
+class Cascade:
+    def __init__(self, tree: LexborHTMLParser, tag_count: int) -> None:
+        rules = [
+            (_compute_specificity(selector), tinycss2.serialize(selector).strip(), declarations)
+            for element in tree.css("style")
+            if _matches_screen(element.attributes.get("media") or "all")
+            for rule in _list_rules(element.text(), 0)
+            if any(declarations := _parse_declarations(rule.content))
+            for selector in _split_selectors(rule.prelude)
+        ]
+        if len(rules) * tag_count > MAX_SELECTOR_TESTS:
+            raise InputError("too_large", f"style rules times tags exceed {MAX_SELECTOR_TESTS}")
+        self._matches: dict[int, Declarations] = defaultdict(lambda: Declarations({}, {}))
+        for _, selector, declarations in sorted(rules, key=lambda rule: rule[0]):
+            with suppress(SelectolaxError):  # A browser also ignores an invalid selector.
+                for node in tree.css(selector):
+                    self._matches[node.mem_id].normal.update(declarations.normal)
+                    self._matches[node.mem_id].important.update(declarations.important)
+
+    def get_properties(self, node: LexborNode) -> dict[str, str]:
+        inline = _parse_style(node.attributes.get("style") or "")
+        if (matched := self._matches.get(node.mem_id)) is None:
+            return inline.normal | inline.important
+        return matched.normal | inline.normal | matched.important | inline.important
+
+
+def parse_length(text: str) -> float:
+    """Return `text` in CSS pixels, or 0 if it is no length."""
+    match = _LENGTH.fullmatch(text.strip())
+    return float(match[1]) * _PIXELS_BY_UNIT.get(match[2], 1) if match else 0
+
+
+def _matches_screen(queries: str) -> bool:
+    def evaluate_condition(condition: str) -> bool:
+        if match := _SIZE_FEATURE.fullmatch(condition):
+            difference = SCREEN_SIZES[match[2]] - parse_length(match[3])
+            return difference >= 0 if match[1] == "min" else difference <= 0
+        return condition in _TRUE_CONDITIONS
+
+    def evaluate_query(query: str) -> bool:
+        conditions = query.removeprefix("only ").removeprefix("not ").split(" and ")
+        return all(map(evaluate_condition, conditions)) != query.startswith("not ")
+
+    text = re.sub(r" ?: ?", ": ", " ".join(queries.lower().split()))
+    text = _SIZE_RANGE.sub(lambda m: f"({'min' if m[2] == '>' else 'max'}-{m[1]}: ", text)
+    return any(evaluate_query(query.strip()) for query in text.split(","))
+
+
+def _list_rules(source: Any, depth: int) -> Iterator[Any]:
+    for rule in tinycss2.parse_stylesheet(source, skip_comments=True):
+        if rule.type == "qualified-rule":
+            yield rule
+        elif rule.type == "at-rule" and rule.content and depth < MAX_RULE_DEPTH:
+            keyword, condition = rule.lower_at_keyword, tinycss2.serialize(rule.prelude).strip()
+            is_supported = keyword in ("layer", "supports") and not condition.startswith("not")
+            if is_supported or (keyword == "media" and _matches_screen(condition)):
+                yield from _list_rules(rule.content, depth + 1)
+
+
+def _split_selectors(tokens: list[Any]) -> list[list[Any]]:
+    selectors: list[list[Any]] = [[]]
+    for token in tokens:
+        if token == ",":
+            selectors.append([])
+        else:
+            selectors[-1].append(token)
+    return selectors
+
+
+def _compute_specificity(selector: list[Any]) -> tuple[int, int, int]:
+    """Count IDs, classes and types. A function such as `:not(...)` counts as one class."""
+    id_count = class_count = type_count = 0
+    for previous, token in zip([None, *selector], selector, strict=False):
+        if token.type == "hash":
+            id_count += 1
+        elif token.type == "[] block" or previous in (".", ":"):
+            class_count += 1
+        else:
+            type_count += token.type == "ident"
+    return id_count, class_count, type_count
+
+
+def _parse_declarations(source: Any) -> Declarations:
+    declarations = Declarations({}, {})
+    for item in tinycss2.parse_blocks_contents(source, skip_comments=True):
+        if item.type != "declaration":
+            continue
+        name, value = item.lower_name, tinycss2.serialize(item.value).strip().lower()
+        if name == "font" and (size := _FONT_SIZE.search(value)):
+            name, value = "font-size", size[0]
+        elif name in ("margin", "padding") and (sides := value.split()):
+            name, value = f"{name}-left", sides[3 if len(sides) > 3 else min(len(sides) - 1, 1)]
+        elif name == "background-color":
+            name = "background"
+        if name in _PROPERTY_NAMES or name.startswith("--"):
+            (declarations.important if item.important else declarations.normal)[name] = value
+    return declarations
+
+
+_parse_style = lru_cache(maxsize=256)(_parse_declarations)

@@ -1,0 +1,64 @@
+"""A record gets its own date or a rejection, and keeps the ID that it had without that date."""
+
+import json
+from datetime import UTC, date, datetime
+
+import pytest
+from openpyxl.utils.datetime import CALENDAR_MAC_1904
+
+from tests.importers import writers
+
+MARCH_14 = datetime(2026, 3, 14, tzinfo=UTC)
+
+
+@pytest.mark.parametrize(
+    ("value", "date_order"),
+    [("26-03-14", None), ("26-03-14", "mdy"), ("260314", None), ("20526", None)],
+)
+def test_date_with_two_readings_is_rejected(read_file, value, date_order):
+    documents, [rejection] = read_file(
+        "a.csv", f"text,date\nPaid.,{value}\n", date_order=date_order
+    )
+    assert (documents, rejection.code) == ([], "invalid_date")
+
+
+@pytest.mark.parametrize(
+    ("value", "date_order"),
+    [
+        ("14-03-26", "dmy"),
+        ("03-14-26", None),
+        ("14/03/26", None),
+        ("14-MAR-26", None),
+        ("20260314", None),
+        ("46095", None),
+    ],
+)
+def test_short_date_with_one_reading_is_read(read_file, value, date_order):
+    [document], _ = read_file("a.csv", f"text,date\nPaid.,{value}\n", date_order=date_order)
+    assert document.created_at == MARCH_14
+
+
+def test_merged_cell_dates_all_its_rows_and_changes_no_id(read_file):
+    rows = [["Notes", "Date"], ["Opened.", date(2026, 3, 14)], ["Paid."], ["Closed.", "#N/A"]]
+    documents, _ = read_file(
+        "a.xlsx", writers.edit_workbook(rows, lambda sheet: sheet.merge_cells("B2:B3"))
+    )
+    assert [each.created_at for each in documents] == [MARCH_14, MARCH_14, None]
+    assert documents[1].id == read_file("b.xlsx", writers.write_xlsx(rows))[0][1].id
+
+
+def test_serial_number_counts_from_the_epoch_of_its_workbook(read_file):
+    rows = [["Notes", "Date"], ["Paid.", (MARCH_14.date() - CALENDAR_MAC_1904.date()).days]]
+    content = writers.edit_workbook(
+        rows, lambda sheet: setattr(sheet.parent, "epoch", CALENDAR_MAC_1904)
+    )
+    assert [each.created_at for each in read_file("a.xlsx", content)[0]] == [MARCH_14]
+
+
+def test_transcript_keeps_its_id_and_date(read_file):
+    record = {"Transcript": [{"ParticipantRole": "CUSTOMER", "Content": "I paid."}]}
+    [unnamed], _ = read_file("a.json", json.dumps(record))
+    [document], _ = read_file(
+        "a.json", json.dumps(record | {"id": "F1", "created_at": "2026-03-14"})
+    )
+    assert (document.id, document.created_at, document.alias_ids) == ("F1", MARCH_14, (unnamed.id,))

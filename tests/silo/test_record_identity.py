@@ -1,0 +1,147 @@
+"""Across commands, distinct records do not replace each other, and retracted ones do not return."""
+
+import pytest
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.importers import ImportOptions, parse_column_map
+from fedanswer.importers.files import list_files, read_files
+from fedanswer.importers.identity import derive_id
+from tests.importers import writers
+from tests.silo.machines import Machine, Stores
+from tests.support import expect_error
+
+FIRST, SECOND = "Account 71100050 got a wire.", "The caller ordered checks."
+MAIL = f"From: ann@bank.example\nSubject: Wire\n\n{FIRST}\n"
+
+
+@pytest.fixture
+def machine(tmp_path):
+    (machine := Machine(tmp_path / "collection", Stores())).start_silo()
+    yield machine
+    machine.stop_silo()
+
+
+@pytest.fixture
+def import_file(machine, tmp_path):
+    """Return a function that imports a file, and returns the searched texts by ID."""
+
+    def write_and_import(name, content, *columns):
+        (path := tmp_path / name).write_bytes(
+            content.encode() if isinstance(content, str) else content
+        )
+        options = ImportOptions(column_map=parse_column_map(columns))
+        machine.import_documents(name, list(read_files(list_files([path]), options)))
+        return {
+            key: each.text
+            for key, each in machine.read_documents().items()
+            if not each.is_restricted
+        }
+
+    return write_and_import
+
+
+@pytest.mark.parametrize("columns", [("Case ID", "Case ID"), ("Note ID", "Call ID")])
+def test_inferred_id_replaces_no_other_record(machine, import_file, columns):
+    import_file("a.csv", f"{columns[0]},Notes\n7,{FIRST}\n")
+    content = f"{columns[1]},Notes\n7,{SECOND}\n8,{SECOND}\n"
+    with expect_error("duplicate_id"):
+        import_file("b.csv", content)
+    assert {key: each.text for key, each in machine.read_documents().items()} == {
+        "7": FIRST,
+        "8": SECOND,
+    }
+    assert import_file("b.csv", content, f"id={columns[1]}") == {"7": SECOND, "8": SECOND}
+
+
+@pytest.mark.parametrize(
+    ("column", "text"), [("Note ID", SECOND), ("Case ID", f"{FIRST} {SECOND}")]
+)
+def test_corrected_note_and_extended_case_are_replaced(import_file, column, text):
+    import_file("a.csv", f"{column},Notes\n7,{FIRST}\n")
+    assert import_file("b.csv", f"{column},Notes\n7,{text}\n") == {"7": text}
+
+
+def test_record_that_was_stored_without_its_id_column_is_unchanged(machine):
+    machine.import_documents("a", [Document("7", FIRST)])
+    [counts] = machine.import_documents("a", [Document("7", FIRST, id_column="noteid")])
+    assert counts.unchanged_count == 1
+
+
+def test_rows_that_differ_in_a_further_column_are_kept_and_recovered(machine, import_file):
+    files = {
+        f"{n}.csv": f"Notes,Description\nCall logged,{text}\n"
+        for n, text in enumerate([FIRST, SECOND])
+    }
+    for _ in range(2):
+        stored = [import_file(*file) for file in files.items()][-1]
+        assert sorted(stored.values()) == [f"Call logged\n\n{text}" for text in (FIRST, SECOND)]
+    machine.replace_disk()
+    assert [import_file(*file) for file in files.items()][-1] == stored
+    assert machine.list_missing_sources() == []
+
+
+def test_added_comment_and_another_order_add_no_rows(import_file):
+    import_file("a.csv", "Notes,Description\nCall logged,\n")
+    rows = [f"Call logged,{text}\n" for text in (FIRST, SECOND)]
+    for each in (rows, rows[::-1]):
+        assert len(import_file("a.csv", "Notes,Description\n" + "".join(each))) == 2
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "columns"),
+    [
+        (f"Description\n{FIRST}", f"Comments,Description\nWithdrawn.,{FIRST}", ()),
+        (f"Description,Comments\n{FIRST},Open.", f"Comments,Description\nOpen.,{FIRST}", ()),
+        (f"Title,Notes,Payee\nWire,{FIRST},Bo Lee", None, ["name=Payee"]),
+    ],
+)
+def test_retracted_row_does_not_return_with_other_columns(
+    machine, import_file, first, later, columns
+):
+    machine.retract_documents(list(import_file("a.csv", first)))
+    assert import_file("b.csv", later or first, *columns) == {}
+
+
+TABLE = f"Reviewed wires\nDate, Description, Amount\n2026-03-01, {FIRST}, 500\n"
+PAGE = '<meta charset="iso-8859-1"><p>Jos\xe9 paid.</p>'
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "earlier_id"),
+    [
+        ("a.txt", TABLE, derive_id("a", TABLE, None, None)),
+        ("a.html", PAGE, derive_id("a", "Jos\xe9 paid.", None, None)),
+        ("a.eml", f"\n{MAIL}", derive_id("mail", MAIL, None, None)),
+    ],
+)
+def test_retraction_of_an_earlier_release_holds(machine, import_file, name, content, earlier_id):
+    machine.retract_documents([earlier_id])
+    assert import_file(name, content) == {}
+
+
+def test_retraction_of_one_piece_of_a_message_covers_the_message(machine, import_file, tmp_path):
+    content = (
+        f"From ann Mon Mar  2 10:30:00 2026\n{MAIL}\nFrom the branch we heard more.\n{SECOND}\n"
+    )
+    (path := tmp_path / "a.mbox").write_text(content)
+    [document] = read_files(list_files([path]))
+    pieces = [Document(each, "Piece.", outdated_source="a.mbox") for each in document.alias_ids]
+    machine.collection.add_documents(pieces)
+    assert list(import_file("a.mbox", content)) == [pieces[0].id]
+    machine.retract_documents([pieces[1].id])
+    assert machine.read_documents() == {}
+
+
+def test_retraction_of_a_blank_form_blocks_no_filled_copy(machine, import_file):
+    def write_form(value):
+        return writers.draw_pdf(
+            [
+                (72, 700, "Account:"),
+                lambda canvas: canvas.acroForm.textfield(value=value, x=160, y=695),
+            ]
+        )
+
+    machine.retract_documents(list(import_file("form.pdf", write_form(""))))
+    assert import_file("form.pdf", write_form("")) == {}
+    [text] = import_file("form.pdf", write_form("71100050")).values()
+    assert "71100050" in text
