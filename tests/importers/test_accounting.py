@@ -202,3 +202,18 @@ def test_rows_keep_their_ids_in_a_reordered_or_repeated_export(tmp_path):
 def test_notes_of_one_case_from_a_program_do_not_replace_each_other():
     with expect_error("duplicate_id"):
         list(parse_records({"case_id": "7", "note": token} for token in TOKENS))
+
+
+def test_identifier_that_is_held_as_a_number_keeps_its_digits_or_is_rejected(read_file):
+    def format_tax_id(sheet):
+        sheet["B2"].number_format = "000\\-00\\-0000"
+
+    for name, columns in (("Name", []), ("Notes", ["tax_id=SSN"])):
+        rows = [[name, "SSN"], ["Ann Lee", 78051121]]
+        [document], _ = read_file("a.xlsx", writers.edit_workbook(rows, format_tax_id), columns)
+        assert " 078051121." in (document.title or document.text)
+        assert document.id == read_file("b.xlsx", writers.write_xlsx(rows), columns)[0][0].id
+    content = writers.write_parquet({"text": ["Paid."], "dda": [float(A)]})
+    assert read_file("a.parquet", content, ["account=dda"])[0][0].title == f"account {A}."
+    documents, [rejection] = read_file("a.csv", "text,dda\nPaid.,5.511E+11", ["account=dda"])
+    assert (documents, rejection.code) == ([], "invalid_document")

@@ -38,6 +38,11 @@ def test_short_date_with_one_reading_is_read(read_file, value, date_order):
     assert document.created_at == MARCH_14
 
 
+def test_date_order_does_not_apply_to_an_iso_date_after_a_weekday(read_file):
+    [document], _ = read_file("a.csv", "text,date\nPaid.,Wed 2026-03-04\n", date_order="dmy")
+    assert document.created_at.date() == date(2026, 3, 4)
+
+
 def test_merged_cell_dates_all_its_rows_and_changes_no_id(read_file):
     rows = [["Notes", "Date"], ["Opened.", date(2026, 3, 14)], ["Paid."], ["Closed.", "#N/A"]]
     documents, _ = read_file(

@@ -9,6 +9,7 @@ from fedanswer.importers.content import convert_table
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.marking_columns import find_marking_columns, read_nested_marking
 from fedanswer.importers.markings import UNMARKED, Marking
+from fedanswer.importers.numbers import restore_digits
 from fedanswer.importers.source import InputError, Rows, Source, check_text_length
 from fedanswer.member.text.grids import join_paragraphs
 
@@ -26,7 +27,7 @@ def read_attached_table(
     for number, row in rows:
         if isinstance(row, InputError):
             yield source.reject_row(number, row)
-        elif any(texts := list(map(format_cell, row))):
+        elif any(texts := [format_cell(restore_digits(cell)) for cell in row]):
             check_text_length(length := length + sum(map(len, texts)) + len(texts))
             fields = columns.read_markings([cell for cell, _ in zip_longest(row, header)], None)
             marking = Marking("type" in fields, bool(fields.get("is_restricted")))

@@ -11,6 +11,7 @@ from fedanswer.importers.marking_columns import (
     read_nested_marking,
 )
 from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.numbers import format_number
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.parties import PARTY_FIELDS, format_party
 from fedanswer.importers.source import InputError
@@ -82,6 +83,7 @@ class Layout(NamedTuple):
     ) -> dict[str, object]:
         """Return one row's values by field. Several text columns become paragraphs.
 
+        The `shown_` fields replace those from which an ID is derived.
         `unread_keys` receives the keys of objects in those columns that are not text.
         """
         fields = {field: cells[indexes[0]] for field, indexes in self.indexes.items()}
@@ -91,6 +93,10 @@ class Layout(NamedTuple):
         if self.labels:
             values = ((label, format_cell(cells[index])) for index, label in self.labels.items())
             fields["text"] = format_record(values)
+            shown = (
+                (label, format_cell(format_number(cells[i]))) for i, label in self.labels.items()
+            )
+            fields["shown_text"] = format_record(shown)
         if self.other_text_indexes:
             keys = [] if unread_keys is None else unread_keys
             others = [_format_value(cells[index], keys) for index in self.other_text_indexes]
@@ -100,6 +106,10 @@ class Layout(NamedTuple):
         if not fields.keys().isdisjoint(PARTY_FIELDS):
             party = format_party((field, fields.get(field)) for field in PARTY_FIELDS)
             fields["own_title"] = fields.get("title")
+            shown_party = format_party(
+                (name, format_number(fields.get(name))) for name in PARTY_FIELDS
+            )
+            fields["shown_title"] = _join_paragraphs([fields.get("title"), shown_party])
             fields["title"] = _join_paragraphs([fields.get("title"), party])
         fields |= self.markings.read_markings(cells, fields.get("type"))
         if nested := [cell for cell in cells if isinstance(cell, dict | list)]:

@@ -10,7 +10,7 @@ from fedanswer.importers.options import DateOrder
 from fedanswer.importers.source import InputError
 
 _YEAR_LAST = re.compile(r"(\d{1,2})[-/.](\d{1,2})[-/.](\d{4})(?!\d)")
-_YEAR_FIRST = re.compile(r"\d{4}")
+_YEAR_FIRST = re.compile(r"^(?:[A-Za-z]{3,9},? )?\d{4}")  # After any weekday.
 SPREADSHEET_SERIAL = re.compile(r"[2-6]\d{4}(\.\d+)?")  # Up to 2091.
 _MIN_SERIAL = 25_569  # 1970. A smaller number may instead count the days since then.
 _SHORT_DATE = re.compile(r"(\d\d)(-?)(\d\d)\2(\d\d)(?!\d)")  # Its year may be first or last.
@@ -68,7 +68,7 @@ def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
         text = f"{match[3]}-{month:02}-{day:02}{text[match.end() :]}"
     with suppress(ValueError):
         return datetime.fromisoformat(text)
-    if _YEAR_FIRST.match(text) and not _SHORT_DATE.match(text):
+    if _YEAR_FIRST.search(text) and not _SHORT_DATE.match(text):
         date_order = "mdy"
     # The two results differ if `text` omits a component or depends on the order of day and month.
     first, second = (

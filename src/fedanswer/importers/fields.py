@@ -1,6 +1,5 @@
 """Validate field values and build documents. All formats and the SDK use these rules."""
 
-import re
 from collections.abc import Mapping
 from datetime import datetime
 from decimal import Decimal
@@ -24,10 +23,10 @@ from fedanswer.importers.dates import parse_timestamp
 from fedanswer.importers.identity import add_former_ids, derive_id
 from fedanswer.importers.marking_columns import UNCERTAIN_TYPE, ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.numbers import ROUNDED_NUMBER, FormattedNumber
 from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
 from fedanswer.importers.source import InputError, Source
 
-ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+")
 _MAX_PERMUTED_COLUMNS = 3
 _NULL_DATES = ("NULL", "null", "(null)", "\\N", "N/A", "NaT", "None")
 _TYPE_BY_NAME: dict[str, DocumentType] = {
@@ -39,10 +38,6 @@ _TYPE_BY_NAME: dict[str, DocumentType] = {
     "transcript": "call_transcript",
     "call": "call_transcript",
 }
-
-
-class FormattedNumber(str):
-    """The digits of a spreadsheet cell that displays something else, such as FR-0418 for 418."""
 
 
 def parse_document(record: object, options: ImportOptions = DEFAULT_OPTIONS) -> Document:
@@ -94,6 +89,10 @@ def build_document(
             None if value.value in _NULL_DATES else parse_timestamp(value.value, options.date_order)
         )
     # Added after `derive_id`, so that an edited comment column cannot undo a retraction.
+    if "shown_text" in fields:
+        text = _parse_string("text", fields["shown_text"], MAX_DOCUMENT_LENGTH)
+    if title and "shown_title" in fields:
+        title = _parse_string("title", fields["shown_title"], MAX_DOCUMENT_LENGTH)
     if other_text:
         text = _parse_string("text", f"{text}\n\n{other_text}", MAX_DOCUMENT_LENGTH)
     document_type = _parse_type(fields.get("type"), options)

@@ -6,9 +6,9 @@ from itertools import chain, zip_longest
 from pathlib import Path
 
 from fedanswer.importers.columns import check_layout, find_layout
-from fedanswer.importers.fields import FormattedNumber
 from fedanswer.importers.lists import ListFile, Table, clean_cell
 from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.source import InputError
 from fedanswer.importers.tables import MAX_HEADER_ROW, Cells
 

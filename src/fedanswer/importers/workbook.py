@@ -23,11 +23,11 @@ from openpyxl.xml.constants import ARC_WORKBOOK, DRAWING_NS, SHEET_MAIN_NS
 
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.dates import SPREADSHEET_SERIAL
-from fedanswer.importers.fields import FormattedNumber
 from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, find_header
 from fedanswer.importers.marking_columns import ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import UNMARKED, read_legends, read_name_marking
+from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import read_table
@@ -310,6 +310,6 @@ def _get_value(cell: Any) -> str | date | None:
     if isinstance(value, float) and value.is_integer():
         value = int(value)
     if cell.number_format != "General" and _LITERAL_IN_FORMAT.search(cell.number_format):
-        return FormattedNumber(value)
+        return FormattedNumber(value, cell.number_format)
     is_zero_padded = set(cell.number_format) == {"0"}
     return str(value).zfill(len(cell.number_format) if is_zero_padded else 0)

@@ -9,7 +9,7 @@ from typing import cast
 from fedanswer.common.protocol.query import MASKED_KINDS, MAX_PART_LENGTH, Part, PartKind
 from fedanswer.importers import DateOrder
 from fedanswer.importers.dates import parse_timestamp
-from fedanswer.importers.fields import ROUNDED_NUMBER
+from fedanswer.importers.numbers import ROUNDED_NUMBER
 from fedanswer.importers.source import InputError
 from fedanswer.member.disclosure import find_redactions, normalize_text
 from fedanswer.member.screening.columns import NAME_PART_ROLES, NAME_ROLES, Role

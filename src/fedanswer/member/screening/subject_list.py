@@ -15,8 +15,8 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import MAX_PART_LENGTH, Part, Query, Subject
 from fedanswer.importers import DateOrder
-from fedanswer.importers.fields import FormattedNumber
 from fedanswer.importers.lists import ListFile, Table, clean_cell
+from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.source import InputError
 from fedanswer.member.query import parse_question, prepare_query
 from fedanswer.member.screening.cells import NESTED_DATA, read_cell
