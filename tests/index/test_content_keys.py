@@ -16,10 +16,10 @@ from tests.index.support import REFERENCE_KEY, find_ids, open_collection
 
 HASH, OTHER_HASH = "a1" * 12, "b2" * 12
 DATE = datetime(2026, 3, 14, 9, 30, tzinfo=UTC)
-RECORD = Document(f"row-{HASH}", "A mule wired 900.\nFrom Lyon.", title="Wire", created_at=DATE)
+RECORD = Document(f"call-{HASH}", "A mule wired 900.\nFrom Lyon.", title="Wire", created_at=DATE)
 COPY = replace(RECORD, id=f"mail-{OTHER_HASH}")
 REPETITIONS = [
-    replace(RECORD, id=f"row-{HASH}-2", text="A mule wired 900. Withdrawn."),
+    replace(RECORD, id=f"call-{HASH}-2", text="A mule wired 900. Withdrawn."),
     replace(RECORD, id=f"2026-03-15\\note-{HASH}", text="A mule wired 900. Withdrawn."),
     COPY,
     replace(COPY, text="A MULE  wired 900.\r\n>From Lyon."),
@@ -83,6 +83,19 @@ def test_stored_record_with_the_same_hash_can_be_marked_but_gets_no_retracted_te
     assert collection.add_documents([replace(sibling, type="sar")]).updated_count == 1
     restricted = replace(sibling, text="The caller ordered more checks.", is_restricted=True)
     assert collection.add_documents([restricted]).updated_count == 1
+
+
+def test_new_row_with_the_same_hash_is_blocked_only_by_its_text(collection):
+    collection.add_documents([row := replace(RECORD, id=f"row-{HASH}")])
+    for _ in range(2):
+        collection.retract_documents([row.id])
+    assert list_blocked_ids(collection, replace(row, id=f"{row.id}-2")) == [f"{row.id}-2"]
+    assert list_blocked_ids(collection, replace(row, id=f"{row.id}-2", text="Checks.")) == []
+
+
+def test_row_that_was_retracted_without_its_text_blocks_its_hash(collection):
+    collection.retract_documents([f"row-{HASH}"])
+    assert list_blocked_ids(collection, replace(RECORD, id=f"row-{HASH}-2")) == [f"row-{HASH}-2"]
 
 
 def test_retraction_of_an_earlier_release_blocks_its_hash(tmp_path):

@@ -3,12 +3,13 @@
 import os
 import shutil
 from collections import Counter
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from random import Random
 
 import pytest
 
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import importing, merging, scrubbing
 from fedanswer.member.index.segment import Segment
@@ -188,3 +189,33 @@ def test_deleted_files_are_written_again(tmp_path, is_mapped, pattern, is_scrubb
             collection.retract_documents(["other"])
             collection.compact()
     assert reopen_collection(directory) == "intact"
+
+
+def decay_column(path, name, index, value):
+    """Change an element of a mapped column without an event or a new modification time."""
+    columns, status = Segment(path).columns, path.stat()
+    column = getattr(columns, name)
+    with path.open("r+b") as file:
+        file.seek(column.ctypes.data - columns[0].ctypes.data + index * column.itemsize)
+        file.write(column.dtype.type(value).tobytes())
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@pytest.mark.parametrize("is_mapped", [True], indirect=True)
+def test_decayed_text_offset_quotes_no_unmasked_byte(tmp_path, is_mapped):
+    with open_collection(tmp_path) as collection:
+        collection.add_documents([Document("1", "The mule has card 4111 1111 1111 1111.")])
+        for text_offset in range(4, 30):
+            decay_column(next(tmp_path.glob("segments/*")), "forward", 0, text_offset)
+            with expect_error("corrupt_segment"):
+                search_plans(collection, [create_plan("mule")])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the hourly pass finds decay")
+@pytest.mark.parametrize("is_mapped", [True], indirect=True)
+def test_decayed_term_never_hides_its_holder(tmp_path, is_mapped):
+    with open_collection(tmp_path) as collection, suppress(FedanswerError):
+        collection.add_documents([Document("1", "Mule.")])
+        decay_column(next(tmp_path.glob("segments/*")), "term_hashes", 0, 1)
+        reply = search_plans(collection, [create_plan("mule")])
+        assert reply["outcomes"][0] != Outcome.CONTRIBUTED or get_document_ids(collection, reply)

@@ -2,7 +2,10 @@
 
 Both kinds are rows of the retraction set. A hash key is the HASH of `PREFIX-HASH[-N]`. A text key
 has 8 bytes for a document's words, and 2 each for its date and its title, which are zero if it has
-none. The ledger lists text keys among the retracted IDs, because only the text gives them.
+none. Only the text gives that key, so an item of the ledger's retractions has it before the ID.
+
+Distinct rows of a table can share a HASH, which covers only their first text column. So a row's
+hash is blocked only if its text is unknown.
 """
 
 import re
@@ -23,7 +26,8 @@ ReferenceFunction = Callable[[str], bytes]
 
 _DERIVED_ID = re.compile(r"-([0-9a-f]{24})(?:-\d+)?\Z")
 # No importable ID has a control character.
-_ENCODED_TEXT_KEY = re.compile(r"\0[A-Za-z0-9+/]{16}")
+_ENCODED_TEXT_KEY = re.compile(r"\0([A-Za-z0-9+/]{16})")
+_ROW_PREFIX = "row-"
 _PUNCTUATION_TO_SPACE = bytes(c if c > 127 or chr(c).isalnum() else 32 for c in range(256))
 _WORDS_BYTES, _FIELD_BYTES = 8, 2
 
@@ -34,6 +38,11 @@ class ContentKeys(NamedTuple):
     indexes: Array
     hash_keys: Array
     text_keys: Array
+
+
+class RetractedItems(NamedTuple):
+    has_text_key: dict[str, bool]  # By document ID.
+    text_keys: list[bytes]
 
 
 def normalize_words(text: str) -> str:
@@ -58,19 +67,29 @@ def compute_text_key(document: Document, get_reference: ReferenceFunction) -> by
     return key
 
 
-def encode_text_key(key: bytes) -> str:
-    return f"\0{b64encode(key).decode()}"
+def encode_item(text_key: bytes, document_id: str = "") -> str:
+    return f"\0{b64encode(text_key).decode()}{document_id}"
 
 
-def split_text_keys(items: Iterable[str]) -> tuple[list[str], list[bytes]]:
-    """Return the document IDs, and the decoded text keys, among a retraction's `items`."""
-    document_ids, keys = [], []
+def decode_items(items: Iterable[str]) -> RetractedItems:
+    has_text_key: dict[str, bool] = {}
+    text_keys = {}
     for item in items:
-        if _ENCODED_TEXT_KEY.fullmatch(item):
-            keys.append(b64decode(item[1:]))
+        if match := _ENCODED_TEXT_KEY.match(item):
+            text_keys[b64decode(match[1])] = None
+            if document_id := item[match.end() :]:
+                has_text_key[document_id] = True
         else:
-            document_ids.append(item)
-    return document_ids, keys
+            has_text_key.setdefault(item, False)
+    return RetractedItems(has_text_key, list(text_keys))
+
+
+def list_blocked_keys(
+    items: RetractedItems, new_ids: Iterable[str], get_reference: ReferenceFunction
+) -> list[bytes]:
+    """Return the distinct keys to block with `items`, of which `new_ids` were not yet retracted."""
+    hashed = (n for n in new_ids if not (items.has_text_key[n] and n.startswith(_ROW_PREFIX)))
+    return [*items.text_keys, *dict.fromkeys(list_hash_keys(hashed, get_reference))]
 
 
 def compute_content_keys(

@@ -71,6 +71,6 @@ class Searcher:
         tables = snapshot.table, snapshot.saturations, self.word_table
         result = search_batch(search.batch, *tables, get_workspace(), stages)
         if result == CORRUPT_SEGMENT:
-            raise ProtocolError("corrupt_segment", "A block of records fails its checksum.")
+            raise ProtocolError("corrupt_segment", "A record or its index is corrupt.")
         if result == UNACCOUNTED_FINDING:
             raise ProtocolError("unaccounted_finding", "A reply reveals more than it can charge.")

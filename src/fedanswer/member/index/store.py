@@ -239,25 +239,31 @@ class DocumentStore:
         return ImportCommit(counts, is_written, is_retracted)
 
     def list_text_keys(self, document_ids: Sequence[str]) -> list[str]:
-        """Return the encoded text keys of the stored ones of `document_ids`."""
+        """Return an item with its text key for each stored one of `document_ids`."""
         snapshot = self.snapshot
         references = pack_references(map(self.get_reference, document_ids))
         locations, _ = self.find_documents(snapshot, references)
-        documents = self.read_documents(snapshot, locations[locations != ABSENT])
-        keys = [content_keys.compute_text_key(item, self.get_reference) for item in documents]
+        items = [
+            content_keys.encode_item(content_keys.compute_text_key(d, self.get_reference), d.id)
+            for d in self.read_documents(snapshot, locations[locations != ABSENT])
+        ]
         self.check_mappings(snapshot)
-        return list(map(content_keys.encode_text_key, keys))
+        return items
 
     def retract_documents(self, items: Sequence[str], tokens: Sequence[bytes] = ()) -> list[str]:
         """Delete and block the IDs and text keys `items`. Return the IDs that were never stored.
 
         If a write fails, the retraction is still in effect until the store is closed.
         """
-        ids, keys = content_keys.split_text_keys(dict.fromkeys(items))
-        keys += dict.fromkeys(content_keys.list_hash_keys(ids, self.get_reference))
-        references = pack_references([*map(self.get_reference, ids), *keys])
+        decoded = content_keys.decode_items(items)
+        references = pack_references(map(self.get_reference, ids := list(decoded.has_text_key)))
         with self._lock:
-            locations, _ = self.find_documents(self.snapshot, references[: len(ids)])
+            locations, _ = self.find_documents(self.snapshot, references)
+            is_new = self.retractions.find_states(references) == NOT_RETRACTED
+            keys = content_keys.list_blocked_keys(
+                decoded, compress(ids, is_new.tolist()), self.get_reference
+            )
+            references = np.concatenate([references, pack_references(keys)])
             states = self.retractions.find_states(references)
             is_new = states == NOT_RETRACTED
             is_stored = np.append(locations != ABSENT, np.zeros(len(keys), np.bool_))

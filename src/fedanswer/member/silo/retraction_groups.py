@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.member.index.collection import Collection
+from fedanswer.member.index.content_keys import decode_items
 from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.ledger import Retraction
 
@@ -59,7 +60,9 @@ class RetractionGroups:
         for part in _split_ids(document_ids):
             expand_part = partial(self._collection.expand_retraction, part)
             parts.append((part, await self._run_exclusively(expand_part)))
-        items = [*(item for _, further_items in parts for item in further_items), *document_ids]
+        items = [item for _, further_items in parts for item in further_items]
+        covered_ids = decode_items(items).has_text_key
+        items += [item for item in document_ids if item not in covered_ids]
         try:
             await self._ledger.append_entries([Retraction(tuple(items))])
         except RefusalError:

@@ -14,7 +14,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MIN_DAY, Array, Struct
-from fedanswer.member.index.kernels.texts import load_record
+from fedanswer.member.index.kernels.texts import is_masked_text, load_record
 
 _EXCERPT, _MATCH_ONLY = PassageKind.EXCERPT.value, PassageKind.MATCH_ONLY.value
 _DAYS_FROM_MARCH_OF_YEAR_0 = 719_468  # To 1970.
@@ -85,7 +85,7 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
             sentence = max(fields.best_sentences[row], 0)
             if choose_ranges(workspace, segment, (index, sentence), ranges, budget):
                 record, is_readable = load_record(workspace, segment, document)
-                if not is_readable:
+                if not (is_readable and is_masked_text(record, segment, document, ranges)):
                     return False
                 target = get_pointer(fields.texts, text_start + text_size)
                 text_size += copy_ranges(target, record, ranges)

@@ -1,5 +1,6 @@
 """Reads a segment's records without the GIL."""
 
+from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     create_zstd_context,
@@ -53,3 +54,18 @@ def load_record(workspace: Struct, segment: Struct, document: int) -> tuple[Arra
     block = _find_block(segment, document)
     offset -= columns.record_offsets[columns.block_document_offsets[block]]
     return get_pointer(workspace.block, offset), _load_block(workspace, segment, block)
+
+
+@subroutine
+def is_masked_text(record: Array, segment: Struct, document: int, ranges: Array) -> bool:
+    """Return whether `ranges` lie in the masked text, which follows the size and the document.
+
+    A mapped index can decay after its verification, and must not then select unmasked bytes.
+    """
+    offsets = get_columns(segment).record_offsets
+    text_start = 4 + (record[0] | record[1] << 8 | record[2] << 16 | record[3] << 24)
+    for position in range(EXCERPT_RANGE_COUNT):
+        start, stop = ranges[2 * position], ranges[2 * position + 1]
+        if stop and (start < text_start or stop > offsets[document + 1] - offsets[document]):
+            return False
+    return True
