@@ -49,3 +49,17 @@ def test_backup_of_another_key_or_with_a_damaged_manifest_changes_nothing(admin,
     os.truncate(directory / backup.MANIFEST_NAME, 10)
     with expect_error("corrupt_backup"):
         backup.restore_backup(config, directory)
+
+
+def test_backup_through_a_link_restores_without_stray_files(admin, tmp_path):
+    (tmp_path / "volume").mkdir()
+    (directory := tmp_path / "backup").symlink_to(tmp_path / "volume")
+    admin.write_backup(directory)
+    for name in (".DS_Store", "documents/retractions/@eaDir/thumbnail"):
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).touch()
+    backup.restore_backup(
+        config := replace(admin.config, data_directory=tmp_path / "data"), directory
+    )
+    assert list(config.collection_directory.glob("segments/*"))
+    assert not list(config.data_directory.rglob("@eaDir"))

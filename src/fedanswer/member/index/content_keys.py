@@ -73,7 +73,7 @@ def encode_item(text_key: bytes, document_id: str = "") -> str:
 
 def decode_items(items: Iterable[str]) -> RetractedItems:
     has_text_key: dict[str, bool] = {}
-    text_keys = {}
+    text_keys: dict[bytes, None] = {}
     for item in items:
         if match := _ENCODED_TEXT_KEY.match(item):
             text_keys[b64decode(match[1])] = None

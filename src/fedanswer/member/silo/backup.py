@@ -125,7 +125,8 @@ def write_backup(
     """Create `output_directory` atomically. The silo keeps serving meanwhile."""
     if output_directory.exists() and any(output_directory.iterdir()):
         raise UsageError("already_exists", f"output_directory={output_directory} is not empty")
-    if output_directory.resolve().is_relative_to(config.data_directory.resolve()):
+    output_directory = output_directory.resolve()  # A rename cannot replace a symbolic link.
+    if output_directory.is_relative_to(config.data_directory.resolve()):
         message = f"output_directory={output_directory} is inside the data directory"
         raise UsageError("invalid_argument", message)
     create_directory(output_directory.parent)
@@ -154,7 +155,7 @@ def restore_backup(config: SiloConfig, backup_directory: Path) -> Path | None:
         raise UsageError("wrong_backup", message)
     data_directory, previous_directory = config.data_directory, None
     with lock_data_directory(data_directory), _stage_directory(data_directory) as staged:
-        shutil.copytree(backup_directory, staged, dirs_exist_ok=True)
+        _copy_listed_files(backup_directory, staged, manifest)
         if differences := manifest.digests.items() ^ _compute_digests(staged).items():
             message = f"{min(differences)[0]!r} in {backup_directory} differs from {MANIFEST_NAME}"
             raise FedanswerError("corrupt_backup", message)
@@ -176,6 +177,17 @@ def _read_manifest(path: Path) -> BackupManifest:
         return read_json(path, BackupManifest)
     except FedanswerError as error:
         raise FedanswerError("corrupt_backup", error.message) if path.exists() else error from None
+
+
+def _copy_listed_files(source: Path, destination: Path, manifest: BackupManifest) -> None:
+    """File managers and storage systems add files, such as `.DS_Store`, which are not restored."""
+    paths = [source / name for name in manifest.digests]
+    listed = {each for path in paths for each in (path, *path.parents)}
+
+    def list_unlisted(directory: str, names: list[str]) -> list[str]:
+        return [name for name in names if Path(directory, name) not in listed]
+
+    shutil.copytree(source, destination, ignore=list_unlisted, dirs_exist_ok=True)
 
 
 def _check_key(config: SiloConfig, staged: Path) -> None:
