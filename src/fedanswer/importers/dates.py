@@ -35,13 +35,18 @@ _DATABASE_TIME = re.compile(r"(?<=\d)[-: ](\d\d)[.:](\d\d)[.:](\d\d)(?![\d:])")
 _PREFIXED_OFFSET = re.compile(r"(?:GMT|UTC) ?([+-][\d:]+)(?: \(.*\))?")
 
 
-def parse_timestamp(value: object, date_order: DateOrder | None) -> datetime:
-    """Return `value` in UTC. A value with no time zone is UTC."""
+def parse_timestamp(
+    value: object, date_order: DateOrder | None, is_recent: bool = False
+) -> datetime:
+    """Return `value` in UTC. A value with no time zone is UTC. A birth date is not `is_recent`."""
     try:
         if not isinstance(value, datetime):
             if not isinstance(value, str | int | float | date):
                 raise ValueError
-            value = _parse_text(str(value).strip(), date_order)
+            text = str(value).strip()
+            if is_recent and SPREADSHEET_SERIAL.fullmatch(text) and float(text) < _MIN_SERIAL:
+                raise ValueError
+            value = _parse_text(text, date_order)
         return value.astimezone(UTC) if value.tzinfo else value.replace(tzinfo=UTC)
     except (ValueError, ArithmeticError, KeyError):
         raise InputError(
@@ -55,8 +60,6 @@ def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
     if len(text) > 100:
         raise ValueError
     if SPREADSHEET_SERIAL.fullmatch(text):
-        if float(text) < _MIN_SERIAL:
-            raise ValueError
         return _SPREADSHEET_EPOCH + timedelta(seconds=round(float(text) * 86_400))
     if _UNIX_SECONDS.fullmatch(text):
         return datetime.fromtimestamp(float(text), UTC)

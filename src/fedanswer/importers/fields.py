@@ -74,7 +74,7 @@ def build_document(
     if not is_blank(value := fields.get("title")):
         title = _parse_string("title", _format_key(value), MAX_DOCUMENT_LENGTH)
     if not is_blank(value := fields.get("created_at")) and value not in _NULL_DATES:
-        created_at = parse_timestamp(value, options.date_order)
+        created_at = parse_timestamp(value, options.date_order, is_recent=True)
     if id_prefix is None:
         if isinstance(fields.get("id"), FormattedNumber):
             cause = "id is a number whose cell format displays other text; store it as text"
@@ -86,7 +86,9 @@ def build_document(
         former_ids = _list_former_ids(fields, id_prefix, text, title, created_at)
     if isinstance(value, ImpliedValue) and not str(value.value).startswith("#"):  # No error cell.
         created_at = (
-            None if value.value in _NULL_DATES else parse_timestamp(value.value, options.date_order)
+            None
+            if value.value in _NULL_DATES
+            else parse_timestamp(value.value, options.date_order, is_recent=True)
         )
     # Added after `derive_id`, so that an edited comment column cannot undo a retraction.
     if "shown_text" in fields:
