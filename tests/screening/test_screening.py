@@ -1,9 +1,14 @@
 import csv
+import os
+import time
 
 import pytest
+from msgspec.structs import replace
 
-from fedanswer import Client, Part, SiloAdmin, Subject
-from tests.gateway.support import pause_nodes, wait_for_all_silos
+from fedanswer import AsyncClient, Client, Part, RefusalError, SiloAdmin, Subject
+from fedanswer.member.screening.screening import Screening
+from fedanswer.member.screening.subject_list import create_subject_list
+from tests.gateway.support import import_text, pause_nodes, wait_for_all_silos
 from tests.support import expect_error, run_command
 
 ACCOUNTS = [str(550_128_817_000 + 37 * index) for index in range(300)]
@@ -106,22 +111,120 @@ def test_refused_screening_keeps_every_charged_answer(cluster):
     assert admin.get_lookup_usage()["bank-a/frank"] == 64 * len(answer_ids) > 0
 
 
+def write_list(directory, *accounts):
+    """Return the command's arguments for a list of `accounts`."""
+    (directory / "list.csv").write_text("\n".join(["account", *accounts]))
+    return "--output", directory / "hits.csv", directory / "list.csv"
+
+
+def read_rows(directory):
+    return list(csv.DictReader((directory / "hits.csv").read_text().splitlines()))
+
+
+def list_holders(directory):
+    return [row["silo"] for row in read_rows(directory) if row["status"] == "match"]
+
+
 def test_only_the_subjects_that_a_member_missed_are_repeated(cluster, tmp_path):
-    source, output = tmp_path / "list.csv", tmp_path / "hits.csv"
-    arguments = "gail", "--output", output, source
-    source.write_text("\n".join(["account", *ACCOUNTS[:64]]))
-    output.mkdir()  # The command fails after its first group, and keeps its progress.
+    output, arguments = tmp_path / "hits.csv", ("gail", *write_list(tmp_path, *ACCOUNTS[:100]))
+    output.mkdir()  # The command fails at its end, and keeps its progress.
     run_screening(cluster, *arguments)
     output.rmdir()
-    source.write_text("\n".join(["account", *ACCOUNTS[:100]]))
+    progress = tmp_path / "hits.csv.progress"
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        [first_group] = [
+            line
+            for line in progress.read_text().splitlines()[1:]
+            if len(client.fetch(line.split()[1], investigator="gail").query.subjects) == 64
+        ]
+    progress.write_text(first_group)
     with pause_nodes(cluster, "bank-c"):
         summary = run_screening(cluster, *arguments).stdout
     assert "36 subjects were not searched at some of: bank-c" in summary
+    assert "includes 1 saved answers" in summary
     wait_for_all_silos(cluster)
     assert run_screening(cluster, *arguments, "--repeat-missed").returncode == 0
-    rows = csv.DictReader(output.read_text().splitlines())
     expected = {(each, silo) for silo in HELD for each in HELD[silo] if each in ACCOUNTS[:100]}
-    assert {(row["subject"], row["silo"]) for row in rows} == expected
+    assert {(row["subject"], row["silo"]) for row in read_rows(tmp_path)} == expected
     assert get_usage(cluster, "gail", "bank-b") == len(HELD["bank-b"])
     assert sorted(tmp_path.glob("hits*")) == [output]
     assert "nothing to repeat" in run_screening(cluster, *arguments, "--repeat-missed").stderr
+
+
+def test_repeat_adds_the_hit_of_a_member_that_had_replied(cluster, tmp_path):
+    arguments = "hana", *write_list(tmp_path, "66120938401")
+    with pause_nodes(cluster, "bank-c"):
+        run_screening(cluster, *arguments)
+    wait_for_all_silos(cluster)
+    import_text(cluster, "bank-b", "Account 66120938401 received a wire.")
+    run_screening(cluster, *arguments, "--repeat-missed")
+    assert list_holders(tmp_path) == ["bank-b"]
+
+
+def test_run_after_a_failed_repeat_searches_anew(cluster, tmp_path):
+    arguments = "ivan", *write_list(tmp_path, "66120938402")
+    with pause_nodes(cluster, "bank-c"):
+        run_screening(cluster, *arguments)
+        with pause_nodes(cluster, "bank-b"):
+            assert run_screening(cluster, *arguments, "--repeat-missed").returncode == 3
+    wait_for_all_silos(cluster)
+    import_text(cluster, "bank-b", "Account 66120938402 received a wire.")
+    run_screening(cluster, *arguments)
+    assert list_holders(tmp_path) == ["bank-b"]
+
+
+@pytest.mark.parametrize("change", ["list", "options", "age"])
+def test_progress_answers_only_for_its_own_screening(cluster, tmp_path, change):
+    account = f"661209385{len(change):02}"
+    arguments = ["jana", *write_list(tmp_path, account)]
+    (tmp_path / "hits.csv").mkdir()
+    run_screening(cluster, *arguments)
+    (tmp_path / "hits.csv").rmdir()
+    import_text(cluster, "bank-b", f"Account {account} received a wire.")
+    if change == "list":
+        write_list(tmp_path, account, "66120938499")
+    elif change == "options":
+        arguments.append("--search-masked-values")
+    else:
+        os.utime(tmp_path / "hits.csv.progress", (time.time() - 5 * 86_400,) * 2)
+    run_screening(cluster, *arguments)
+    assert list_holders(tmp_path) == ["bank-b"]
+
+
+def test_limit_leaves_a_table_with_the_hits_and_the_unasked_subjects(cluster, tmp_path):
+    arguments = write_list(tmp_path)
+    rows = [f",512-34-{4000 + index}" for index in range(600)]
+    (tmp_path / "list.csv").write_text("\n".join(["account,ssn", ACCOUNTS[0], *rows]))
+    result = run_screening(cluster, "kira", *arguments)
+    assert (result.returncode, list_holders(tmp_path)) == (3, ["bank-b"])
+    assert [row["reasons"] for row in read_rows(tmp_path)[1:]] == ["not_asked"] * 153
+
+
+def test_excluded_member_receives_no_group_until_it_is_included(cluster):
+    subjects = [Subject(identifiers=[Part("account", account)]) for account in ACCOUNTS]
+    options = {"investigator": "lena", "answer_ids": {}}
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        client.screen(subjects, exclude_silos=iter(["bank-c"]), **options)
+        assert get_usage(cluster, "lena", "bank-c") is None
+        rows = client.screen(subjects, **options)
+    assert [row.status for row in rows] == ["match"] * sum(map(len, HELD.values()))
+
+
+async def test_groups_shrink_when_a_refusal_brings_a_lower_limit(cluster):
+    class StaleClient:
+        """It learns the policy, whose limit allows five subjects, from its first request."""
+
+        async def fetch_policy(self):
+            return replace(policy, minimum_daily_limit=40) if group_sizes else policy
+
+        async def ask(self, query, **options):
+            group_sizes.append(len(query.subjects))
+            if len(query.subjects) > 5:
+                raise RefusalError("release_limit_exceeded", "Too little remains")
+            return await client.ask(query, **options)
+
+    group_sizes, subjects = [], [Subject(identifiers=[account]) for account in ACCOUNTS[:10]]
+    async with AsyncClient.from_profile(cluster.get_profile_path("bank-a")) as client:
+        policy = await client.fetch_policy()
+        await Screening(StaleClient(), "mona").screen_subjects(create_subject_list(subjects))
+    assert group_sizes == [10, 5, 5]

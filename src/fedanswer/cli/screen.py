@@ -2,19 +2,24 @@
 
 import argparse
 import asyncio
+import os
 import sys
+import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
 from fedanswer.cli.request import create_asker_parser, create_client
-from fedanswer.common.config import PRIVATE_MODE, write_file
-from fedanswer.common.errors import UsageError
-from fedanswer.member.screening.results import EXCLUDED, MISSED, ScreeningRow, format_table
+from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
+from fedanswer.common.errors import RefusalError, UsageError
+from fedanswer.common.protocol.answer import Answer
+from fedanswer.member.answers.coverage import EXCLUDED, MISSED
+from fedanswer.member.screening.results import NOT_ASKED, ScreeningRow, format_table
 from fedanswer.member.screening.screening import Screening, list_rows
 from fedanswer.member.screening.subject_list import ListPreview, SubjectList, create_subject_list
 from fedanswer.member.spreadsheets import escape_for_terminal
 
 MAX_PRINTED_NOTICES = 20
+PROGRESS_LIFETIME_S = 4 * 24 * 3600  # After its last answer. It outlasts a long weekend.
 
 _ABSENCE_TEXTS = {
     MISSED: "To ask only for these subjects, repeat the command with --repeat-missed.",
@@ -25,9 +30,13 @@ _ABSENCE_TEXTS = {
 class _AnswerIds(dict[str, str]):
     """A mapping that appends each assignment to `path`. A line that a crash cut off is ignored."""
 
-    def __init__(self, path: Path) -> None:
-        path.touch(PRIVATE_MODE)
-        lines = path.read_text().splitlines()
+    def __init__(self, path: Path, can_expire: bool) -> None:
+        lines = path.read_text().splitlines() if path.exists() else []
+        # A key without a colon is of release 0.3.0 or earlier, and lasts through an upgrade.
+        has_expiry = can_expire and any(":" in line for line in lines)
+        if not lines or (has_expiry and time.time() - path.stat().st_mtime > PROGRESS_LIFETIME_S):
+            lines = []
+            write_file(path, b"", PRIVATE_MODE)
         super().__init__(line.split()[:2] for line in lines if line.endswith(" ."))
         self.path = path
 
@@ -35,6 +44,8 @@ class _AnswerIds(dict[str, str]):
         super().__setitem__(key, answer_id)
         with self.path.open("a") as file:
             file.write(f"\n{key} {answer_id} .")
+            file.flush()
+            os.fsync(file.fileno())
 
 
 def _print_diagnostic(text: str) -> None:
@@ -89,6 +100,8 @@ def _print_summary(rows: list[ScreeningRow]) -> None:
     for row in rows:
         if row.status == "not_searched":
             rows_by_reason[row.reasons[0]].append(row)
+    if unasked := rows_by_reason.pop(NOT_ASKED, None):
+        print(f"{len(unasked):,} subjects were not asked. To resume, repeat the command.")
     for reason, group in rows_by_reason.items():
         silos = ", ".join(sorted({silo for row in group for silo in row.not_searched}))
         text = _ABSENCE_TEXTS.get(reason, reason)
@@ -125,8 +138,15 @@ def _write_hits(options: argparse.Namespace, subject_list: SubjectList) -> None:
                 f"--repeat-missed has nothing to repeat: it needs {finished_path}, which a "
                 "screening writes only if a member was missed",
             )
-        finished_path.rename(progress_path)
+        progress_path = finished_path  # If the repeat stops, only another repeat resumes it.
     client = create_client(options)
+    answer_ids = _AnswerIds(progress_path, can_expire=not options.repeat_missed)
+    saved_ids, saved_times = set(answer_ids.values()), []
+
+    async def record_time(answer: Answer) -> None:
+        if answer.id in saved_ids:
+            saved_times.append(answer.audit.asked_at)
+
     screening = Screening(
         client,
         investigator=options.investigator,
@@ -135,18 +155,32 @@ def _write_hits(options: argparse.Namespace, subject_list: SubjectList) -> None:
         exclude_silos=options.exclude_silo,
         searches_masked_values=options.search_masked_values,
         repeats_missed=options.repeat_missed,
-        answer_ids=_AnswerIds(progress_path),
+        answer_ids=answer_ids,
         report_progress=_print_progress,
+        report_answer=record_time,
     )
     with asyncio.Runner() as runner:
         try:
             rows = runner.run(screening.screen_subjects(subject_list))
+        except RefusalError:
+            if rows := screening.list_partial_rows(subject_list):
+                _write_table(options.output, rows, saved_times)
+            raise
         finally:
             runner.run(client.close())
-    write_file(options.output, format_table(rows), PRIVATE_MODE)
+    _write_table(options.output, rows, saved_times)
     progress_path.replace(finished_path)
     if not any(MISSED in row.reasons for row in rows):
         finished_path.unlink()
+    sync_directory(finished_path.parent)
+
+
+def _write_table(path: Path, rows: list[ScreeningRow], saved_times: list[str]) -> None:
+    write_file(path, format_table(rows), PRIVATE_MODE)
+    if saved_times:
+        print(
+            f"The result includes {len(saved_times):,} saved answers, from {min(saved_times)} on."
+        )
     _print_summary(rows)
 
 

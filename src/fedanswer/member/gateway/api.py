@@ -29,6 +29,7 @@ from fedanswer.member.gateway.questions import Ask, Preview, Questions
 from fedanswer.member.gateway.responses import create_json_response
 from fedanswer.member.gateway.screenings import (
     MAX_UPLOAD_BYTES,
+    ResumeRequest,
     ScreeningPreview,
     ScreeningRequest,
     Screenings,
@@ -108,9 +109,19 @@ class Api:
                 "GET", "/api/v1/screenings", screenings.list_screenings, list[ScreeningStatus]
             ),
             Operation("GET", screening, screenings.get_screening, ScreeningStatus),
-            Operation("POST", f"{screening}/resume", screenings.resume_screening, ScreeningStatus),
             Operation(
-                "POST", f"{screening}/repeat-missed", screenings.repeat_missed, ScreeningStatus
+                "POST",
+                f"{screening}/resume",
+                screenings.resume_screening,
+                ScreeningStatus,
+                ResumeRequest,
+            ),
+            Operation(
+                "POST",
+                f"{screening}/repeat-missed",
+                screenings.repeat_missed,
+                ScreeningStatus,
+                ResumeRequest,
             ),
             Operation(
                 "GET",
@@ -174,7 +185,7 @@ async def _decode_request(request: web.Request, request_type: type[msgspec.Struc
         if request.method != "POST":
             return msgspec.convert(dict(request.query), request_type, strict=False)
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return msgspec.json.decode(await request.read(), type=request_type)
+            return msgspec.json.decode(await request.read() or b"{}", type=request_type)
     except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
         raise FedanswerError("invalid_request", f"Invalid request: {error}") from None
     except (TimeoutError, ConnectionError, web.RequestPayloadError):

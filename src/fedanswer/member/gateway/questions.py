@@ -1,6 +1,7 @@
 """Previews a question, and asks it at most once for each `request_id`."""
 
 import asyncio
+from collections.abc import Iterable
 from datetime import UTC, date, datetime, time, timedelta
 from typing import Annotated, Any
 from weakref import WeakValueDictionary
@@ -100,6 +101,17 @@ def _has_inferred_parties(query: Query) -> bool:
     return bool(query.subjects) and has_withheld_party
 
 
+def explain_limit(
+    error: RefusalError, client: AsyncClient, excluded: Iterable[str]
+) -> RefusalError:
+    """Return `error`, with the remedies if it is that of a daily limit."""
+    if error.code not in _LIMIT_CODES:
+        return error
+    remaining_count = len(client.policy.members) - len({*excluded, *error.silos})
+    resets_at = datetime.combine(datetime.now(UTC) + timedelta(days=1), time(), UTC)
+    return LimitError(error, resets_at, remaining_count >= client.policy.quorum)
+
+
 class Questions:
     def __init__(self, database: Database, history: History, client: AsyncClient) -> None:
         self._database = database
@@ -137,11 +149,6 @@ class Questions:
         try:
             answer = await self._client.ask(investigator=person.investigator, **fields)
         except RefusalError as error:
-            if error.code not in _LIMIT_CODES:
-                raise
-            policy = self._client.policy
-            remaining_count = len(policy.members) - len(ask.exclude_silos.union(error.silos))
-            resets_at = datetime.combine(datetime.now(UTC) + timedelta(days=1), time(), UTC)
-            raise LimitError(error, resets_at, remaining_count >= policy.quorum) from None
+            raise explain_limit(error, self._client, ask.exclude_silos) from None
         await self._history.add_answer(answer, request_digest)
         return answer

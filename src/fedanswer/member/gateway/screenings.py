@@ -17,19 +17,21 @@ import msgspec
 from aiohttp import web
 
 from fedanswer.common.crypto.symmetric import decrypt_record, derive_key, encrypt_record
-from fedanswer.common.errors import FedanswerError
+from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.importers import DateOrder
 from fedanswer.importers.lists import ListFile
+from fedanswer.member.answers.coverage import MISSED
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History
+from fedanswer.member.gateway.questions import explain_limit
 from fedanswer.member.gateway.responses import Error, FieldError, attribute_errors, describe_error
 from fedanswer.member.gateway.sessions import Person
 from fedanswer.member.query import check_purpose
-from fedanswer.member.screening.results import MISSED, ScreeningRow, format_table
+from fedanswer.member.screening.results import ScreeningRow, format_table
 from fedanswer.member.screening.screening import Screening, list_rows
 from fedanswer.member.screening.subject_list import (
     MAX_ROWS,
@@ -67,6 +69,12 @@ class ScreeningRequest(ScreeningOptions, frozen=True, kw_only=True, forbid_unkno
     screening_id: str | None = None
 
 
+class ResumeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`exclude_silos` are left out of this run, besides those of the screening's options."""
+
+    exclude_silos: list[str] = []
+
+
 class ScreeningPreview(ListPreview, frozen=True):
     """`first_rows` are the first of the cells and rows that are not searched as written."""
 
@@ -76,9 +84,10 @@ class ScreeningPreview(ListPreview, frozen=True):
 class ScreeningStatus(msgspec.Struct):
     """`error` is why a screening is "stopped". One that "needs_list" is no longer in memory.
 
-    Unless it `has_saved_options`, it resumes with those of the request. `row_counts` counts the
-    result's rows by status, and `first_rows` has its first hits and then its other rows.
-    `missed_count` subjects lack a reply from one of `missed_silos`.
+    Unless it `has_saved_options`, it resumes with those of the request. If it `has_result`, which a
+    stopped one may, `row_counts` counts the rows by status, and `first_rows` starts with hits.
+    `missed_count` subjects lack a reply from one of `missed_silos`. Its last run left out
+    `excluded_silos`.
     """
 
     id: str
@@ -91,10 +100,12 @@ class ScreeningStatus(msgspec.Struct):
     finished_count: int = 0
     total_count: int = 0
     error: Error | None = None
+    has_result: bool = False
     row_counts: dict[str, int] = {}
     unsearched_silos: list[str] = []
     missed_silos: list[str] = []
     missed_count: int = 0
+    excluded_silos: list[str] = []
     first_rows: list[ScreeningRow] = []
 
 
@@ -118,6 +129,7 @@ class _Job:
     status: ScreeningStatus
     screening: Screening
     subject_list: SubjectList
+    excluded_silos: list[str]  # Of the options.
     task: asyncio.Task[None] | None = None
     table: bytes = b""
 
@@ -179,10 +191,11 @@ class Screenings:
                 exclude_silos=options.exclude_silos,
                 searches_masked_values=options.searches_masked_values,
                 answer_ids=_AnswerIds(self._database, status.id, rows),
+                progress_id=status.id,
                 report_progress=report_progress,
                 report_answer=self._add_to_history,
             )
-            return self._start_job(_Job(status, screening, subject_list))
+            return self._start_job(_Job(status, screening, subject_list, options.exclude_silos))
 
     async def list_screenings(self, person: Person) -> list[ScreeningStatus]:
         """List the person's latest screenings, newest first."""
@@ -210,25 +223,32 @@ class Screenings:
                 return status
         raise FedanswerError("not_found", "You have no screening with this ID.")
 
-    async def resume_screening(self, person: Person, screening_id: str) -> ScreeningStatus:
+    async def resume_screening(
+        self, person: Person, request: ResumeRequest, screening_id: str
+    ) -> ScreeningStatus:
         """Resume a stopped screening. Its saved answers are not charged again."""
         job = await self._get_job(person, screening_id, expected_state="stopped")
-        self._refuse_second_job(person)
-        return self._start_job(job)
+        return self._restart_job(person, job, request)
 
-    async def repeat_missed(self, person: Person, screening_id: str) -> ScreeningStatus:
+    async def repeat_missed(
+        self, person: Person, request: ResumeRequest, screening_id: str
+    ) -> ScreeningStatus:
         """Ask again for the subjects of a finished screening that a member missed."""
         job = await self._get_job(person, screening_id, expected_state="finished")
         if not job.status.missed_count:
             return job.status
-        self._refuse_second_job(person)
         job.screening.repeats_missed = True
-        return self._start_job(job)
+        return self._restart_job(person, job, request)
 
     async def download_result(self, person: Person, screening_id: str) -> web.Response:
-        """Return the table of a finished screening."""
-        job = await self._get_job(person, screening_id, expected_state="finished")
-        return web.Response(body=job.table, content_type="text/csv", charset="utf-8")
+        """Return the table of a screening, as of when it last finished or stopped."""
+        status = await self.get_screening(person, screening_id)
+        if not status.has_result:
+            raise FedanswerError(
+                "conflict", f"The screening has no result; its state is {status.state}."
+            )
+        table = self._jobs[screening_id].table
+        return web.Response(body=table, content_type="text/csv", charset="utf-8")
 
     async def delete_screening(self, person: Person, screening_id: str) -> None:
         """Stop a screening, and discard its list, progress and result."""
@@ -295,10 +315,16 @@ class Screenings:
             if job.screening.investigator == person.investigator and job.status.state == "running":
                 raise FedanswerError("conflict", "Wait for your running screening, or remove it.")
 
+    def _restart_job(self, person: Person, job: _Job, request: ResumeRequest) -> ScreeningStatus:
+        self._refuse_second_job(person)
+        job.screening.exclude_silos = sorted({*job.excluded_silos, *request.exclude_silos})
+        return self._start_job(job)
+
     def _start_job(self, job: _Job) -> ScreeningStatus:
         if (previous := self._jobs.get(job.status.id)) and previous.task:
             previous.task.cancel()  # It only waits for MEMORY_LIFETIME_S.
         job.status.state, job.status.error = "running", None
+        job.status.excluded_silos = list(job.screening.exclude_silos)
         job.task = asyncio.create_task(self._run_job(job))
         self._jobs[job.status.id] = job
         return job.status
@@ -311,21 +337,25 @@ class Screenings:
             await asyncio.wait([job.task])
 
     async def _run_job(self, job: _Job) -> None:
-        status = job.status
+        screening, status, error = job.screening, job.status, None
         try:
-            rows = await job.screening.screen_subjects(job.subject_list)
+            rows = await screening.screen_subjects(job.subject_list)
+        except Exception as exception:
+            if isinstance(exception, RefusalError):
+                exception = explain_limit(exception, self._client, screening.exclude_silos)
+            error = describe_error(exception)
+            rows = await asyncio.to_thread(screening.list_partial_rows, job.subject_list)
+        if rows or not error:
             # Excel reads a file without a byte-order mark in the system's code page.
             job.table = await asyncio.to_thread(format_table, rows, "utf-8-sig")
-        except Exception as error:
-            status.state, status.error = "stopped", describe_error(error)
-        else:
-            missed = [row.not_searched for row in rows if MISSED in row.reasons]
-            status.state, status.first_rows = "finished", _select_first_rows(rows)
+            missed = [each.list_absent_silos(MISSED) for each in screening.results.values()]
+            status.has_result, status.first_rows = True, _select_first_rows(rows)
             status.row_counts = dict(Counter(row.status for row in rows))
             status.unsearched_silos = sorted(set[str]().union(*(row.not_searched for row in rows)))
-            status.missed_count = len(missed)
+            status.missed_count = sum(map(bool, missed))
             status.missed_silos = sorted(set[str]().union(*missed))
-            if not missed:
-                job.subject_list = SubjectList()
+        status.state, status.error = "stopped" if error else "finished", error
+        if not (error or status.missed_count):
+            job.subject_list, screening.results = SubjectList(), {}
         await asyncio.sleep(MEMORY_LIFETIME_S)
         del self._jobs[status.id]

@@ -10,13 +10,12 @@ import msgspec
 
 from fedanswer.common.protocol.answer import Answer, Match, SubjectMatch
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.query import NotSearched, Subject
-from fedanswer.member.answers.findings import OUTDATED_RECORDS
+from fedanswer.common.protocol.query import Subject
+from fedanswer.member.answers.coverage import EXCLUDED, MISSED, Gap, list_gaps
 from fedanswer.member.spreadsheets import create_csv_writer
 
-# The `reasons` of a "not_searched" row, besides the sentences of `Answer.not_searched`.
-MISSED = "missed"
-EXCLUDED = "excluded"
+# The reason of a "not_searched" row whose subject has no answer, because the screening stopped.
+NOT_ASKED = "not_asked"
 
 
 class Notice(NamedTuple):
@@ -46,20 +45,39 @@ class ScreeningRow(msgspec.Struct, frozen=True, kw_only=True):
 
 @dataclass(slots=True)
 class SubjectResult:
-    """What is known of one distinct subject. Each member's first reply counts."""
+    """What all answers say of one distinct subject. A later one adds hits and closes gaps."""
 
     subject: Subject
     answer_id: str = ""
-    missed_silos: Sequence[str] = ()
-    excluded_silos: Sequence[str] = ()
     hits: dict[str, ScreeningRow] = field(default_factory=dict)
-    omissions: list[tuple[str, Sequence[str]]] = field(default_factory=list)  # Reasons and silos.
+    gaps: Sequence[Gap] = (Gap(NOT_ASKED, ()),)
 
-    def lacks_silo(self, silo: str) -> bool:
-        return not self.answer_id or silo in self.missed_silos or silo in self.excluded_silos
+    def list_absent_silos(self, reason: str) -> Sequence[str]:
+        return next((gap.silos for gap in self.gaps if gap.reason == reason), ())
+
+    def add_hit(self, hit: ScreeningRow) -> None:
+        # In answers of record format 2, only a later one may have the reference.
+        hits = self.hits.get(hit.silo, hit), hit
+        self.hits[hit.silo] = max(
+            hits, key=lambda row: (row.status == "match", bool(row.reference))
+        )
+
+    def add_gaps(self, gaps: list[Gap], answer: Answer) -> None:
+        """Keep a member's earlier gaps if it is absent now, and none if it has searched whole."""
+        if self.answer_id:
+            absent = {*self.list_absent_silos(MISSED), *self.list_absent_silos(EXCLUDED)}
+            incomplete = {silo for gap in self.gaps for silo in gap.silos}
+            updated = absent & answer.audit.outcomes.keys() | incomplete & {*answer.contributed}
+            silos_by_reason = defaultdict[str, list[str]](list)
+            for is_new, group in ((False, self.gaps), (True, gaps)):
+                for reason, silos in group:
+                    silos_by_reason[reason] += [s for s in silos if (s in updated) == is_new]
+            gaps = [
+                Gap(reason, sorted(silos)) for reason, silos in silos_by_reason.items() if silos
+            ]
+        self.gaps, self.answer_id = gaps, answer.id
 
     def list_rows(self) -> list[ScreeningRow]:
-        absences = (MISSED, self.missed_silos), (EXCLUDED, self.excluded_silos), *self.omissions
         return [self.hits[silo] for silo in sorted(self.hits)] + [
             ScreeningRow(
                 subject=self.subject.label,
@@ -68,8 +86,7 @@ class SubjectResult:
                 not_searched=silos,
                 answer_id=self.answer_id,
             )
-            for reason, silos in absences
-            if silos
+            for reason, silos in self.gaps
         ]
 
 
@@ -80,23 +97,10 @@ def record_answer(results: dict[bytes, SubjectResult], answer: Answer) -> None:
     for match in answer.matches:
         for held in match.subjects or ():
             if result := group[held.subject]:
-                # In answers of record format 2, only a later one may have the reference.
-                earlier = result.hits.get(match.silo)
-                if result.lacks_silo(match.silo) or (earlier and not earlier.reference):
-                    result.hits[match.silo] = _create_hit(answer, match, held)
-    omissions: defaultdict[str, list[NotSearched]] = defaultdict(list)
-    for item in answer.not_searched or ():
-        omissions[item.text].append(item)
-    for result in filter(None, group):
-        for item in omissions[result.subject.label] + omissions[OUTDATED_RECORDS]:
-            silos = item.silos or answer.contributed
-            silos = list(filter(result.lacks_silo, silos)) if result.answer_id else silos
-            result.omissions.append((item.reason, silos))
-        result.missed_silos, result.excluded_silos = (
-            list(filter(result.lacks_silo, answer.missed_deadline)),
-            list(filter(result.lacks_silo, answer.excluded)),
-        )
-        result.answer_id = answer.id
+                result.add_hit(_create_hit(answer, match, held))
+    for result, gaps in zip(group, list_gaps(answer), strict=True):
+        if result:
+            result.add_gaps(gaps, answer)
 
 
 def _create_hit(answer: Answer, match: Match, held: SubjectMatch) -> ScreeningRow:

@@ -2,19 +2,23 @@
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable, Iterable, Iterator, MutableMapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, MutableMapping
 from dataclasses import dataclass, field
 from functools import partial
+from hashlib import sha256
 from typing import Protocol
 
 from msgspec.structs import replace
 
+from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.query import MAX_SUBJECTS, QUALIFIER_KINDS, Query, Subject
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.member.answers.coverage import EXCLUDED, MISSED
+from fedanswer.member.client.arguments import validate_argument
 from fedanswer.member.query import check_purpose
 from fedanswer.member.screening.pacing import Pacer
 from fedanswer.member.screening.results import Notice, ScreeningRow, SubjectResult, record_answer
@@ -50,62 +54,106 @@ class ScreeningClient(Protocol):
 class Screening:
     """One run over a list. The options are those of `ask`, and every limit applies as usual.
 
-    `answer_ids` receives the ID of each answer. To resume, pass it again with the same list: saved
-    answers are fetched and not charged again. With `repeats_missed`, the subjects that a member
-    missed in those answers are asked again. `report_progress` receives the numbers of finished
-    subjects and of all subjects, and `report_answer` each answer.
+    `answer_ids` receives the ID of each answer. To resume, pass it again with the same list and
+    options: saved answers are fetched and not charged again. Those of another `progress_id`, which
+    is by default a digest of both, are not used. With `repeats_missed`, the subjects that a member
+    missed are asked again. `report_progress` receives the numbers of finished subjects and of all
+    subjects, and `report_answer` each answer.
     """
 
     client: ScreeningClient
     investigator: str | None = None
     purpose: str = DEFAULT_PURPOSE
     case_reference: str = ""
-    exclude_silos: Sequence[str] = ()
+    exclude_silos: Iterable[str] = ()
     searches_masked_values: bool = False
     repeats_missed: bool = False
     answer_ids: MutableMapping[str, str] = field(default_factory=dict)
+    progress_id: str = ""
     report_progress: Callable[[int, int], object] = lambda finished_count, total_count: None
     report_answer: Callable[[Answer], Awaitable[object]] | None = None
+    # Set once the saved answers are read, and kept after a refusal.
+    results: dict[bytes, SubjectResult] = field(default_factory=dict, init=False, repr=False)
+
+    def __post_init__(self) -> None:
+        silos = self.exclude_silos  # Each query needs all of them, and an iterator is read once.
+        self.exclude_silos = validate_argument(
+            "exclude_silos", silos if isinstance(silos, str | None) else [*silos], list[str]
+        )
 
     async def screen_subjects(self, subject_list: SubjectList) -> list[ScreeningRow]:
         """Return the result's rows in the list's order, or raise the first lasting refusal."""
         results = await asyncio.to_thread(self._create_results, subject_list)
-        pacer, finished_count = Pacer(), 0
-        saved: dict[str, Answer] = {}
+        key_prefix = f"{self.progress_id or self._compute_digest(results)}:"
+        await self._read_saved_answers(results, key_prefix)
+        self.results = results
+        pending = {key: result for key, result in results.items() if self._is_pending(result)}
+        self.report_progress(len(results) - len(pending), len(results))
 
-        async def add_answer(answer: Answer) -> None:
-            record_answer(results, answer)
-            if self.report_answer:
-                await self.report_answer(answer)
+        async def ask_group(pacer: Pacer, subjects: list[Subject]) -> None:
+            answer = await pacer.retry_request(self._create_call(subjects))
+            self.answer_ids[key_prefix + answer.id] = answer.id
+            await self._add_answer(results, answer)
+            for subject in subjects:
+                del pending[encode_message(subject)]
+            self.report_progress(len(results) - len(pending), len(results))
+
+        while pending:
+            pacer = Pacer()
+            policy = await pacer.retry_request(self.client.fetch_policy)
+            groups = group_subjects([result.subject for result in pending.values()], policy)
+            try:
+                await pacer.run_tasks(
+                    partial(ask_group, pacer), groups, QUERY_INTERVAL_S, _has_lookup
+                )
+            except RefusalError as error:
+                # The client may learn only from a refusal that the groups must be smaller.
+                if (
+                    error.code != "release_limit_exceeded"
+                    or policy == await self.client.fetch_policy()
+                ):
+                    raise
+        return await asyncio.to_thread(list_rows, subject_list, results)
+
+    def list_partial_rows(self, subject_list: SubjectList) -> list[ScreeningRow]:
+        """Return the rows so far of a screening that stopped, or none if it has no answer."""
+        has_answer = any(result.answer_id for result in self.results.values())
+        return list_rows(subject_list, self.results) if has_answer else []
+
+    def _compute_digest(self, results: dict[bytes, SubjectResult]) -> str:
+        """A change of `exclude_silos` keeps the progress, since it is the remedy for a limit."""
+        options = self.investigator, self.purpose, self.case_reference, self.searches_masked_values
+        return sha256(repr((options, sorted(results))).encode()).hexdigest()[:32]
+
+    def _is_pending(self, result: SubjectResult) -> bool:
+        reasons = [EXCLUDED, MISSED] if self.repeats_missed else [EXCLUDED]
+        silos = {silo for reason in reasons for silo in result.list_absent_silos(reason)}
+        return not result.answer_id or not silos.issubset(self.exclude_silos)
+
+    async def _read_saved_answers(
+        self, results: dict[bytes, SubjectResult], key_prefix: str
+    ) -> None:
+        pacer = Pacer()
+        saved: dict[str, Answer] = {}
 
         async def fetch_answer(answer_id: str) -> None:
             fetch = partial(self.client.fetch, answer_id, investigator=self.investigator)
             saved[answer_id] = await pacer.retry_request(fetch)
 
-        async def ask_group(subjects: list[Subject]) -> None:
-            nonlocal finished_count
-            answer = await pacer.retry_request(self._create_call(subjects))
-            self.answer_ids[answer.id] = answer.id
-            await add_answer(answer)
-            finished_count += len(subjects)
-            self.report_progress(finished_count, len(results))
+        own_ids = [each for key, each in self.answer_ids.items() if key.startswith(key_prefix)]
+        # Releases up to 0.3.0 did not record the list, so only their subjects can rule them out.
+        unbound_ids = [each for key, each in self.answer_ids.items() if ":" not in key]
+        await pacer.run_tasks(fetch_answer, dict.fromkeys(unbound_ids + own_ids), interval_s=0)
+        queries = filter(None, (saved[answer_id].query or None for answer_id in unbound_ids))
+        keys = {encode_message(subject) for query in queries for subject in query.subjects}
+        is_same_list = self.progress_id or keys.issubset(results)
+        for answer_id in dict.fromkeys((unbound_ids if is_same_list else []) + own_ids):
+            await self._add_answer(results, saved.pop(answer_id))
 
-        saved_ids = list(dict.fromkeys(self.answer_ids.values()))
-        await pacer.run_tasks(fetch_answer, saved_ids, interval_s=0)
-        for answer_id in saved_ids:  # In their order, because a member's first reply counts.
-            await add_answer(saved.pop(answer_id))
-        pending = [
-            result.subject
-            for result in results.values()
-            if not result.answer_id or (self.repeats_missed and result.missed_silos)
-        ]
-        finished_count = len(results) - len(pending)
-        self.report_progress(finished_count, len(results))
-        if pending:
-            policy = await pacer.retry_request(self.client.fetch_policy)
-            groups = group_subjects(pending, policy)
-            await pacer.run_tasks(ask_group, groups, QUERY_INTERVAL_S, is_serial=_has_lookup)
-        return await asyncio.to_thread(list_rows, subject_list, results)
+    async def _add_answer(self, results: dict[bytes, SubjectResult], answer: Answer) -> None:
+        record_answer(results, answer)
+        if self.report_answer:
+            await self.report_answer(answer)
 
     def _create_results(self, subject_list: SubjectList) -> dict[bytes, SubjectResult]:
         subjects = subject_list.index_subjects()
