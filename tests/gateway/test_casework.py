@@ -352,3 +352,60 @@ def test_screening_resumes_after_a_restart_with_its_options_and_no_second_charge
     assert get_usage(cluster)["bank-a/screener"] == 2
     files = read_files(tmp_path)
     assert not [text for text in (ACCOUNT, "wombat", "numbat") if text.encode() in files]
+
+
+def test_watch_asks_without_the_dates_and_exclusions_of_its_answer(start_gateway, cluster):
+    account = "6613077351"
+    with start_gateway("unfiltered") as [client]:
+        watch_id = ask_question(client, account, since="2026-01-01", exclude_silos=["bank-c"])
+        body = {"answer_id": watch_id, "until": TOMORROW}
+        client.post("watches", json=body | {"exclude_silos": ["bank-c"]}).raise_for_status()
+        assert client.post("watches", json=body).json()["excluded_silos"] == ["bank-c"]
+        texts = import_notes(cluster, "bank-b", account, [2001])
+        other_texts = import_notes(cluster, "bank-c", account, [2002])
+        assert check_watch(client, watch_id) == texts
+        assert "bank-a/unfiltered" not in get_usage(cluster, "bank-c")
+        client.post("watches", json=body | {"exclude_silos": []}).raise_for_status()
+        assert check_watch(client, watch_id) == other_texts
+
+
+def test_watch_reports_a_shown_record_that_gains_a_subject(start_gateway, cluster):
+    [text] = import_notes(cluster, "bank-b", "6613077462", [2020])
+    with start_gateway("amended") as [client], open_silo(cluster) as admin:
+        watch_id = start_watch(client, "account 6613077462 or phone (646) 555-0142")
+        admin.import_documents([{"id": "6613077462-2020", "text": f"{text} It is closed."}])
+        assert check_watch(client, watch_id) == []
+        admin.import_documents([{"id": "6613077462-2020", "text": f"{text} Call 646-555-0142."}])
+        [update] = client.post(f"watches/{watch_id}/check").json()["updates"]
+    assert [change["subjects"] for change in update["changes"]] == [[1]]
+
+
+@pytest.mark.parametrize(
+    ("questions", "expected_count"),
+    [
+        (["SSN 512-44-7781", "account 512447781"], 2),
+        (["Summit Harbor Logistics LLC", "Harbor Summit Logistics LLC"], 2),
+        (["Lena Marchetti", "MARCHETTI, Lena"], 1),
+    ],
+)
+def test_case_overview_joins_only_spellings(
+    client, issuer, investigator, questions, expected_count
+):
+    client.base_url, client.headers = (
+        f"{client.base_url}/api/v1",
+        create_bearer_header(issuer, investigator),
+    )
+    answer_ids = [ask_question(client, each, case_reference="FR-7") for each in questions]
+    overview = client.get(f"answers/{answer_ids[0]}/case/overview").json()
+    assert len({ids[0] for ids in overview["subject_ids"].values()}) == expected_count
+
+
+def test_history_finds_a_whole_tax_id_and_a_phone_with_its_country_code(start_gateway):
+    with start_gateway("finder") as [client]:
+        subject = {"identifiers": [{"kind": "tax_id", "value": "512-44-7782"}]}
+        tax_id, phone = (
+            ask_question(client, {"subjects": [subject]}),
+            ask_question(client, "(212) 555-0177"),
+        )
+        assert search_history(client, text="512447782") == [tax_id]
+        assert search_history(client, text="+12125550177") == [phone]

@@ -1,52 +1,21 @@
 """Watches against simulated members with skewed clocks, outages and retractions."""
 
 from contextlib import closing
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime, timedelta
 from itertools import count
 from random import Random
 
 import pytest
-from msgspec.structs import replace
 
 from fedanswer import Query, Subject
-from fedanswer.common.protocol.answer import Answer, Audit, Citation, Match, SubjectMatch
 from fedanswer.member.gateway import watches as watches_module
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History
 from fedanswer.member.gateway.sessions import create_person
 from fedanswer.member.gateway.watches import ReadMarker, Watches, WatchRequest
+from tests.gateway.watch_simulation import CLOCK_OFFSETS_S, Record, SimulatedClient
 
 PERSON = create_person("alice")
-CLOCK_OFFSETS_S = {"exact": 0, "slow": -55, "fast": 55}
-AUDIT = Audit("exact", "alice", "purpose", "", "", None, None, "", 1, "", 1, "all_replied", {})
-
-
-class SimulatedClient:
-    """`records` maps each member's references to their arrival times and their own dates."""
-
-    def __init__(self):
-        self.time_s, self.answers, self.missed_silos = 1_800_000_000.0, {}, []
-        self.records = {silo: {} for silo in CLOCK_OFFSETS_S}
-
-    async def fetch(self, answer_id, **options):
-        return self.answers[answer_id]
-
-    async def ask(self, query, **options):
-        asked_at = datetime.fromtimestamp(int(self.time_s), UTC).isoformat()
-        audit = replace(AUDIT, asked_at=asked_at, outcomes=dict.fromkeys(self.records, ""))
-        silos = [silo for silo in self.records if silo not in self.missed_silos]
-        matches, citations = [], []
-        for silo in silos:
-            records, since_s = self.records[silo].items(), query.imported_since or 0
-            found = sorted((day, key) for key, (arrival_s, day) in records if arrival_s >= since_s)
-            for _, reference in found[-3:]:
-                citations.append(Citation(len(citations) + 1, silo, reference, subjects=[0]))
-            if numbers := [each.number for each in citations if each.silo == silo]:
-                held = SubjectMatch(0, "", False, [], [], [], None, min(len(found), 10), numbers)
-                matches.append(Match(silo, numbers, "", [], False, held.record_count, [held]))
-        answer_id, coverage = str(len(self.answers)), (silos, self.missed_silos, [])
-        answer = Answer(answer_id, "", "", matches, citations, *coverage, audit, query, page=1)
-        return self.answers.setdefault(answer_id, answer)
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -54,10 +23,15 @@ async def test_each_arrival_is_reported_once_or_announced(tmp_path, monkeypatch,
     async def wait_for_next_second():
         client.time_s = int(client.time_s) + 1
 
+    def draw_day():
+        return date.min + timedelta(int(random.random() * 3_000_000))
+
     def import_records(silo, record_count):
         references = {f"record-{next(serials)}" for _ in range(record_count)}
         arrival_s = int(client.time_s + CLOCK_OFFSETS_S[silo])
-        client.records[silo] |= {each: (arrival_s, random.random()) for each in sorted(references)}
+        client.records[silo] |= {
+            each: Record(arrival_s, draw_day(), {0}) for each in sorted(references)
+        }
         return references
 
     monkeypatch.setattr(watches_module, "_wait_for_next_second", wait_for_next_second)

@@ -7,6 +7,8 @@ import msgspec
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NAME_KINDS, Part, Subject
 from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.screening.names import is_company
+from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
 from fedanswer.member.text.values import find_values
 from fedanswer.member.text.words import split_words
 
@@ -37,9 +39,15 @@ def _normalize_subject(subject: Subject) -> object:
 def _normalize_part(part: Part) -> tuple[str, ...]:
     text = normalize_text(part.value)
     if part.kind in NAME_KINDS:
-        return "name", *sorted(split_words(text))
+        # Only a comma changes the order of words: two companies may differ in nothing else.
+        surname, _, given_names = text.partition(",")
+        is_inverted = part.kind != "organization" and not is_company(text)
+        return "name", *split_words(f"{given_names} {surname}" if is_inverted else text)
     values = find_values(text) if part.kind in _WHOLE_KINDS else []
     if [(value.start, value.end) for value in values] != [(0, len(text))]:
         return part.kind, *split_words(text)
     # A search ignores leading zeros and North America's country code.
-    return "identifier", re.sub(r"^(?:\+1(?=\d{10}$)|0+(?=\d+$))", "", values[0].readings[0])
+    # Only a lookup reaches masked values, so it finds other records than an account's digits do.
+    is_lookup = classify_lookup(part) == REQUIRED_LOOKUP
+    kind = part.kind if is_lookup else "unmasked"
+    return kind, re.sub(r"^(?:\+1(?=\d{10}$)|0+(?=\d+$))", "", values[0].readings[0])

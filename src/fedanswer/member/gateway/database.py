@@ -79,6 +79,10 @@ _MIGRATIONS = (
     );
     CREATE INDEX person_ids_by_investigator ON person_ids (investigator);
     INSERT INTO person_ids SELECT * FROM directory_ids;
+    -- NULL stands for the members that the watched answer excluded.
+    ALTER TABLE watches ADD COLUMN excluded_silos TEXT;
+    -- Whether the answer has an omission that no later check makes up for.
+    ALTER TABLE watch_updates ADD COLUMN has_lasting_gap INTEGER DEFAULT 0;
     """,
 )
 

@@ -4,6 +4,7 @@ No answer is cached: each is fetched as its actual reader, so the enclave checks
 """
 
 import asyncio
+import re
 import sqlite3
 from collections import defaultdict
 from collections.abc import Awaitable, Sequence
@@ -24,6 +25,8 @@ T = TypeVar("T")
 MAX_SEQUENCE = 2**53 - 1
 MAX_SCANNED_ANSWERS = 400
 FETCH_BATCH_SIZE = 20
+
+_COUNTRY_CODE = re.compile(r"^1(?=\d{10}$)")  # Of North America, which a record may omit.
 
 SequenceNumber = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 
@@ -61,6 +64,7 @@ class History:
         self._client = client
         self._index_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._indexed_owners: set[str] = set()
+        self._unsaved_requests: dict[str, str] = {}  # Answer IDs that the disk did not take.
 
     async def add_answer(self, answer: Answer, request_digest: str | None = None) -> None:
         """A failure is only logged, because `answer` is already saved and charged."""
@@ -75,12 +79,15 @@ class History:
             )
         except sqlite3.Error as error:
             log_error("history_write_failed", error)
+            if request_digest:
+                self._unsaved_requests[request_digest] = answer.id
 
     async def find_answer(self, person: Person, request_digest: str) -> Answer | None:
         answer_ids = await self._database.select_column(
             "SELECT answer_id FROM history WHERE request_digest = ?", request_digest
         )
-        return await self.fetch_answer(person, answer_ids[0]) if answer_ids else None
+        answer_id = next(iter(answer_ids), self._unsaved_requests.get(request_digest))
+        return await self.fetch_answer(person, answer_id) if answer_id else None
 
     async def list_history(self, person: Person, query: HistoryQuery) -> list[HistoryEntry]:
         """List the IDs of the answers that the person got through this gateway, newest first."""
@@ -104,7 +111,7 @@ class History:
             search.before,
             MAX_SCANNED_ANSWERS + 1,
         )
-        words = list(map(_normalize_text, search.text.split()))
+        words = [_COUNTRY_CODE.sub("", _normalize_text(word)) for word in search.text.split()]
         matches: list[Answer] = []
         for end in range(FETCH_BATCH_SIZE, MAX_SCANNED_ANSWERS + 1, FETCH_BATCH_SIZE):
             answer_ids = [answer_id for _, answer_id in rows[end - FETCH_BATCH_SIZE : end]]
@@ -235,7 +242,10 @@ def _has_words(answer: Answer, words: list[str]) -> bool:
     if not words:
         return True
     texts = [answer.question, answer.audit.case_reference, answer.audit.purpose]
-    texts += [subject.label for subject in answer.query.subjects] if answer.query else []
+    subjects = answer.query.subjects if answer.query else ()
+    texts += [
+        text for each in subjects for text in (each.label, *(p.value for p in each.list_parts()))
+    ]
     texts += [match.silo for match in answer.matches]
     texts += [text for each in answer.citations for text in (each.reference, each.excerpt) if text]
     content = " ".join(map(_normalize_text, texts))

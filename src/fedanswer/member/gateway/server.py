@@ -31,7 +31,7 @@ from fedanswer.member.gateway.sign_in import SignIn, create_sign_in
 # An access token that lists many groups exceeds aiohttp's default of 8 KiB.
 MAX_HEADER_BYTES = 2**15
 SHUTDOWN_TIMEOUT_S = 10
-IDLE_TIMEOUT_S = 75  # Proxies commonly reuse a connection for 60 s.
+IDLE_TIMEOUT_S = 30  # Until the headers of a connection's next request are complete.
 
 _CONSOLE_DIRECTORY = Path(__file__).with_name("console")
 _CONTENT_TYPES = {

@@ -11,10 +11,17 @@ from datetime import datetime
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
-from fedanswer.common.protocol.answer import Answer, Match
-from fedanswer.common.protocol.grades import MAX_RECORD_COUNT
+from fedanswer.common.protocol.answer import Answer, Citation, Match
+from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission
+from fedanswer.common.protocol.query import NotSearched
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
+from fedanswer.member.answers.coverage import list_gaps
+from fedanswer.member.answers.findings import _OMISSION_TEXTS
+
+MASKED_VALUES_REASON = _OMISSION_TEXTS[Omission.MASKED_VALUES]
+LASTING_REASONS = _OMISSION_TEXTS[Omission.WORK_LIMIT], _OMISSION_TEXTS[Omission.DISCLOSURE_MODE]
 
 
 class Change(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -55,6 +62,25 @@ def create_cursor(check: Answer) -> Cursor:
     return Cursor(asked_at_s, asked_at_s - math.ceil(MAX_CLOCK_SKEW_S))
 
 
+def list_deferred_silos(answer: Answer) -> set[str]:
+    """Return the members whose cursors must stay, because the day's lookups did not suffice.
+
+    Other omissions depend on what a member holds, and every member receives the cursors.
+    """
+    if not answer.query or answer.query.searches_masked_values is False:
+        return set()
+    gaps = [gap for gaps in list_gaps(answer) for gap in gaps]
+    return {silo for gap in gaps if gap.reason == MASKED_VALUES_REASON for silo in gap.silos}
+
+
+def list_lasting_gaps(answer: Answer, scope: Scope | None) -> list[NotSearched]:
+    """Return the omissions of `answer` that hide its arrivals from every later check too."""
+    items = [item for item in answer.not_searched or () if item.reason in LASTING_REASONS]
+    silos = scope.silos if scope and not scope.has_overlap else []
+    items = [replace(item, silos=[each for each in item.silos if each in silos]) for item in items]
+    return [item for item in items if item.silos]
+
+
 def create_first_cursors(*answers: Answer) -> dict[str, Cursor]:
     """Return the cursors after `answers`, which did not filter by arrival.
 
@@ -64,7 +90,7 @@ def create_first_cursors(*answers: Answer) -> dict[str, Cursor]:
     return {
         silo: Cursor(get_asked_at_s(answer) + 1, 0)
         for answer in answers
-        for silo in answer.contributed
+        for silo in set(answer.contributed) - list_deferred_silos(answer)
     }
 
 
@@ -79,8 +105,23 @@ class _Report(NamedTuple):
 
 @dataclass
 class _Member:
-    references: set[str] = field(default_factory=set)
+    """`findings` has the reference, subject and `is_partial` of each record that was shown."""
+
+    findings: set[tuple[str, int, bool]] = field(default_factory=set)
     reports: list[_Report] = field(default_factory=list)
+
+    def add_citation(self, citation: Citation) -> None:
+        for subject in citation.subjects or ():
+            grades = (True, bool(citation.is_partial))  # A match includes a possible match.
+            self.findings.update((citation.reference, subject, each) for each in grades)
+
+    def list_new_subjects(self, citation: Citation) -> list[int]:
+        """An amended record may hold another subject, or match one better."""
+        return [
+            subject
+            for subject in citation.subjects or ()
+            if (citation.reference, subject, bool(citation.is_partial)) not in self.findings
+        ]
 
 
 def _count_records(match: Match) -> int:
@@ -89,7 +130,8 @@ def _count_records(match: Match) -> int:
 
 def _is_truncated(answer: Answer, match: Match) -> bool:
     shown_count = sum(bool(answer.citations[number - 1].subjects) for number in match.citations)
-    return _count_records(match) > min(shown_count, MAX_RECORD_COUNT - 1)
+    has_uncited_subject = not all(held.citations for held in match.subjects or ())
+    return has_uncited_subject or _count_records(match) > min(shown_count, MAX_RECORD_COUNT - 1)
 
 
 class ChangeTracker:
@@ -98,10 +140,11 @@ class ChangeTracker:
     def __init__(self, first: Answer) -> None:
         self._members: defaultdict[str, _Member] = defaultdict(_Member)
         # The checks omit these filters, so they reach old records that `first` did not count.
-        is_narrower = first.query and (first.query.until or first.query.imported_since)
+        query = first.query
+        is_narrower = query and (query.since or query.until or query.imported_since)
         self._uncounted_until_s = get_asked_at_s(first) if is_narrower else -math.inf
         for citation in first.citations:
-            self._members[citation.silo].references.add(citation.reference)
+            self._members[citation.silo].add_citation(citation)
         for match in first.matches:
             if match.subjects:
                 count, has_more = _count_records(match), _is_truncated(first, match)
@@ -117,7 +160,7 @@ class ChangeTracker:
     def _add_match(self, answer: Answer, match: Match, scope: Scope | None) -> Change:
         member, count = self._members[match.silo], _count_records(match)
         citations = [answer.citations[number - 1] for number in match.citations]
-        citations = [each for each in citations if each.reference not in member.references]
+        citations = [each for each in citations if member.list_new_subjects(each)]
         has_more = _is_truncated(answer, match)
         is_increment = scope is not None and not scope.has_overlap
         if not is_increment:
@@ -130,11 +173,12 @@ class ChangeTracker:
                 total_count = report.record_count + known_count * report.is_increment
                 known_count = max(known_count, total_count)
             has_more &= bool(citations) or count > known_count
-        subjects = {index for citation in citations for index in citation.subjects or ()}
+        subjects = {index for citation in citations for index in member.list_new_subjects(citation)}
         subjects.update(held.subject for held in match.subjects or () if has_more)
         numbers = [citation.number for citation in citations]
         change = Change(match.silo, not member.reports, numbers, sorted(subjects), has_more)
         if citations or has_more:
-            member.references.update(citation.reference for citation in citations)
+            for citation in citations:
+                member.add_citation(citation)
             member.reports.append(_Report(get_asked_at_s(answer), count, is_increment, has_more))
         return change

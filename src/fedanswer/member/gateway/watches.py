@@ -8,7 +8,9 @@ import asyncio
 import sqlite3
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from datetime import UTC, date, datetime, timedelta
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -31,6 +33,8 @@ from fedanswer.member.gateway.watch_changes import (
     create_cursor,
     create_first_cursors,
     get_asked_at_s,
+    list_deferred_silos,
+    list_lasting_gaps,
 )
 
 CHECK_INTERVAL_S = 24 * 3600
@@ -39,14 +43,19 @@ POLL_INTERVAL_S = 60
 MAX_WATCH_DAYS = 366
 MAX_WATCHES_PER_PERSON = 100
 
+_NO_CURSOR = Cursor(0, 0)
 _decode_cursors = msgspec.json.Decoder(dict[str, Cursor]).decode
 
 
 class WatchRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`until` is the last day, in UTC, on which the subjects are asked."""
+    """`until` is the last day, in UTC, on which the subjects are asked.
+
+    A new watch asks all members but `exclude_silos`. Without that field, a watch keeps its own.
+    """
 
     answer_id: str
     until: date
+    exclude_silos: list[str] | None = None
 
 
 class ReadMarker(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -65,7 +74,8 @@ class Watch(msgspec.Struct, frozen=True, omit_defaults=True):
     """`updates` are the unread ones. `error_code` is set if the last attempt to check failed.
 
     `checked_at`, `missed_silos` and `not_searched` describe the last check that succeeded. A later
-    check reports what arrived at a missed member meanwhile.
+    check reports what arrived at a missed member meanwhile, unless it is one of `excluded_silos`.
+    `not_searched` keeps the omissions of earlier checks that no later one makes up for.
     """
 
     answer: Answer
@@ -75,6 +85,7 @@ class Watch(msgspec.Struct, frozen=True, omit_defaults=True):
     error_code: str | None
     updates: list[WatchUpdate]
     not_searched: list[NotSearched] = []
+    excluded_silos: list[str] = []
 
 
 class _Row(NamedTuple):
@@ -82,11 +93,17 @@ class _Row(NamedTuple):
     last_answer_id: str
     error_code: str | None
     cursors: str | None
+    excluded_silos: str | None
+
+    def list_excluded_silos(self, first: Answer) -> list[str]:
+        if self.excluded_silos is None:
+            return first.excluded
+        return msgspec.json.decode(self.excluded_silos, type=list[str])
 
 
-def _list_omissions(answer: Answer) -> set[tuple[str, str, str]]:
+def _list_omissions(items: Iterable[NotSearched]) -> set[tuple[str, str, str]]:
     """Return the omissions that may hide an arrival. Outdated records will arrive again."""
-    items = [item for item in answer.not_searched or () if item.text != OUTDATED_RECORDS]
+    items = [item for item in items if item.text != OUTDATED_RECORDS]
     return {(item.text, item.reason, silo) for item in items for silo in item.silos}
 
 
@@ -101,6 +118,9 @@ class Watches:
         self._history = history
         self._client = client
         self._check_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # A disk that takes no check's result takes no `error_code` either.
+        self._unsaved_ids: set[str] = set()
+        self._is_schedule_failing = False
 
     async def set_watch(self, person: Person, request: WatchRequest) -> Watch:
         """Watch the subjects of one of the person's answers, or change the watch's last day."""
@@ -117,13 +137,18 @@ class Watches:
         if len({answer.id, *watch_ids}) > MAX_WATCHES_PER_PERSON:
             message = f"The limit is {MAX_WATCHES_PER_PERSON} watches. Remove one first."
             raise FieldError("answer_id", message)
+        silos = request.exclude_silos
+        if silos and (unknown := set(silos).difference(self._client.policy.member_names)):
+            raise FieldError("exclude_silos", f"{min(unknown)!r} is no member.", "unknown_silo")
         await self._database.execute_statement(
-            "INSERT INTO watches VALUES (?1, ?2, ?3, ?4, ?1, NULL, NULL) "
-            "ON CONFLICT (answer_id) DO UPDATE SET until = ?3",
+            "INSERT INTO watches VALUES (?1, ?2, ?3, ?4, ?1, NULL, NULL, coalesce(?5, '[]')) "
+            "ON CONFLICT (answer_id) "
+            "DO UPDATE SET until = ?3, excluded_silos = coalesce(?5, excluded_silos)",
             answer.id,
             person.investigator,
             request.until.isoformat(),
             get_asked_at_s(answer) + CHECK_INTERVAL_S,
+            None if silos is None else msgspec.json.encode(silos).decode(),
         )
         if int(time.time()) == get_asked_at_s(answer):
             await _wait_for_next_second()
@@ -169,9 +194,10 @@ class Watches:
                     time.time(),
                     RETRY_INTERVAL_S,
                 )
+                self._is_schedule_failing = False
             except sqlite3.Error as error:
                 log_error("watch_schedule_failed", error)
-                rows = []
+                rows, self._is_schedule_failing = [], True
             for investigator, answer_id in rows:
                 try:
                     await self._run_check(create_person(investigator), answer_id)
@@ -185,10 +211,16 @@ class Watches:
             async with self._check_locks[person.investigator]:
                 await self._history.check_other_ids(person)
                 await self._check_members(person, watch_id)
+            self._unsaved_ids.discard(watch_id)
+        except sqlite3.Error:
+            self._unsaved_ids.add(watch_id)
+            raise
         except FedanswerError as error:
+            self._unsaved_ids.add(watch_id)
             await self._database.execute_statement(
                 "UPDATE watches SET error_code = ? WHERE answer_id = ?", error.code, watch_id
             )
+            self._unsaved_ids.discard(watch_id)
             raise
 
     async def _check_members(self, person: Person, watch_id: str) -> None:
@@ -197,39 +229,51 @@ class Watches:
         first, previous = await self._fetch_first_and_last(person, watch_id, row)
         tracker = ChangeTracker(first)
         await self._replay_updates(person, watch_id, tracker)
-        cursors = _decode_cursors(row.cursors) if row.cursors else None
-        cursors = cursors or create_first_cursors(first, previous)
-        newest = max(cursors.values())
-        latest = await self._ask_subjects(person, first, newest.since_s)
+        ask_subjects = partial(self._ask_subjects, person, first, row.list_excluded_silos(first))
+        if previous.query and previous.query.since:  # Checks up to 0.3.0 kept that filter.
+            cursors = create_first_cursors(first)
+        else:
+            cursors = _decode_cursors(row.cursors or "{}") or create_first_cursors(first, previous)
+        newest = max(cursors.values(), default=_NO_CURSOR)
+        latest = await ask_subjects(newest.since_s)
+        if not row.cursors and latest.audit.measurement != previous.audit.measurement:
+            # What arrived before the upgrade may have no arrival time, and counts do not compare.
+            cursors = {}
         silos_by_cursor: dict[Cursor, list[str]] = {newest: []}
         for silo in latest.contributed:
-            silos_by_cursor.setdefault(cursors.get(silo, Cursor(0, 0)), []).append(silo)
-        known_omissions = _list_omissions(previous)
+            silos_by_cursor.setdefault(cursors.setdefault(silo, _NO_CURSOR), []).append(silo)
+        known_omissions = _list_omissions(previous.not_searched or ())
+        recorded_gaps = _list_omissions(await self._fetch_lasting_gaps(person, watch_id))
 
         async def add_update(answer: Answer, scope: Scope) -> None:
-            omissions = _list_omissions(answer) - known_omissions
+            omissions = _list_omissions(answer.not_searched or ()) - known_omissions
             known_omissions.update(omissions)
-            if tracker.add_answer(answer, scope) or omissions:
+            gaps = _list_omissions(list_lasting_gaps(answer, scope)) - recorded_gaps
+            recorded_gaps.update(gaps)
+            is_news = bool(tracker.add_answer(answer, scope) or omissions)
+            if is_news or gaps:
                 await self._history.add_answer(answer)
                 await self._database.execute_statement(
-                    "INSERT INTO watch_updates SELECT NULL, answer_id, ?, 0, ? FROM watches "
+                    "INSERT INTO watch_updates SELECT NULL, answer_id, ?, ?, ?, ? FROM watches "
                     "WHERE answer_id = ?",
                     answer.id,
+                    not is_news,
                     msgspec.json.encode(scope).decode(),
+                    bool(gaps),
                     watch_id,
                 )
 
         for cursor, silos in silos_by_cursor.items():
-            answer = latest
-            if cursor != newest:
-                answer = await self._ask_subjects(person, first, cursor.since_s)
+            answer = latest if cursor == newest else await ask_subjects(cursor.since_s)
             silos = [silo for silo in silos if silo in answer.contributed]
             await add_update(answer, Scope(silos, has_overlap=False))
+            deferred_silos = list_deferred_silos(answer)
             if silos and cursor.overlap_since_s < cursor.since_s:
-                answer = await self._ask_subjects(person, first, cursor.overlap_since_s)
+                answer = await ask_subjects(cursor.overlap_since_s)
                 silos = [silo for silo in silos if silo in answer.contributed]
                 await add_update(answer, Scope(silos, has_overlap=True))
-            cursors |= dict.fromkeys(silos, create_cursor(latest))
+                deferred_silos |= list_deferred_silos(answer)
+            cursors |= dict.fromkeys(set(silos) - deferred_silos, create_cursor(latest))
         # Saved after the updates: a crash in between repeats the check, and loses nothing.
         await self._database.execute_statement(
             "UPDATE watches SET next_check_at_s = ?, last_answer_id = ?, cursors = ?, "
@@ -240,14 +284,17 @@ class Watches:
             watch_id,
         )
 
-    async def _ask_subjects(self, person: Person, first: Answer, imported_since: int) -> Answer:
-        """Ask without a last date, and without a pattern, so that members release their newest."""
+    async def _ask_subjects(
+        self, person: Person, first: Answer, excluded_silos: list[str], imported_since: int
+    ) -> Answer:
+        """Ask without dates, and without a pattern, so that members release their newest."""
         assert first.query
         query = msgspec.structs.replace(
             first.query,
             pattern="",
             negated_terms=[],
             cues=msgspec.UNSET,
+            since=None,
             until=None,
             imported_since=imported_since,
         )
@@ -257,10 +304,25 @@ class Watches:
             purpose=first.audit.purpose,
             case_reference=first.audit.case_reference,
             exclude_silos=[
-                silo for silo in first.excluded if silo in self._client.policy.member_names
+                silo for silo in excluded_silos if silo in self._client.policy.member_names
             ],
             wait_for_all=True,
         )
+
+    async def _fetch_lasting_gaps(self, person: Person, watch_id: str) -> list[NotSearched]:
+        scopes = dict(
+            await self._database.execute_statement(
+                "SELECT answer_id, scope FROM watch_updates WHERE watch_id = ? AND has_lasting_gap",
+                watch_id,
+            )
+        )
+        return [
+            item
+            for answer in await self._history.fetch_answers(person, list(scopes))
+            for item in list_lasting_gaps(
+                answer, msgspec.json.decode(scopes[answer.id], type=Scope)
+            )
+        ]
 
     async def _fetch_first_and_last(
         self, person: Person, watch_id: str, row: _Row
@@ -284,14 +346,18 @@ class Watches:
             await self._replay_updates(person, watch_id, ChangeTracker(first)) if unread else []
         )
         unsent_items = last.query.not_searched if last.query else ()
+        omissions = [item for item in last.not_searched or () if item not in unsent_items]
+        gaps = await self._fetch_lasting_gaps(person, watch_id)
+        is_unsaved = self._is_schedule_failing or watch_id in self._unsaved_ids
         return Watch(
             answer=first,
             until=date.fromisoformat(row.until),
             checked_at=last.audit.asked_at,
             missed_silos=missed_silos,
-            error_code=row.error_code,
+            error_code="storage_failed" if is_unsaved else row.error_code,
             updates=[update for update in updates if update.sequence in unread],
-            not_searched=[item for item in last.not_searched or () if item not in unsent_items],
+            not_searched=omissions + [item for item in gaps if item not in omissions],
+            excluded_silos=row.list_excluded_silos(first),
         )
 
     async def _replay_updates(
@@ -319,7 +385,7 @@ class Watches:
     async def _read_row(self, person: Person, watch_id: str) -> _Row:
         """Raise FedanswerError unless `person` owns the watch."""
         rows = await self._database.execute_statement(
-            "SELECT until, last_answer_id, error_code, cursors FROM watches "
+            "SELECT until, last_answer_id, error_code, cursors, excluded_silos FROM watches "
             "WHERE answer_id = ? AND investigator = ?",
             watch_id,
             person.investigator,
