@@ -19,7 +19,14 @@ from tests.gateway.console import (
     sign_in,
 )
 from tests.gateway.provider import create_bearer_header
-from tests.gateway.support import ACCOUNT, get_usage, import_text, pause_nodes, wait_for_all_silos
+from tests.gateway.support import (
+    ACCOUNT,
+    get_usage,
+    import_text,
+    open_silo,
+    pause_nodes,
+    wait_for_all_silos,
+)
 
 
 def save_answers(client, headers, questions, case_reference=""):
@@ -207,3 +214,110 @@ def test_unreadable_list_is_explained_at_its_field(page, tmp_path):
     (tmp_path / "list.csv").write_text("colour,size\nred,4\n")
     upload_list(page, tmp_path / "list.csv")
     expect(page.locator("#content-error")).to_contain_text("needs a header")
+
+
+def save_watch(page, question, case_reference=""):
+    page.get_by_label("Case reference").fill(case_reference)
+    ask_question(page, question)
+    click_button(page, "Watch")
+    click_button(page, "Save watch")
+    page.get_by_role("link", name="Watches").click()
+
+
+def test_case_adds_arrivals_and_marks_a_former_holder(page, cluster, client, issuer, investigator):
+    account = f"44{secrets.randbelow(10**10):010}"
+    for index in range(5):
+        import_text(cluster, "bank-b", f"Wire {index} went to account {account}.")
+    with open_silo(cluster, "bank-c") as admin:
+        admin.import_documents([{"id": account, "text": f"Account {account} was opened."}])
+        save_watch(page, f"account {account}", "FR-8")
+        import_text(cluster, "bank-b", f"Account {account} was frozen.")
+        click_button(page, "Check now")
+        expect(page.get_by_role("article", name="bank-b")).to_contain_text("frozen")
+        page.get_by_role("link", name="Case FR-8").click()
+        row = page.get_by_role("row", name=account)
+        expect(row.get_by_role("listitem").filter(has_text="bank-b")).to_contain_text("6 records")
+        admin.retract_documents([account])
+    save_answers(client, create_bearer_header(issuer, investigator), [account], "FR-8")
+    page.reload()
+    expect(row).to_contain_text(re.compile("bank-c matched on .*, and not in a later search"))
+    expect(row.get_by_role("listitem")).to_have_count(1)
+
+
+def test_watch_and_case_show_that_a_pin_is_never_found(page):
+    save_watch(page, "account 483920", "FR-9")
+    expect(page.locator(".watch")).to_contain_text("may give that number as a PIN")
+    expect(page.locator(".watch")).to_contain_text("Nothing new in the part that was searched")
+    page.get_by_role("link", name="Case FR-9").click()
+    expect(page.get_by_role("row", name="483920")).to_contain_text("may give that number as a PIN")
+
+
+def test_failed_check_is_no_all_clear(page, cluster):
+    save_watch(page, "account 9988776655")
+    with pause_nodes(cluster, "bank-b", "bank-c"):
+        click_button(page, "Check now")
+        expect(page.locator(".watch")).to_contain_text("The last check failed")
+    wait_for_all_silos(cluster)
+    expect(page.locator(".watch")).not_to_contain_text("Nothing new")
+
+
+def test_watch_says_which_member_it_never_asks(page, client, issuer, investigator):
+    body = {"question": ACCOUNT, "exclude_silos": ["bank-c"], "wait_for_all": True}
+    client.post("/api/v1/answers", json=body, headers=create_bearer_header(issuer, investigator))
+    page.reload()
+    get_history_entries(page).click()
+    click_button(page, "Watch")
+    page.get_by_label("Also ask bank-c").uncheck()
+    click_button(page, "Save watch")
+    page.get_by_role("link", name="Watches").click()
+    expect(page.locator(".watch")).to_contain_text("This watch never asks bank-c")
+    click_button(page, "Ask all members")
+    expect(page.locator(".watch")).to_contain_text("A later check reports")
+    click_button(page, "Check now")
+    expect(page.get_by_role("article", name="bank-c")).to_contain_text("New member")
+
+
+def test_stop_sharing_from_an_answer_ends_the_whole_case(page, client, issuer, investigator):
+    headers, reader = (create_bearer_header(issuer, investigator + each) for each in ("", "-r"))
+    client.get("/api/v1/person", headers=reader)
+    save_answers(client, headers, [ACCOUNT, "Lena Marchetti"], "FR-10")
+    path = f"/api/v1/answers/{client.get('/api/v1/answers', headers=headers).json()[1]['id']}"
+    for scope in ("answer", "case"):
+        body = {"reader": f"{investigator}-r", "scope": scope}
+        client.post(f"{path}/shares", json=body, headers=headers).raise_for_status()
+    page.reload()
+    get_history_entries(page).first.click()
+    click_button(page, "Share")
+    click_button(page, "Stop sharing")
+    expect(page.get_by_role("dialog").get_by_role("listitem")).to_have_count(0)
+    assert client.get(path, headers=reader).status_code == 403
+
+
+def test_screening_at_a_limit_shows_its_hits_and_resumes_without_the_member(
+    page, cluster, tmp_path, download_file
+):
+    accounts = [f"44{secrets.randbelow(10**10):010}" for _ in range(20)]
+    for account in accounts:
+        import_text(cluster, "bank-b", f"Account {account} was opened.")
+    (tmp_path / "long.csv").write_text("\n".join(["account", *accounts, ACCOUNT]))
+    upload_list(page, tmp_path / "long.csv")
+    expect(page.get_by_role("alert")).to_contain_text("Too little of today's limit")
+    expect(page.get_by_role("row", name=accounts[0])).to_contain_text("Match")
+    table = download_file("Download results", "long-hits.csv").read_text("utf-8-sig")
+    statuses = {row["subject"]: row["status"] for row in csv.DictReader(table.splitlines())}
+    assert (len(statuses), statuses[ACCOUNT]) == (21, "not_searched")
+    click_button(page, "Resume without bank-b")
+    expect(page.get_by_role("row", name=f"{ACCOUNT} Match bank-c")).to_be_visible()
+
+
+def test_missed_subjects_are_counted_once(page, cluster, tmp_path):
+    (tmp_path / "list.csv").write_text(f"account\n{ACCOUNT}\n{ACCOUNT}\n")
+    with pause_nodes(cluster, "bank-b"):
+        upload_list(page, tmp_path / "list.csv")
+        expect(page.get_by_role("main")).to_contain_text("bank-b did not reply for 1 subject.")
+        with pause_nodes(cluster, "bank-c"):
+            click_button(page, "Repeat the missed subjects")
+            expect(page.get_by_role("alert")).to_contain_text("Too few members")
+    wait_for_all_silos(cluster)
+    expect(page.get_by_role("row", name="Match bank-c")).to_have_count(2)
+    expect(page.get_by_role("button", name="Download results")).to_be_visible()

@@ -1,21 +1,10 @@
 // Which members hold each subject of some answers, and how far that subject was searched.
 
-import { listMatches } from "./answers.js";
+import { listGaps, listMatches } from "./answers.js";
 import { formatFilters } from "./messages.js";
-import { describeSubject, getSubjectLabel } from "./query.js";
+import { describeSubject } from "./query.js";
 
-/** Returns, for each subject of `answer`, the members that did not search all records for it. */
-function listUnsearchedSilos({ query, not_searched, missed_deadline, excluded }) {
-  const labels = query.subjects.map(getSubjectLabel);
-  return labels.map((label) => {
-    // An omission that names no subject concerns all of them.
-    const omissions = not_searched.filter(({ text }) => text === label || !labels.includes(text));
-    const silos = omissions.flatMap((omission) => omission.silos ?? []);
-    return new Set([...missed_deadline, ...excluded, ...silos]);
-  });
-}
-
-/** Returns the filters and the absent members that no search of a subject has made up for. */
+/** Returns the filters, absent members and caveats that no search of a subject has made up for. */
 function summarizeSearches(allSearches) {
   const unfiltered = allSearches.filter((search) => !search.filters);
   const searches = unfiltered.length ? unfiltered : allSearches;
@@ -23,45 +12,77 @@ function summarizeSearches(allSearches) {
   return {
     filters: [...new Set(searches.map((search) => search.filters))].filter(Boolean),
     unsearchedSilos: [...(searches[0]?.silos ?? [])].filter(isAlwaysAbsent),
+    caveats: [...new Set(searches.flatMap((search) => search.caveats))],
   };
 }
 
+/** Returns `holder` with a `finding` of a search that saw only some of its records. */
+function addFinding(holder, finding, isIncrement) {
+  const newCount = finding.references.filter((each) => !holder.references.includes(each)).length;
+  const uncitedCount = Math.max(0, (finding.record_count ?? 0) - finding.references.length);
+  const count = (holder.record_count ?? 0) + (isIncrement ? newCount + uncitedCount : 0);
+  return {
+    ...(holder.is_partial > finding.is_partial ? finding : holder),
+    record_count: Math.max(count, finding.record_count ?? 0),
+    references: [...holder.references, ...finding.references],
+  };
+}
+
+/** Records the search of one subject. The holders that a whole one does not find again are former. */
+function addSearch({ searches, holders }, search, contributedSilos) {
+  searches.push(search);
+  for (const silo of search.filters ? [] : contributedSilos) {
+    if (holders.has(silo) && !search.silos.has(silo)) holders.get(silo).isFormer = true;
+  }
+}
+
 /**
- * Returns each subject of `answers` with the best finding of each holder. `subjectIds` is that of a
- * case's overview, and is needed for more than one answer.
+ * Returns each subject of `answers`, which are newest first, with what is known of each holder.
+ * `subjectIds` is that of a case's overview, and is needed for more than one answer.
  */
 export function listHoldings(answers, subjectIds) {
   const holdings = new Map();
   const getHolding = (id, label) =>
     holdings.get(id) ?? holdings.set(id, { id, label, holders: new Map(), searches: [] }).get(id);
-  for (const answer of answers) {
-    const { id, query, page } = answer;
-    const subjectHoldings = (query?.subjects ?? []).map((subject, index) =>
+  const listSubjectHoldings = ({ id, query }) =>
+    (query?.subjects ?? []).map((subject, index) =>
       getHolding(subjectIds?.[id][index] ?? index, describeSubject(subject)),
     );
+  answers.forEach(listSubjectHoldings); // The newest answer gives the order and the labels.
+  for (const answer of answers.toReversed()) {
+    const { query, page, citations, audit } = answer;
+    const subjectHoldings = listSubjectHoldings(answer);
     // A later page omits the records of the earlier ones, so it cannot show that a subject has none.
-    if (page === 1) {
-      listUnsearchedSilos(answer).forEach((silos, index) =>
-        subjectHoldings[index].searches.push({ silos, filters: formatFilters(query) }),
-      );
-    }
+    (page === 1 ? listGaps(answer) : []).forEach((gaps, index) => {
+      const search = { ...gaps, filters: formatFilters(query) };
+      addSearch(subjectHoldings[index], search, answer.contributed);
+    });
     for (const { silo, subjects, identifiers, is_partial } of listMatches(answer)) {
       // An answer of format 1 has only the labels of the held subjects.
-      for (const finding of subjects ?? identifiers.map((label) => ({ label, is_partial }))) {
-        const { holders } =
-          subjectHoldings[finding.subject] ?? getHolding(finding.label, finding.label);
-        const isBetter = !holders.has(silo) || holders.get(silo).is_partial > finding.is_partial;
-        const isPartOfQuestion = query?.subjects[finding.subject].is_partial;
-        if (isBetter) holders.set(silo, { ...finding, silo, isPartOfQuestion });
+      for (const held of subjects ?? identifiers.map((label) => ({ label, is_partial }))) {
+        const { holders } = subjectHoldings[held.subject] ?? getHolding(held.label, held.label);
+        const finding = {
+          ...held,
+          silo,
+          askedAt: audit.asked_at,
+          isPartOfQuestion: query?.subjects[held.subject].is_partial,
+          references: (held.citations ?? []).map((number) => citations[number - 1].reference),
+        };
+        const holder = holders.get(silo);
+        const isIncrement = page === 1 && Boolean(query?.imported_since);
+        const isKnown = holder && !holder.isFormer;
+        holders.set(silo, isKnown ? addFinding(holder, finding, isIncrement) : finding);
       }
     }
   }
+  const compareGrades = (first, second) => first.is_partial - second.is_partial;
   return [...holdings.values()]
     .filter(({ holders, searches }) => holders.size || searches.length)
     .map(({ id, label, holders, searches }) => ({
       id,
       label,
-      holders: [...holders.values()].sort((first, second) => first.is_partial - second.is_partial),
+      holders: [...holders.values()].filter((holder) => !holder.isFormer).sort(compareGrades),
+      formerHolders: [...holders.values()].filter((holder) => holder.isFormer),
       ...summarizeSearches(searches),
     }));
 }

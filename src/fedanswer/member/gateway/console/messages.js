@@ -17,7 +17,8 @@ const formatUtc = (timestamp, options) =>
 
 export const formatMonth = (month) => formatUtc(month, { month: "short", year: "numeric" });
 
-export const formatDay = (day) => formatUtc(day, { dateStyle: "medium" });
+// "Dec 31, 26" would read as 2026.
+export const formatDay = (day) => (day < "1000" ? day : formatUtc(day, { dateStyle: "medium" }));
 
 export const formatTime = (timestamp) =>
   `${formatUtc(timestamp, { dateStyle: "medium", timeStyle: "short", hourCycle: "h23" })} UTC`;
@@ -39,10 +40,14 @@ export const formatFilters = ({ imported_since, ...dates }) =>
 export const formatRecordCount = (count) =>
   count >= 10 ? "10 or more records" : formatCount(count, "record");
 
-function describeLimit(limit, { silos, resets_at, can_exclude }, ...remedies) {
+/** A refusal of the smallest question is the only proof that no other one fits. */
+const isLimitReached = ({ code, size }) => size?.[code] <= 1;
+
+function describeLimit(limit, error, ...remedies) {
+  const { silos, resets_at, can_exclude } = error;
   const localTime = new Date(resets_at).toLocaleTimeString("en", { timeStyle: "short" });
   return [
-    `You have reached today's limit on ${limit} at ${formatMembers(silos)}.`,
+    `Too little of today's limit on ${limit} remains at ${formatMembers(silos)}.`,
     ...remedies,
     can_exclude === false && "Too few members remain to answer without them.",
     `The limit resets at 00:00 UTC${resets_at ? `, which is ${localTime} your time` : ""}.`,
@@ -57,15 +62,27 @@ const TRY_AGAIN = "Try again shortly.";
 
 // A title and a text for each error code. Without a text, the gateway's message is the text.
 const ERRORS = {
-  release_limit_exceeded: ["Daily limit reached.", (error) => describeLimit("records", error)],
+  release_limit_exceeded: [
+    "The daily limit is too low for this search.",
+    (error) =>
+      describeLimit(
+        "records",
+        error,
+        !isLimitReached(error) &&
+          "A member needs room for the most that it could return, so ask for fewer subjects.",
+      ),
+  ],
   lookup_limit_exceeded: [
-    "Daily lookup limit reached.",
+    "The daily lookup limit is too low for this search.",
     (error) =>
       describeLimit(
         "lookups of cards and identity numbers",
         error,
         error.lookups?.length && `This question looks up ${formatList(error.lookups)}.`,
-        "If a number is an account or a phone, label it as one. Otherwise remove it.",
+        error.size
+          ? "If a number is an account or a phone, choose Edit search and set its Kind."
+          : "If the numbers are accounts or phones, give their column that heading.",
+        error.size && (isLimitReached(error) ? "Otherwise remove it." : "Or ask for fewer."),
       ),
   ],
   quorum_not_met: [
@@ -93,6 +110,7 @@ const ERRORS = {
   invalid_credential: ["The consortium does not accept this gateway.", ASK_ADMINISTRATOR],
   member_inactive: ["Your institution's membership is not active.", ASK_ADMINISTRATOR],
   request_expired: ["The gateway's clock differs from the consortium's.", ASK_ADMINISTRATOR],
+  storage_failed: ["The gateway cannot write to its disk.", ASK_ADMINISTRATOR],
   clipboard_failed: ["The browser did not allow copying.", "Select the text and copy it."],
   sign_in_forbidden: ["Your account is not authorized as an investigator.", ASK_ADMINISTRATOR],
   sign_in_unavailable: ["The identity provider is unavailable.", TRY_AGAIN],
@@ -107,7 +125,10 @@ const formatSentence = (text) => text.charAt(0).toUpperCase() + text.slice(1).re
 
 export function describeError(error) {
   const [title, text = formatSentence(error.message)] = ERRORS[error.code] ?? UNKNOWN_ERROR;
-  return { title, text: typeof text === "function" ? text(error) : text };
+  return {
+    title: isLimitReached(error) ? "Daily limit reached." : title,
+    text: typeof text === "function" ? text(error) : text,
+  };
 }
 
 export const getErrorTitle = (code) => (ERRORS[code] ?? UNKNOWN_ERROR)[0];
@@ -192,9 +213,10 @@ export const SCREENING_STATUSES = {
 
 /** Returns the words for a match's reason, or a rejection's cause without command-line options. */
 export const describeScreeningReason = (reason) =>
-  REASONS[reason] ?? reason.replace(/set --date-order.*/, "choose how dates are read");
+  (reason === "not_asked" ? "not asked yet" : REASONS[reason]) ??
+  reason.replace(/set --date-order.*/, "choose how dates are read");
 
-/** Returns the result in one line. It is no all-clear while a member or a part was not searched. */
+/** Returns the result in one line. It is no all-clear with a filter, or a member or part omitted. */
 export function summarizeAnswer(answer) {
   const { contributed, audit, not_searched = [], page = 1 } = answer;
   const matches = listMatches(answer);
@@ -209,6 +231,8 @@ export function summarizeAnswer(answer) {
   if (contributed.length < siloCount) {
     scope += ` among the ${contributed.length} of ${siloCount} members searched`;
   }
+  const filters = formatFilters(answer.query ?? audit);
+  if (filters) scope += `, in records ${filters}`;
   if (!matches.length) return `No matching ${records}${scope}`;
   if (page > 1) scope = ` on page ${page}${scope}`;
   if (!fullMatches.length) return `Only possible matches${scope}`;

@@ -3,8 +3,10 @@
 import { ApiError } from "./api.js";
 import { PART_KINDS } from "./messages.js";
 
-const NAME_KINDS = ["name", "person", "organization"];
+export const NAME_KINDS = ["name", "person", "organization"];
 const QUALIFIER_KINDS = ["birth_date", "routing_number"];
+const NUMBER_IN_NAME = /\d{5}|(\d[ ./-]?){7}|\w@\w|^\P{L}*\d\P{L}*$/u;
+const COMPANY_NUMBER = /\b\d{5,8}\b(?=.*\b(inc|ltd|limited|llc|corp|corporation|co|lp)\W*$)/i;
 const REPLACED = "The asker replaced it.";
 const MASKED_KINDS = ["card", "tax_id", "identity_document"];
 
@@ -75,19 +77,24 @@ export function createDraft({ subjects = [], negated_terms = [], since, until, .
   };
 }
 
-/** Throws ApiError if a birth date is neither a valid day nor a year. */
+/** Throws ApiError for a birth date that is no day or year, and for a name with a long number. */
 export function validateDraft(draft) {
   for (const { kind, value } of draft.subjects.flatMap((subject) => subject.parts)) {
     if (kind === "birth_date" && !/^\s*(\d{4})?\s*$/.test(value) && !isValidDay(value.trim())) {
       const message = `Write the birth date "${value}" as year-month-day, such as 1984-02-17.`;
       throw new ApiError({ code: "invalid_question", field: "question", message });
     }
+    if (NAME_KINDS.includes(kind) && NUMBER_IN_NAME.test(value.replace(COMPANY_NUMBER, ""))) {
+      const message = `"${value}" is no name. Set its Kind, or make the number a subject by itself.`;
+      throw new ApiError({ code: "invalid_question", field: "question", message });
+    }
   }
 }
 
+const getKey = ({ value }) => value.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+
 /** A value that the asker overwrote is still in the question, so the answer must say it is unsearched. */
 function listReplacedParts(originalParts, subjects, notices) {
-  const getKey = ({ value }) => value.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
   const listedSubjects = [...subjects, ...notices.flatMap((notice) => notice.subject ?? [])];
   const keys = new Set(listedSubjects.flatMap(listParts).map(getKey));
   const texts = originalParts
@@ -96,19 +103,30 @@ function listReplacedParts(originalParts, subjects, notices) {
   return [...new Set(texts)].map((text) => ({ text, reason: REPLACED }));
 }
 
-export function createQuery({ originalParts, not_searched, ...draft }, question) {
+const getSubjectKey = (subject) => listParts(subject).map(getKey).sort().join(" ");
+
+/** Returns the notices of `draft`, without those of values that the asker has since added. */
+export function listOpenNotices(draft) {
   const subjects = draft.subjects.map(createSubject).filter(Boolean);
   const searchedTexts = subjects.flatMap(listParts).map((part) => describeParts([part]));
-  const notices = not_searched.filter(
-    ({ text, reason }) => reason !== REPLACED || !searchedTexts.includes(text),
+  const searchedKeys = subjects.filter((subject) => !subject.is_partial).map(getSubjectKey);
+  return draft.not_searched.filter(({ text, reason, subject }) =>
+    subject
+      ? !searchedKeys.includes(getSubjectKey(subject))
+      : reason !== REPLACED || !searchedTexts.includes(text),
   );
+}
+
+export function createQuery({ originalParts, ...draft }, question) {
+  const subjects = draft.subjects.map(createSubject).filter(Boolean);
+  const notices = listOpenNotices(draft);
   return {
     ...draft,
     question,
     subjects,
     not_searched: [...notices, ...listReplacedParts(originalParts, subjects, notices)],
     cues: undefined, // The gateway derives them from the pattern.
-    negated_terms: draft.negated_terms.match(/[^\s,]+/g) ?? [],
+    negated_terms: (draft.pattern.trim() && draft.negated_terms.match(/[^\s,]+/g)) || [],
     is_ranking_only: draft.is_ranking_only && subjects.length > 0,
     since: draft.since || null,
     until: draft.until || null,

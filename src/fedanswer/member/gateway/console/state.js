@@ -7,6 +7,7 @@ export const EMPTY_FORM = {
   question: "",
   purpose: DEFAULT_PURPOSE,
   case_reference: "",
+  // The dates that the person typed. They replace those of the text.
   since: "",
   until: "",
   // The editable query that replaces the reading of `question`; see createDraft in query.js.
@@ -19,8 +20,8 @@ const INITIAL_STATE = {
   isFormEdited: false, // Since it was filled or answered.
   isReviewing: false,
   unsentForms: [], // Edited forms that another question replaced.
-  hasUnansweredRequest: false, // Members may have received it.
-  limits: [], // { code, silos, resets_at } of the refusals whose members are left out.
+  unansweredQuestion: null, // Members may have received it.
+  limits: [], // { code, silos, resets_at, size } of the refusals whose members are left out.
   // The last question that was submitted and has no answer yet: { body, options, requestId }.
   submission: null,
   historyText: "",
@@ -34,8 +35,8 @@ const INITIAL_STATE = {
   expandedLists: [],
   toast: "",
   // Every call to the gateway, by name: { isPending, value, error }. The names are session, signOut,
-  // preview, ask, answer, details, lateAnswer, history, case, watches, screenings, upload,
-  // listPreview, colleagues, shares and command.
+  // preview, ask, answer, details, lateAnswer, firstAnswer, history, case, watches, screenings,
+  // upload, listPreview, colleagues, shares and command.
   requests: {},
 };
 

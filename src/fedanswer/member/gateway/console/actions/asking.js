@@ -14,8 +14,12 @@ import {
   schedulePreview,
   startReview,
 } from "./form.js";
-import { listLimitedSilos } from "./limits.js";
+import { getQuestionSize, listLimitedSilos } from "./limits.js";
 import { fetchDetails, showAnswer, showCompletedAnswer, showForm } from "./navigation.js";
+
+// After a failure, the error's button and the form's repeat that request for this long.
+const MAX_RETRY_DELAY_MS = 60_000;
+const MAX_RESUBMIT_DELAY_MS = 5000;
 
 /** Replaces an incomplete answer, if it is still displayed, with the one that has late replies. */
 async function waitForMissed({ id }) {
@@ -36,34 +40,46 @@ async function waitForMissed({ id }) {
   });
 }
 
-async function sendQuestion({ body, requestId }, { query, lookups }) {
-  const exclude_silos = [...(body.exclude_silos ?? []), ...listLimitedSilos(lookups.length)];
+async function sendQuestion({ body, requestId }, preview) {
+  const { query, lookups } = preview;
+  const size = getQuestionSize(preview);
+  const exclude_silos = [...(body.exclude_silos ?? []), ...listLimitedSilos(size)];
   const request = { ...body, question: query, exclude_silos, request_id: requestId };
-  updateState({ hasUnansweredRequest: true });
+  updateState({ unansweredQuestion: query.question });
   const answer = await sendRequest("POST", getPath("answers"), request).catch((error) => {
-    throw Object.assign(error, { lookups });
+    throw Object.assign(error, { lookups, size, failedAt: Date.now() });
   });
-  updateState({ hasUnansweredRequest: false });
+  updateState({ unansweredQuestion: null });
   return answer;
 }
 
+/** Shows the refusal of a question whose page the person has left. */
+function reportLateRefusal(error) {
+  const hasForm = ["ask", "answer"].includes(state.route.view);
+  setRequest(hasForm ? "ask" : "command", { error });
+}
+
 /** Asks what the form shows, or opens the review if its parties need confirmation. */
-export async function submitForm(options = {}) {
+export async function submitForm(options = {}, maxRetryDelayMs = MAX_RESUBMIT_DELAY_MS) {
   const { form } = state;
   const body = { ...createBody(form), ...options };
+  const { isPending, error } = getRequest("ask");
   const isRepeated = JSON.stringify(body) === JSON.stringify(state.submission?.body);
-  if (isRepeated && getRequest("ask").isPending) return;
-  // The same ID after a lost response returns the saved answer instead of a second one.
-  const submission = isRepeated
-    ? state.submission
-    : { body, options, requestId: crypto.randomUUID() };
+  if (isRepeated && isPending) return;
+  // The same ID after a lost response returns the saved answer, which a later question must not.
+  const isRetry = isRepeated && Date.now() - error?.failedAt < maxRetryDelayMs;
+  const submission = isRetry ? state.submission : { body, options, requestId: crypto.randomUUID() };
   schedulePreview.cancel();
   updateState({ submission });
   showForm();
   const outcome = await runRequest("ask", async () => {
     const preview = await fetchPreview(form);
     if (preview.needs_confirmation || state.submission !== submission) return { preview };
-    const answer = await sendQuestion(submission, preview);
+    const answer = await sendQuestion(submission, preview).catch((refusal) => {
+      const hasLeft = state.submission === submission && !getRequest("ask").isPending;
+      if (hasLeft) reportLateRefusal(refusal);
+      throw refusal;
+    });
     if (state.submission === submission) updateState({ submission: null });
     loadHistory();
     // The timer fires after the answer is displayed, and also if a navigation has discarded it.
@@ -88,15 +104,18 @@ export function retryForm(changes) {
   const { body, options } = state.submission ?? {};
   const isUnchanged =
     JSON.stringify({ ...createBody(state.form), ...options }) === JSON.stringify(body);
-  submitForm({ ...(isUnchanged && options), ...changes });
+  if (state.isReviewing && !isUnchanged) return focusElement("#review-heading");
+  submitForm({ ...(isUnchanged && options), ...changes }, MAX_RETRY_DELAY_MS);
 }
 
 const fillForm = ({ purpose, case_reference }, fields) =>
   replaceForm({ purpose, case_reference, ...fields });
 
 function copyQuestion({ question, query, audit }) {
-  const dates = { since: audit.since ?? "", until: audit.until ?? "" };
-  fillForm(audit, { question, ...(query ? { draft: createDraft(query) } : dates) });
+  // A query's date may come from the text, and then must not outlast it.
+  const getDate = (name) => ((!query || state.form[name] === audit[name]) && audit[name]) || "";
+  const draft = query ? createDraft(query) : null;
+  fillForm(audit, { question, since: getDate("since"), until: getDate("until"), draft });
 }
 
 export function askAgain(answer, options) {
@@ -104,9 +123,15 @@ export function askAgain(answer, options) {
   submitForm({ exclude_silos: answer.excluded, page: answer.page, ...options });
 }
 
-/** The editor has no control for a watch's `imported_since`, so that filter is dropped. */
-export function editQuestion({ query, ...answer }) {
-  copyQuestion({ ...answer, query: query && { ...query, imported_since: undefined } });
+/** A member that missed this page is left out, since its first records would be on no page. */
+export const askNextPage = (answer) =>
+  askAgain(answer, {
+    page: answer.page + 1,
+    exclude_silos: [...answer.excluded, ...answer.missed_deadline],
+  });
+
+export function editQuestion(answer) {
+  copyQuestion(answer);
   showForm();
   openEditor();
 }

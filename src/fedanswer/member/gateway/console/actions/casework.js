@@ -42,10 +42,18 @@ export function downloadReceipt({ id, audit }) {
 export const loadColleagues = () =>
   runRead("colleagues", () => sendRequest("GET", getPath("colleagues")));
 
-/** A case's dialog also lists the shares of its single answers. */
-function loadShares({ id }, scope) {
-  const path = getPath("answers", id, ...(scope === "case" ? ["case"] : []), "shares");
-  return runRead("shares", () => sendRequest("GET", path));
+/** A reader of the whole case is listed with all their shares in it, so that these end together. */
+export function loadShares({ id }, scope) {
+  return runRead("shares", async () => {
+    const shares = await sendRequest("GET", getPath("answers", id, "case", "shares"));
+    const caseReaders = shares
+      .filter((share) => share.scope === "case")
+      .map(({ reader }) => reader);
+    return shares.filter(
+      ({ answer_id, reader }) =>
+        scope === "case" || answer_id === id || caseReaders.includes(reader),
+    );
+  });
 }
 
 export function openShareDialog(answer, scope) {
@@ -60,7 +68,7 @@ export async function addShare(answer, share) {
 }
 
 export async function deleteShares(answer, scope, shares) {
-  const deleteShare = ({ id, answer_id = answer.id }) =>
+  const deleteShare = ({ id, answer_id }) =>
     sendRequest("DELETE", getPath("answers", answer_id, "shares", id));
   if (await runCommand(() => Promise.all(shares.map(deleteShare)))) focusElement("#reader");
   loadShares(answer, scope);
@@ -79,8 +87,9 @@ async function changeWatch(method, segments, body, toast) {
   return isChanged;
 }
 
-export async function setWatch({ id }, until) {
-  if (await changeWatch("POST", [], { answer_id: id, until }, "Watch saved")) setDialog(null);
+export async function setWatch({ id }, until, exclude_silos) {
+  const body = { answer_id: id, until, exclude_silos };
+  if (await changeWatch("POST", [], body, "Watch saved")) setDialog(null);
 }
 
 export const checkWatch = ({ answer }) => changeWatch("POST", [answer.id, "check"], {}, "Checked");

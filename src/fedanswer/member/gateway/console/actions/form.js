@@ -29,7 +29,14 @@ export function createBody({ question, purpose, case_reference, since, until, dr
 
 export async function fetchPreview(form) {
   if (form.draft) validateDraft(form.draft);
-  return sendRequest("POST", getPath("preview"), createBody(form));
+  const body = createBody(form);
+  const preview = await sendRequest("POST", getPath("preview"), body);
+  // The gateway narrows the text's dates to the fields', so a wider field needs a second request.
+  const [since, until] = ["since", "until"].map((name) => body[name] ?? preview.query[name]);
+  if (since === preview.query.since && until === preview.query.until) return preview;
+  const widerBody = { ...body, question: { ...preview.query, since, until } };
+  const widerPreview = await sendRequest("POST", getPath("preview"), widerBody);
+  return { ...widerPreview, needs_confirmation: preview.needs_confirmation };
 }
 
 export const schedulePreview = debounce(() => {
@@ -46,13 +53,12 @@ function updateForm(changes) {
 
 const joinWords = (text) => text.trim().replace(/\s+/g, " ");
 
-/** Other words discard the corrections of the previous question. The displayed dates stay. */
+/** Other words discard the corrections of the previous question. Typed dates stay. */
 function setQuestion(question) {
   const { form } = state;
   if (joinWords(question) === joinWords(form.question)) return updateForm({ question });
-  const { since, until } = form.draft ?? form;
   updateState({ isReviewing: false, isFormEdited: true });
-  updateForm({ question, since, until, draft: null });
+  updateForm({ question, draft: null });
 }
 
 export function setField(name, value) {
@@ -67,9 +73,12 @@ export function updateDraft(changes) {
   updateForm({ draft: { ...state.form.draft, ...changes } });
 }
 
+/** The editor has no control for a watch's `imported_since`, so that filter is dropped. */
 export function startReview(preview) {
+  const { imported_since, ...query } = preview.query;
   setRequest("preview", { value: preview });
-  updateState({ form: { ...state.form, draft: createDraft(preview.query) }, isReviewing: true });
+  updateState({ form: { ...state.form, draft: createDraft(query) }, isReviewing: true });
+  if (imported_since) schedulePreview();
   focusElement("#review-heading");
 }
 
@@ -127,10 +136,18 @@ export function replaceForm(fields, unsentForms = state.unsentForms) {
   });
 }
 
+/** Empties a form that shows an answered question, so that it is not taken for another answer's. */
+export function clearAnsweredForm({ question }) {
+  const { form, isFormEdited, isReviewing, submission } = state;
+  if (isFormEdited || isReviewing || submission || form.question === question) return;
+  if (form.question || form.draft) replaceForm({ ...form, question: "", draft: null });
+}
+
 export function restoreUnsentForm() {
   const [form, ...otherForms] = state.unsentForms;
   clearRequests("ask");
   replaceForm(form, otherForms);
-  updateState({ isFormEdited: true });
+  // A draft that was not sent was not confirmed either.
+  updateState({ isFormEdited: true, isReviewing: Boolean(form.draft) });
   schedulePreview();
 }

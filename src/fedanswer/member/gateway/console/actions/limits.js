@@ -2,16 +2,28 @@
 
 import { state, updateState } from "../state.js";
 
-export const excludeLimitedSilos = ({ code, silos, resets_at }) =>
-  updateState({ limits: [...state.limits, { code, silos, resets_at }] });
+const MAX_GROUP_SIZE = 64; // The subjects of one question of a screening.
+
+/** Returns what a question needs of each daily limit, by the code of that limit's refusal. */
+export const getQuestionSize = (preview) => ({
+  release_limit_exceeded: Math.max(1, preview?.query.subjects.length ?? 0),
+  lookup_limit_exceeded: preview?.lookups.length ?? 0,
+});
+
+export const getListSize = (preview) => ({
+  release_limit_exceeded: Math.min(MAX_GROUP_SIZE, preview?.subject_count ?? 1),
+  lookup_limit_exceeded: preview?.lookup_count ?? 0,
+});
+
+export const excludeLimitedSilos = ({ code, silos, resets_at, size }) =>
+  updateState({ limits: [...state.limits, { code, silos, resets_at, size }] });
 
 export const includeLimitedSilos = () => updateState({ limits: [] });
 
-/** A member whose lookups are spent still answers a question that has none. */
-export function listLimitedSilos(hasLookups) {
+/** A member that refused one question may still answer a smaller one. */
+export function listLimitedSilos(size) {
   const limits = state.limits.filter(
-    ({ code, resets_at }) =>
-      new Date(resets_at) > new Date() && (hasLookups || code !== "lookup_limit_exceeded"),
+    (limit) => new Date(limit.resets_at) > new Date() && size[limit.code] >= limit.size[limit.code],
   );
   return [...new Set(limits.flatMap((limit) => limit.silos))];
 }

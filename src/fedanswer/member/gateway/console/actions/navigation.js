@@ -3,8 +3,9 @@
 import { getPath, sendRequest } from "../api.js";
 import { focusElement } from "../dom.js";
 import { clearRequests, isSuccess, runRead, setRequest, state, updateState } from "../state.js";
-import { loadWatches } from "./casework.js";
+import { loadShares, loadWatches } from "./casework.js";
 import { expandLists, updateDialog } from "./commands.js";
+import { clearAnsweredForm } from "./form.js";
 import { loadScreenings } from "./screenings.js";
 
 const LOADERS = {
@@ -23,14 +24,16 @@ export const fetchDetails = (id) => sendRequest("GET", getPath("answers", id, "d
 const loadDetails = (id) => runRead("details", () => fetchDetails(id));
 
 async function loadAnswer(id) {
-  if (isSuccess(await runRead("answer", () => sendRequest("GET", getPath("answers", id))))) {
+  const outcome = await runRead("answer", () => sendRequest("GET", getPath("answers", id)));
+  if (isSuccess(outcome)) {
+    clearAnsweredForm(outcome.value);
     loadDetails(id);
     focusElement("#answer-heading");
   }
 }
 
 function setRoute(view, id) {
-  clearRequests("answer", "details", "lateAnswer", "case", "listPreview", "command");
+  clearRequests("answer", "details", "lateAnswer", "firstAnswer", "case", "listPreview", "command");
   updateState({ route: { view, id }, dialog: null, expandedLists: [] });
 }
 
@@ -63,11 +66,17 @@ export function showCompletedAnswer(answer, details) {
   history.replaceState(null, "", getFragment("answer", answer.id));
   updateState({
     route: { view: "answer", id: answer.id },
-    requests: { ...state.requests, answer: { value: answer }, details: { value: details } },
+    requests: {
+      ...state.requests,
+      firstAnswer: state.requests.answer,
+      answer: { value: answer },
+      details: { value: details },
+    },
   });
   if (visibleCards.some((card) => card.dataset.truncated)) {
     expandLists("matches", "possible matches");
   }
-  if (state.dialog?.type === "watch") updateDialog({ answer });
+  if (state.dialog?.answer) updateDialog({ answer });
+  if (state.dialog?.type === "share") loadShares(answer, state.dialog.scope);
   if (!details) loadDetails(answer.id);
 }

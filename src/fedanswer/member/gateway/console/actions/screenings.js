@@ -13,7 +13,7 @@ import {
 } from "../state.js";
 import { loadHistory } from "./casework.js";
 import { runCommand } from "./commands.js";
-import { listLimitedSilos } from "./limits.js";
+import { getListSize, listLimitedSilos } from "./limits.js";
 
 const POLL_INTERVAL_MS = 500;
 const UPLOAD_TIMEOUT_MS = 120_000;
@@ -78,7 +78,7 @@ export async function startScreening() {
   const { value: preview, isPending } = getRequest("listPreview");
   if (isPending || getRequest("upload").isPending) return;
   if (!preview) return previewList();
-  const exclude_silos = listLimitedSilos(preview.lookup_count);
+  const exclude_silos = listLimitedSilos(getListSize(preview));
   const body = { ...state.screeningForm, ...preview.list, exclude_silos };
   const outcome = await runRequest("upload", () => sendList("screenings", body));
   if (!outcome) return;
@@ -87,20 +87,28 @@ export async function startScreening() {
   else selectScreening(null);
 }
 
-async function changeScreening(method, ...segments) {
+async function changeScreening(method, segments, body) {
   const path = getPath("screenings", ...segments);
-  if (await runCommand(() => sendRequest(method, path))) loadScreenings();
+  if (await runCommand(() => sendRequest(method, path, body))) loadScreenings();
 }
 
-export function resumeScreening(screening) {
-  if (screening.state === "stopped") return changeScreening("POST", screening.id, "resume");
+/** It leaves out `excludedSilos`, and the members that the page says questions leave out. */
+function restartScreening({ id }, action, excludedSilos = []) {
+  const limitedSilos = listLimitedSilos(getListSize(getRequest("listPreview").value));
+  return changeScreening("POST", [id, action], {
+    exclude_silos: [...limitedSilos, ...excludedSilos],
+  });
+}
+
+export function resumeScreening(screening, excludedSilos) {
+  if (screening.state === "stopped") return restartScreening(screening, "resume", excludedSilos);
   selectScreening(screening.id);
   focusElement("#content");
 }
 
-export const repeatMissed = ({ id }) => changeScreening("POST", id, "repeat-missed");
+export const repeatMissed = (screening) => restartScreening(screening, "repeat-missed");
 
-export const deleteScreening = ({ id }) => changeScreening("DELETE", id);
+export const deleteScreening = ({ id }) => changeScreening("DELETE", [id]);
 
 export function downloadResult({ id, file_name }) {
   const fileName = `${file_name.replace(/\.\w+$/, "")}-hits.csv`;

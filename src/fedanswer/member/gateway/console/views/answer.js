@@ -1,6 +1,6 @@
 // One answer: the headline, what was searched and who holds it, and then the evidence.
 
-import { askAboutSubject, askAgain, editQuestion } from "../actions/asking.js";
+import { askAboutSubject, askAgain, askNextPage, editQuestion } from "../actions/asking.js";
 import { downloadReceipt, openShareDialog } from "../actions/casework.js";
 import { expandLists, setDialog } from "../actions/commands.js";
 import { getFragment } from "../actions/navigation.js";
@@ -118,13 +118,15 @@ function renderSummary(answer) {
 }
 
 function renderMatches(answer) {
-  const { segments } = getRequest("details").value ?? {};
+  const options = {
+    segments: getRequest("details").value?.segments,
+    firstCitations: getRequest("firstAnswer").value?.citations,
+  };
   const renderGroup = (listId, isPartial, visibleCount) => {
     const matches = listMatches(answer).filter((match) => match.is_partial === isPartial);
-    const cards = matches.map((match) => renderMatch(match, answer, { segments }));
+    const cards = matches.map((match) => renderMatch(match, answer, options));
     return renderTruncated(listId, (items) => div({ class: "stack" }, items), cards, visibleCount);
   };
-  const askNextPage = () => askAgain(answer, { page: answer.page + 1 });
   return div(
     { class: "stack" },
     renderGroup("matches", false, VISIBLE_MATCH_COUNT),
@@ -138,8 +140,11 @@ function renderMatches(answer) {
       renderNotice(
         "information small",
         "There may be more records.",
-        "The next page is a new question, and counts toward your daily limits.",
-        renderButton(`Ask for page ${answer.page + 1}`, askNextPage),
+        [
+          "The next page is a new question, and counts toward your daily limits.",
+          answer.missed_deadline.length && " It leaves out the members that missed this one.",
+        ],
+        renderButton(`Ask for page ${answer.page + 1}`, () => askNextPage(answer)),
       ),
     div(
       { class: "card" },

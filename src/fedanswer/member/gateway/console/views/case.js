@@ -129,6 +129,8 @@ export function renderCase({ answers: allAnswers, subject_ids }) {
           renderButton("Print or save as PDF", () => window.print()),
         ),
       ),
+      !isOwner &&
+        p({ class: "muted small" }, "This page has only the answers that are shared with you."),
       absentSilos.size &&
         renderNotice(
           "warning small",

@@ -1,9 +1,9 @@
 // The coverage grid: what each silo of the roster did. A symbol accompanies every color.
 
 import { expandLists } from "../actions/commands.js";
-import { listMatches } from "../answers.js";
+import { isPartlySearched, listMatches } from "../answers.js";
 import { tags } from "../dom.js";
-import { formatList, OUTCOMES } from "../messages.js";
+import { formatFilters, formatList, OUTCOMES } from "../messages.js";
 import { state } from "../state.js";
 import { renderButton } from "./components.js";
 
@@ -16,6 +16,7 @@ const STATUSES = {
   unmatched: { label: "No match", symbol: "–" },
   incomplete: { label: "Partly searched", symbol: "?", isOptional: true },
   exhausted: { label: "None on this page", symbol: "–", isOptional: true },
+  filtered: { label: "No match in these dates", symbol: "–", isOptional: true },
   missed: { label: "Missed", symbol: "!" },
   excluded: { label: "Excluded", symbol: "×" },
 };
@@ -25,8 +26,9 @@ function getStatus(answer, silo) {
   if (match) return match.is_partial ? "partial" : "matched";
   if (answer.excluded.includes(silo)) return "excluded";
   if (!answer.contributed.includes(silo)) return "missed";
-  if (answer.not_searched?.some((item) => item.silos?.includes(silo))) return "incomplete";
-  return answer.page > 1 ? "exhausted" : "unmatched";
+  if (isPartlySearched(answer, silo)) return "incomplete";
+  if (answer.page > 1) return "exhausted";
+  return formatFilters(answer.query ?? answer.audit) ? "filtered" : "unmatched";
 }
 
 const renderSymbol = (status) =>

@@ -4,7 +4,7 @@ import { addShare, deleteShares, setWatch } from "../actions/casework.js";
 import { copyText, setDialog, updateDialog } from "../actions/commands.js";
 import { getFragment } from "../actions/navigation.js";
 import { tags } from "../dom.js";
-import { composeContactMessage, formatCount } from "../messages.js";
+import { composeContactMessage, formatCount, formatList } from "../messages.js";
 import { describeSubject } from "../query.js";
 import { getPerson, getRequest } from "../state.js";
 import {
@@ -17,7 +17,8 @@ import {
   renderTag,
 } from "./components.js";
 
-const { a, bdi, button, dialog, div, form, h2, input, li, option, p, select, span, ul } = tags;
+const { a, bdi, button, dialog, div, form, h2, input, label, li, option, p } = tags;
+const { select, span, ul } = tags;
 
 const EMAIL_ADDRESS = /^[\w.+-]+@[\w.-]+$/;
 const DEFAULT_WATCH_DAYS = 30;
@@ -106,7 +107,9 @@ function renderShare({ answer, scope }) {
   ];
 }
 
-function renderWatch({ answer, until = getFutureDay(DEFAULT_WATCH_DAYS) }) {
+function renderWatch(properties) {
+  const { answer, until = getFutureDay(DEFAULT_WATCH_DAYS), isSaved, keepsExclusions } = properties;
+  const excludedSilos = isSaved ? undefined : keepsExclusions ? answer.excluded : [];
   const oninput = (event) => updateDialog({ until: event.target.value });
   const attributes = {
     id: "last-day",
@@ -124,11 +127,25 @@ function renderWatch({ answer, until = getFutureDay(DEFAULT_WATCH_DAYS) }) {
     ),
     p(
       { class: "muted small" },
-      "All members are asked again each day, in your name and within your daily limits. ",
-      "You see only new members and new records.",
+      "Members are asked again each day, in your name and within your daily limits. ",
+      "You see only new members and new records, whatever their dates.",
     ),
+    !isSaved &&
+      answer.excluded.length &&
+      label(
+        { class: "toggle" },
+        input({
+          type: "checkbox",
+          checked: !keepsExclusions,
+          onchange: (event) => updateDialog({ keepsExclusions: !event.target.checked }),
+        }),
+        `Also ask ${formatList(answer.excluded)}, which this answer left out`,
+      ),
     form(
-      { class: "fields", onsubmit: createSubmitHandler(() => setWatch(answer, until)) },
+      {
+        class: "fields",
+        onsubmit: createSubmitHandler(() => setWatch(answer, until, excludedSilos)),
+      },
       renderField("Watch until", input, attributes),
       button({ class: "primary" }, "Save watch"),
     ),

@@ -32,7 +32,7 @@ function describeSearch({ question, query }) {
 
 export function renderAnswerLink(answer) {
   const { id, query, audit } = answer;
-  const filters = formatFilters(query ?? audit);
+  const [summary, filters] = [summarizeAnswer(answer), formatFilters(query ?? audit)];
   return li(
     { key: id },
     renderRouteLink(
@@ -40,7 +40,7 @@ export function renderAnswerLink(answer) {
       id,
       "entry",
       bdi({ class: "entry-title" }, renderText(describeSearch(answer).slice(0, 300))),
-      span(summarizeAnswer(answer), filters && `, ${filters}`),
+      span(summary, !summary.includes(filters) && `, ${filters}`),
       span({ class: "muted" }, formatTime(audit.asked_at)),
     ),
   );

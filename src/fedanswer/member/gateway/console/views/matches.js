@@ -2,9 +2,15 @@
 
 import { askAboutSubject } from "../actions/asking.js";
 import { copyText, setDialog } from "../actions/commands.js";
-import { listReferences } from "../answers.js";
+import { isPartlySearched, listReferences } from "../answers.js";
 import { tags } from "../dom.js";
-import { formatList, formatMonth, formatRecordCount, NO_EXCERPT_REASONS } from "../messages.js";
+import {
+  formatFilters,
+  formatList,
+  formatMonth,
+  formatRecordCount,
+  NO_EXCERPT_REASONS,
+} from "../messages.js";
 import { renderButton, renderTag, renderText } from "./components.js";
 import { renderGrade } from "./searched.js";
 
@@ -49,6 +55,7 @@ function renderCitation(citation, match, answer, segments) {
         { class: "row muted small" },
         month !== undefined && span({ class: "month" }, month ? formatMonth(month) : "Undated"),
         is_partial && !match.is_partial && renderGrade(true),
+        citation.isRestored && span("Only the first answer has this excerpt"),
         renderReference(reference, number),
       ),
     ),
@@ -60,20 +67,38 @@ export function renderContactButton({ silo, contact }, references, audit) {
   return renderButton("Contact", openDialog, { "aria-label": `Contact ${silo}` });
 }
 
-function describePossibleMatch({ subjects = [], missing_terms = [] }, { query }) {
+function describeAbsentSubjects(silo, answer) {
+  if (answer.page > 1) return "Its records on this page hold no subject. ";
+  if (isPartlySearched(answer, silo)) return "It did not search all records for the subjects. ";
+  const filters = formatFilters(answer.query);
+  return `It holds none of the subjects${filters && ` in records ${filters}`}. `;
+}
+
+function describePossibleMatch({ silo, subjects = [], missing_terms = [] }, answer) {
   if (subjects.length) return null;
   const isListed = missing_terms.length && missing_terms.length <= MAX_LISTED_TERMS;
   return [
-    query?.subjects.length && "It holds none of the subjects. ",
+    answer.query?.subjects.length && describeAbsentSubjects(silo, answer),
     `Its closest record lacks ${isListed ? formatList(missing_terms.map((term) => `“${term}”`)) : "part of the pattern"}`,
     ", and may be unrelated.",
   ];
 }
 
+/** A late reply may take the room of an excerpt that the person is reading. */
+function restoreExcerpt(citation, firstCitations) {
+  if (citation.no_excerpt_reason !== "excerpt_limit") return citation;
+  const first = firstCitations.find(
+    ({ silo, reference }) => silo === citation.silo && reference === citation.reference,
+  );
+  return first?.excerpt ? { ...citation, excerpt: first.excerpt, isRestored: true } : citation;
+}
+
 /** `segments` maps citation numbers to the parts of their excerpts. */
-export function renderMatch(match, answer, { segments = {}, badge } = {}) {
+export function renderMatch(match, answer, { segments = {}, firstCitations = [], badge } = {}) {
   const { silo, contact, identifiers, is_partial, record_count } = match;
-  const citations = match.citations.map((number) => answer.citations[number - 1]);
+  const citations = match.citations.map((number) =>
+    restoreExcerpt(answer.citations[number - 1], firstCitations),
+  );
   const references = listReferences(match, answer);
   const renderUncited = ({ label, reference }) =>
     li(

@@ -3,20 +3,23 @@
 import { removeSubject, updateDraft } from "../actions/form.js";
 import { focusElement, tags } from "../dom.js";
 import { PART_KINDS } from "../messages.js";
+import { NAME_KINDS } from "../query.js";
 import { renderButton, renderField } from "./components.js";
 
 const { div, fieldset, h3, input, label, legend, option, p, select, textarea } = tags;
 
-const NUMBER = /^[\d\s().+-]{9,}$/;
+// A number, a code or an e-mail address, with at most a label before it.
+const IDENTIFIER =
+  /^\s*((account|acct|phone|tel|card|ssn|iban|number|no)\W+)*(\P{L}*\d{3}\P{L}*|\S*(\d{3}|@)\S*)\s*$/iu;
 
 function renderPart(part, replacePart) {
   const updatePart = (changes) => replacePart({ ...part, ...changes });
-  // A new subject starts as a name, and a card or tax ID that is searched as a name finds nothing.
-  const setValue = (value) =>
-    updatePart({
-      value,
-      kind: part.kind === "name" && NUMBER.test(value) ? "identifier" : part.kind,
-    });
+  // A number that is searched as a name finds nothing. `nameKind` is the kind to return to.
+  const nameKind = NAME_KINDS.includes(part.kind) ? part.kind : part.nameKind;
+  const setValue = (value) => {
+    const kind = nameKind && IDENTIFIER.test(value) ? "identifier" : (nameKind ?? part.kind);
+    updatePart({ value, kind, nameKind });
+  };
   return div(
     { class: "part" },
     select(
@@ -32,7 +35,7 @@ function renderPart(part, replacePart) {
       {
         "aria-label": "Kind",
         value: part.kind,
-        onchange: (event) => updatePart({ kind: event.target.value }),
+        onchange: (event) => updatePart({ kind: event.target.value, nameKind: undefined }),
       },
       Object.entries(PART_KINDS).map(([value, [name]]) => option({ value }, name)),
     ),

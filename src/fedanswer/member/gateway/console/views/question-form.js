@@ -2,7 +2,7 @@
 
 import { retryForm, submitForm } from "../actions/asking.js";
 import { openEditor, restoreUnsentForm, selectParty, setField } from "../actions/form.js";
-import { excludeLimitedSilos } from "../actions/limits.js";
+import { excludeLimitedSilos, getQuestionSize } from "../actions/limits.js";
 import { focusElement, tags } from "../dom.js";
 import {
   describeError,
@@ -12,7 +12,7 @@ import {
   formatTime,
   PART_KINDS,
 } from "../messages.js";
-import { describeSubject } from "../query.js";
+import { describeSubject, listOpenNotices } from "../query.js";
 import { getRequest, state } from "../state.js";
 import {
   createSubmitHandler,
@@ -29,6 +29,9 @@ import { renderQueryEditor } from "./query-editor.js";
 import { renderLimitedSilos, renderNotSearched, renderPattern } from "./searched.js";
 
 const { button, div, form, h2, h3, input, li, p, section, span, textarea, ul } = tags;
+
+// Without `min`, the field takes a year of two digits for one of the first century.
+const DATE_ATTRIBUTES = { type: "date", min: "1900-01-01", max: "9999-12-31" };
 
 const EXAMPLES = {
   "A person or company": [
@@ -116,6 +119,7 @@ function renderPreview() {
           ),
         Pattern: !query.is_ranking_only && renderPattern(query),
         Dates: formatDates(query),
+        "Imported since": query.imported_since && formatTime(1000 * query.imported_since),
       },
       "tabular",
     );
@@ -140,7 +144,7 @@ function renderReview(askError) {
       draft.pattern.includes(text) && !draft.not_searched.some((item) => item.text === text),
   );
   const notices = [
-    ...draft.not_searched,
+    ...listOpenNotices(draft),
     ...addedNotices.map(({ text, reason }) => ({ text, reason })),
   ];
   const confirmForm = () => document.getElementById("ask").reportValidity() && submitForm();
@@ -153,7 +157,7 @@ function renderReview(askError) {
       ),
       p(
         { class: "muted small" },
-        state.hasUnansweredRequest
+        state.unansweredQuestion === state.form.question
           ? "Your last attempt was sent, and members may have searched and counted it."
           : "This search is sent only when you confirm it.",
         " Editing the text above starts over.",
@@ -233,8 +237,8 @@ export function renderQuestionForm() {
         { class: "fields" },
         renderInput("Purpose", "purpose", { required: true, maxlength: 256 }),
         renderInput("Case reference", "case_reference", { maxlength: 256 }),
-        renderInput("Records from", "since", { type: "date", max: "9999-12-31" }),
-        renderInput("Records until", "until", { type: "date", max: "9999-12-31" }),
+        renderInput("Records from", "since", DATE_ATTRIBUTES),
+        renderInput("Records until", "until", DATE_ATTRIBUTES),
         !isReviewing &&
           button({ class: "primary", "aria-keyshortcuts": "Control+Enter" }, "Ask all members"),
       ),
@@ -242,7 +246,7 @@ export function renderQuestionForm() {
     ),
     p({ class: "muted progress", role: "status" }, isPending && "Asking all members…"),
     error && !error.field && renderError(error, "ask-error", renderRemedy(error)),
-    renderLimitedSilos(getRequest("preview").value?.lookups.length),
+    renderLimitedSilos(getQuestionSize(getRequest("preview").value)),
     !isPending &&
       state.unsentForms.length &&
       renderNotice(

@@ -1,5 +1,6 @@
 // The upload of a list, and the progress and result of each screening.
 
+import { getListSize } from "../actions/limits.js";
 import { getFragment } from "../actions/navigation.js";
 import {
   deleteScreening,
@@ -111,7 +112,7 @@ function renderUploadForm() {
         ),
       ),
     preview.value && renderListPreview(preview.value, hasOptions),
-    renderLimitedSilos(preview.value?.lookup_count),
+    renderLimitedSilos(getListSize(preview.value)),
     div(
       { class: "row end" },
       button(
@@ -137,6 +138,7 @@ function renderResult(screening) {
   return [
     renderDescriptions(Object.fromEntries(totals), "totals"),
     missed_count &&
+      screening.state === "finished" &&
       renderNotice(
         "warning small",
         `${formatMembers(missed_silos)} did not reply for ${formatCount(missed_count, "subject")}.`,
@@ -150,14 +152,22 @@ function renderResult(screening) {
   ];
 }
 
-function renderProgress({ finished_count, total_count, error }) {
+function renderProgress(screening) {
+  const { finished_count, total_count, error, has_result, excluded_silos } = screening;
+  const resumeWithout = () => resumeScreening(screening, [...excluded_silos, ...error.silos]);
   return [
     progress({ "aria-label": "Progress", max: total_count, value: finished_count }),
     p(
       { class: "muted small" },
       `${finished_count.toLocaleString("en")} of ${formatCount(total_count, "subject")}`,
     ),
-    renderError(error),
+    renderError(
+      error,
+      null,
+      error?.can_exclude &&
+        renderButton(`Resume without ${formatMembers(error.silos)}`, resumeWithout),
+    ),
+    has_result && renderResult(screening),
   ];
 }
 
@@ -194,8 +204,7 @@ function renderScreening(screening) {
       ),
       div(
         { class: "row" },
-        screening.state === "finished" &&
-          renderButton("Download results", () => downloadResult(screening)),
+        screening.has_result && renderButton("Download results", () => downloadResult(screening)),
         canResume && renderButton("Resume", () => resumeScreening(screening)),
         renderButton("Remove", () => deleteScreening(screening)),
       ),

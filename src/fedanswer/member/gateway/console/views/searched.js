@@ -2,7 +2,7 @@
 
 import { includeLimitedSilos, listLimitedSilos } from "../actions/limits.js";
 import { tags } from "../dom.js";
-import { formatList, formatMembers, formatRecordCount, REASONS } from "../messages.js";
+import { formatDay, formatList, formatMembers, formatRecordCount, REASONS } from "../messages.js";
 import {
   renderButton,
   renderNotice,
@@ -26,14 +26,14 @@ export function renderPattern({ pattern, negated_terms }) {
   return pattern && div({ class: "row tags" }, pattern.split(" ").map(renderTerm));
 }
 
-export function renderLimitedSilos(hasLookups) {
-  const silos = listLimitedSilos(hasLookups);
+export function renderLimitedSilos(size) {
+  const silos = listLimitedSilos(size);
   return (
     silos.length &&
     renderNotice(
       "warning small",
       `Questions leave out ${formatMembers(silos)}.`,
-      "Your daily limit there resets at 00:00 UTC.",
+      "Too little of your daily limit remains there. It resets at 00:00 UTC.",
       renderButton("Include again", includeLimitedSilos),
     )
   );
@@ -101,11 +101,16 @@ export function renderHoldings(holdings, ownMember, renderSource = () => null) {
       ),
     );
   const renderList = (items) => ul({ class: "plain holders" }, items);
-  const renderRow = ({ id, label, holders, filters, unsearchedSilos }) => {
+  const renderRow = ({ id, label, holders, formerHolders, filters, unsearchedSilos, caveats }) => {
     const notes = [
       !holders.length && "At no searched member",
       filters.length && `Only records ${filters.join(", or ")}`,
       unsearchedSilos.length && `Not fully searched at ${formatMembers(unsearchedSilos)}`,
+      ...formerHolders.map(
+        ({ silo, askedAt }) =>
+          `${silo} matched on ${formatDay(askedAt)}, and not in a later search`,
+      ),
+      ...caveats,
     ];
     const items = holders.map(renderHolder);
     return tr(

@@ -1,6 +1,6 @@
 // The person's watches, each with only the members and records that are new.
 
-import { checkWatch, deleteWatch, markWatchRead } from "../actions/casework.js";
+import { checkWatch, deleteWatch, markWatchRead, setWatch } from "../actions/casework.js";
 import { setDialog } from "../actions/commands.js";
 import { getFragment } from "../actions/navigation.js";
 import { tags } from "../dom.js";
@@ -13,11 +13,14 @@ import { renderNotSearched } from "./searched.js";
 
 const { a, div, h2, li, p, ul } = tags;
 
-const renderOmissions = (notices) =>
-  renderNotSearched(
-    notices.filter((notice) => notice.silos),
-    () => null,
-  );
+const renderOmissions = (notices) => renderNotSearched(notices, () => null);
+
+/** Returns what a watch without updates has shown. Only a whole check is an all-clear. */
+function summarizeCheck({ error_code, missed_silos, not_searched = [] }) {
+  if (error_code) return "What arrived since the last successful check is not known.";
+  const isWhole = !missed_silos.length && !not_searched.length;
+  return isWhole ? "Nothing new." : "Nothing new in the part that was searched.";
+}
 
 function renderUpdate({ answer, changes }) {
   const renderChange = ({ silo, is_new_member, citations, subjects, has_more }) => {
@@ -52,12 +55,14 @@ function renderUpdate({ answer, changes }) {
       a({ href: getFragment("answer", answer.id) }, "Whole answer"),
     ),
     changes.map(renderChange),
-    renderOmissions(answer.not_searched),
+    renderOmissions(answer.not_searched.filter((notice) => notice.silos)),
   );
 }
 
 function renderWatch(watch) {
   const { answer, until, checked_at, missed_silos, error_code, updates, not_searched = [] } = watch;
+  const { excluded_silos = [] } = watch;
+  const missedSilos = missed_silos.filter((silo) => !excluded_silos.includes(silo));
   const hasEnded = until < new Date().toJSON().slice(0, 10);
   const facts = [
     answer.audit.case_reference && `Case ${answer.audit.case_reference}`,
@@ -77,7 +82,9 @@ function renderWatch(watch) {
         renderButton("Check now", () => checkWatch(watch), {
           isBusy: getRequest("command").isPending,
         }),
-        renderButton("Change date", () => setDialog({ type: "watch", answer, until })),
+        renderButton("Change date", () =>
+          setDialog({ type: "watch", answer, until, isSaved: true }),
+        ),
         renderButton("Remove", () => deleteWatch(watch)),
       ),
     ),
@@ -87,17 +94,24 @@ function renderWatch(watch) {
       a({ href: getFragment("answer", answer.id) }, "First answer"),
     ),
     error_code && renderNotice("error small", "The last check failed.", getErrorTitle(error_code)),
-    missed_silos.length &&
+    excluded_silos.length &&
+      renderNotice(
+        "warning small",
+        `This watch never asks ${formatList(excluded_silos)}.`,
+        "Records there are not reported.",
+        !hasEnded && renderButton("Ask all members", () => setWatch(answer, until, [])),
+      ),
+    missedSilos.length &&
       renderNotice(
         "warning small",
         "The last check was incomplete.",
-        `It lacks ${formatList(missed_silos)}. A later check reports what a missed member received.`,
+        `It lacks ${formatList(missedSilos)}. A later check reports what a missed member received.`,
       ),
     renderOmissions(not_searched),
     div({ class: "stack" }, updates.toReversed().map(renderUpdate)),
     updates.length
       ? div(renderButton("Mark as read", () => markWatchRead(watch)))
-      : p("Nothing new."),
+      : p(summarizeCheck(watch)),
   );
 }
 
