@@ -1,7 +1,10 @@
 """Across commands, distinct records do not replace each other, and retracted ones do not return."""
 
+from contextlib import suppress
+
 import pytest
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers import ImportOptions, parse_column_map
 from fedanswer.importers.files import list_files, read_files
@@ -130,6 +133,20 @@ def test_retraction_of_one_piece_of_a_message_covers_the_message(machine, import
     assert list(import_file("a.mbox", content)) == [pieces[0].id]
     machine.retract_documents([pieces[1].id])
     assert machine.read_documents() == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ID covers both columns")
+def test_retracted_row_does_not_return_without_a_column_of_equal_priority(machine, import_file):
+    machine.retract_documents(list(import_file("a.csv", f"Description,Comments\n{FIRST},Open.")))
+    assert import_file("b.csv", f"Description\n{FIRST}") == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An explicit ID has no id_column")
+def test_inferred_id_replaces_no_record_with_an_explicit_id(machine, import_file):
+    import_file("a.csv", f"ID,Notes\n7,{FIRST}\n")
+    with suppress(FedanswerError):
+        import_file("b.csv", f"Call ID,Notes\n7,{SECOND}\n")
+    assert machine.read_documents()["7"].text == FIRST
 
 
 def test_retraction_of_a_blank_form_blocks_no_filled_copy(machine, import_file):

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
 
@@ -142,6 +143,15 @@ def _format_value(value: object, unread_keys: list[str]) -> str:
 
 def _join_paragraphs(values: Sequence[object]) -> str:
     return "\n\n".join(str(value) for value in values if value not in (None, ""))
+
+
+@lru_cache(maxsize=8)
+def list_text_names(column_map: ColumnMap) -> frozenset[str]:
+    """Return the normalized names that a text column may have."""
+    known = (name for name, (field, _) in _FIELD_AND_PRIORITY.items() if field == "text")
+    return frozenset(
+        [*known, *(normalize_name(name) for field, name in column_map if field == "text")]
+    )
 
 
 def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:

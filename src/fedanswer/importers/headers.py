@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 from itertools import chain, zip_longest
 
-from fedanswer.importers.columns import Layout, find_layout
+from fedanswer.importers.columns import Layout, find_layout, list_text_names
 from fedanswer.importers.fields import is_blank
 from fedanswer.importers.marking_columns import ImpliedValue, find_marking_columns
 from fedanswer.importers.marking_words import normalize_name
@@ -111,12 +111,20 @@ def merge_subheadings(header: Cells, row: Cells, column_map: ColumnMap) -> Cells
 def is_further_header(cells: Cells, layout: Layout, column_map: ColumnMap) -> bool:
     """Return whether `cells`, below a header with `layout`, start a table with other columns."""
     names = [cell for cell in cells if not is_blank(cell)]
-    if len(names) < 2 or not all(map(_is_heading, names)):
+    if len(names) < 2 or not any(_names_text(cell, column_map) for cell in names):
+        return False
+    if not all(map(_is_heading, names)):
         return False
     other = find_layout(cells, column_map)
     repeats_name = any(a and a == b for a, b in zip(layout.names, other.names, strict=False))
     has_flag = other.markings.prohibitions and not any(layout.markings)
     return "text" in other.indexes and bool(len(other.indexes) > 1 or repeats_name or has_flag)
+
+
+def _names_text(cell: object, column_map: ColumnMap) -> bool:
+    """This rules out nearly every record, at far less cost than `find_layout`."""
+    is_short = isinstance(cell, str) and len(cell) <= MAX_HEADING_LENGTH
+    return is_short and normalize_name(cell) in list_text_names(column_map)
 
 
 def _is_heading(cell: object) -> bool:

@@ -138,6 +138,7 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         if text != flat_text
     ]
     for document, text in zip(documents, full_texts, strict=True):
+        own_id = document.id  # Release 0.3.0 used it if it missed the next message's separator.
         if document.created_at and date.datetime and date.datetime.day != document.created_at.day:
             # A date filter means the day that the message shows, and the index has UTC days.
             document = replace(document, created_at=date.datetime.replace(tzinfo=UTC))
@@ -147,7 +148,7 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         elif flat_text:
             document = assign_flat_id(document, flat)
         document = add_alias_ids(document, original_ids) if original_ids else document
-        yield add_former_ids(replace(document, text=text), former_ids)
+        yield add_former_ids(replace(document, text=text), [*former_ids, own_id])
 
 
 class _MessageReader:

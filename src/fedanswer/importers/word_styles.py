@@ -64,13 +64,17 @@ class Styles:
             style.get(f"{W}styleId"): style for part in parts for style in part.iter(f"{W}style")
         }
         self._properties: dict[str | None, dict[str, str]] = {}
+        self._paragraph: Any = None
+        self._inherited: dict[str, str] = {}  # The properties of `_paragraph`.
 
     def is_concealed(self, run: Any) -> bool:
         """Return whether `run` is hidden, blacked out, or in the color of its background."""
         paragraph = next(run.iterancestors(f"{W}p"), run)
+        if paragraph is not self._paragraph:  # Each lookup scans all its runs.
+            style = self._resolve_style(get_value(paragraph, "pPr", "pStyle"))
+            self._paragraph, self._inherited = paragraph, style | _read_properties(paragraph, "pPr")
         properties = (
-            self._resolve_style(get_value(paragraph, "pPr", "pStyle"))
-            | _read_properties(paragraph, "pPr")
+            self._inherited
             | self._resolve_style(get_value(run, "rPr", "rStyle"))
             | (direct := _read_properties(run, "rPr"))
         )

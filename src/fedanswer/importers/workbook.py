@@ -3,12 +3,13 @@
 import re
 import warnings
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import replace
 from datetime import date, datetime
 from functools import partial
-from itertools import chain, islice, pairwise
+from itertools import chain, compress, count, islice, pairwise, repeat
+from operator import attrgetter, is_not
 from string import digits
 from typing import Any, NamedTuple, cast
 from xml.parsers import expat
@@ -36,6 +37,7 @@ from fedanswer.importers.tables import read_table
 MAX_RESIDENT_BYTES = 2**30
 
 _LITERAL_IN_FORMAT = re.compile(r"[^0#?,.@]")
+_MAX_UNTRIMMED_CELLS = 256
 _MAX_EXACT_NUMBER = 10**15
 _ROW_TAG, _COLUMN_TAG = f"{SHEET_MAIN_NS} row", f"{SHEET_MAIN_NS} col"
 _CELL_TAG, _FORMULA_TAG, _VALUE_TAG, _INLINE_TAG = (
@@ -103,7 +105,7 @@ def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[
     for number, row in enumerate(worksheet.iter_rows(), 1):
         cells = [
             ImpliedValue(cell.value) if view and cell.data_type == "e" else _get_value(cell)
-            for cell in row
+            for cell in _trim_row(row)
         ]
         merges = {index: merge for index, merge in merges.items() if number <= merge[0]}
         for index, (_, value) in merges.items():
@@ -120,6 +122,14 @@ def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[
             if worksheet.sheet_state != "visible":
                 raise InputError("hidden_sheet", "the sheet is hidden; unhide it to import it")
             yield number, cells
+
+
+def _trim_row(row: Sequence[Any]) -> Sequence[Any]:
+    """A row that is formatted to the sheet's edge has 16,384 cells."""
+    if len(row) <= _MAX_UNTRIMMED_CELLS:
+        return row
+    values = list(map(attrgetter("value"), row))
+    return row[: max(compress(count(1), map(is_not, values, repeat(None))), default=0)]
 
 
 def _read_text_boxes(worksheet: Any) -> list[str]:
