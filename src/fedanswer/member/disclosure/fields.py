@@ -16,10 +16,9 @@ MIN_UNAMBIGUOUS_LABEL_LENGTH = 6  # "SPIN" and "MARTIN" end with shorter ones.
 _WORD_KINDS = ("password", "security_answer")
 _KINDS = ("pin", "tax_id", "identity_document", *_WORD_KINDS)
 _MODIFIERS = "new old current cur temp tmp user usr card atm sms login acct account cust customer"
-_SEPARATOR = re.compile(
-    r"(?P<element>>)|(?P<assignment>=>|:=|-+>|=|\u2192)|(?P<colon>:(?!//))|(?P<dash>\u2014|--)"
-    r"|(?P<leader>\.{4}(?![.:]))"
-)
+_SEPARATOR = re.compile(r"=>|:=|->|-->|=|\u2192|>|:(?!//)|\u2014|--|\.\.\.\.(?![.:])")
+_ASSIGNMENTS = ("=>", ":=", "->", "-->", "=", "\u2192")
+_PLAIN_SEPARATORS = dict.fromkeys(_ASSIGNMENTS, " = ") | {"\u2014": " - ", "--": " - "}
 _KEY = r"(?P<key>[A-Za-z][\w-]*(?:(?:'s)? [A-Za-z][\w-]*){0,2}?)"
 _KEY_BEFORE = re.compile(rf"(?<![\w-])(?<!\w'){_KEY}(?P<gap>[.#]?(?:\\*[\"'])?[ ._\]]*)\Z")
 _ELEMENT_BEFORE = re.compile(r"<(?:\w+:)?(?P<key>[A-Za-z][\w.-]*)(?P<gap> [^<>]*(?<!/))?\Z")
@@ -35,7 +34,10 @@ _TOKEN_VALUE = re.compile(r"(?m) ?(?P<value>[^\s\"]{1,256}?)(?=[ &;,]+[\w.-]+=|$
 def list_field_edits(text: str) -> Iterator[Edit]:
     for separator in _SEPARATOR.finditer(text):
         window = max(0, separator.start() - MAX_KEY_LENGTH), separator.start()
-        if separator["element"]:
+        last_words = text[window[0] : window[1]].rsplit(maxsplit=1)
+        if not last_words or _is_ordinary_word(last_words[-1]):
+            continue
+        if separator[0] == ">":
             key = _ELEMENT_BEFORE.search(text, max(0, window[0] - MAX_KEY_LENGTH), window[1])
         else:
             is_named = "value" in text[max(0, window[1] - 8) : window[1]].lower()
@@ -48,20 +50,31 @@ def _edit_field(
     key: re.Match[str], separator: re.Match[str], label: str, kind: str
 ) -> Iterator[Edit]:
     text, start, end = key.string, key.start("key"), separator.end()
-    value = (_ELEMENT_VALUE if separator["element"] else _QUOTED_VALUE).match(text, end)
-    if not value and separator["assignment"]:
+    value = (_ELEMENT_VALUE if separator[0] == ">" else _QUOTED_VALUE).match(text, end)
+    if not value and separator[0] in _ASSIGNMENTS:
         value = _TOKEN_VALUE.match(text, end)
     if value:
         quote = '"' if kind in _WORD_KINDS or label.lower().endswith("passcode") else ""
         yield Edit(start, value.start("value"), f"{label}: {quote}")
         yield Edit(value.end("value"), value.end(), f"{quote}\n")
-    elif not separator["element"]:
-        replacement = label + {"assignment": " = ", "dash": " - "}.get(
-            separator.lastgroup or "", ": "
-        )
+    elif separator[0] != ">":
+        replacement = label + _PLAIN_SEPARATORS.get(separator[0], ": ")
         end += text.startswith(" ", end)
         if replacement != text[start:end]:
             yield Edit(start, end, replacement)
+
+
+@lru_cache(maxsize=4096)
+def _is_ordinary_word(word: str) -> bool:
+    """Return whether `word` ends no sensitive key, as most words before a colon do not."""
+    is_label_word = word.lower() in _collect_label_words()
+    return word.isalpha() and not is_label_word and not _read_key(word) and word[1:].islower()
+
+
+@cache
+def _collect_label_words() -> set[str]:
+    words = {word for phrase in _index_labels().values() for word in phrase.split()}
+    return words | {"value", "num", "nbr", "nos", "nr"}
 
 
 @lru_cache(maxsize=4096)

@@ -33,6 +33,8 @@ from fedanswer.member.text.values import Value, list_values
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
 _LONG_NUMBER = re.compile(r"\+?0{0,2}[1-9]\d{9,11}")  # Too many to guess, even without a charge.
+# A turn's time or speaker's number, which would interrupt the digits of a value.
+_PREFIX_DIGIT = re.compile(r":\d\d|_\d|ker \d|KER \d")
 _LETTER = re.compile(r"[^\W\d_]")
 _DIGIT = re.compile(r"\d")
 
@@ -43,7 +45,7 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of `scan`, in order."""
     text = scan.text
     edits = list(list_field_edits(text))
-    if scan.links or scan.label_kinds & (LABEL_KINDS | layout.CARD_LABEL) or ":" in text:
+    if scan.links or scan.label_kinds & LABEL_KINDS or _PREFIX_DIGIT.search(text):
         edits += list_turn_edits(scan)
     if edits:
         view = View(text, edits)

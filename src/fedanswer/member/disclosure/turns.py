@@ -31,12 +31,13 @@ _NAME = (
     r"(?:(?:[ _-]| ?#)?\d\d?(?![\d/-]|:\d))?"
 )
 _PREFIX = re.compile(
-    rf"(?:(?<![^\n])|(?<=[.?!] )|(?<= )(?=\[\d))(?:\d{{1,5}}\n(?={_INSTANT} -->))?"
+    rf"(?:\d{{1,5}}\n(?={_INSTANT} -->))?"
     rf"(?:(?P<time>{_TIME})(?::| [-|\u2014])?\s)?(?:>> ?)?"
     rf"(?P<bracket>\[|<v |<|\()?(?P<name>{_NAME})(?(bracket)[\]>)])"
     rf"(?: \((?P<role>[A-Za-z][\w ]{{0,24}})\))?(?:,? (?:[-|] )?(?P<late_time>{_TIME}))?"
     r"(?P<separator>:\s|:(?=[A-Za-z])| ?(?:[>|\u2014]|>>) | - |(?<=\b[QA])[.)] |\n|(?<=[\]>)]) ?)"
 )
+_BOUNDARY = re.compile(r"\n|\. |\? |! |\[(?<= \[)(?=\d)")
 _JSON_PREFIX = re.compile(
     r"""(?i)(?:"[^"{}]{0,40}\},? ?\s?)?\{[^{}]{0,80}?"""
     r""""(?:speaker|role|participant|author|from)\w*": ?"""
@@ -77,7 +78,10 @@ def match_turn(text: str, start: int = 0) -> Turn | None:
 
 
 def find_turns(text: str) -> list[Turn]:
-    turns = list(filter(None, map(_create_turn, _PREFIX.finditer(text))))
+    turns: list[Turn] = []
+    for start in [0, *[match.end() - (match[0] == "[") for match in _BOUNDARY.finditer(text)]]:
+        if (not turns or start >= turns[-1].end) and (turn := match_turn(text, start)):
+            turns.append(turn)
     for match in _JSON_PREFIX.finditer(text) if not turns and '{"' in text else ():
         is_staff = match["name"].lower() in _STAFF_ROLES
         turns.append(Turn(*match.span(), match["name"], is_staff, False))
