@@ -8,6 +8,7 @@ from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.kernels.names.layout import MAX_NAME_WORDS
 from fedanswer.member.index.kernels.subjects.terms import HEADER_SIZE, write_lookups
+from fedanswer.member.index.phrase_spacings import create_phrase_lookup
 from fedanswer.member.index.search import Search
 from fedanswer.member.names.keys import EXACT_SCRIPT, WORD, get_spelling_key
 from fedanswer.member.text.checks import TextCheck
@@ -25,6 +26,8 @@ def encode_lookups(search: Search) -> "list[array[int]]":
             phrases, check, argument = Lookup([])
         elif part.kind in NAME_KINDS:
             phrases, check, argument = _create_name_lookup(part.value)
+        elif part.kind == "phrase":
+            phrases, check, argument = create_phrase_lookup(part.value)
         else:
             phrases, check, argument = create_lookup(part, masked_lookup)
         terms = [term for phrase in phrases for term in (*phrase, 0)]

@@ -58,6 +58,7 @@ ADJACENT = 1 << 41  # Only spaces, or only a hyphen, precede it.
 PROSE = 1 << 42  # It is ordinary and in lower case.
 IN_MENTION = 1 << 43
 HAS_SOUND = 1 << 44  # Its `sound`, `sound_prefix` and `plain_letters` are filled.
+POSSESSIVE = 1 << 45  # Its letters omit a final "'s".
 
 # In a stored mention, this byte precedes a word that starts a sentence.
 SENTENCE_MARK = 0x1E

@@ -46,6 +46,12 @@ _MIN_CARD_LENGTH = 13
 _USER_NAME = re.compile(
     r"(?i)\b(?:user ?name|user ?id|screen ?name|gamer ?tag)s?(?: is|:)? ([a-z]{4,40})\b(?![.@_-]\w)"
 )
+# A street whose type comes first, or that has none.
+_NAMED_STREET = re.compile(
+    r"(?<![\w$#.,/-])\d{1,5} (?:(?:[NSEW]\.? )?(?i:broadway|bowery|embarcadero)"
+    r"|(?:Avenue|Ave\.?|Boulevard|Avenida|Calle|Camino|Paseo|Rue|Via)"
+    r"(?: (?:of|the|de|del|des|du|la|las|los)){0,2}(?: [A-Z]\w*){1,2})\b"
+)
 _SORT_CODE = re.compile(r"(?i)(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b")
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value,
 # a signed count or a section of a statute.
@@ -81,6 +87,7 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
             first.first_peer = second.first_peer = first.first_peer or first  # "accounts X and Y"
             second.kind = "account" if second.value.isdigit() else second.kind
     yield from spans
+    yield from (question.create_span(*m.span(), "address") for m in _NAMED_STREET.finditer(text))
     yield from () if question.is_narrative else _find_streets(question)
     for match in () if question.is_narrative else _USER_NAME.finditer(text):
         if not (word := get_word(match[1])).frequencies.word and word.is_content:

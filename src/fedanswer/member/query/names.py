@@ -25,6 +25,8 @@ _QUOTATION = re.compile(
     r"""(?:"(?<!\w")(\S[^"\n]{1,120})"|'(?<![\w']')(\w\w[^'\n]{1,120})(?<! )'"""
     r"""|\u00ab([^\n]{2,200}?)\u00bb)(?!\w)"""
 )
+_REGISTRY_NUMBER = re.compile(r"(?<![\w-])\d{4}-\d{4} $")  # "9377-0862 Quebec Inc"
+_PATRONYMIC = re.compile(r"\w{2,}(?:[oe]vich|[oe]vna|ichna)")  # Records often omit it.
 _NAME_LABELS = WORDS["naming"] | {"dob", "born", "ending", "last", "acct"}
 _PHRASE_LABELS = WORDS["reference"] | {"phrase", "wording", "line", "exact", "username"}
 _REFERENCE_OPENERS = frozenset(["the", "with", "payment", "wire"])
@@ -93,6 +95,10 @@ def _is_own_name(question: Question, span: Span, shape: str) -> bool:
 
 
 def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
+    if "l" in shape[1:].lower() and (
+        number := _REGISTRY_NUMBER.search(question.text, max(start - 12, 0), start)
+    ):
+        start = number.start()
     end += question.text.count('"', start, end) % 2 and question.text.startswith('"', end)
     value = question.text[start:end].removesuffix("'s").removesuffix("'S")
     kind: SpanKind = "organization" if "l" in shape[1:].lower() else "name"
@@ -101,6 +107,8 @@ def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
     if shape.lower() in ("r", "u") and value.isascii():  # A code word matches only in its spelling.
         is_surname = value.istitle() or any(t.key in _NAME_LABELS for t in span.before + span.after)
         span.kind = "name" if is_surname and shape in "Rr" else "identifier"
+    elif len(span.tokens) == 3 and _PATRONYMIC.fullmatch(span.tokens[-1].key):
+        span.partial_reading = [Part("name", question.text[start : span.tokens[1].end])]
     elif shape in ("G", "H", "g") and span.after[2:] and span.after[0].key in ("and", "or", "&"):
         given, surname = span.after[1:3]  # "Jose and Ana Munoz"
         is_surname = surname.gap == " " and surname.word.word_class in ("name", "rare")
@@ -120,6 +128,9 @@ def extend_name(question: Question, span: Span) -> None:
     is_given_name = span.tokens[2:] and head.frequencies.given_name and span.is_person
     if text.replace(" ", "").isalpha() and (is_given_name if span.tokens[1:] else is_noun):
         span.partial_reading = [Part("name" if span.is_name else "identifier", span.value)]
+        if is_given_name:  # Abroad, such a name is often only the last word and the first.
+            short_name = Part("name", f"{content[0].text} {span.tokens[0].text}")
+            span.partial_reading = [*span.partial_reading, short_name]
         span.end, span.kind, span.values = content[0].end, "name", (text,)
         span.tokens = span.tokens + content
 

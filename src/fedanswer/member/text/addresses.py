@@ -38,17 +38,36 @@ _SPELLINGS = {
         vlg village, vly valley"""
     ),
 }
-_STATE_CODES = parse_words(
-    """AK AL AR AZ CA CO CT DC DE FL GA GU HI IA ID IL IN KS KY LA MA MD ME MI MN MO MS MT NC ND NE
-    NH NJ NM NV NY OH OK OR PA PR RI SC SD TN TX UT VA VI VT WA WI WV WY"""
+# From each state's code, and its name without spaces, to the code.
+_STATES = parse_groups(
+    """AK alaska, AL alabama, AR arkansas, AZ arizona, CA california, CO colorado, CT connecticut,
+    DC, DE delaware, FL florida, GA georgia, GU guam, HI hawaii, IA iowa, ID idaho, IL illinois,
+    IN indiana, KS kansas, KY kentucky, LA louisiana, MA massachusetts, MD maryland, ME maine,
+    MI michigan, MN minnesota, MO missouri, MS mississippi, MT montana, NC northcarolina,
+    ND northdakota, NE nebraska, NH newhampshire, NJ newjersey, NM newmexico, NV nevada, NY newyork,
+    OH ohio, OK oklahoma, OR oregon, PA pennsylvania, PR puertorico, RI rhodeisland,
+    SC southcarolina, SD southdakota, TN tennessee, TX texas, UT utah, VA virginia, VI, VT vermont,
+    WA washington, WI wisconsin, WV westvirginia, WY wyoming"""
 )
+_STATE_CODES = frozenset(_STATES.values())
 _STATE_CODE = join_alternatives(_STATE_CODES)
+_STATE_NAME = "|".join(
+    re.sub("^(north|south|new|puerto|rhode|west)", r"\1\\ ", name)
+    for name in sorted(_STATES.keys() - _STATE_CODES)
+)
+_AMBIGUOUS_STATES = ("MD", "PA", "MA", "MS", "DC", "ID", "OK")  # They are also degrees or words.
+_IDAHO_ZIP_PREFIX = "83"  # Before any other number, "ID" is its label.
 _DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(DIRECTIONS)})\b"
 _NAME_WORD = (
     rf"(?!(?-i:{join_alternatives(FUNCTION_WORDS)})\b)"
     r"(?:[^\W\d_][\w'-]{0,24}\.?|\d{1,3}(?:st|nd|rd|th))"
 )
 _CONTINUATION = r"\.?,?\s{1,3}"
+# A part of a building that is not compared: "2nd Floor", "Bldg 3".
+_SECTION = (
+    rf"(?:{_CONTINUATION}(?:\d{{1,3}}(?:st|nd|rd|th)\ (?:floor|fl)\b"
+    r"|(?:floor|fl|bldg|building|tower|lot|space|dept)\b\.?\ \#?(?:\d{1,3}[a-z]?|[a-z])\b)){0,2}"
+)
 _UNIT_TYPE = join_alternatives(UNIT_TYPES)
 _STREET_TYPE = (
     rf"(?:{join_alternatives(STREET_TYPES.keys() - INNER_STREET_TYPES)}"
@@ -56,7 +75,7 @@ _STREET_TYPE = (
     rf"(?!\s(?:{_NAME_WORD}\s)?{join_alternatives(STREET_TYPES)}\b))"
 )
 _ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
-    (?: (?P<number>\d{{1,6}}(?:-\d{{1,4}}|[a-z])?),?\s
+    (?: (?P<number>\d{{1,6}}(?:-\d{{1,4}}|-?[a-z]|\ 1/2)?),?\s
         (?:(?P<direction>{_DIRECTION})\.?\s)?
         (?P<street>(?:\d{{1,3}}\s|(?:{_NAME_WORD}\s){{1,4}}?|(?=(?:highway|hwy|route|rte)\ \d))
             {_STREET_TYPE}
@@ -67,15 +86,23 @@ _ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
       | (?:(?:p\.?\ ?o\.?|post\ office)[\ -]?(?:box|bx\.?|b\.?|drawer)
           | (?-i:B)ox(?=\ \#?\d{{1,6}},?\ (?-i:(?:[A-Z][\w.'-]{{1,24}},?\ ){{1,3}}{_STATE_CODE})\b))
         (?:\ no\.?|:)?\ ?(?:\#\ ?)?(?P<box>\d{{1,6}})\b)
+    {_SECTION}
     (?:{_CONTINUATION}(?:(?:{_UNIT_TYPE}|room|rm|pmb)\b\.?\ ?\#?|\#\ ?)
         (?P<unit>[a-z]?-?\d{{1,5}}(?:-?[a-z])?|[a-z])\b)?
-    (?:{_CONTINUATION}(?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
-        (?P<state>,\ (?-i:[A-Z]{{2}})\b|\ (?-i:[A-Z]{{2}})(?=\ \d{{5}}\b|[.,;?]|$)
+    {_SECTION}
+    (?:(?P<break>{_CONTINUATION}|;\ )(?P<label>city:\ ?)?
+        (?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
+        (?P<state>(?:,\ |[,;]?\sstate:\ ?)(?:(?-i:[A-Z]{{2}})|{_STATE_NAME})\b(?!\ (?-i:[A-Z][a-z]))
+          | ,\ (?-i:[A-Z]{{2}})\b | (?(label)(?=[\n,;.]|$)|(?!))
+          | \ (?:(?-i:[A-Z]{{2}})(?=[.,;?]|$)|(?:(?-i:[A-Z]{{2}})|{_STATE_NAME})(?=\ [\d%*]{{5}}))
           | (?-i:(?<=[a-z])\ {_STATE_CODE}(?=\ [a-z]|[)\n]))))?
-    (?:{_CONTINUATION}(?:(?:[a-z]{{2,20}},?\ ){{1,3}}(?<=\ [a-z]{{2}}\ )(?<!\ (?:to|of|on|is)\ ))?
+    (?:(?:{_CONTINUATION}|;\ (?=zip|postal))
+        (?:(?:zip|postal)(?:\ code)?:\ ?|(?P<town>(?:[a-z]{{2,20}},?\ ){{1,3}})(?<=\ [a-z]{{2}}\ ))?
         (?P<postal_code>\d{{5}})(?:-\d{{4}})?\b(?![-.,]?\d))?"""
 _MAX_ADDRESS_LENGTH = 200
 _CITY_AND_STATE = re.compile(r"(?:\w,|[A-Z][\w.]+|[Ss]tate:)\s([A-Z]{2})\W{1,3}\Z")
+_NUMBERED_SENTENCE = re.compile(r"(?:\. |.\n)\d{5} [a-z]")  # Its number is no ZIP code.
+_NAME_AFTER_INITIAL = re.compile(r"\. [A-Z][a-z]")
 _ORDINAL_SUFFIX = re.compile(r"(?<=\d)(?:st|nd|rd|th)\b")
 
 
@@ -149,27 +176,56 @@ def is_postal_code(text: str, start: int, end: int) -> bool:
     if (match := _CITY_AND_STATE.search(text, window_start, start)) and match[1] in _STATE_CODES:
         return True
     addresses = _compile_pattern().finditer(text, window_start, end)
-    return any(address.start("postal_code") == start for address in addresses)
+    return any(
+        address.start("postal_code") == start and _read_fields(address)[0]["postal_code"]
+        for address in addresses
+    )
+
+
+def _read_fields(match: re.Match[str]) -> tuple[dict[str, str], int]:
+    """Return the fields and the end of `match`, without the words that only follow the address."""
+    fields, end = match.groupdict(""), match.end()
+    name = fields["state"].rpartition(":")[2] or fields["town"][-3:]
+    state = _STATES.get(compact_text(name)) or compact_text(name).upper()
+    is_label = state == "ID" and not fields["postal_code"].startswith(_IDAHO_ZIP_PREFIX)
+    is_label &= bool(fields["postal_code"]) or not (name.startswith(",") or fields["label"])
+    is_ambiguous = state in _AMBIGUOUS_STATES or len(compact_text(name)) > 2
+    is_prose = is_ambiguous and fields["break"] == ". " and not fields["postal_code"]
+    if state and (is_label or is_prose or (state not in _STATE_CODES and name[0] != ",")):
+        end = match.start("break") if fields["city"] else match.start("town")
+        fields |= {"city": "", "postal_code": ""}
+        state = ""
+    elif fields["postal_code"] and not state:
+        if sentence := _NUMBERED_SENTENCE.match(match.string, match.start("postal_code") - 2):
+            fields["postal_code"], end = "", sentence.start() + 1
+    fields["state"] = state if state in _STATE_CODES and fields["city"] else ""
+    # The "E." of "418 Larkspur Ave. E. Okafor" is an initial.
+    is_initial = match.string.startswith(". ", match.end("street")) and len(fields["suffix"]) == 1
+    if is_initial and not fields["city"] and _NAME_AFTER_INITIAL.match(match.string, end):
+        fields["suffix"], end = "", match.end("street")
+    return fields, end
 
 
 def _parse_address(match: re.Match[str]) -> Address:
-    fields = match.groupdict("")
+    fields, end = _read_fields(match)
+    fields["number"] = re.sub(r"-(?=\D)", "", fields["number"])
     street = f"{fields['number']} {fields['street']}"
     street_type, has_type = street.rpartition(" ")[2], not fields["untyped"]
     is_word = street_type in _AMBIGUOUS_TYPES or (
         street_type.lower() in _AMBIGUOUS_INNER_TYPES and not street_type.istitle()
     )
-    name_words, state = split_words(fields["street"])[:-1], fields["state"][-2:]
+    name_words = split_words(fields["street"])[:-1]
     number = fields["number"].rpartition("-")[2].lower()
     return Address(
-        *match.span(),
+        match.start(),
+        end,
         is_ambiguous=not has_type or (is_word and not (fields["unit"] or fields["postal_code"])),
         has_type=has_type,
         street=f"box {fields['box']}" if fields["box"] else _normalize_spelling(street),
         direction=_normalize_spelling(compact_text(fields["direction"] or fields["suffix"])),
         route=fields["route"],
         unit=compact_text(fields["unit"]),
-        state=state if state in _STATE_CODES else "",
+        state=fields["state"],
         city=_normalize_spelling(fields["city"]),
         postal_code=fields["postal_code"],
         street_start=number + name_words[0] if name_words else "",

@@ -28,9 +28,14 @@ RULE = 1 << 6  # With OUT, a dismissal.
 OUT = 1 << 7
 COMPOUND_HEAD = 1 << 8
 COMPOUND_TAIL = 1 << 9
+DISJUNCTION = 1 << 10
+NEGATIVE_REPLY = 1 << 11  # After a label or before FOR, a dismissal.
+FOR = 1 << 12
 # These are set for each occurrence.
-CLAUSE_END = 1 << 10  # It has final punctuation.
-VALUE = 1 << 11  # It overlaps a value.
+CLAUSE_END = 1 << 13  # It has final punctuation.
+COMMA = 1 << 14  # That starts with a comma.
+COLON = 1 << 15  # Or with a colon or question mark.
+VALUE = 1 << 16  # It overlaps a value.
 
 _NUMBER = re.compile(rf"(?:[!-')-/:-?]*[0-9]){{{MAX_WORD_DIGITS + 1}}}[!-')-?]*")
 _JOINED_WORDS = re.compile(r"(?<![^\W_])[^\W\d_]+(?:[-._&/][^\W\d_]+)+(\d?)")
@@ -46,6 +51,9 @@ def _build_word_flags() -> dict[str, int]:
         (lexicon.FINDINGS, FINDING),
         (["ruled", "rules"], RULE),
         (["out"], OUT),
+        (["or", "nor"], DISJUNCTION),
+        (["no", "none", "negative", "false"], NEGATIVE_REPLY),
+        (["for"], FOR),
         ([head for head, _ in lexicon.COMPOUNDS.values()], COMPOUND_HEAD),
         ([tail for _, tail in lexicon.COMPOUNDS.values()], COMPOUND_TAIL),
     ]
@@ -90,7 +98,7 @@ def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
     for word in words + joined_words:
         flags |= _WORD_FLAGS.get(word, 0)
     if len(words) > 1:  # "card-not-present"
-        flags &= ~(FUNCTION_WORD | CLAUSE_OPENER | NEGATION)
+        flags &= ~(FUNCTION_WORD | CLAUSE_OPENER | NEGATION | DISJUNCTION | NEGATIVE_REPLY | FOR)
         # A slash may separate clauses: "inspected/no skimmer found".
         flags |= _WORD_FLAGS.get(folded.rpartition("/")[2], 0) & NEGATION
     parts = [part for word in words for part in lexicon.COMPOUNDS.get(word, ())]

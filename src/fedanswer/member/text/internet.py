@@ -17,10 +17,13 @@ _URL_FIELDS = re.compile(
 )
 _TRACKING_FIELDS = ("utm_", "utm=", "fbclid=", "gclid=", "msclkid=")
 _REDIRECTION = re.compile(r"[?&](?:url|u|q)=(https?(?::|%3A)[^&]+)|/__(https?:.+?)__", re.I)
+_PROOFPOINT_V2 = re.compile(r"/v2/url\?u=(https?-3A__[^&]+)")
 
 
 def unwrap_url(url: str) -> str:
     """Return the target of a mail filter's or search engine's redirection, or else `url`."""
+    if match := _PROOFPOINT_V2.search(url):
+        return unquote(match[1].replace("-", "%").replace("_", "/"))
     match = _REDIRECTION.search(url)
     return unquote(match[1] or match[2]) if match else url
 
@@ -30,6 +33,20 @@ def normalize_url(url: str) -> str:
     host, path, query = _URL_FIELDS.findall(fold_text(url))[0]
     query = "&".join(field for field in query.split("&") if not field.startswith(_TRACKING_FIELDS))
     return f"{host}{path.rstrip('/')}?{query}".removesuffix("?")
+
+
+def list_host_spellings(reading: str) -> list[str]:
+    """Return an address with its international host in Unicode and in Punycode, if it has one."""
+    start = reading.partition("/")[0].rfind("@") + 1
+    host, slash, path = reading[start:].partition("/")
+    if host.isascii() and "xn--" not in host:
+        return []
+    try:
+        encoded = host.encode("idna")
+        hosts = encoded.decode(), encoded.decode("idna")
+    except UnicodeError:  # It is no valid host, so it has no other spelling.
+        return []
+    return [f"{reading[:start]}{each}{slash}{path}" for each in hosts]
 
 
 def get_embedded_text(url: str) -> str:

@@ -86,7 +86,7 @@ CLAUSE_OPENERS = parse_words(
 DISMISSALS = parse_words("disproved disproven unfounded unsubstantiated")
 FINDINGS = parse_words(
     """confirmed detected established evident found identified indicated involved observed present
-    proven substantiated suspected"""
+    occur occurred proven substantiated suspected"""
 )
 
 # A document indexes an abbreviation and its words. A question replaces it by its words.

@@ -74,6 +74,8 @@ def _create_identifier_lookup(kind: PartKind, text: str, lookup: int) -> Lookup:
             return _create_address_lookup(text)
         if value.kind in ("email", "url", "ip"):
             return Lookup(list(zip([value.terms[0], *_list_linked_terms(value, text)])))
+    for spelling in internet.list_host_spellings(text) if "." in text and " " not in text else ():
+        terms += find_part_terms(kind, spelling, lookup)[1]
     phrases: list[Phrase] = list(zip(terms))
     if status & NEEDS_TEXT_RULES and lookup == NO_LOOKUP:  # A code word, or a handle.
         code = compact_text(text)

@@ -25,7 +25,7 @@ _OWN_DESCRIPTION = re.compile(
     r"(?i)\A(?:-\w+|, (?:an?|the|our)(?: [\w-]+){1,2}(?=,))|\b(?:sex|gender):? \w+"
     r"|\b(?:member|customer|client) (?:number|no|id|since)\b"
 )
-_LISTED_DATE = re.compile(r"(?i)(?: and | & | ?/ ?)\d|[^.\n]*\brespectively")
+_LISTED_DATE = re.compile(r"(?i)(?: and | or | & | ?/ ?)\d|[^.\n]*\brespectively")
 _RELATION = re.compile(r"(?i)(\w+) of \Z")
 # Words that introduce another party or another bank.
 _PARTY_WORDS = parse_words(

@@ -9,6 +9,7 @@ from fedanswer.member.text import chunks as flag
 
 MAX_SENTENCE_BYTES = 500
 NEGATION_SCOPE_CHUNKS = 14
+_MAX_ITEM_CHUNKS, _MAX_LIST_CHUNKS = 3, 24  # Of the list after a negation.
 _MAX_CHUNK_BYTES = 400
 
 
@@ -47,13 +48,19 @@ def split_chunks(text: Array, seed: int, sentence_offsets: Array, chunks: Chunks
                 if byte > ord("?") or not _is_final_punctuation(byte):
                     end, digest = position, state
             chunks.starts[count], chunks.ends[count] = start, end
-            chunks.flags[count] = flag.CLAUSE_END if end < position else 0
+            chunks.flags[count] = _classify_punctuation(text[end]) if end < position else 0
             is_number = digit_count > flag.MAX_WORD_DIGITS and not has_words
             chunks.entries[count] = 0 if is_number else digest
             count += 1
             position += position < limit and text[position] <= ord(" ")
     chunks.starts[count], sentence_offsets[-1] = len(text), count
     return count
+
+
+@subroutine
+def _classify_punctuation(byte: int) -> int:
+    is_colon = byte == ord(":") or byte == ord("?")
+    return flag.CLAUSE_END | flag.COMMA * (byte == ord(",")) | flag.COLON * is_colon
 
 
 @subroutine
@@ -138,7 +145,7 @@ def mark_negations(flags: Array, sentence_offsets: Array, is_negated: Array) -> 
     """Mark the chunks after a negation in its clause, and the chunks of a dismissed clause."""
     for sentence in range(len(sentence_offsets) - 1):
         clause_start, stop = sentence_offsets[sentence], sentence_offsets[sentence + 1]
-        scope_end = 0
+        label_start, scope_end = clause_start, 0
         for index in range(clause_start, stop):
             current = flags[index]
             following = flags[index + 1] if index + 1 < stop else 0
@@ -155,10 +162,37 @@ def mark_negations(flags: Array, sentence_offsets: Array, is_negated: Array) -> 
                 for earlier in range(max(clause_start, index - NEGATION_SCOPE_CHUNKS), index):
                     is_negated[earlier] = True
                 scope_end = index + 1 + NEGATION_SCOPE_CHUNKS
-            if current & flag.NEGATION and not _is_label(flags, index, clause_start, following):
+            is_negation = current & flag.NEGATION and not _is_label(
+                flags, index, clause_start, following
+            )
+            is_reply = current & flag.NEGATIVE_REPLY != 0
+            if is_negation or (is_reply and following & flag.FOR and not current & flag.CLAUSE_END):
                 scope_end = index + 1 + NEGATION_SCOPE_CHUNKS
-            if current & flag.CLAUSE_END:
-                clause_start, scope_end = index + 1, 0
+            is_alone = index == clause_start > label_start and (
+                current & flag.CLAUSE_END != 0 or index + 1 == stop
+            )
+            if is_reply and is_alone and flags[index - 1] & flag.COLON:  # "Check washing: No"
+                for earlier in range(max(label_start, index - NEGATION_SCOPE_CHUNKS), index):
+                    is_negated[earlier] = True
+            if current & flag.COMMA and is_negated[index] and _continues_list(flags, index, stop):
+                scope_end = index + 1 + NEGATION_SCOPE_CHUNKS
+            elif current & flag.CLAUSE_END:
+                label_start, clause_start, scope_end = clause_start, index + 1, 0
+
+
+@subroutine
+def _continues_list(flags: Array, comma: int, stop: int) -> bool:
+    """Return whether only short items stand between chunk `comma` and an "or"."""
+    item_start = comma + 1
+    for index in range(item_start, min(stop, item_start + _MAX_LIST_CHUNKS)):
+        current = flags[index]
+        if current & flag.DISJUNCTION:
+            return True
+        is_end = current & (flag.CLAUSE_END | flag.COMMA) == flag.CLAUSE_END
+        if is_end or current & flag.CLAUSE_OPENER or index - item_start >= _MAX_ITEM_CHUNKS:
+            break
+        item_start = index + 1 if current & flag.COMMA else item_start
+    return False
 
 
 @subroutine

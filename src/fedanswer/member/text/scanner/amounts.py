@@ -94,6 +94,31 @@ def _continues_code(text: Buffer, index: int) -> bool:
     return text[index] in b"-" and 2 <= end - index <= 3 and not is_word_character(text[end])
 
 
+def _match_ledger_side(text: Buffer, start: int) -> int:
+    """Match the "CR" or "DR" of a statement's "9,512.44CR"."""
+    is_side = has_literal(text, start, b"cr") or has_literal(text, start, b"dr")
+    return start + 2 if is_side and not is_alphanumeric(text[start + 2]) else 0
+
+
+def _read_swift_amount(scan: Workspace, start: int) -> int:
+    """Read the field "32A:260301USD9512,44" of a payment message: a date, currency and amount."""
+    text = scan.text
+    if not (
+        text[start - 1] in b":"
+        and text[start + 3] in b":"
+        and count_digits(text, start, start + 2) == 2
+    ):
+        return 0
+    currency_start = match_digits(text, start + 4, 6, 6) or start + 4
+    first = skip_letters(text, currency_start)
+    integer_end = match_digits(text, first, 1, 15)
+    if first != currency_start + 3 or not integer_end or text[integer_end] not in b",":
+        return 0
+    end = match_field(text, integer_end, b",", 1, 2) or integer_end
+    _add_amount(scan, currency_start, end, first, end)
+    return end
+
+
 def _match_bare_ending(scan: Workspace, start: int, quantity_end: int, notation: int) -> int:
     """Match what shows a quantity to be an amount, when no currency precedes it."""
     text = scan.text
@@ -106,15 +131,21 @@ def _match_bare_ending(scan: Workspace, start: int, quantity_end: int, notation:
         is_evident = notation <= _DECIMAL_COMMA
     if is_evident:
         end = _match_currency_suffix(scan, scale_end)
+        end = end or _match_ledger_side(text, scale_end)
         return end if end or _continues_code(text, scale_end) else scale_end
     is_group = text[start - 1] in b" " and count_digits(text, start - 4, start - 1) == 3
+    # The last group of "0001 3M02 606 EUR" belongs to an IBAN.
+    is_grouped = text[start - 1] in b" " and text[start - 6] in b" " and text[start - 11] in b" "
+    is_group |= is_grouped and count_digits(text, start - 10, start - 1) >= 7
     return 0 if is_group or integer_end - start > 7 else _match_currency_suffix(scan, quantity_end)
 
 
 def read_amount(scan: Workspace, start: int) -> int:
     """Add the amount at `start` and return its end, or else return 0."""
     text, first = scan.text, start
-    has_sign = is_currency_sign(text[start])
+    has_sign, swift_end = is_currency_sign(text[start]), _read_swift_amount(scan, start)
+    if swift_end:
+        return swift_end
     if not is_digit(text[start]):
         currency_end = start + 1 if has_sign else match_word(scan, start, layout.CURRENCY_CODE)
         first = skip_any(text, currency_end, b" ", 1)
@@ -135,6 +166,7 @@ def read_amount(scan: Workspace, start: int) -> int:
         elif not has_sign:
             end = 0 if _continues_code(text, end) else end
         else:
+            end = _match_ledger_side(text, end) or end
             end = 0 if is_alphanumeric(text[end]) else _match_currency_suffix(scan, end) or end
         if end:
             _add_amount(scan, start, end, first, quantity_end)

@@ -13,7 +13,12 @@ from fedanswer.member.text.scanner.characters import (
     precedes_digit,
     skip_any,
 )
-from fedanswer.member.text.scanner.codes import MAX_GROUP_LENGTH, add_code_keys, add_partial_keys
+from fedanswer.member.text.scanner.codes import (
+    MAX_GROUP_LENGTH,
+    MIN_PHONE_LENGTH,
+    add_code_keys,
+    add_partial_keys,
+)
 from fedanswer.member.text.scanner.output import (
     add_key,
     add_value,
@@ -24,6 +29,7 @@ from fedanswer.member.text.scanner.output import (
 
 _MAX_ITEM_COUNT = 41
 _MAX_PAUSE_WORDS = 4
+_MAX_INTERJECTION_WORDS = 5  # "Agent: uh huh", and "Caller:".
 _MAX_QUANTITY = 10**12
 _SPOKEN = layout.NUMBER_WORD | layout.MULTIPLIER | layout.REPETITION
 
@@ -144,13 +150,44 @@ def _skip_pause(scan: Workspace, index: int) -> int:
 
 def read_dictations(scan: Workspace) -> None:
     """Add each sequence of number words, or of digit groups with pauses between them."""
-    index = 0
+    index = previous = previous_stop = 0
     while index < scan.word_count:
         word, stop = scan.words[index], index
         is_item = word.flags & (_SPOKEN | layout.DIGITS) != 0 or word.end == word.start + 1
         if is_item and scan.text[word.start - 1] not in b"$.,/+-":
             stop = _read_dictation(scan, index)
+        if stop > index + 1 and word.flags & _SPOKEN:
+            if previous_stop and _is_interjection(scan, previous_stop, index):
+                _join_dictations(scan, previous, previous_stop, index, stop)
+            previous, previous_stop = index, stop
         index = max(stop, index + 1)
+
+
+def _is_interjection(scan: Workspace, start: int, stop: int) -> bool:
+    """Return whether these words are a listener's short turn, and the speaker's next label."""
+    label_count = 0
+    for index in range(start, stop if stop - start <= _MAX_INTERJECTION_WORDS else start):
+        label_count += scan.text[scan.words[index].end] in b":"
+    return label_count == 2 and scan.text[scan.words[stop - 1].end] in b":"
+
+
+def _append_items(scan: Workspace, index: int, stop: int) -> None:
+    while index < stop:
+        index = max(_read_item(scan, index), index + 1)
+
+
+def _join_dictations(scan: Workspace, first: int, first_stop: int, second: int, stop: int) -> None:
+    """Also index two dictations as one number, unless either is complete by itself."""
+    offset = scan.reading_size
+    _append_items(scan, first, first_stop)
+    middle = scan.reading_size
+    _append_items(scan, second, stop)
+    end = scan.reading_size
+    if max(middle - offset, end - middle) < MIN_PHONE_LENGTH and end - offset > MAX_GROUP_LENGTH:
+        start = scan.words[second].start
+        value = add_value(scan, layout.IDENTIFIER, start, scan.words[stop - 1].end, offset)
+        value.is_tentative = True
+        add_code_keys(scan, offset, end, False)
 
 
 def _read_dictation(scan: Workspace, first: int) -> int:

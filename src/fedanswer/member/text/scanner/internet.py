@@ -160,6 +160,26 @@ def _add_domain_keys(scan: Workspace, start: int, end: int) -> None:
                 add_key(scan, b"internet:", index, end)
 
 
+def _add_undelimited_keys(scan: Workspace, start: int, at: int, end: int, shift: int) -> None:
+    """Add an e-mail address without the words attached to it: "email-jo@pay.example.He".
+
+    Its reading has the offsets of the text, plus `shift`.
+    """
+    text, first, last = scan.text, start, end
+    for index in range(start + 2, at - 1):
+        is_label_end = text[index] in b"-" and has_literal(text, index - 4, b"mail")
+        if is_label_end or (text[index] in b"." and text[index - 1] in b"."):
+            first = index + 1
+    for index in range(at + 3, end - 1):
+        is_sentence = is_lower(text[index - 1]) and is_upper(text[index + 1])
+        if is_sentence and text[index] in b"." and has_any(text, at, index, b"."):
+            last = index
+    if first > start or last < end:
+        add_key(scan, b"internet:", first + shift, last + shift)
+    if last < end:
+        _add_domain_keys(scan, at + 1 + shift, last + shift)
+
+
 def _read_email(scan: Workspace, start: int) -> int:
     text = scan.text
     first = start + 7 if has_literal(text, start, b"mailto:") else start
@@ -174,6 +194,7 @@ def _read_email(scan: Workspace, start: int) -> int:
     add_value(scan, layout.EMAIL, start, end, offset)
     add_key(scan, b"internet:", offset, scan.reading_size)
     _add_domain_keys(scan, offset + mailbox_end + 1 - first, scan.reading_size)
+    _add_undelimited_keys(scan, first, mailbox_end, end, offset - first)
     if is_number(text, first, mailbox_end):
         add_code_keys(scan, offset, offset + mailbox_end - first, False)
     for index in range(first, mailbox_end):

@@ -241,16 +241,22 @@ def _add_other_readings(scan: Workspace) -> None:
         add_range_keys(scan, tokens[first].start, tokens[last].end)
 
 
-def finish_run(scan: Workspace) -> None:
-    """Add the identifiers of `scan.tokens`. The first has the terms of all other readings."""
+def finish_run(scan: Workspace, is_open: bool) -> int:
+    """Add the identifiers of `scan.tokens`. The first has the terms of all other readings.
+
+    If `is_open`, omit the last of several. Return the number of tokens that are finished.
+    """
     for index in range(scan.token_count):
         fill_token(scan, scan.tokens[index])
     first, size, value_count = 0, 0, scan.value_count
     for index in range(1, scan.token_count + 1):
         size += _get_size(scan, index - 1)
         if index == scan.token_count or _is_boundary(scan, first, index, size):
+            if size and is_open and index == scan.token_count and first > 0:
+                return first
             if size:
                 _add_identifier(scan, first, index)
                 if scan.value_count == value_count + 1:
                     _add_other_readings(scan)
             first, size = index, 0
+    return scan.token_count

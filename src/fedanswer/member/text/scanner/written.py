@@ -1,5 +1,6 @@
 """Reads the written values of a text from left to right."""
 
+from fedanswer.member.native.structs import Buffer
 from fedanswer.member.text import layout
 from fedanswer.member.text.layout import Word, Workspace
 from fedanswer.member.text.scanner import tokens
@@ -15,6 +16,7 @@ from fedanswer.member.text.scanner.characters import (
     is_letter,
     match_digits,
     parse_integer,
+    precedes_digit,
 )
 from fedanswer.member.text.scanner.codes import add_exact_key
 from fedanswer.member.text.scanner.dates import match_time, read_compact_birth_date, read_date
@@ -138,7 +140,26 @@ def _read_last_four(scan: Workspace, start: int, label: int) -> int:
         add_exact_key(scan, offset, offset + 4)
         if label != layout.ACCOUNT:
             add_key(scan, b"card_last_four:", offset, offset + 4)
+        if label == layout.LAST_FOUR:
+            scan.next_label, scan.next_label_end = label, _find_listed_ending(text, end)
     return end
+
+
+def _skip_conjunction(text: Buffer, start: int) -> int:
+    start += text[start] in b","
+    if has_literal(text, start, b" and "):
+        return start + 5
+    return start + 4 if has_literal(text, start, b" or ") else 0
+
+
+def _find_listed_ending(text: Buffer, start: int) -> int:
+    """Return the offset of the next item of "ending in 8170, 2291 and 4455", or -1."""
+    first = _skip_conjunction(text, start)
+    if not first and has_literal(text, start, b", "):
+        is_inner = text[start + 6] in b"," or _skip_conjunction(text, start + 6) > 0
+        first = start + 2 if is_inner else 0
+    is_ending = first > 0 and match_digits(text, first, 4, 4) > 0
+    return first if is_ending and not precedes_digit(text, first + 4, b" ") else -1
 
 
 def _read_handle(scan: Workspace, start: int) -> int:
@@ -177,17 +198,15 @@ def _read_label(scan: Workspace, start: int, kinds: int, label_end: int) -> int:
 
 def _extend_run(scan: Workspace, start: int, end: int, is_code: bool) -> None:
     """Append a token to the current run, or else start a new run with it."""
+    if scan.token_count == MAX_RUN_TOKENS:
+        _shorten_run(scan)
     if scan.token_count and (
-        scan.token_count == MAX_RUN_TOKENS
-        or (is_code and has_any(scan.text, start, min(start + 2, end), b"+"))
+        (is_code and has_any(scan.text, start, min(start + 2, end), b"+"))
         or not tokens.is_group_separator(scan.text, scan.tokens[scan.token_count - 1].end, start)
     ):
         _end_run(scan)
     if not (is_code or scan.has_code) and scan.token_count == MAX_LEADING_GROUPS:
-        scan.token_count -= 1  # No identifier reaches further back.
-        for index in range(scan.token_count):
-            token, following = scan.tokens[index], scan.tokens[index + 1]
-            token.start, token.end = following.start, following.end
+        _drop_tokens(scan, 1)  # No identifier reaches further back.
     if scan.token_count == 0:
         scan.run_label, scan.run_label_end = scan.next_label, scan.next_label_end
     token = scan.tokens[scan.token_count]
@@ -196,7 +215,20 @@ def _extend_run(scan: Workspace, start: int, end: int, is_code: bool) -> None:
     scan.has_code |= is_code
 
 
+def _drop_tokens(scan: Workspace, count: int) -> None:
+    scan.token_count -= count
+    for index in range(scan.token_count):
+        token, following = scan.tokens[index], scan.tokens[index + count]
+        token.start, token.end = following.start, following.end
+
+
+def _shorten_run(scan: Workspace) -> None:
+    """Finish a full run, except its last identifier, which the next token may continue."""
+    _drop_tokens(scan, finish_run(scan, True))
+    scan.has_code = scan.token_count > 0
+
+
 def _end_run(scan: Workspace) -> None:
     if scan.has_code:
-        finish_run(scan)
+        finish_run(scan, False)
     scan.token_count, scan.has_code = 0, False

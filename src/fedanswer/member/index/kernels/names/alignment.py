@@ -64,6 +64,8 @@ def _link_joined_words(aligner: Struct, name: Struct, index: int, used: int, lin
             asked_length += added_length
         elif asked_length > found_length and position + 1 < text.count:
             position += 1
+            if text.words[position].hash == asked.hash:  # "M." is no part of "M. Marchetti".
+                return
             added_length = text.words[position].length
             found_length += added_length
         else:
@@ -144,6 +146,11 @@ def match_name(aligner: Struct, name: Struct) -> bool:
         found = text.words[position]
         for index in range(name.count):
             found.costs[index] = _compare_word(name, index, found)
+            # The middle name of "Edwina Wilton Wilmore" is no spelling of the surname after it.
+            is_adjacent = position > 0 and found.flags & flag.ADJACENT != 0
+            if is_adjacent and found.costs[index] == EXACT and name.is_person:
+                previous = text.words[position - 1].costs
+                previous[index] = EXACT if previous[index] == EXACT else NO_MATCH
     best.cost = NO_MATCH
     for start in range(text.count):  # The greedy alignment from each word, and its prefixes.
         position = end = start

@@ -195,7 +195,7 @@ def split_words(text: Struct, source: Array, position: int, stop: int) -> int:
             flags |= entry & (flag.WORD_CHARACTER | flag.UNSPACED)
             position = end = following
         if apostrophe == size - 1 >= first_letter + 2 and letters[apostrophe] == ord("s"):
-            size -= 1
+            size, flags = size - 1, flags | flag.POSSESSIVE
         position, length = end, size - first_letter
         if flags & flag.ASTERISK and first_entry & flag.HAS_DIGIT and length >= _SHOWN_CARD_DIGITS:
             flags, size = flag.TERMINATOR, first_letter

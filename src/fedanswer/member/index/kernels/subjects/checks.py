@@ -25,20 +25,28 @@ def _count_letters(text: Struct, index: int) -> int:
 
 
 @subroutine
-def copy_letters(condition: Struct, text: Struct) -> None:
-    """Make `condition` look for the letters and digits of `text`."""
-    condition.letter_count = 0
+def _append_letters(condition: Struct, text: Struct, size: int, has_endings: bool) -> int:
     for index in range(text.count):
-        target = get_pointer(condition.letters, condition.letter_count)
-        count = _count_letters(text, index)
-        copy_bytes(target, cast_address(text.words[index].address, np.uint8), count)
-        condition.letter_count += count
+        word, count = text.words[index], _count_letters(text, index)
+        copy_bytes(
+            get_pointer(condition.letters, size), cast_address(word.address, np.uint8), count
+        )
+        condition.letters[size + count] = ord("s")
+        size += count + (has_endings and word.flags & flag.POSSESSIVE != 0)
+    return size
 
 
 @subroutine
-def has_spelling(condition: Struct, text: Struct) -> bool:
-    """Return whether whole words of `text` have the letters of `condition`, however spaced."""
-    address, size = int(np.int64(condition.letters.ctypes.data)), condition.letter_count
+def copy_letters(condition: Struct, text: Struct) -> None:
+    """Make `condition` look for the letters and digits of `text`."""
+    size = condition.letter_count = _append_letters(condition, text, 0, False)
+    fits = 2 * size + text.count < len(condition.letters)
+    condition.possessive_count = _append_letters(condition, text, size, True) - size if fits else 0
+
+
+@subroutine
+def _has_letters(text: Struct, address: int, size: int, has_endings: bool) -> bool:
+    letters = cast_address(address, np.uint8)
     for start in range(text.count):
         offset = 0
         for index in range(start, text.count):
@@ -46,16 +54,27 @@ def has_spelling(condition: Struct, text: Struct) -> bool:
             if offset and word.flags & flag.AMPERSAND and offset + len(_AND) < size:
                 is_spelled = word.flags & flag.SPACE != 0
                 for position in range(len(_AND)):
-                    is_spelled &= condition.letters[offset + position] == _AND[position]
+                    is_spelled &= letters[offset + position] == _AND[position]
                 offset += len(_AND) * is_spelled
             if offset + count > size or not have_same_letters(
                 address + offset, word.address, count
             ):
                 break
             offset += count
+            if has_endings and word.flags & flag.POSSESSIVE and offset < size:
+                offset += letters[offset] == ord("s")
             if offset == size:
                 return True
     return False
+
+
+@subroutine
+def has_spelling(condition: Struct, text: Struct) -> bool:
+    """Return whether whole words of `text` have the letters of `condition`, however spaced."""
+    address, size = int(np.int64(condition.letters.ctypes.data)), condition.letter_count
+    return _has_letters(text, address, size, False) or _has_letters(
+        text, address + size, condition.possessive_count, True
+    )
 
 
 @subroutine

@@ -36,6 +36,7 @@ CONDITION_DTYPE = define_struct(
     word_hashes=("i8", MAX_NAME_WORDS),  # Of a name as it was typed, without titles.
     term_count="i8",
     letter_count="i8",
+    possessive_count="i8",  # Of the further `letters`, which repeat them with each possessive "s".
     passage_count="i8",  # A bound on the passages of the current segment that have a phrase.
     # Its best occurrence in the current record. `cost` is NO_MATCH if there is none.
     cost="i8",
@@ -137,6 +138,7 @@ DOCUMENT_DTYPE = define_struct(key="i8", priority="i8", coverage="i8", start="i4
 HEAP_DTYPE = define_struct(key="i8", value="i8")
 RESULTS_DTYPE = define_struct(
     record_count="i8",
+    truncated_subjects="i8",  # A bitmap of those that may have more records than were kept.
     counts=("i8", 2 * MAX_SUBJECTS),  # Of each subject's possible and full matches.
     cells=("i8", MAX_SUBJECTS),  # The record that the reply describes, or ABSENT.
     records=(RECORD_DTYPE, MAX_RECORDS),

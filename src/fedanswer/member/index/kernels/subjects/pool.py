@@ -42,17 +42,24 @@ def _add_record(workspace: Struct) -> None:
 
 
 @subroutine
+def bind_markers(workspace: Struct, segment: Struct) -> None:
+    """Look up what `grade_record` needs in `segment`, other than the subject's own terms."""
+    subject = workspace.subject
+    bind_query(workspace.query, segment)
+    subject.person_marker = find_term(segment, PERSON_MARKER)
+    subject.mention_marker = find_term(segment, MENTION_MARKER)
+    subject.qualifier_marker = find_term(segment, QUALIFIER_MARKER)
+    subject.doubtful_marker = find_term(segment, DOUBTFUL_MARKER)
+
+
+@subroutine
 def grade_candidates(workspace: Struct, segments: Array, segment: Struct) -> None:
     """Grade the candidates in `workspace.heap`, best bound first, while they can matter."""
     subject, heap, previous = workspace.subject, workspace.heap, ABSENT
     count, subject.candidate_count = subject.candidate_count, 0
     if not count:
         return
-    bind_query(workspace.query, segment)
-    subject.person_marker = find_term(segment, PERSON_MARKER)
-    subject.mention_marker = find_term(segment, MENTION_MARKER)
-    subject.qualifier_marker = find_term(segment, QUALIFIER_MARKER)
-    subject.doubtful_marker = find_term(segment, DOUBTFUL_MARKER)
+    bind_markers(workspace, segment)
     build_heap(heap, count)
     while count and subject.remaining_work >= 0:
         if not is_competitive(subject, heap[0].key):  # A weaker candidate may still be newer.

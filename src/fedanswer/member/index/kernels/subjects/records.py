@@ -22,6 +22,7 @@ from fedanswer.member.index.kernels.subjects.conditions import (
     ADDRESS_CHECK,
     NAME_CHECK,
     NO_CHECK,
+    PASSAGE_CHECK,
     PREFIX_CHECK,
 )
 from fedanswer.member.index.kernels.subjects.exclusions import is_excluded_mention
@@ -170,6 +171,9 @@ def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sente
     if condition.check == NAME_CHECK:
         is_match = match_text(workspace, condition.name, source, start, stop)
         return is_match and _offer_mention(workspace, condition, source, sentence)
+    if condition.check == PASSAGE_CHECK:
+        start, stop = passage.text_offsets[0], passage.text_offsets[passage.sentence_count]
+        subject.remaining_work -= _SENTENCE_WORK * passage.sentence_count
     split_words(text, source, start, stop)
     if condition.check == PREFIX_CHECK:
         return has_prefix(condition, text)

@@ -4,7 +4,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import get_fields
-from fedanswer.member.index.kernels.layout import ABSENT
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
 from fedanswer.member.index.kernels.query import load_query
 from fedanswer.member.index.kernels.scoring import is_expired
 from fedanswer.member.index.kernels.structs import Array, Struct
@@ -17,17 +17,19 @@ from fedanswer.member.index.kernels.subjects.grades import (
     RANK_SHIFT,
     REFERENCE_BITS,
     encode_day,
+    get_grade,
     is_competitive,
 )
 from fedanswer.member.index.kernels.subjects.heap import sort_heap
 from fedanswer.member.index.kernels.subjects.ordering import write_page
 from fedanswer.member.index.kernels.subjects.phrases import add_phrases
-from fedanswer.member.index.kernels.subjects.pool import grade_candidates, is_listed
+from fedanswer.member.index.kernels.subjects.pool import bind_markers, grade_candidates, is_listed
 from fedanswer.member.index.kernels.subjects.prefetching import (
     PREFETCHED_SEGMENTS,
     prefetch_segments,
 )
 from fedanswer.member.index.kernels.subjects.probing import add_mentions
+from fedanswer.member.index.kernels.subjects.records import MATCHED, grade_record
 
 MAX_UNSHARED_SUBJECTS = 16  # More subjects share the limits of this many.
 # The pattern orders only this many of a subject's newest records: of an identifier, and of a
@@ -138,12 +140,37 @@ def _search_subject(
         if subject.remaining_work < 0:
             subject.omission = _WORK_LIMIT
         if subject.start < subject.stop:
+            results.truncated_subjects |= (subject.min_key >= 0 and not subject.is_sampled) << index
             best = _keep_records(workspace, index, window)
             # A later page describes only the records that are on it.
             results.cells[index] = best if page == 1 else ABSENT
             fields.finding_documents[column] = results.records[best].document
     if subject.omission:
         fields.subject_omissions[column] = subject.omission
+
+
+@subroutine
+def _grade_cited_records(
+    workspace: Struct, batch: Array, query_index: int, segments: Array, index: int
+) -> None:
+    """Mark subject `index` in the cited records that are older than those that its search kept."""
+    fields, subject = get_fields(batch), workspace.subject
+    column, is_loaded = fields.subject_offsets[query_index] + index, False
+    for slot in range(fields.top_k):
+        passage, cell = (
+            fields.passages[query_index * fields.top_k + slot],
+            slot * fields.subject_count + column,
+        )
+        if passage == ABSENT or fields.passage_grades[cell]:
+            continue
+        is_loaded = is_loaded or load_subject(workspace, batch, column)
+        segment = segments[passage >> 32]
+        subject.remaining_work, subject.has_all_mentions = fields.work_limit, False
+        if choose_driver(subject, segment) != ABSENT:
+            bind_markers(workspace, segment)
+            is_held = grade_record(workspace, segments, segment, passage & INDEX_MASK) == MATCHED
+            if is_held and subject.record.key & IS_QUOTED:
+                fields.passage_grades[cell] = get_grade(subject.record.key)
 
 
 @subroutine
@@ -154,7 +181,7 @@ def search_subjects(batch: Array, query_index: int, segments: Array, workspace: 
     load_query(workspace.query, batch, query_index)
     subject.population, subject.is_quoting = fields.population, fields.is_quoting
     subject.searches_masked_values = fields.searches_masked_values[query_index]
-    subject.is_corrupt = workspace.results.record_count = 0
+    subject.is_corrupt = workspace.results.record_count = workspace.results.truncated_subjects = 0
     for index in range(fields.subject_counts[query_index]):
         if is_expired(batch):
             fields.outcomes[query_index], fields.skipped_counts[query_index] = _TRUNCATED, 0
@@ -167,4 +194,7 @@ def search_subjects(batch: Array, query_index: int, segments: Array, workspace: 
         _search_subject(workspace, batch, query_index, segments, index)
     if workspace.results.record_count:
         write_page(workspace, batch, query_index, segments)
+    for index in range(fields.subject_counts[query_index]):
+        if workspace.results.truncated_subjects >> index & 1:
+            _grade_cited_records(workspace, batch, query_index, segments, index)
     return not subject.is_corrupt

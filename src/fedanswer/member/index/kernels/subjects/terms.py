@@ -31,7 +31,6 @@ CHECK, TERM_COUNT, ARGUMENT_OFFSET, ARGUMENT_SIZE, HEADER_SIZE = range(5)
 _NAME_KINDS = sum(1 << PART_KINDS.index(kind) for kind in NAME_KINDS)
 _PHRASE = PART_KINDS.index("phrase")
 _NO_CHECK, _NAME_CHECK = TextCheck.NONE.value, TextCheck.NAME.value
-_SPELLING_CHECK = TextCheck.SPELLING.value
 
 
 @subroutine
@@ -56,9 +55,7 @@ def _get_term(workspace: Struct, address: int, length: int) -> int:
 
 
 @subroutine
-def _write_word_terms(
-    workspace: Struct, value: Array, size: int, is_name: bool, terms: Array
-) -> int:
+def _write_word_terms(workspace: Struct, value: Array, size: int, terms: Array) -> int:
     text, count = workspace.aligner.text, 0
     split_words(text, value, 0, size)
     if not (0 < text.count <= MAX_NAME_WORDS and _has_plain_words(value, size)):
@@ -68,10 +65,8 @@ def _write_word_terms(
         terms[count] = term = _get_term(workspace, word.address, word.length)
         if term == SEVERAL_TERMS or word.length > len(workspace.word):
             return NEEDS_PYTHON
-        count += is_name or term != 0
-        if is_name:
-            terms[count], count = 0, count + 1
-        if is_name and index + 1 < text.count:
+        terms[count + 1], count = 0, count + 2
+        if index + 1 < text.count:
             length = word.length + text.words[index + 1].length
             terms[count - 1] = max(_get_term(workspace, word.address, length), 0)
     terms[count] = 0
@@ -85,9 +80,10 @@ def _write_lookup(workspace: Struct, batch: Array, part: int, masked_lookup: int
     value = get_pointer(fields.plan_bytes, fields.part_starts[part])
     lookup = get_pointer(fields.compiled_lookups, part * COMPILED_LOOKUP_SIZE)
     terms, is_name = get_pointer(lookup, HEADER_SIZE), _NAME_KINDS >> kind & 1 != 0
-    if is_name or kind == _PHRASE:
-        lookup[CHECK] = _NAME_CHECK if is_name else _SPELLING_CHECK
-        count = _write_word_terms(workspace, value, size, is_name, terms)
+    if is_name:
+        lookup[CHECK], count = _NAME_CHECK, _write_word_terms(workspace, value, size, terms)
+    elif kind == _PHRASE:  # Its other spacings need a dictionary.
+        count = NEEDS_PYTHON
     else:
         lookup[CHECK], count = _NO_CHECK, write_part_terms(kind, value, size, masked_lookup, terms)
         for index in range(count - 1, -1, -1):

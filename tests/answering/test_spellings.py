@@ -1,0 +1,146 @@
+"""Ordinary ways to write a subject find it, and another subject's do not."""
+
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from benchmarks.quality.in_process import search_silos
+from fedanswer.common.protocol.document import Document
+from tests.answering.support import compose_answers, grade_record
+
+TAMPA = "7 Elm St, Tampa, FL 33602"
+PHONES = [f"{400 + index} 555 {1063 + 37 * index}" for index in range(1, 31)]
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "7 Elm St, 2nd Floor, {city}, {code} {zip}",
+        "7 Elm St, Bldg 3, Apt 12, {city}, {code} {zip}",
+        "Street: 7 Elm St\nCity: {city}\nState: {code}\nZIP: {zip}",
+        "He lives at 7 Elm St, {city}, {state} {zip}.",
+        "He lives at 7 Elm St, {city}, {state}.",
+        "7 Elm St {city} {code} {zip}1234",
+    ],
+)
+def test_address_in_another_city_is_no_match(template):
+    tampa = template.format(city="Tampa", code="FL", state="Florida", zip="33602")
+    dayton = template.format(city="Dayton", code="OH", state="Ohio", zip="45402")
+    assert (grade_record(tampa, TAMPA), grade_record(dayton, TAMPA)) == ("match", None)
+
+
+@pytest.mark.parametrize(
+    "following",
+    [
+        "\nMember ID 48392",
+        ". Customer ID 48392 was flagged.",
+        ". Devon Pike, MD, lives there.",
+        ". E. Okafor lives there.",
+        ". Later, Virginia called.",
+        ". 48392 was wired.",
+    ],
+)
+def test_words_after_an_address_are_not_its_fields(following):
+    question = "418 N Larkspur Ave, Tampa, FL 33602"
+    assert grade_record(f"Mail goes to 418 Larkspur Ave{following}", question) == "match"
+
+
+@pytest.mark.parametrize(
+    ("subject", "other"),
+    [
+        ("1200 Avenue of the Americas", "787 Avenue of the Americas"),
+        ("418-A Larkspur Ave", "990 Larkspur Ave"),
+        ("12 1/2 Elm St", "40 1/2 Elm St"),
+        ("100 Broadway", "100 checks on Broadway"),
+        ("9377-0862 Quebec Inc", "9120-4471 Quebec Inc"),
+    ],
+)
+def test_number_is_a_part_of_its_address_or_company(subject, other):
+    question = f"Has anyone seen Devon Pike or {subject}?"
+    assert grade_record(f"Mail goes to {subject}.", question) == "match"
+    assert grade_record(f"Mail goes to {other}.", question) is None
+
+
+@pytest.mark.parametrize(
+    ("name", "mention"),
+    [
+        ("Lena Marchetti", "Lena M. Marchetti"),
+        ("Oren Talwick", "OREN T TALWICK"),
+        ("Edwina Wilmore", "Edwina Wilton Wilmore"),
+        ("Patrick Cartee", "Patrick Cathrine Cartee"),
+    ],
+)
+def test_middle_name_is_no_spelling_of_the_surname(name, mention):
+    assert grade_record(f"It was paid to {mention} today.", name) == "match"
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        ("moms rent money", "mom's rent money"),
+        ("e-mail setup fee", "email setup fee"),
+        ("pay roll advance", "payroll advance"),
+        ("BLUEHERONFEE", "blue heron fee"),
+        ("INV4839 final", "INV 4839 final"),
+        ("Congratulations! You won big", "Congratulations! You won big"),
+    ],
+)
+def test_phrase_ignores_spacing_and_punctuation(spellings):
+    for asked, written in spellings, spellings[::-1]:
+        assert grade_record(f"Memo: {written}", f'memo "{asked}"') == "match"
+        assert grade_record(f"Memo: {written}", f'memo "{asked} twice"') is None
+
+
+@pytest.mark.parametrize(
+    ("question", "record"),
+    [
+        ("j.doe@pay.example", "cust email-j.doe@pay.example"),
+        ("j.doe@pay.example", "cust email...j.doe@pay.example"),
+        ("j.doe@pay.example", "His email is j.doe@pay.example.He then left."),
+        ("FR1420041010050500013M02606", "IBAN FR14 2004 1010 0505 0001 3M02 606 EUR"),
+        ("a wire of $9,512.44", "Wire of 9,512.44CR posted."),
+        ("a wire of $9,512.44", ":32A:260301USD9512,44"),
+        ("account ending in 4455", "He has accounts ending in 8170, 2291 and 4455."),
+        ("info@münchen.example", "It came from info@xn--mnchen-3ya.example."),
+        ("xn--mnchen-3ya.example", "It came from münchen.example."),
+        ("my-bank.example", "https://mail.example/v2/url?u=https-3A__my-2Dbank.example_go&d=Aq"),
+        ("Voronkina Yulia Sergeevna", "The payee was Yulia Voronkina."),
+        ("Nguyen Thi Bich Loan", "The payee was Loan Nguyen."),
+        ("Imogen Farthing DOB 05/19/1983", "Imogen Farthing, DOB 01/27/1979 or 05/19/1983."),
+        (
+            "account 55012881704",
+            "Caller: five five zero one two\nAgent: uh huh\nCaller: eight eight one seven zero four",
+        ),
+        *[(PHONES[index], separator.join(PHONES)) for index in (13, 26) for separator in " \t\n"],
+    ],
+)
+def test_holder_of_an_ordinary_form_is_listed(question, record):
+    assert grade_record(record, question)
+
+
+@pytest.mark.parametrize(
+    ("record", "is_denial"),
+    [
+        ("No signs of kiting, forgery, or check washing.", True),
+        ("No evidence of kiting, check washing or forgery.", True),
+        ("Check washing: No", True),
+        ("Check washing did not occur.", True),
+        ("Negative for check washing.", True),
+        ("Check washing: yes, kiting: no", False),
+        ("No kiting, but check washing or forgery.", False),
+        ("No refund was made, the branch confirmed check washing or forgery.", False),
+    ],
+)
+def test_record_that_denies_a_pattern_is_no_full_match(record, is_denial):
+    assert (grade_record(record, "Has anyone seen check washing?") != "match") == is_denial
+
+
+def test_citation_names_a_subject_that_has_many_newer_records():
+    texts = ["Account 6612099341 paid account 7731004599.", *["Account 6612099341 was paid."] * 12]
+    start = datetime(2025, 1, 1, tzinfo=UTC)
+    documents = [
+        Document(str(i), text, created_at=start + timedelta(i)) for i, text in enumerate(texts)
+    ]
+    (batch,) = search_silos([documents], ["account 6612099341 or account 7731004599"]).batches
+    citations = compose_answers(batch)[0].citations
+    assert [each.subjects for each in citations if each.excerpt == texts[0]] == [[0, 1]]
