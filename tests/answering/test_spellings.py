@@ -109,7 +109,7 @@ def test_phrase_ignores_spacing_and_punctuation(spellings):
         ("Imogen Farthing DOB 05/19/1983", "Imogen Farthing, DOB 01/27/1979 or 05/19/1983."),
         (
             "account 55012881704",
-            "Caller: five five zero one two\nAgent: uh huh\nCaller: eight eight one seven zero four",
+            "Caller: five five zero one two\nAgent: uh huh\nCaller: eight eight one seven oh four",
         ),
         *[(PHONES[index], separator.join(PHONES)) for index in (13, 26) for separator in " \t\n"],
     ],

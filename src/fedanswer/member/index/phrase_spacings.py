@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from itertools import islice
 
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure import normalize_text, split_sentences
@@ -13,6 +14,7 @@ from fedanswer.member.text.words import split_words
 
 # A longer phrase or word is looked up only as it is spaced, which bounds the alternatives.
 MAX_RESPACED_WORDS, MAX_DIVIDED_LETTERS = 12, 24
+MAX_SPACINGS = 64
 _MIN_PART_LETTERS = 3
 _PREFIXES = ("e", "x", "co", "re", "un", "de", "on", "in", "up", "my")
 
@@ -27,7 +29,8 @@ def create_phrase_lookup(value: str) -> Lookup:
         phrases += max(options, key=lambda option: sum(map(len, option)))
         check = TextCheck.PASSAGE_SPELLING
     words = split_words(text)
-    for spacing in _list_spacings(words) if phrases and len(words) <= MAX_RESPACED_WORDS else ():
+    spacings = _list_spacings(words) if phrases and len(words) <= MAX_RESPACED_WORDS else iter(())
+    for spacing in islice(spacings, MAX_SPACINGS):
         phrases.append(tuple(term for word in spacing for term in list_word_terms(word)))
     return Lookup(list(filter(None, dict.fromkeys(phrases))), check, argument)
 
@@ -35,8 +38,9 @@ def create_phrase_lookup(value: str) -> Lookup:
 def _list_spacings(words: list[str]) -> Iterator[list[str]]:
     """Yield `words` with all or two of them joined, and with one divided."""
     yield ["".join(words)]
-    for index, word in enumerate(words):
+    for index in range(len(words) - 1):
         yield [*words[:index], "".join(words[index : index + 2]), *words[index + 2 :]]
+    for index, word in enumerate(words):
         for parts in _divide_word(word) if len(word) <= MAX_DIVIDED_LETTERS else ():
             yield [*words[:index], *parts, *words[index + 1 :]]
 
@@ -48,8 +52,8 @@ def _divide_word(word: str, max_count: int = 3) -> Iterator[list[str]]:
         return
     for size in range(1, len(word) - 1):
         head, tail = word[:size], word[size:]
-        if head in _PREFIXES or (size >= _MIN_PART_LETTERS and get_frequencies(head).is_word):
-            if get_frequencies(tail).is_word:
+        if head in _PREFIXES or (size >= _MIN_PART_LETTERS and get_frequencies(head).word):
+            if get_frequencies(tail).word:
                 yield [head, tail]
-            elif max_count > 2:
+            if max_count > 2 and not get_frequencies(word).is_word:
                 yield from ([head, *parts] for parts in _divide_word(tail, max_count - 1))

@@ -163,6 +163,11 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[_Readin
         if run_link and all(is_partial for _, is_partial in parts) and _fits_subject(whole):
             parts.insert(0, (whole, False))
         readings += parts
+    readings += [
+        ([replace(head, values=(head.short_name,)), *rest], True)
+        for head, *rest in groups
+        if head.short_name
+    ]
     return readings + [
         ([replace(head, kind=p.kind, values=(p.value,)) for p in head.partial_reading] + rest, True)
         for head, *rest in groups

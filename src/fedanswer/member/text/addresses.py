@@ -196,8 +196,9 @@ def _read_fields(match: re.Match[str]) -> tuple[dict[str, str], int]:
         fields |= {"city": "", "postal_code": ""}
         state = ""
     elif fields["postal_code"] and not state:
-        if sentence := _NUMBERED_SENTENCE.match(match.string, match.start("postal_code") - 2):
-            fields["postal_code"], end = "", sentence.start() + 1
+        start = match.start("postal_code") - 2
+        if _NUMBERED_SENTENCE.match(match.string, start):
+            fields["postal_code"], end = "", start + 1
     fields["state"] = state if state in _STATE_CODES and fields["city"] else ""
     # The "E." of "418 Larkspur Ave. E. Okafor" is an initial.
     is_initial = match.string.startswith(". ", match.end("street")) and len(fields["suffix"]) == 1

@@ -39,7 +39,7 @@ def list_host_spellings(reading: str) -> list[str]:
     """Return an address with its international host in Unicode and in Punycode, if it has one."""
     start = reading.partition("/")[0].rfind("@") + 1
     host, slash, path = reading[start:].partition("/")
-    if host.isascii() and "xn--" not in host:
+    if " " in reading or "." not in host or (host.isascii() and "xn--" not in host):
         return []
     try:
         encoded = host.encode("idna")

@@ -68,14 +68,15 @@ def _hash_keys(keys: list[str]) -> list[Phrase]:
 
 def _create_identifier_lookup(kind: PartKind, text: str, lookup: int) -> Lookup:
     status, terms = find_part_terms(kind, text, lookup)
+    if spellings := internet.list_host_spellings(text):
+        terms += [term for each in spellings for term in find_part_terms(kind, each, lookup)[1]]
+        status = COMPLETE | status & HAS_HINTS
     if status & HAS_HINTS and lookup == NO_LOOKUP and (values := find_values(text)):
         value = max(values, key=lambda value: value.end - value.start)
         if value.kind == "address":
             return _create_address_lookup(text)
         if value.kind in ("email", "url", "ip"):
             return Lookup(list(zip([value.terms[0], *_list_linked_terms(value, text)])))
-    for spelling in internet.list_host_spellings(text) if "." in text and " " not in text else ():
-        terms += find_part_terms(kind, spelling, lookup)[1]
     phrases: list[Phrase] = list(zip(terms))
     if status & NEEDS_TEXT_RULES and lookup == NO_LOOKUP:  # A code word, or a handle.
         code = compact_text(text)

@@ -94,13 +94,14 @@ def classify_part(kind: int, text: Array, size: int) -> int:
 
 @subroutine
 def _is_normalized(text: Array, size: int) -> bool:
-    """Return whether `normalize_text` surely leaves the terms of `text` unchanged."""
+    """Return whether `normalize_text` surely keeps the terms of `text`, which is no Punycode."""
     for index in range(size):
         byte, previous = text[index], text[index - 1] if index else ord(" ")
         is_markup = ord("<") <= byte <= ord(">") or byte == ord("&") or byte == ord("\\")
         if is_markup or byte == ord("*") or not ord(" ") <= byte <= ord("~"):
             return False
-        if byte == previous == ord(" ") or (previous == ord("_") and byte == ord("x")):
+        is_repeated = byte == previous and (byte == ord(" ") or byte == ord("-"))
+        if is_repeated or (previous == ord("_") and byte == ord("x")):
             return False
     return size > 0 and bool(text[size - 1] != ord(" "))
 
