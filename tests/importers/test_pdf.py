@@ -232,7 +232,8 @@ def test_attachment_is_named(read_file):
 @pytest.mark.parametrize("angle", [0, 45])
 def test_watermark_does_not_reveal_covered_text(read_file, angle):
     def draw_covers(canvas):
-        canvas.rect(200, 200, 200, 400, stroke=0, fill=1)
+        for _, y, _ in lines:
+            canvas.rect(205, y - 3, 170, 14, stroke=0, fill=1)
         canvas.setFillGray(0.6, 0.4)
         canvas.setFont("Helvetica-Bold", 150)
         canvas.translate(100, 250)
