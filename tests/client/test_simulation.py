@@ -31,6 +31,9 @@ def test_requirements_hold(scenario, seed):
         ("lost_batches", 1_501_888),
         ("slow_silos", 1_501_122),
         ("outage", 1_500_775),
+        ("faults", 4_001_987),
+        ("faults", 5_000_537),
+        ("overload", 930_381),
     ],
 )
 def test_requirements_hold_in_runs_that_once_failed(scenario, seed):

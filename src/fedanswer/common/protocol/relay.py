@@ -15,6 +15,9 @@ RELAY_HEADER_BYTES = 1 + REQUEST_ID.size
 PING_ID, UNSOLICITED_ID = 0, 1  # The request IDs of a ping, and of a report that was not requested.
 MAX_AGGREGATORS = 256
 SLOW_EXCESS_S = 0.01
+# Once a request has waited for every silo for HEARTBEAT_DELAY_S, its connection is never idle for
+# longer than HEARTBEAT_INTERVAL_S.
+HEARTBEAT_DELAY_S, HEARTBEAT_INTERVAL_S = 0.8, 0.15
 
 Seconds = Annotated[float, msgspec.Meta(ge=-1e13, le=1e13)]
 
@@ -67,6 +70,7 @@ def is_far_slower(delay_s: float, reference_s: float) -> bool:
 class RelayRequest(msgspec.Struct, frozen=True, array_like=True, gc=False):
     aggregator: str
     payload: bytes
+    waits_for_all: bool = False
 
 
 class RelayResponse(msgspec.Struct, frozen=True, array_like=True, gc=False):

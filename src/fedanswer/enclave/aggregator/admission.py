@@ -139,7 +139,14 @@ class AdmissionQueue(Generic[E]):
             return []
         self._scanned_at_s = now_s
         needed_s = TARGET_BATCH_DURATION_S / 4 + 1.5 * self._last_duration_s
-        expired = [entry for entry in self.entries if entry.deadline_s < now_s + needed_s]
+        # A late failover arrives with less than that. Spare capacity serves it for half its time.
+        short_s = 0 if self.is_saturated(now_s) else min(needed_s, TARGET_BATCH_DURATION_S)
+        expired = [
+            entry
+            for entry in self.entries
+            for timeout_s in [entry.deadline_s - entry.received_at_s]
+            if entry.deadline_s < now_s + (timeout_s / 2 if timeout_s < short_s else needed_s)
+        ]
         if len(expired) == len(self.entries):  # Otherwise no batch would correct the estimate.
             self._last_duration_s /= 2
         # A queue that holds less work than its wait is draining, as after a short pause of silos.

@@ -1,25 +1,34 @@
 """When a call is sent, sent again and refused. Sans-IO (journal/routing-model.md)."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from itertools import islice
 
-from fedanswer.common.protocol.relay import AggregatorState
+from fedanswer.common.protocol.relay import HEARTBEAT_DELAY_S, AggregatorState
 from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, Refusal
-from fedanswer.member.client.routes import PING_DELAY_S, TRANSIT_MARGIN_S, Route, RouteTable
+from fedanswer.member.client.routes import (
+    PING_DELAY_S,
+    SILENCE_S,
+    TRANSIT_MARGIN_S,
+    Route,
+    RouteTable,
+)
 from fedanswer.member.client.window import (
     DEADLINE_S,
     MAX_CALLS_IN_FLIGHT,
     MIN_ATTEMPT_S,
+    MIN_BURST_SIZE,
     CallWindow,
     WindowEntry,
 )
 
 TICK_INTERVAL_S = 0.05
 FIRST_TICK_S = 2 * TRANSIT_MARGIN_S  # No attempt is overdue sooner, and most are answered by then.
-WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after an aggregator's whole 2.5 s wait for silos.
+MAX_SILO_WAIT_S = 2.5  # The upper bound of a policy's `max_deadline_ms`.
+WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after MAX_SILO_WAIT_S.
 MAX_PREPARING_CALLS = 16  # Their parsing blocks the event loop, and so all calls in flight.
 MAX_LOST_ATTEMPTS = 4  # Each may have been searched, and silos waive the charge of three repeats.
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
@@ -72,6 +81,8 @@ class Call(WindowEntry):
 
     waits_for_all: bool = False
     is_follow_up: bool = False
+    has_exclusions: bool = False
+    allows_backlog: bool = False  # Its deadline omits the time that it queues on the client's link.
     aggregator: str | None = None
     spent_s: float = 0.0  # By the caller's earlier request for the same result.
     attempt: "Attempt | None" = None  # The one that is expected to be answered.
@@ -80,12 +91,19 @@ class Call(WindowEntry):
     refusing_aggregators: dict[str, Cause] = field(default_factory=dict)  # Never asked again.
     lost_count: int = 0
     has_met_outage: bool = False  # No aggregator served while it was urgent.
+    has_met_failure: bool = False  # An aggregator that it had tried was DOWN, and not merely busy.
     cause: Cause = Cause.NONE
     refusal: Refusal = TIMED_OUT
 
     @property
     def extension_s(self) -> float:
         return WAIT_EXTENSION_S * self.waits_for_all
+
+    @property
+    def retry_budget(self) -> tuple[bool, bool]:
+        """The key of the budget for its next retry. One asker can provoke refusals at will."""
+        is_refused = bool(self.refusing_aggregators)
+        return is_refused, is_refused and self.has_exclusions
 
     def is_urgent(self, now_s: float) -> bool:
         """Whether half of its time has passed."""
@@ -98,13 +116,14 @@ class Attempt:
     route: Route
     turn_ends_at_s: float
     sent_at_s: float
+    transit_s: float  # The expected round trip, without the time that the aggregator works.
     is_sent: bool = False  # The aggregator may first have to be verified.
     overdue_since_s: float = math.inf
 
     def get_timeout_s(self, now_s: float) -> float:
         """Return the aggregator's time, which leaves enough to save the answer and return it."""
         remaining_s = self.call.deadline_s - now_s
-        return_s = min(MIN_ATTEMPT_S, remaining_s) / 2 + self.route.coordinator.transit_s
+        return_s = min(MIN_ATTEMPT_S, remaining_s) / 2 + self.transit_s
         return max(remaining_s - return_s, 0)
 
     def record_send(self, now_s: float) -> None:
@@ -133,7 +152,8 @@ class CallScheduler:
         self._window: CallWindow[Call] = CallWindow()
         self._preparing: set[Call] = set()  # Admitted after a wait, and not yet started.
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
-        self._retry_tokens: float = MAX_RETRY_TOKENS
+        self._fetches: set[Call] = set()  # Those of `_started`.
+        self._retry_tokens = defaultdict[tuple[bool, bool], float](lambda: MAX_RETRY_TOKENS)
         self._outage_refusal, self._outage_at_s = TIMED_OUT, -math.inf
 
     def get_oldest_start_s(self) -> float:
@@ -146,7 +166,10 @@ class CallScheduler:
 
     def start_call(self, call: Call, now_s: float) -> None:
         self._started[call] = None
-        self._retry_tokens = min(self._retry_tokens + RETRY_TOKENS_PER_CALL, MAX_RETRY_TOKENS)
+        if not call.cost:
+            self._fetches.add(call)
+        for budget, count in self._retry_tokens.items():
+            self._retry_tokens[budget] = min(count + RETRY_TOKENS_PER_CALL, MAX_RETRY_TOKENS)
         self._update_call(call, now_s)
         self._preparing.discard(call)
         self._admit_held_calls(now_s)
@@ -154,7 +177,8 @@ class CallScheduler:
     def remove_call(self, call: Call, now_s: float) -> None:
         """Forget a call that was answered, refused or cancelled."""
         if not call.is_follow_up and (call in self._started or call.cause is Cause.FINAL):
-            self._window.record_answer(now_s)
+            backlog_s = self._get_backlog_s(call.attempt, now_s) if call.attempt else 0
+            self._window.record_answer(now_s, backlog_s)
         self._stop_call(call)
         self._preparing.discard(call)
         self._window.remove_entry(call)
@@ -183,6 +207,23 @@ class CallScheduler:
     def _is_congested(self) -> bool:
         return bool(self._window.held) or self._table.get_best_state() is AggregatorState.CONGESTED
 
+    def _allows_backlog(self, call: Call, now_s: float) -> bool:
+        """An overload starts as a burst too, but is none when its first calls become urgent."""
+        is_burst = self._window.is_burst(now_s) or len(self._fetches) > MIN_BURST_SIZE
+        call.allows_backlog |= not call.cost or (is_burst and call.is_urgent(now_s))
+        return call.allows_backlog or is_burst
+
+    def _get_backlog_s(self, attempt: Attempt, now_s: float) -> float:
+        """Return the time that `attempt` may spend behind other messages on the client's link."""
+        backlog_s = attempt.route.coordinator.get_backlog_s(now_s)
+        return backlog_s if self._allows_backlog(attempt.call, now_s) else 0
+
+    def _is_expired(self, call: Call, now_s: float) -> bool:
+        attempts = (each for each in (call.attempt, *call.overdue_attempts) if each)
+        return now_s >= call.deadline_s and all(
+            now_s >= call.deadline_s + self._get_backlog_s(each, now_s) for each in attempts
+        )
+
     def _admit_held_calls(self, now_s: float) -> None:
         count = MAX_PREPARING_CALLS - len(self._preparing)
         for call in islice(self._window.pop_admitted(now_s), count):
@@ -193,6 +234,7 @@ class CallScheduler:
 
     def _stop_call(self, call: Call) -> None:
         self._started.pop(call, None)
+        self._fetches.discard(call)
         call.attempt = None
 
     def _fail_call(self, call: Call, refusal: Refusal, now_s: float) -> None:
@@ -203,8 +245,9 @@ class CallScheduler:
             if call.lost_count < MAX_LOST_ATTEMPTS and self._window.record_overload(call, now_s):
                 return
             is_serving = self._table.get_best_state() <= AggregatorState.SLOW
-            has_met_failures = call.has_met_outage or call.lost_count >= MAX_LOST_ATTEMPTS - 1
-            is_serving &= not has_met_failures or self._is_congested()
+            has_many_losses = call.lost_count >= MAX_LOST_ATTEMPTS - 1
+            is_serving &= not (call.has_met_outage or has_many_losses) or self._is_congested()
+            is_serving &= not (has_many_losses and call.has_met_failure)
             # An outage fills every queue at any load.
             if not is_serving or self._table.get_newest_report().has_recent_outage:
                 is_current = now_s < self._outage_at_s + OUTAGE_REFUSAL_LIFETIME_S
@@ -219,10 +262,15 @@ class CallScheduler:
             call.attempt = None
             # A coordinator can claim to have returned a request that it delivered.
             call.lost_count += attempt.is_sent and cause in (Cause.RETURNED, Cause.LOST)
+        had_little_time = call.deadline_s - attempt.sent_at_s < MIN_ATTEMPT_S
+        if cause is Cause.OVERLOADED and had_little_time and not self._is_congested():
+            cause, refusal = Cause.UNAVAILABLE, TIMED_OUT  # An earlier fault had used its time.
         if cause > call.cause:
             call.cause, call.refusal = cause, refusal
         if cause > Cause.UNAVAILABLE or cause is Cause.NOT_HELD:
             call.refusing_aggregators[route.aggregator] = cause
+        if cause is Cause.BELOW_QUORUM and call.has_exclusions:
+            return  # It says nothing about other calls.
         if cause in (Cause.UNAVAILABLE, Cause.BELOW_QUORUM):
             self._outage_refusal, self._outage_at_s = refusal, now_s
         # A failure that the report explains needs no breaker, because reports show its end too.
@@ -234,15 +282,21 @@ class CallScheduler:
         if (attempt := call.attempt) and self._is_lost(attempt, now_s):
             call.overdue_attempts.add(attempt)
             self._record_failure(attempt, Cause.LOST, call.refusal, now_s)
-        can_send = call.deadline_s - now_s > MIN_ATTEMPT_S - call.extension_s
+        can_send = call.deadline_s - now_s > MIN_ATTEMPT_S - 2 * call.extension_s
         can_send &= call.lost_count < MAX_LOST_ATTEMPTS
         if not call.attempt and can_send and (routes := self._list_candidates(call, now_s)):
-            self._retry_tokens -= bool(call.tried_at_s) and not call.is_follow_up
+            self._retry_tokens[call.retry_budget] -= bool(call.tried_at_s) and not call.is_follow_up
+            self._window.update_class(call, now_s)
             route, turn_ends_at_s = self._table.choose_route(routes, call.tried_at_s, now_s)
+            call.has_met_failure |= any(r.state is AggregatorState.DOWN for r in call.tried_at_s)
             call.tried_at_s[route] = now_s
-            call.attempt = Attempt(call, route, turn_ends_at_s, now_s)
+            # A backlog or a past pause inflates the mean, which could leave the aggregator no time.
+            uses_minimum = self._allows_backlog(call, now_s) or call.is_urgent(now_s)
+            link = route.coordinator
+            transit_s = link.min_transit_s if uses_minimum else link.transit_s
+            call.attempt = Attempt(call, route, turn_ends_at_s, now_s, transit_s)
             self._start_attempt(call.attempt)
-        elif now_s >= call.deadline_s or not self._can_succeed(call, can_send):
+        elif self._is_expired(call, now_s) or not self._can_succeed(call, can_send, now_s):
             # A follow-up waits in no queue, and its caller repeats it only after `unavailable`.
             is_queued = call.cause <= Cause.LOST and self._is_congested() and not call.is_follow_up
             self._fail_call(call, OVERLOADED if is_queued else call.refusal, now_s)
@@ -251,8 +305,16 @@ class CallScheduler:
 
     def _is_lost(self, attempt: Attempt, now_s: float) -> bool:
         """A report can overtake a response through another coordinator, so both get a margin."""
-        call = attempt.call
-        if not self._table.is_overdue(attempt.route, attempt.sent_at_s, call.waits_for_all, now_s):
+        call, backlog_s = attempt.call, self._get_backlog_s(attempt, now_s)
+        if (
+            call.waits_for_all
+            and attempt.is_sent
+            and self._has_failed_wait(attempt, now_s - backlog_s)
+        ):
+            return True
+        if not self._table.is_overdue(
+            attempt.route, attempt.sent_at_s, call.waits_for_all, now_s, backlog_s
+        ):
             attempt.overdue_since_s = math.inf
             return False
         attempt.overdue_since_s = min(attempt.overdue_since_s, now_s)
@@ -260,7 +322,21 @@ class CallScheduler:
         is_busy &= not call.is_urgent(now_s)
         return now_s - attempt.overdue_since_s >= (BUSY_MARGIN_S if is_busy else TRANSIT_MARGIN_S)
 
-    def _can_succeed(self, call: Call, can_send: bool) -> bool:
+    def _has_failed_wait(self, attempt: Attempt, now_s: float) -> bool:
+        """Whether a wait for every silo shows a fault too late for the reports to confirm it.
+
+        Its heartbeats have stopped, its aggregator is SUSPECT, or its response is late.
+        """
+        link = attempt.route.coordinator
+        arrives_at_s = attempt.sent_at_s + link.min_transit_s
+        is_late = now_s > arrives_at_s + MAX_SILO_WAIT_S + TRANSIT_MARGIN_S
+        return attempt.call.is_urgent(now_s) and (
+            now_s > max(link.heard_at_s, arrives_at_s + HEARTBEAT_DELAY_S) + SILENCE_S
+            or attempt.route.state is AggregatorState.SUSPECT
+            or (is_late and not self._is_congested())
+        )
+
+    def _can_succeed(self, call: Call, can_send: bool, now_s: float) -> bool:
         if call.cause is Cause.FINAL:
             return False
         is_connecting = not (call.cause or self._table.routes)
@@ -271,7 +347,14 @@ class CallScheduler:
         # Once an aggregator has refused for good, only one that is alive is worth a wait.
         return not (call.refusing_aggregators or call.is_follow_up) or any(
             call.aggregator in (None, each) and each not in call.refusing_aggregators
-            for each in self._table.list_live_aggregators()
+            for each in self._list_live_aggregators(call, now_s)
+        )
+
+    def _list_live_aggregators(self, call: Call, now_s: float) -> list[str]:
+        """An urgent follow-up leaves a SUSPECT one, while its caller can still ask again."""
+        is_leaving = call.aggregator and call.is_urgent(now_s)
+        return self._table.list_live_aggregators(
+            AggregatorState.SUSPECT if is_leaving else AggregatorState.DOWN
         )
 
     def _list_candidates(self, call: Call, now_s: float) -> list[Route]:
@@ -291,7 +374,7 @@ class CallScheduler:
             and now_s - call.tried_at_s.get(route, -math.inf) > RETRY_DELAY_S
         ]
         if call.is_follow_up:
-            live_aggregators = self._table.list_live_aggregators()
+            live_aggregators = self._list_live_aggregators(call, now_s)
             return [route for route in routes if route.aggregator in live_aggregators]
         if not call.refusing_aggregators:
             worst_state = AggregatorState.SLOW
@@ -299,10 +382,9 @@ class CallScheduler:
             worst_state = AggregatorState.CONGESTED
         else:
             worst_state = AggregatorState.PARTIAL
+        token_count = self._retry_tokens[call.retry_budget]
         if serving := [each for each in routes if each.is_serving(now_s)]:
-            return [
-                each for each in serving if each.state <= worst_state and self._retry_tokens >= 1
-            ]
+            return [each for each in serving if each.state <= worst_state and token_count >= 1]
         # Each of these refuses a question at once and names the cause, and may still serve a fetch.
         tried_aggregators = {route.aggregator for route in call.tried_at_s}
         return [
@@ -310,5 +392,5 @@ class CallScheduler:
             for route in routes
             if route.state is AggregatorState.UNAVAILABLE
             and route.aggregator not in tried_aggregators
-            and self._retry_tokens > MAX_RETRY_TOKENS / 2
+            and token_count > MAX_RETRY_TOKENS / 2
         ]

@@ -22,7 +22,7 @@ from fedanswer.common.protocol.relay import (
 from fedanswer.member.client.calls import RETRY_DELAY_S, TICK_INTERVAL_S
 from fedanswer.member.client.routes import Coordinator, RouteTable
 
-CONNECTION_TIMEOUT_S = 10.0  # For the handshake, and for the response to a ping.
+CONNECTION_TIMEOUT_S = 10.0  # For the handshake, and for any response while a ping is outstanding.
 _PASSED_ERROR_CODES = ("overloaded", "misdirected", "invalid_ciphertext")
 
 
@@ -54,16 +54,23 @@ class Connection:
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def send_ping(self) -> None:
-        if self._websocket is not None and not self._timeout.expired():
-            self._timeout.reschedule(asyncio.get_running_loop().time() + CONNECTION_TIMEOUT_S)
+        if self._websocket is not None:
+            self._restart_timeout()
             await self._send_message(HostKind.PING, PING_ID, RelayRequest("", b""))
 
-    async def send_request(self, aggregator: str, kind: HostKind, payload: bytes) -> bytes:
+    def _restart_timeout(self) -> None:
+        if not self._timeout.expired():
+            self._timeout.reschedule(asyncio.get_running_loop().time() + CONNECTION_TIMEOUT_S)
+
+    async def send_request(
+        self, aggregator: str, kind: HostKind, payload: bytes, waits_for_all: bool = False
+    ) -> bytes:
         """Return the unauthenticated response, or raise FedanswerError."""
         request_id, future = next(self._request_ids), asyncio.Future[bytes | None]()
         self._pending[request_id] = future, self._read_clock()
         try:
-            is_sent = await self._send_message(kind, request_id, RelayRequest(aggregator, payload))
+            request = RelayRequest(aggregator, payload, waits_for_all)
+            is_sent = await self._send_message(kind, request_id, request)
             response = await future if is_sent else None
         finally:
             del self._pending[request_id]
@@ -113,6 +120,8 @@ class Connection:
         elif request_id in self._pending:
             future, sent_at_s = self._pending[request_id]
             self._table.record_response(coordinator, response, sent_at_s, now_s)
+            if coordinator.pinged_at_s <= now_s:  # The pong is queued behind this response.
+                self._restart_timeout()
             if future.done():
                 return
             if message[0] == HostKind.RESPONSE:

@@ -4,6 +4,7 @@ import math
 from collections import deque
 from collections.abc import Collection, Container, Iterable, Sequence
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
 from fedanswer.common.protocol.relay import (
@@ -20,6 +21,7 @@ KEEPALIVE_INTERVAL_S = 5.0
 SILENCE_S = 0.4
 PING_DELAY_S = 0.6  # An earlier report could not yet show that a request is lost.
 TRANSIT_MARGIN_S = 0.1
+MAX_RESPONSE_GAP_S = 1.0  # A link that delivers nothing for longer is faulty, not backlogged.
 
 
 @dataclass(slots=True, eq=False)
@@ -33,11 +35,18 @@ class Coordinator:
     pinged_at_s: float = math.inf  # Finite while a ping is outstanding.
     silent_since_s: float = math.inf  # The first request since `heard_at_s`.
     transit_s: float = 0.0  # The mean round trip, without the time that aggregators work.
+    min_transit_s: float = math.inf
+    queueing_s: float = 0.0  # The latest response's round trip beyond `min_transit_s`.
+    responded_at_s: float = -math.inf
     # These include the one-way delay, so that near and far clients' turns arrive together.
     clock_offsets_s: deque[float] = field(default_factory=lambda: deque(maxlen=16))
 
     def is_silent(self, now_s: float, timeout_s: float = SILENCE_S) -> bool:
         return now_s - max(self.pinged_at_s, self.heard_at_s) > timeout_s
+
+    def get_backlog_s(self, now_s: float) -> float:
+        """Return how long messages now queue on the link, behind this client's other messages."""
+        return self.queueing_s if now_s - self.responded_at_s < MAX_RESPONSE_GAP_S else 0.0
 
     def add_clock_offset(self, offset_s: float, min_offset_s: float) -> None:
         """Samples below `min_offset_s` are of requests that spanned a stop of the client clock."""
@@ -84,6 +93,9 @@ class RouteTable:
         transit_s = max(now_s - sent_at_s - (response.responded_at_s - response.received_at_s), 0)
         weight = 1 / min(len(coordinator.clock_offsets_s), 4)
         coordinator.transit_s += weight * (transit_s - coordinator.transit_s)
+        coordinator.min_transit_s = min(coordinator.min_transit_s, transit_s)
+        coordinator.queueing_s = transit_s - coordinator.min_transit_s
+        coordinator.responded_at_s = now_s
 
     def record_pong(self, coordinator: Coordinator, response: RelayResponse, now_s: float) -> None:
         self.record_response(coordinator, response, coordinator.pinged_at_s, now_s)
@@ -91,7 +103,7 @@ class RouteTable:
 
     def record_disconnection(self, coordinator: Coordinator) -> None:
         self.record_report(coordinator, HealthReport(0, {}), -math.inf)
-        coordinator.pinged_at_s = math.inf
+        coordinator.pinged_at_s = coordinator.min_transit_s = math.inf
         coordinator.clock_offsets_s.clear()
 
     def record_clock_stop(self, stopped_s: float) -> None:
@@ -120,14 +132,26 @@ class RouteTable:
         reports = self.get_newest_report().aggregators.values()
         return min((each.state for each in reports), default=AggregatorState.DOWN)
 
-    def list_live_aggregators(self) -> list[str]:
+    def list_live_aggregators(
+        self, failed_state: AggregatorState = AggregatorState.DOWN
+    ) -> list[str]:
         reports = self.get_newest_report().aggregators
-        return [address for address, each in reports.items() if each.state < AggregatorState.DOWN]
+        return [address for address, each in reports.items() if each.state < failed_state]
 
-    def is_overdue(self, route: Route, sent_at_s: float, waits_for_all: bool, now_s: float) -> bool:
-        """Whether the response should be here by now. Time spent waiting for silos never counts."""
-        return route.coordinator.is_silent(now_s) or any(
-            sent_at_s + min(each.clock_offsets_s) + TRANSIT_MARGIN_S
+    def is_overdue(
+        self,
+        route: Route,
+        sent_at_s: float,
+        waits_for_all: bool,
+        now_s: float,
+        backlog_s: float = 0.0,
+    ) -> bool:
+        """Whether the response should be here by now. Time spent waiting for silos never counts.
+
+        `backlog_s` is allowed twice, because it was measured on an earlier message and may grow.
+        """
+        return route.coordinator.is_silent(now_s, SILENCE_S + backlog_s) or any(
+            sent_at_s + min(each.clock_offsets_s) + TRANSIT_MARGIN_S + 2 * backlog_s
             < report.settled_until_s[waits_for_all]
             for each in self.coordinators
             if (report := each.report.aggregators.get(route.aggregator))
@@ -161,14 +185,16 @@ class RouteTable:
             for each in connected
         }
         newest = self.get_newest_report()  # The route's own report may be seconds old.
+        stuck_aggregators = _find_stuck_aggregators(newest) if tried else ()
         ranks = [
             (
                 max(state := route.state, AggregatorState.SLOW),
                 penalties[route.coordinator],
-                newest.get_state(route.aggregator) >= AggregatorState.SLOW,
+                (newest_state := newest.get_state(route.aggregator)) >= AggregatorState.SLOW,
                 route.aggregator in tried_aggregators,
                 now_s < route.breaker.open_until_s,
-                worst_states.get(route.aggregator, state),
+                worst_states.get(route.aggregator, max(state, newest_state)),
+                route.aggregator in stuck_aggregators,
                 connected.index(route.coordinator),
             )
             for route in candidates
@@ -193,6 +219,17 @@ class RouteTable:
             self.routes = [route for each in self.coordinators for route in each.routes]
         coordinator.report, coordinator.heard_at_s = report, now_s
         coordinator.silent_since_s = math.inf
+
+
+def _find_stuck_aggregators(report: HealthReport) -> set[str]:
+    """Return those with an unusually old request, which precedes any change of state in a fault."""
+    times_s = {
+        address: each.settled_until_s[0]
+        for address, each in report.aggregators.items()
+        if each.state < AggregatorState.SLOW
+    }
+    usual_s = median_low(times_s.values()) if times_s else 0
+    return {address for address, time_s in times_s.items() if time_s < usual_s - TRANSIT_MARGIN_S}
 
 
 def _get_scheduled_route(routes: Sequence[Route], turn: int) -> Route:

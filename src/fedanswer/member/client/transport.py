@@ -23,6 +23,7 @@ from fedanswer.common.protocol.requests import (
     MAX_TURN_WAIT_S,
     OVERLOADED,
     AnswerList,
+    Ask,
     Operation,
     Refusal,
     Request,
@@ -163,6 +164,7 @@ class Transport:
             while not (outcome := caller.outcome):
                 caller.wakeup = asyncio.Future()
                 caller.operation = operation = operation() if callable(operation) else operation
+                call.has_exclusions = isinstance(operation, Ask) and bool(operation.exclude_silos)
                 self._scheduler.start_call(call, self._clock.read_time())
                 await caller.wakeup
         finally:
@@ -210,6 +212,7 @@ class Transport:
             caller.tasks.append(asyncio.create_task(self._run_attempt(attempt, caller.operation)))
 
     async def _run_attempt(self, attempt: Attempt, operation: Operation) -> None:
+        aggregator = None
         try:
             aggregator = await self._verify_aggregator(attempt.route)
             if attempt.call.attempt not in (attempt, None):
@@ -219,8 +222,9 @@ class Transport:
             cause = Cause.UNVERIFIED if isinstance(error, VerificationError) else Cause.LOST
             refusal = Refusal(error.code, error.message)
             cause, refusal = _HOST_ERRORS.get(error.code, (cause, refusal))
-            if error.code == "invalid_ciphertext":
-                self._verified.pop(attempt.route.aggregator, None)
+            cached = self._verified.get(attempt.route.aggregator)
+            if error.code == "invalid_ciphertext" and cached is aggregator:
+                self._verified.clear()  # The others may have restarted unnoticed too.
         except Exception as error:
             return self._notify_caller(attempt.call, error)
         else:
@@ -284,7 +288,7 @@ class Transport:
             return Refusal(error.code, error.message)
         attempt.record_send(now_s)
         ciphertext = await self._connections[route.coordinator].send_request(
-            route.aggregator, HostKind.ENCRYPTED_REQUEST, payload
+            route.aggregator, HostKind.ENCRYPTED_REQUEST, payload, attempt.call.waits_for_all
         )
         result = None
         with contextlib.suppress(VerificationError):

@@ -15,6 +15,7 @@ MIN_ATTEMPT_S = 0.35
 MAX_CALLS_IN_FLIGHT = 512
 SLOTS_PER_ANSWER = 0.25  # In overload, also the number of the service's refusals for each answer.
 OVERLOAD_HOLD_S = 0.25
+MAX_LINK_BACKLOG_S = 0.7
 # A burst at least doubles the backlog within BURST_ONSET_S, and then does not let it grow.
 MIN_BURST_SIZE, BURST_ONSET_S, MAX_BURST_GROWTH = 64, 0.5, 1.25
 LIGHT_COST, LIGHT_COST_PER_S = 3, 2  # The leaky bucket that a light investigator does not fill.
@@ -33,8 +34,9 @@ E = TypeVar("E", bound=WindowEntry)
 
 
 class CallWindow(Generic[E]):
-    """A congestion window: it shrinks with each `overloaded`, and grows with each answer.
+    """A congestion window: it grows with each answer, unless the client's link is backlogged.
 
+    It shrinks then, and with each `overloaded`.
     Only flows that were lately refused are held to it. The others have MAX_CALLS_IN_FLIGHT.
     """
 
@@ -69,13 +71,21 @@ class CallWindow(Generic[E]):
         if entry in self.held:
             self.held.remove_item(entry)
 
+    def is_burst(self, now_s: float) -> bool:
+        return now_s < self._burst_until_s
+
+    def update_class(self, entry: E, now_s: float) -> None:
+        """A heavy investigator's first calls count as light only until its next ones arrive."""
+        entry.is_light = not self._get_flow(entry, now_s)
+
     def has_priority(self, entry: E, now_s: float) -> bool:
         """Whether `entry` is light, and light calls lately overtook the aggregators' backlogs."""
         return not self._get_flow(entry, now_s) and now_s > self._light_refused_at_s + DEADLINE_S
 
-    def record_answer(self, now_s: float) -> None:
+    def record_answer(self, now_s: float, link_backlog_s: float) -> None:
         """A burst lasts for as long as its calls are answered."""
-        self._size = min(self._size + SLOTS_PER_ANSWER, MAX_CALLS_IN_FLIGHT)
+        step = -2 * SLOTS_PER_ANSWER if link_backlog_s > MAX_LINK_BACKLOG_S else SLOTS_PER_ANSWER
+        self._size = max(min(self._size + step, MAX_CALLS_IN_FLIGHT), 1)
         backlog = len(self._admitted) + len(self.held)
         if now_s < self._burst_until_s and (self.held or backlog > MIN_BURST_SIZE):
             self._burst_size = min(self._burst_size, 2 * backlog + MIN_BURST_SIZE)
@@ -84,6 +94,8 @@ class CallWindow(Generic[E]):
     def record_overload(self, entry: E, now_s: float) -> bool:
         """Record that `entry` met `overloaded`. Return whether it is held again, as in a burst."""
         flow = self._get_flow(entry, now_s)
+        if not flow and flow in self._throttled_until_s and entry not in self._admitted:
+            return False  # The throttle shed it, which must not renew that throttle.
         if entry.cost and not self.has_priority(entry, now_s):  # One light failure says little.
             self._throttled_until_s[flow] = now_s + DEADLINE_S
         if entry.cost and not flow:
@@ -118,7 +130,7 @@ class CallWindow(Generic[E]):
         for times_s in (self._drained_at_s, self._throttled_until_s):
             for key in [key for key, time_s in times_s.items() if time_s < now_s]:
                 del times_s[key]
-        if not (self._throttled_until_s or self.held):
+        if not (self._throttled_until_s or (self.held and self.is_burst(now_s))):
             self._size = MAX_CALLS_IN_FLIGHT
 
     def _pop_next_held(self, now_s: float) -> E:

@@ -14,6 +14,8 @@ from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
 from fedanswer.common.protocol.host import REQUEST_ID, HostError, HostKind
 from fedanswer.common.protocol.relay import (
+    HEARTBEAT_DELAY_S,
+    HEARTBEAT_INTERVAL_S,
     RELAY_HEADER_BYTES,
     UNSOLICITED_ID,
     RelayRequest,
@@ -47,11 +49,15 @@ class Relay:
         self._pending_count = self._request_bytes = self._response_bytes = 0
         self._responses: asyncio.Queue[bytes | None] = asyncio.Queue()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._waiting_since_s: dict[bytes, float] = {}  # Of `waits_for_all` requests, by ID.
+        self._has_waiting_request = asyncio.Event()
+        self._responded_at_s = 0.0
 
     async def run(self) -> None:
         """Return when the client has closed, sent a malformed message or stopped reading."""
         self._tasks.add(asyncio.create_task(self._forward_requests()))
         self._tasks.add(asyncio.create_task(self._forward_responses()))
+        self._tasks.add(asyncio.create_task(self._send_heartbeats()))
         try:
             await asyncio.wait([*self._tasks], return_when=asyncio.FIRST_COMPLETED)
         finally:
@@ -67,8 +73,24 @@ class Relay:
     def announce_failure(self) -> None:
         is_affected = self._pending_count or self._is_in_use
         if is_affected and has_new_failure(self._sent_report, self._upstreams.health.report):
-            self._pending_count += 1
-            self._queue_response(REQUEST_ID.pack(UNSOLICITED_ID), 0, 0.0, HostKind.RESPONSE, b"")
+            self._send_report()
+
+    def _send_report(self) -> None:
+        self._pending_count += 1
+        self._queue_response(REQUEST_ID.pack(UNSOLICITED_ID), 0, 0.0, HostKind.RESPONSE, b"")
+
+    async def _send_heartbeats(self) -> None:
+        """Let the client tell a wait for silos from a pause of this process or its link."""
+        while await self._has_waiting_request.wait():
+            if not self._waiting_since_s:
+                self._has_waiting_request.clear()
+                continue
+            since_s = next(iter(self._waiting_since_s.values()))
+            due_at_s = max(since_s + HEARTBEAT_DELAY_S, self._responded_at_s + HEARTBEAT_INTERVAL_S)
+            if (delay_s := due_at_s - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
+            else:
+                self._send_report()
 
     def _cancel_tasks(self) -> None:
         while self._tasks:
@@ -106,6 +128,9 @@ class Relay:
             if is_misdirected(request.aggregator, self._sent_report, self._upstreams.health.report):
                 respond(HostKind.ERROR, _MISDIRECTED)
             else:
+                if request.waits_for_all:
+                    self._waiting_since_s[request_id] = time.monotonic()
+                    self._has_waiting_request.set()
                 upstream.send_request(kind, payload, respond)
         elif kind == HostKind.STATUS:
             upstream.request_status(respond)
@@ -120,7 +145,9 @@ class Relay:
         self, request_id: bytes, request_size: int, received_at_s: float, kind: int, payload: bytes
     ) -> None:
         report = self._sent_report = self._upstreams.health.report
-        body = encode_message(RelayResponse(received_at_s, time.monotonic(), report, payload))
+        self._responded_at_s = time.monotonic()
+        self._waiting_since_s.pop(request_id, None)
+        body = encode_message(RelayResponse(received_at_s, self._responded_at_s, report, payload))
         self._responses.put_nowait(response := b"".join((bytes((kind,)), request_id, body)))
         self._request_bytes -= request_size
         self._response_bytes += len(response)

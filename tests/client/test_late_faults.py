@@ -1,0 +1,165 @@
+"""Faults that meet a call late in its wait for every silo, and failures that other calls share."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from aiohttp import WSMsgType
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.host import REQUEST_ID, HostKind
+from fedanswer.common.protocol.relay import UNSOLICITED_ID, RelayRequest
+from fedanswer.common.protocol.relay import AggregatorState as State
+from fedanswer.common.protocol.requests import OVERLOADED
+from fedanswer.enclave.aggregator.admission import AdmissionQueue, QueueEntry
+from fedanswer.member.client import calls
+from fedanswer.member.client.calls import Cause
+from fedanswer.member.client.transport import Transport
+from fedanswer.operator.coordinator import relay
+from fedanswer.operator.coordinator.health import HealthTracker
+from tests.client.test_calls import BELOW_QUORUM, Harness
+
+
+def start_waiting_call(duration_s, **fields):
+    """Return a harness whose one call has waited for `duration_s`, and that call's attempt."""
+    harness = Harness()
+    harness.add_calls(1, waits_for_all=True, **fields)
+    (attempt := harness.attempts.pop()).record_send(0)
+    for _ in range(round(duration_s / calls.TICK_INTERVAL_S)):
+        harness.advance_time(calls.TICK_INTERVAL_S)
+        harness.send_reports()
+    return harness, attempt
+
+
+def advance_without_messages(harness, until_s):
+    while harness.now_s < until_s and not harness.attempts:
+        harness.now_s += calls.TICK_INTERVAL_S
+        harness.scheduler.handle_tick(harness.now_s)
+
+
+def test_waiting_call_is_not_repeated_while_heartbeats_arrive():
+    harness, _ = start_waiting_call(2.55)
+    assert not harness.attempts
+
+
+@pytest.mark.parametrize(
+    ("paused_at_s", "expected_timeout_s"), [(1.2, 0.9), (1.8, 0.4), (2.2, 0.1), (2.5, 0.1)]
+)
+def test_waiting_call_leaves_a_paused_coordinator_in_time(paused_at_s, expected_timeout_s):
+    harness, first = start_waiting_call(paused_at_s)
+    harness.table.coordinators[1].transit_s = 0.5  # After an earlier pause of its own.
+    advance_without_messages(harness, 2.9)
+    [retry] = harness.attempts
+    assert retry.route.coordinator is not first.route.coordinator
+    assert retry.route.aggregator != first.route.aggregator
+    assert retry.get_timeout_s(harness.now_s) > expected_timeout_s
+
+
+@pytest.mark.parametrize(("waited_s", "expected_retry_count"), [(1, 0), (2, 1)])
+def test_only_an_urgent_waiting_call_leaves_a_suspect_aggregator(waited_s, expected_retry_count):
+    harness, first = start_waiting_call(waited_s)
+    harness.send_reports(**{first.route.aggregator: State.SUSPECT})
+    harness.advance_time(0.1)
+    assert len(harness.attempts) == expected_retry_count
+
+
+def test_urgent_follow_up_leaves_a_suspect_aggregator_in_time_for_a_repeat():
+    harness, _ = start_waiting_call(2, is_follow_up=True, aggregator="a")
+    harness.send_reports(a=State.SUSPECT)
+    harness.advance_time(0.05)
+    assert [each[:2] for each in harness.refused] == [("alice", "unavailable")]
+
+
+def test_late_failover_that_lacks_time_is_not_overloaded():
+    harness, first = start_waiting_call(2.6)
+    harness.scheduler.handle_failure(first, Cause.LOST, calls.TIMED_OUT, harness.now_s)
+    harness.refuse_attempts(OVERLOADED)
+    harness.advance_time(0.35)
+    assert [each[:2] for each in harness.refused] == [("alice", "unavailable")]
+
+
+def test_idle_aggregator_searches_a_late_failover():
+    queue = AdmissionQueue(1)
+    queue.record_duration(0.06, 1)
+    queue.add_entry(entry := QueueEntry("bank", "alice", 1, 0, 0, deadline_s=0.13))
+    assert (queue.pop_expired(0), queue.pop_batch(0, 0, 120)) == ([], [entry])
+
+
+@pytest.mark.parametrize("waits_for_all", [False, True])
+async def test_coordinator_sends_heartbeats_only_while_a_request_waits(monkeypatch, waits_for_all):
+    monkeypatch.setattr(relay, "HEARTBEAT_DELAY_S", 0)
+    monkeypatch.setattr(relay, "HEARTBEAT_INTERVAL_S", 0.001)
+    sent, upstream = asyncio.Queue(), mock.Mock()
+
+    class WebSocket:
+        send_bytes = sent.put
+
+        async def __aiter__(self):
+            request = encode_message(RelayRequest("a", b"", waits_for_all))
+            content = bytes([HostKind.ENCRYPTED_REQUEST]) + REQUEST_ID.pack(7) + request
+            yield SimpleNamespace(type=WSMsgType.BINARY, data=content)
+            await asyncio.Future()
+
+    async def receive_request_id():
+        return REQUEST_ID.unpack_from(await asyncio.wait_for(sent.get(), 30), 1)[0]
+
+    upstreams = SimpleNamespace(health=HealthTracker("a"), by_address={"a": upstream})
+    task = asyncio.create_task(relay.Relay(WebSocket(), upstreams, 8, None, mock.Mock()).run())
+    try:
+        for _ in range(3 * waits_for_all):
+            assert await receive_request_id() == UNSOLICITED_ID
+        while not upstream.send_request.called:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.01)
+        assert waits_for_all or sent.empty()
+        upstream.send_request.call_args.args[2](HostKind.RESPONSE, b"")
+        while await receive_request_id() != 7:
+            pass
+        await asyncio.sleep(0.05)
+        assert sent.empty()
+    finally:
+        task.cancel()
+
+
+@pytest.mark.parametrize(
+    ("has_exclusions", "cause", "refusal"),
+    [(False, Cause.LOST, calls.TIMED_OUT), (True, Cause.BELOW_QUORUM, BELOW_QUORUM)],
+)
+def test_one_askers_quorum_refusals_leave_others_their_retries(has_exclusions, cause, refusal):
+    harness = Harness()
+    for _ in range(1000):
+        harness.add_calls(1, "mallory", has_exclusions=has_exclusions)
+        harness.refuse_attempts(BELOW_QUORUM)
+    harness.add_calls(20)
+    for attempt in [harness.attempts.pop() for _ in range(20)]:
+        harness.scheduler.handle_failure(attempt, cause, refusal, 0)
+    assert len(harness.attempts) == 20
+
+
+@pytest.mark.parametrize(("is_renewed", "expected_count"), [(False, 0), (True, 4)])
+async def test_stale_request_key_drops_every_key_once(is_renewed, expected_count):
+    transport = mock.Mock(_verified={address: object() for address in "abcd"})
+    used_key = object() if is_renewed else transport._verified["a"]
+    transport._verify_aggregator = mock.AsyncMock(return_value=used_key)
+    transport._send_request = mock.AsyncMock(side_effect=FedanswerError("invalid_ciphertext", ""))
+    harness = Harness()
+    harness.add_calls(1)
+    await Transport._run_attempt(transport, harness.attempts.pop(), None)
+    assert len(transport._verified) == expected_count
+
+
+def test_calls_that_a_light_member_sheds_do_not_renew_its_throttle():
+    harness = Harness()
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    for name in ("alice", "bob"):
+        harness.add_calls(1, name)
+    harness.refuse_attempts(OVERLOADED)
+    for index in range(100):  # Five calls a second, each of which is answered after 2.4 s.
+        if index == 20:
+            refusal_count = len(harness.refused)
+        harness.add_calls(1, f"investigator-{index}")
+        harness.advance_time(0.2)
+        harness.answer_attempts(sum(harness.now_s > a.sent_at_s + 2.3 for a in harness.attempts))
+    assert len(harness.refused) == refusal_count

@@ -1,0 +1,56 @@
+"""Calls behind a link that cannot carry all their responses within one deadline."""
+
+from collections import Counter
+
+import pytest
+
+from fedanswer.common.protocol.relay import RelayResponse
+from fedanswer.member.client import calls
+from tests.client.test_calls import Harness
+
+
+def deliver_responses(harness, responses_per_tick, max_count=None):
+    """The service answers at once, and its responses queue. Return the attempts that they end."""
+    delivered = []
+    while harness.attempts and len(delivered) != max_count:
+        harness.settled_until_s = harness.now_s
+        harness.advance_time(calls.TICK_INTERVAL_S)
+        for _ in range(min(responses_per_tick, len(harness.attempts))):
+            delivered.append(attempt := harness.attempts.popleft())
+            link, sent_at_s = attempt.route.coordinator, attempt.sent_at_s
+            response = RelayResponse(sent_at_s, sent_at_s, link.report, b"")
+            harness.table.record_response(link, response, sent_at_s, harness.now_s)
+            harness.scheduler.remove_call(attempt.call, harness.now_s)
+            harness.run_callers()
+    return delivered
+
+
+@pytest.fixture
+def harness():
+    """One coordinator, as one queue holds all responses."""
+    harness = Harness()
+    harness.table.record_disconnection(harness.table.coordinators[1])
+    return harness
+
+
+@pytest.mark.parametrize(
+    ("count", "cost", "responses_per_tick"), [(200, 1, 1), (500, 1, 4), (1000, 1, 4), (256, 0, 2)]
+)
+def test_burst_is_slowed_and_neither_refused_nor_repeated(harness, count, cost, responses_per_tick):
+    harness.add_calls(count, cost=cost)
+    attempts = deliver_responses(harness, responses_per_tick)
+    assert (len(attempts), harness.refused) == (count, [])
+    assert min(each.get_timeout_s(each.sent_at_s) for each in attempts) > 1
+
+
+def test_window_shrinks_to_what_the_link_carries(harness):
+    harness.add_calls(1500)
+    deliver_responses(harness, 4, max_count=1000)
+    assert 20 < len(harness.attempts) < 80 * 1.5
+
+
+def test_calls_end_once_a_backlogged_link_stops(harness):
+    harness.add_calls(500)
+    deliver_responses(harness, 4, max_count=320)
+    harness.advance_time(6)
+    assert Counter(code for _, code, _ in harness.refused) == {"unavailable": 180}
