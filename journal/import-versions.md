@@ -11,12 +11,14 @@ replaced text, forgot an import or never ended.
   order. Only the newest complete chain counts, so a failed import's entry that surfaces later cannot undo a confirmed, unchanged one.
 - A boot compares the disk with the chain. The catalog has the token of each entry at which the disk was complete. So a different version on a disk
   with the newest token is that of a later, failed import, and needs no recovery. It is recorded when it is imported again.
-- During a recovery, an import writes the expected version, or one that the ledger never had. It skips the rest. That is a success only if its
+- During a recovery, an import writes the expected version, or a correction: one that the ledger never had, from a source that is
+  not missing. It skips the rest. That is a success only if its
   batches equal those of a missing import, and otherwise `recovery_incomplete`.
 - The first boot after an upgrade records the disk as a baseline. If the disk lacks an earlier release's batches, they must first be replayed in order.
 
 Skipping every unexpected version is simpler, but fails the guide's "import a current export, then `accept-loss`" whenever that export has a
-correction. The price of accepting unknown versions: an old file under a new path, read with other options, counts as a new import.
+correction. The price of accepting unknown versions: an old file under a new path, read with other options that change more than its marking,
+counts as a new import.
 
 ## Cost
 

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.importers import parse_document
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.index.retractions import WAS_STORED, RetractionSet
@@ -96,6 +97,15 @@ def test_new_row_with_the_same_hash_is_blocked_only_by_its_text(collection):
 def test_row_that_was_retracted_without_its_text_blocks_its_hash(collection):
     collection.retract_documents([f"row-{HASH}"])
     assert list_blocked_ids(collection, replace(RECORD, id=f"row-{HASH}-2")) == [f"row-{HASH}-2"]
+
+
+def test_members_own_id_of_the_derived_form_is_blocked_only_exactly(collection):
+    notes = [parse_document({"id": f"case-{HASH}-{n}", "text": "Called."}) for n in range(3)]
+    collection.add_documents(notes[:2])
+    collection.retract_documents([notes[0].id])
+    notes[1] = replace(notes[1], text="Corrected.")
+    assert list_blocked_ids(collection, *notes) == [notes[0].id]
+    assert collection.add_documents([Document(notes[2].id, "Called.")]).unchanged_count == 1
 
 
 def test_retraction_of_an_earlier_release_blocks_its_hash(tmp_path):

@@ -15,7 +15,7 @@ SEED_COUNT = int(os.environ.get("FEDANSWER_MODEL_SEED_COUNT", "60"))
 SEEDS_PER_TEST = 20
 STEP_COUNT = 40
 DOCUMENT_IDS = [f"CASE-{number}" for number in range(9)]
-NIGHTLY_SOURCE = "nightly"  # Each export overwrites this file.
+NIGHTLY_SOURCE = "/nightly"  # Each export overwrites this file.
 
 
 class History:
@@ -81,7 +81,7 @@ class History:
         if random.random() < 0.3:
             random.shuffle(names)
         is_nightly = is_export and self.has_nightly_file and random.random() < 0.5
-        source = NIGHTLY_SOURCE if is_nightly else f"file-{len(self.files)}"
+        source = NIGHTLY_SOURCE if is_nightly else f"/file-{len(self.files)}"
         self.files[source] = [Document(name, self.rows[name]) for name in names]
         return source
 
@@ -174,11 +174,11 @@ class History:
         assert self.machine.imports.is_complete
 
     def accept_loss(self):
-        """A document is given up only if the disk may lack the version that the ledger has."""
+        """The disk's version is allowed from now on. If it is a failed import's, so is none."""
         if not self.machine.imports.is_complete:
             for name, text in self.read_texts().items():
-                if self.allowed[name] != {text}:
-                    self.allowed[name] = {None, *self.texts[name]}
+                is_confirmed = any(Document(name, text) in rows for rows in self.acknowledged)
+                self.allowed[name] |= {text} if is_confirmed else {text, None}
         self.machine.accept_loss()
 
 

@@ -168,15 +168,52 @@ def test_old_file_that_is_read_differently_replaces_no_later_version(primary):
     primary.replace_disk()
     with expect_error("recovery_incomplete"):
         primary.import_documents("export", [replace(item, type="sar") for item in EXPORT])
-    assert primary.list_missing_sources() == ["fix"]
+    assert primary.read_documents() == {}
+
+
+@pytest.mark.parametrize("marking", [{"type": "sar"}, {"is_restricted": True}])
+def test_copy_without_its_marking_replaces_nothing(primary, marking):
+    import_files(primary, files := {"export": [replace(item, **marking) for item in EXPORT]})
+    primary.replace_disk()
+    for source in ("export", "copy"):
+        with expect_error("recovery_incomplete"):
+            primary.import_documents(source, EXPORT)
+    assert_recovery(primary, files, ["export"], files["export"])
+
+
+def test_row_that_its_own_batch_replaced_is_no_correction(primary):
+    import_files(primary, files := {"both": [EXPORT[1], *CORRECTION]})
+    primary.replace_disk()
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("first", EXPORT[1:2])
+    assert_recovery(primary, files, ["both"], CORRECTION)
+
+
+def test_program_may_replay_a_call_that_is_stored(primary):
+    primary.import_documents("feed", EXPORT[:1])
+    backup = write_backup(primary)
+    import_files(primary, files := {"feed": EXPORT[1:]})
+    primary.replace_disk(backup)
+    primary.import_documents("feed", EXPORT[:1])
+    assert_recovery(primary, files, ["feed"], EXPORT)
+
+
+def test_document_that_was_given_up_does_not_return_in_a_replaced_version(primary, standby):
+    primary.import_documents("export", EXPORT)
+    backup = write_backup(primary)
+    import_files(primary, files := {"fix": CORRECTION})
+    primary.replace_disk()
+    primary.accept_loss()
+    standby.replace_disk(backup)
+    assert_recovery(standby, files, ["fix"], CURRENT_EXPORT)
 
 
 def test_named_file_that_lacks_the_missing_documents_gives_the_remedy(primary):
-    primary.import_documents("export", EXPORT)
+    primary.import_documents("/export", EXPORT)
     primary.replace_disk()
-    primary.import_documents("export", EXPORT[:-1])
+    primary.import_documents("/export", EXPORT[:-1])
     with expect_error("recovery_incomplete"):
-        primary.import_documents("export", EXPORT[:-1])
+        primary.import_documents("/export", EXPORT[:-1])
     primary.retract_documents([EXPORT[-1].id])
     assert primary.imports.is_complete
 

@@ -11,6 +11,7 @@ from uuid import UUID
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import (
+    DERIVED_ID_SUFFIX,
     INPUT_FIELDS,
     MAX_DOCUMENT_ID_LENGTH,
     MAX_DOCUMENT_LENGTH,
@@ -48,7 +49,9 @@ def parse_document(record: object, options: ImportOptions = DEFAULT_OPTIONS) -> 
     """
     if isinstance(record, Document):
         document = parse_document({name: getattr(record, name) for name in INPUT_FIELDS}, options)
-        return replace(document, alias_ids=record.alias_ids) if record.alias_ids else document
+        if record.alias_ids or document.has_own_id:  # A reader may have derived its ID.
+            return replace(document, alias_ids=record.alias_ids, has_own_id=record.has_own_id)
+        return document
     if not isinstance(record, Mapping):
         raise InputError("invalid_document", f"expected an object, got {type(record).__name__}")
     layout = get_layout(tuple(record), options.column_map)
@@ -100,6 +103,8 @@ def build_document(
     document_type = _parse_type(fields.get("type"), options)
     is_restricted = bool(fields.get("is_restricted"))
     document = Document(document_id, text, document_type, title, created_at, is_restricted)
+    if id_prefix is None and DERIVED_ID_SUFFIX.search(document_id):
+        return replace(document, has_own_id=True)
     return add_former_ids(document, former_ids) if former_ids else document
 
 

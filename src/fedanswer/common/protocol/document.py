@@ -1,5 +1,6 @@
 """A member's document, as imported into its silo."""
 
+import re
 from datetime import datetime
 from typing import Annotated, Literal
 
@@ -8,6 +9,7 @@ import msgspec
 MAX_DOCUMENT_ID_LENGTH = 256
 MAX_DOCUMENT_LENGTH = 2_000_000
 FINGERPRINT_BYTES = 8
+DERIVED_ID_SUFFIX = re.compile(r"-([0-9a-f]{24})(?:-\d+)?\Z")
 INPUT_FIELDS = ("id", "text", "type", "title", "created_at", "is_restricted")
 # The values of these ID columns may recur with other records.
 SHARED_ID_NAMES = ("caseid", "casenumber", "caseno", "jobname")
@@ -25,7 +27,8 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     A retraction of one of `former_ids`, which are not stored, blocks the record's import.
     `linked_ids` are the other documents of its message, which are retracted with an alias that it
-    has taken. `id_column` names the column that was inferred to hold its ID.
+    has taken. `id_column` names the column that was inferred to hold its ID. `has_own_id`, which is
+    not stored, marks an ID that the member supplied although it ends like a derived one.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -39,6 +42,7 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     outdated_source: str | None = None
     former_ids: tuple[str, ...] = ()
     linked_ids: tuple[str, ...] = ()
+    has_own_id: bool = False
     id_column: str = ""
 
     def __repr__(self) -> str:
@@ -46,6 +50,6 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 def remove_import_fields(document: Document) -> Document:
-    if document.former_ids or document.linked_ids:
-        return msgspec.structs.replace(document, former_ids=(), linked_ids=())
+    if document.former_ids or document.linked_ids or document.has_own_id:
+        return msgspec.structs.replace(document, former_ids=(), linked_ids=(), has_own_id=False)
     return document

@@ -12,19 +12,19 @@ import re
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC
+from itertools import compress
 from typing import NamedTuple
 from unicodedata import normalize
 
 import numpy as np
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, Document
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.retractions import RetractionSet
+from fedanswer.member.index.retractions import NOT_RETRACTED, RetractionSet
 
 ReferenceFunction = Callable[[str], bytes]
 
-_DERIVED_ID = re.compile(r"-([0-9a-f]{24})(?:-\d+)?\Z")
 # No importable ID has a control character.
 _ENCODED_TEXT_KEY = re.compile(r"\0([A-Za-z0-9+/]{16})")
 _ROW_PREFIX = "row-"
@@ -53,7 +53,7 @@ def normalize_words(text: str) -> str:
 
 def list_hash_keys(document_ids: Iterable[str], get_reference: ReferenceFunction) -> list[bytes]:
     """Return the hash key of each derived one of `document_ids`."""
-    matches = filter(None, map(_DERIVED_ID.search, document_ids))
+    matches = filter(None, map(DERIVED_ID_SUFFIX.search, document_ids))
     return [get_reference(f"\0hash {match[1]}") for match in matches]
 
 
@@ -92,12 +92,26 @@ def list_blocked_keys(
     return [*items.text_keys, *dict.fromkeys(list_hash_keys(hashed, get_reference))]
 
 
+def list_unblocked_text_keys(
+    documents: Sequence[Document], retractions: RetractionSet, get_reference: ReferenceFunction
+) -> list[str]:
+    """Return items for the text keys that the retractions of these documents' IDs lack.
+
+    A row's ID depends on its position, so its text may be another record's.
+    """
+    documents = [item for item in documents if not item.id.startswith(_ROW_PREFIX)]
+    states = retractions.find_states(pack_references(get_reference(d.id) for d in documents))
+    keys = [compute_text_key(item, get_reference) for item in compress(documents, states.tolist())]
+    is_new = retractions.find_states(pack_references(keys)) == NOT_RETRACTED
+    return list(map(encode_item, compress(keys, is_new.tolist())))
+
+
 def compute_content_keys(
     documents: Sequence[Document], is_selected: Array, get_reference: ReferenceFunction
 ) -> ContentKeys:
     """Return the keys of the selected `documents` whose ID is derived."""
     selected = np.flatnonzero(is_selected).tolist()
-    indexes = [index for index in selected if _DERIVED_ID.search(documents[index].id)]
+    indexes = [index for index in selected if DERIVED_ID_SUFFIX.search(documents[index].id)]
     return ContentKeys(
         np.array(indexes, np.int64),
         pack_references(list_hash_keys((documents[i].id for i in indexes), get_reference)),

@@ -50,7 +50,7 @@ class ImportRecorder(Protocol):
         """During a recovery, return the confirmed versions of `document_ids`."""
 
     def select_versions(
-        self, document_ids: list[str], references: Array, digests: Array
+        self, documents: list[Document], references: Array, digests: Array
     ) -> VersionSelection: ...
 
     def get_token(self) -> bytes | None: ...
@@ -83,10 +83,11 @@ class Importer:
             d for d in originals if not (superseded_keys and compute_row_key(d) in superseded_keys)
         ]
         documents = self._aliases.resolve_aliases(current, find_expected)
+        own_ids = {item.id for item in current if item.has_own_id}
         refused_ids: list[str] = []
         while commit is None:
             self._wait_for_merges()
-            plan = self._store.plan_import(documents, select_versions)
+            plan = self._store.plan_import(documents, select_versions, own_ids)
             if any(collisions := find_collisions(self._store, plan, documents, find_expected)):
                 documents = collisions.apply_to_documents(documents)
                 refused_ids += collisions.refused_ids
@@ -131,7 +132,7 @@ class Importer:
         if not (recorder := batch.recorder):
             return self._store.commit_import(plan, segments, batch.token)
         with recorder.lock:
-            selection = recorder.select_versions(plan.document_ids, plan.references, plan.digests)
+            selection = recorder.select_versions(plan.documents, plan.references, plan.digests)
             if not np.array_equal(selection.is_skipped, plan.selection.is_skipped):
                 return None
             if commit := self._store.commit_import(plan, segments, recorder.get_token()):

@@ -9,7 +9,7 @@ import sqlite3
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from itertools import compress
 from pathlib import Path
@@ -62,13 +62,13 @@ class VersionSelection(NamedTuple):
     is_expected: Array
 
 
-SelectVersions = Callable[[list[str], Array, Array], VersionSelection]
+SelectVersions = Callable[[list[Document], Array, Array], VersionSelection]
 
 
 def select_all_versions(
-    document_ids: list[str], references: Array, digests: Array
+    documents: list[Document], references: Array, digests: Array
 ) -> VersionSelection:
-    return VersionSelection(*np.zeros((2, len(document_ids)), np.bool_))
+    return VersionSelection(*np.zeros((2, len(documents)), np.bool_))
 
 
 class ImportPlan(NamedTuple):
@@ -76,6 +76,7 @@ class ImportPlan(NamedTuple):
 
     snapshot: Snapshot
     retraction_version: int
+    documents: list[Document]
     document_ids: list[str]
     references: Array
     encoded: list[bytes]
@@ -87,6 +88,8 @@ class ImportPlan(NamedTuple):
     is_changed: Array
     content_keys: content_keys.ContentKeys
     repeated_indexes: Array  # Of the documents that have a retracted content key.
+    # The references and digests of the batch's rows that a later row replaces.
+    replaced_rows: tuple[Array, Array]
 
 
 class ImportCommit(NamedTuple):
@@ -164,10 +167,18 @@ class DocumentStore:
             yield from map(_decode_document, map(get_encoded_document, records))
 
     def plan_import(
-        self, documents: Sequence[Document], select_versions: SelectVersions
+        self, documents: Sequence[Document], select_versions: SelectVersions, own_ids: Set[str]
     ) -> ImportPlan:
-        """Find the `documents` that need analysis. Of those with one ID, the last counts."""
+        """Find the `documents` that need analysis. Of those with one ID, the last counts.
+
+        Content keys do not apply to `own_ids`.
+        """
         latest = {document.id: document for document in documents}
+        replaced = [item for item in documents if item is not latest[item.id]]
+        replaced_rows = (
+            pack_references(self.get_reference(item.id) for item in replaced),
+            compute_digests(map(msgspec.msgpack.encode, replaced)),
+        )
         documents = list(latest.values())
         encoded = list(map(msgspec.msgpack.Encoder().encode, documents))
         references = pack_references(map(self.get_reference, latest))
@@ -178,9 +189,10 @@ class DocumentStore:
         locations, stored_digests = self.find_documents(snapshot, references)
         was_stored = locations != ABSENT
         is_equal = was_stored & (stored_digests == digests)
-        selection = select_versions(list(latest), references, digests)
+        selection = select_versions(documents, references, digests)
         is_changed = ~is_retracted & ~is_equal & ~selection.is_skipped
         is_checked = is_changed & ~selection.is_expected
+        is_checked &= np.fromiter((name not in own_ids for name in latest), np.bool_)
         keys = content_keys.compute_content_keys(documents, is_checked, self.get_reference)
         repeated_indexes = content_keys.find_blocked_indexes(keys, self.retractions)
         for index in repeated_indexes.tolist():
@@ -190,6 +202,7 @@ class DocumentStore:
         return ImportPlan(
             snapshot,
             version,
+            documents,
             list(latest),
             references,
             encoded,
@@ -201,6 +214,7 @@ class DocumentStore:
             is_changed,
             keys,
             repeated_indexes,
+            replaced_rows,
         )
 
     def commit_import(

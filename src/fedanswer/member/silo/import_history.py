@@ -78,3 +78,10 @@ def list_versions(chain: list[Versions]) -> tuple[Array, Array, Array]:
     pairs = np.frombuffer(b"".join(entry.pairs for entry in chain), "<u8").reshape(-1, 2)
     counts = [len(entry.pairs) // PAIR_BYTES for entry in chain]
     return pairs[:, 0], pairs[:, 1], np.repeat(np.arange(len(chain), dtype=np.int32), counts)
+
+
+def find_last_versions(chain: list[Versions], keys: Array) -> tuple[Array, Array]:
+    """Return the digest and entry index that each of the ascending `keys` had before NO_VERSION."""
+    columns = list_versions(chain)
+    is_selected = find_sorted(keys, columns[0])[0] & (columns[1] != NO_VERSION)
+    return create_table(*(column[is_selected] for column in columns)).find_versions(keys)

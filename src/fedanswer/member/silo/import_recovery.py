@@ -5,7 +5,11 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.store import VersionSelection
 from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
@@ -23,6 +27,12 @@ class Origin(NamedTuple):
 
     source: str | None
     import_token: bytes
+
+
+def _list_marked_digests(document: Document) -> Array:
+    sar = replace(document, type="sar")
+    versions = sar, *(replace(item, is_restricted=True) for item in (document, sar))
+    return compute_digests(map(encode_message, versions))
 
 
 class Recovery:
@@ -45,12 +55,12 @@ class Recovery:
         self._history = create_table(keys ^ digests, digests, entry_indexes)
         self._origins = [Origin(entry.source, entry.import_token) for entry in chain]
         self._is_baseline = np.array([*(entry.source is None for entry in chain), False])
-        self._last_indexes = {entry.source: index for index, entry in enumerate(chain)}
+        last_indexes = {entry.source: index for index, entry in enumerate(chain)}
         self._imports_by_digest: dict[bytes, set[bytes]] = defaultdict(set)
         for entry in chain:
             self._imports_by_digest[entry.import_digest].add(entry.import_token)
         self._import_counts: Counter[bytes] = Counter()
-        sources = sorted(self._last_indexes, key=self._last_indexes.__getitem__)
+        sources = sorted(last_indexes, key=last_indexes.__getitem__)
         self.missing_counts = dict.fromkeys(sources, 0)  # By source, oldest first.
         self._count_missing(np.flatnonzero(is_missing), 1)
 
@@ -69,20 +79,27 @@ class Recovery:
         return digests, entry_indexes
 
     def select_versions(
-        self, keys: Array, digests: Array, origin: Origin, is_source_missing: bool
+        self,
+        documents: list[Document],
+        keys: Array,
+        digests: Array,
+        origin: Origin,
+        is_source_missing: bool,
     ) -> VersionSelection:
-        """Skip each version that would replace the expected one, unless it is provably newer.
+        """Skip each version that would replace the expected one, unless it is a correction.
 
-        A version is newer if the ledger has never had it. That proves nothing about a document of
-        an earlier release, whose history is unknown, nor about a repeated import's document that a
-        later import replaced, because its file may now be read with other options.
+        That is a version that the ledger has never had. The history of an earlier release's
+        document is unknown, and a missing source may have been read with other options, so neither
+        has corrections. Nor is a copy of the expected version that only lacks its marking one.
         """
         expected, entry_indexes = self.find_expected(keys)
         is_expected = (expected == digests) | (expected == ANY_VERSION)
-        is_doubtful = find_sorted(self._history.keys, keys ^ digests)[0]
+        is_doubtful = find_sorted(self._history.keys, keys ^ digests)[0] | is_source_missing
         is_doubtful |= self._is_baseline.take(entry_indexes, mode="clip")
-        if is_source_missing:
-            is_doubtful |= entry_indexes > self._last_indexes.get(origin.source, -1)
+        for index in np.flatnonzero(
+            ~is_doubtful & ~is_expected & (expected != NO_VERSION)
+        ).tolist():
+            is_doubtful[index] = expected[index] in _list_marked_digests(documents[index])
         is_skipped = is_doubtful & ~is_expected & (expected != NO_VERSION)
         for index in np.flatnonzero(is_skipped).tolist():  # An import may replace its own rows.
             is_skipped[index] = self._origins[entry_indexes[index]] != origin

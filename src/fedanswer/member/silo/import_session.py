@@ -1,5 +1,6 @@
 """One import: which of its documents the silo writes, and whether it may report success."""
 
+import re
 import secrets
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -9,6 +10,7 @@ from itertools import compress, islice
 import numpy as np
 
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.index.arrays import get_prefixes, pack_references
 from fedanswer.member.index.importing import decode_documents
@@ -29,6 +31,7 @@ from fedanswer.member.silo.legacy_imports import (
 )
 
 MAX_NAMED_IDS = 3
+_FILE_SOURCE = re.compile(r"/(?!dev/(?:std|fd/)).*(?<!/-)", re.DOTALL)
 MAX_REFUSED_IDS = 20
 _LOSS_REMEDY = (
     "If the files that it names no longer exist, or no longer give the same records, run "
@@ -104,11 +107,17 @@ class ImportSession:
             message = (
                 f"The silo is recovering, and skipped document_count={len(self.skipped_ids)} "
                 f"(such as {examples}) whose versions may be older than the confirmed ones. Import "
-                "what `fedanswer silo status` names, in order. If this import is newer, then "
-                "repeat it."
+                "what `fedanswer silo status` names, in order and with the original options. "
+                "If this import is newer, then repeat it."
             )
             raise FedanswerError("recovery_incomplete", f"{message} {_LOSS_REMEDY}")
-        if self.is_source_missing and not self.has_progressed and self._is_source_named():
+        is_fruitless = self.is_source_missing and not self.has_progressed
+        # The calls of a program, and of a pipe, share a source.
+        if (
+            is_fruitless
+            and _FILE_SOURCE.fullmatch(str(self.origin.source))
+            and self._is_source_named()
+        ):
             message = "This import has none of the documents that `fedanswer silo status` awaits."
             raise FedanswerError("recovery_incomplete", f"{message} {_LOSS_REMEDY}")
         if self.refused_ids:
@@ -150,17 +159,21 @@ class _BatchRecorder:
         return {name: digest for name, digest in pairs if digest != NO_VERSION}
 
     def select_versions(
-        self, document_ids: list[str], references: Array, digests: Array
+        self, documents: list[Document], references: Array, digests: Array
     ) -> VersionSelection:
         session = self._session
         if session.replay:
-            is_selected = np.array([item in self.selected_ids for item in document_ids], np.bool_)
+            is_selected = np.array([item.id in self.selected_ids for item in documents], np.bool_)
             return VersionSelection(~is_selected, is_selected)
         if not session.recovery:
-            return select_all_versions(document_ids, references, digests)
+            return select_all_versions(documents, references, digests)
         with self.lock:
             return session.recovery.select_versions(
-                get_prefixes(references), digests, session.origin, session.is_source_missing
+                documents,
+                get_prefixes(references),
+                digests,
+                session.origin,
+                session.is_source_missing,
             )
 
     def get_token(self) -> bytes | None:
@@ -186,5 +199,6 @@ class _BatchRecorder:
             get_prefixes(plan.references[is_stored]),
             plan.digests[is_stored],
             commit.is_written[is_stored],
+            (get_prefixes(plan.replaced_rows[0]), plan.replaced_rows[1]),
         )
         session.has_progressed |= bool(recovered_count or commit.is_written.any())

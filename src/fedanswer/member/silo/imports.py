@@ -25,6 +25,7 @@ from fedanswer.member.silo.import_history import (
     PAIR_BYTES,
     create_table,
     encode_pairs,
+    find_last_versions,
     find_sorted,
     list_versions,
     select_chain,
@@ -126,21 +127,26 @@ class ImportTracker:
         keys: Array,
         digests: Array,
         is_written: Array,
+        replaced_rows: tuple[Array, Array],
     ) -> int:
         """Add the entry of a commit after which the disk has these versions.
 
-        Even an unchanged batch gets one, which supersedes other disks' failed imports. Return how
+        Even an unchanged batch gets one, which supersedes other disks' failed imports. It has the
+        keys and digests `replaced_rows` too, so that a recovery knows them to be older. Return how
         many of the documents were missing. Hold `lock`.
         """
         if stored_token := self.get_catalog_token(token):
             self._stored_token, self._token_count = stored_token, self._token_count + 1
         is_found, positions = find_sorted(self._unrecorded_keys, keys)
         is_recorded, recovered_count = is_written.copy(), 0
-        is_recorded[is_found] |= self._is_unrecorded[positions]
-        self._is_unrecorded[positions] = False
         if self.recovery:
             is_recorded, recovered_count = self.recovery.add_versions(keys, digests, origin)
-        pairs = encode_pairs(keys[is_recorded], digests[is_recorded])
+        is_recorded[is_found] |= self._is_unrecorded[positions]
+        self._is_unrecorded[positions] = False
+        is_recorded |= np.isin(keys, replaced_rows[0])
+        is_listed = np.isin(replaced_rows[0], keys)
+        pairs = encode_pairs(*(column[is_listed] for column in replaced_rows))
+        pairs += encode_pairs(keys[is_recorded], digests[is_recorded])
         self._add_entry(token, origin, import_digest, pairs)
         return recovered_count
 
@@ -211,13 +217,18 @@ class ImportTracker:
         is_expected, positions = find_sorted(expected.keys, keys)
         stored_digests = np.full(len(expected.keys), NO_VERSION, np.uint64)
         stored_digests[positions] = digests[is_expected]
-        is_different = stored_digests != expected.digests
-        is_expected[is_expected] = ~is_different[positions]
+        is_expected[is_expected] = stored_digests[positions] == expected.digests[positions]
         self._unrecorded_keys = keys[~is_expected]
+        is_given_up = expected.digests == NO_VERSION
+        if is_given_up.any():  # Such a document may be absent, but not have a replaced version.
+            given_up_keys = expected.keys[is_given_up]
+            self._unrecorded_keys = np.union1d(self._unrecorded_keys, given_up_keys)
+            last = find_last_versions(chain, given_up_keys)
+            expected.digests[is_given_up], expected.entry_indexes[is_given_up] = last
         self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
         is_acceptable = (expected.digests == ANY_VERSION) | bool(self._stored_token)
-        is_missing = is_different & ~(is_acceptable & (stored_digests != NO_VERSION))
-        is_missing &= expected.digests != NO_VERSION
+        is_missing = stored_digests != expected.digests
+        is_missing &= ~np.where(stored_digests == NO_VERSION, is_given_up, is_acceptable)
         is_missing[is_missing] = ~self.collection.find_retracted_keys(expected.keys[is_missing])
         if is_missing.any():
             self.recovery = Recovery(chain, expected, is_missing, stored_digests)

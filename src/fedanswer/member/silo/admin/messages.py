@@ -150,7 +150,8 @@ class MissingImport(msgspec.Struct, frozen=True):
     document_count: int
 
     def __str__(self) -> str:
-        return f"{self.source!r} (document_count={self.document_count})"
+        suffix = " and that command's further paths" * (len(self.source) == MAX_SOURCE_LENGTH)
+        return f"{self.source!r}{suffix} (document_count={self.document_count})"
 
 
 class LinkStatus(msgspec.Struct, frozen=True):
