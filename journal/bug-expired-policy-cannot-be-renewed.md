@@ -6,7 +6,9 @@
 
 **Cause:** A silo ended its handshake at the expired policy, before it had passed that policy on.
 
-**Fix:** It sends newer policies, which are public, before it verifies the enclave.
+**Fix:** If its policy has expired, it sends the newer policies, which are public, before it ends the handshake.
+
+**Failed attempts:** Always sending them first also sent them to enclaves of other services.
 
 **Cost:** Nothing on the path of a question changed.
 

@@ -224,11 +224,12 @@ class Session:
         self._send_control(SessionKind.OFFER, offer)
 
     def _handle_offer(self, offer: Offer, now_s: float) -> None:
-        # Policies are public, and an expired one must reach the enclaves to get a successor.
-        self._send_newer_policies(offer.policy_version)
+        if now_s >= self._chain.current.expires_at_s:  # No enclave passes, but a vote needs it.
+            self._send_newer_policies(offer.policy_version)
         enclave = self._verify_enclave(offer.evidence, now_s)
         verify_signature(enclave.signing_key, "link key", offer.ephemeral_key)
         self._check_same_peer(enclave)
+        self._send_newer_policies(offer.policy_version)
         session_key = self._generate_random(KEY_BYTES)
         release = Release(
             member=self._identity.member,
