@@ -9,8 +9,9 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers import ImportOptions, parse_column_map
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.identity import derive_id
+from fedanswer.member.silo.ledger import encode_entry
 from tests.importers import writers
-from tests.silo.machines import Machine, Stores
+from tests.silo.machines import Machine, Stores, create_legacy_entry
 from tests.support import expect_error
 
 FIRST, SECOND = "Account 71100050 got a wire.", "The caller ordered checks."
@@ -162,3 +163,18 @@ def test_retraction_of_a_blank_form_blocks_no_filled_copy(machine, import_file):
     assert import_file("form.pdf", write_form("")) == {}
     [text] = import_file("form.pdf", write_form("71100050")).values()
     assert "71100050" in text
+
+
+def test_restored_document_is_outdated_again_without_its_file(machine, tmp_path):
+    documents = [Document("1", FIRST), Document("2", SECOND)]
+    machine.collection.add_documents(documents, b"\1")
+    machine.stores.payloads.append(encode_entry(create_legacy_entry(b"\1", "a.csv", documents)))
+    machine.collection.write_backup(tmp_path / "backup")
+    machine.collection.add_documents([Document("1", FIRST, outdated_source="a.csv")])
+    machine.start_silo()
+    machine.record_imports()
+    machine.replace_disk(tmp_path / "backup")
+    is_outdated = {
+        key: bool(each.outdated_source) for key, each in machine.read_documents().items()
+    }
+    assert (is_outdated, machine.imports.is_complete) == ({"1": True, "2": False}, True)

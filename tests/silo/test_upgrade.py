@@ -1,10 +1,12 @@
 """Upgrades of a store whose segments and ledger entries are written as 0.2.0 wrote them."""
 
+import errno
 import shutil
 import struct
 from collections import Counter
 from contextlib import contextmanager
 from functools import partial
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -347,4 +349,19 @@ def test_listed_paths_keep_their_marking_and_add_no_files(member):
     assert set(upgrade.prepare_upgrade(member.config, 1).outdated_counts) == {
         str(memos),
         f"{pages[0]}, {pages[1]}",
+    }
+
+
+def test_unreadable_file_is_listed(member, monkeypatch):
+    member.write_table("a.csv", [create_note(0)])
+    member.import_documents("a.csv", [create_note(0)])
+
+    def deny_access(path, *arguments, open_path=Path.open, **options):
+        if path.name == "a.csv":
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", deny_access)
+    assert upgrade.prepare_upgrade(member.config, 1).outdated_counts == {
+        f"{member.directory}/a.csv": 1
     }

@@ -19,6 +19,7 @@ from fedanswer.member.index.importing import Importer
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.merging import Merger
 from fedanswer.member.index.outdated import (
+    copy_as_outdated,
     count_outdated_sources,
     list_linked_ids,
     restrict_outdated_documents,
@@ -240,6 +241,11 @@ class Collection:
     def read_superseded_keys(self) -> set[int]:
         """Return the rows that an import must skip while any document is outdated."""
         return read_row_keys(self._store.builder.directory.parent) if self.outdated_count else set()
+
+    def mark_outdated(self, keys: Array, source: str) -> None:
+        """Stop searching the documents whose references start with `keys`."""
+        for batch in copy_as_outdated(self._store.snapshot, keys, source):
+            self.add_documents(batch)
 
     def restrict_outdated_documents(self) -> int:
         """Turn the outdated documents into restricted ones, and return their number."""

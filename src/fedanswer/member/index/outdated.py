@@ -9,9 +9,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document, remove_import_fields
-from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.arrays import get_prefixes, pack_references
 from fedanswer.member.index.building import compute_digests
-from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import Snapshot
@@ -31,6 +31,21 @@ def restrict_outdated_documents(store: DocumentStore) -> Iterator[list[Document]
     while view := next((v for v in store.snapshot.views if len(v.outdated_documents)), None):
         documents = _read_documents(view.segment, view.outdated_documents[:_BATCH_SIZE].tolist())
         yield [replace(item, is_restricted=True) for item in documents]
+
+
+def copy_as_outdated(snapshot: Snapshot, keys: Array, source: str) -> Iterator[list[Document]]:
+    """Yield outdated copies of the searched documents whose references start with `keys`."""
+    for view in snapshot.views:
+        prefixes = get_prefixes(view.segment.columns.references.reshape(-1, 3))
+        is_selected = view.is_live & np.isin(prefixes, keys)
+        is_selected[view.outdated_documents] = False
+        indexes = np.flatnonzero(is_selected).tolist()
+        for start in range(0, len(indexes), _BATCH_SIZE):
+            documents = _read_documents(view.segment, indexes[start : start + _BATCH_SIZE])
+            if batch := [
+                replace(d, outdated_source=source) for d in documents if not d.is_restricted
+            ]:
+                yield batch
 
 
 def count_outdated_sources(snapshot: Snapshot, max_source_count: int) -> dict[str, int]:

@@ -210,6 +210,10 @@ class ImportTracker:
 
     def _compare_versions(self, chain: list[Versions]) -> None:
         expected = create_table(*list_versions(chain))
+        outdated_keys = expected.keys[expected.digests == ANY_VERSION]
+        if len(outdated_keys) and not self._stored_token:
+            # This disk's upgrade may not have seen the files that showed a lost marking.
+            self.collection.mark_outdated(outdated_keys, UNKNOWN_SOURCE)
         keys, digests = self.collection.list_versions()
         order = np.argsort(keys)
         keys, digests = keys[order], digests[order]
