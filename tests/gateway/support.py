@@ -14,7 +14,7 @@ from fedanswer.cluster.ports import reserve_addresses
 from fedanswer.common.config import write_config
 from fedanswer.member.gateway.config import GatewayConfig, OidcConfig
 from tests.gateway.provider import API_AUDIENCE, CLIENT_ID, CLIENT_SECRET
-from tests.support import COMMAND, open_process, wait_until
+from tests.support import COMMAND, expect_error, open_process, wait_until
 
 ACCOUNT = "7731-0045-9921"
 REVIEWED_ACCOUNT = "5501288170"
@@ -85,6 +85,13 @@ def wait_for_all_silos(cluster):
 
     with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
         wait_until(is_complete)
+
+
+def exhaust_limit(cluster, investigator, question):
+    client = Client.from_profile(cluster.get_profile_path("bank-a"))
+    with client, expect_error("release_limit_exceeded"):
+        for _ in range(21):
+            client.ask(question, investigator=investigator, wait_for_all=True)
 
 
 def get_error(response):

@@ -165,6 +165,16 @@ def test_shared_case_survives_a_new_profile(start_gateway, cluster, tmp_path):
         assert search_history(reader) == [second, first]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_request_id_survives_a_new_profile(start_gateway, cluster, tmp_path):
+    config, profile = cluster.get_silo_config_path("bank-a"), tmp_path / "profile.toml"
+    run_command("silo", "issue", "--config", config, "--any-investigator", "--output", profile)
+    with start_gateway("repeater") as [client]:
+        first = ask_question(client, request_id="request-1")
+    with start_gateway("repeater", profile=profile) as [client]:
+        assert ask_question(client, request_id="request-1") == first
+
+
 def test_share_and_watch_of_a_former_service_affect_no_other_answer(start_gateway, tmp_path):
     with start_gateway("pilot", "pilot-reader") as (owner, reader):
         answer_id = ask_question(owner, case_reference="PILOT-1")

@@ -3,7 +3,6 @@
 import pytest
 from playwright.sync_api import expect
 
-from fedanswer import Client
 from tests.gateway.console import (
     ONE_MATCH,
     ask_question,
@@ -17,20 +16,13 @@ from tests.gateway.console import (
 from tests.gateway.support import (
     ACCOUNT,
     REVIEWED_ACCOUNT,
+    exhaust_limit,
     get_usage,
     pause_nodes,
     wait_for_all_silos,
 )
-from tests.support import expect_error
 
 ANSWERS = "**/api/v1/answers"
-
-
-def exhaust_limit(cluster, investigator, question):
-    client = Client.from_profile(cluster.get_profile_path("bank-a"))
-    with client, expect_error("release_limit_exceeded"):
-        for _ in range(21):
-            client.ask(question, investigator=investigator, wait_for_all=True)
 
 
 def open_tab(page, url):

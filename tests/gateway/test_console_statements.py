@@ -2,6 +2,7 @@
 
 import json
 import secrets
+from datetime import UTC, datetime, time, timedelta
 
 import pytest
 from playwright.sync_api import expect
@@ -19,6 +20,7 @@ from tests.gateway.support import (
     NARRATIVE,
     PHONE,
     REVIEWED_ACCOUNT,
+    exhaust_limit,
     import_text,
     pause_nodes,
     wait_for_all_silos,
@@ -250,3 +252,15 @@ def test_editor_drops_the_filter_of_a_watch(page, client, issuer, investigator):
     expect_heading(page, f"{ONE_MATCH} on page 2")
     click_button(page, "Edit search")
     assert "imported_since" not in confirm_search(page)
+
+
+def test_member_is_included_again_when_the_utc_day_changes(page, cluster, investigator):
+    exhaust_limit(cluster, investigator, "Odalys Brennerman")
+    ask_question(page)
+    click_button(page, "Ask again without bank-b")
+    expect(page.get_by_title("bank-b: Excluded")).to_be_visible()
+    midnight = datetime.combine(datetime.now(UTC) + timedelta(1), time(), UTC)
+    for offset_s, expected_count in ((-1, 1), (0, 0)):
+        page.clock.set_fixed_time(midnight + timedelta(seconds=offset_s))
+        page.get_by_label("Case reference").fill(str(offset_s))
+        expect(page.get_by_text("Questions leave out bank-b")).to_have_count(expected_count)

@@ -425,3 +425,13 @@ def test_second_table_with_an_unknown_first_heading_is_searched():
 )
 def test_qualifier_is_sent_only_with_its_own_party(header, row, expected):
     assert list_values(read_content(f"{header}\n{row}\n")) == expected.split("|")
+
+
+def test_hidden_row_is_rejected_and_not_sent(tmp_path):
+    workbook = openpyxl.Workbook()
+    for row in (["Name"], ["Ann Lee"], [NAME]):
+        workbook.active.append(row)
+    workbook.active.row_dimensions[2].hidden = True
+    workbook.save(tmp_path / "list.xlsx")
+    subject_list = create_subject_list(tmp_path / "list.xlsx")
+    assert (list_values(subject_list), list_notices(subject_list)) == ([NAME], [(2, "rejected")])

@@ -7,7 +7,7 @@ import os
 import sys
 from importlib import import_module
 
-from fedanswer.common.errors import FedanswerError
+from fedanswer.common.errors import FedanswerError, UsageError
 
 # Command name -> summary. `fedanswer.cli.NAME` defines `app(arguments, prog_name)`.
 COMMANDS = {
@@ -45,6 +45,12 @@ def run_command(name: str, arguments: list[str]) -> None:
         command.app(arguments, prog_name=f"fedanswer {name}")
     except KeyboardInterrupt:
         sys.exit(130)
+    except SystemExit as exit_request:
+        # Typer has printed its usage error, which is the exit's context, on standard error.
+        format_message = getattr(exit_request.__context__, "format_message", None)
+        if exit_request.code == UsageError.exit_code and format_message and "--json" in arguments:
+            print(json.dumps({"error": {"code": "invalid_argument", "message": format_message()}}))
+        raise
     except (FedanswerError, OSError) as cause:
         error = FedanswerError("io_error", str(cause)) if isinstance(cause, OSError) else cause
         if "--json" in arguments:

@@ -10,6 +10,7 @@ import os
 import sys
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
+from typing import NoReturn
 
 from fedanswer.cli.output import print_answer
 from fedanswer.common.config import PRIVATE_MODE, write_file
@@ -17,11 +18,19 @@ from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.client.asynchronous import AsyncClient
+from fedanswer.member.client.profile import get_chain_path
+
+
+class _Parser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        """Raise, so that the error is printed as JSON if `--json` asks for that."""
+        self.print_usage(sys.stderr)
+        raise UsageError("invalid_argument", message)
 
 
 def create_parser(prog_name: str, description: str | None) -> argparse.ArgumentParser:
     """Return a parser of the options that `create_client` reads."""
-    parser = argparse.ArgumentParser(prog_name, description=description, allow_abbrev=False)
+    parser = _Parser(prog_name, description=description, allow_abbrev=False)
     profile = os.environ.get("FEDANSWER_PROFILE")
     parser.add_argument(
         "--profile",
@@ -61,6 +70,13 @@ def create_client(options: argparse.Namespace) -> AsyncClient:
     return client
 
 
+def check_output_path(option: str, path: Path | None, client: AsyncClient, profile: Path) -> None:
+    """Raise UsageError if `path` is the `profile` of `client`, or the policies beside it."""
+    own_paths = profile, get_chain_path(profile, client.credential.service_id)
+    if path and path.resolve() in map(Path.resolve, own_paths):
+        raise UsageError("invalid_argument", f"{option} would overwrite the profile's file {path}")
+
+
 def run_request(
     options: argparse.Namespace, request: Callable[[AsyncClient], AsyncIterator[Answer]]
 ) -> None:
@@ -80,4 +96,5 @@ def run_request(
             await client.close()
 
     client = create_client(options)
+    check_output_path("--receipt", options.receipt, client, options.profile)
     asyncio.run(print_answers())

@@ -8,7 +8,7 @@ import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from fedanswer.cli.request import create_asker_parser, create_client
+from fedanswer.cli.request import check_output_path, create_asker_parser, create_client
 from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
 from fedanswer.common.errors import RefusalError, UsageError
 from fedanswer.common.protocol.answer import Answer
@@ -140,6 +140,7 @@ def _write_hits(options: argparse.Namespace, subject_list: SubjectList) -> None:
             )
         progress_path = finished_path  # If the repeat stops, only another repeat resumes it.
     client = create_client(options)
+    check_output_path("--output", options.output, client, options.profile)
     answer_ids = _AnswerIds(progress_path, can_expire=not options.repeat_missed)
     saved_ids, saved_times = set(answer_ids.values()), []
 

@@ -13,7 +13,7 @@ from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.profile import Profile, get_chain_path
-from fedanswer.member.client.receipt import Receipt, verify_receipt
+from fedanswer.member.client.receipt import Receipt, check_receipt_text, verify_receipt
 
 app = create_app()
 
@@ -55,6 +55,7 @@ def verify_receipt_file(
     """Check that an enclave approved by the members signed this answer as saved."""
     chain, is_current = _read_known_chain(service_id, profile, chain_file)
     receipt = read_json(receipt_file, Receipt)
+    check_receipt_text(receipt_file.read_text("utf-8-sig"), receipt)
     enclave = verify_receipt(receipt, chain)
     if not is_current:
         version = max(chain.version, receipt.saved.policy_version)

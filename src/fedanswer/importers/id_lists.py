@@ -21,7 +21,7 @@ _SEPARATOR = re.compile(r"""[\s,;|'"()\[\]{}]+""")
 def read_id_list(path: Path, find_known_ids: FindKnownIds) -> list[str]:
     """Return the IDs that `path` lists, or raise FedanswerError if it has other stored IDs too."""
     file = ListFile.read(path)
-    if file.has_hidden_rows:
+    if file.hidden_rows:
         raise InputError("hidden_cells", f"{path} has hidden or filtered rows; show or delete them")
     lines = [line for line in file.lines if clean_cell(line)]
     cells: list[object] = []

@@ -39,7 +39,7 @@ class ListFile:
         if len(content) > MAX_LIST_BYTES:
             raise InputError("too_large", f"{path} exceeds {MAX_LIST_BYTES} bytes")
         self.is_workbook = path.suffix.lower() == ".xlsx"
-        self.has_hidden_rows = False
+        self.hidden_rows: set[tuple[int, int]] = set()  # The numbers of a sheet and of its row.
         self.lines: list[str] = []
         self.tables: list[Table] = []
         self._max_row_count = max_row_count
@@ -71,8 +71,8 @@ class ListFile:
             for worksheet in worksheets:
                 self._add_table(workbook.read_cells(worksheet))
                 workbook.check_formulas(view := workbook.read_sheet_view(worksheet))
-                hidden = view.hidden_row_numbers
-                self.has_hidden_rows |= any(number in hidden for number, _ in self.tables[-1])
+                hidden = view.hidden_row_numbers.intersection(n for n, _ in self.tables[-1])
+                self.hidden_rows.update((len(self.tables), number) for number in hidden)
 
     def _add_table(self, rows: Iterable[tuple[int, Cells]]) -> None:
         remaining_count = self._max_row_count - sum(map(len, self.tables))

@@ -24,7 +24,7 @@ def validate_argument(parameter: str, value: object, expected_type: type[T] | An
             msgspec.to_builtins(value, builtin_types=[bytes]), expected_type
         )
         encode_message(converted)  # Rejects lone surrogates.
-    except (msgspec.ValidationError, TypeError, UnicodeError) as error:
+    except (msgspec.ValidationError, OverflowError, TypeError, UnicodeError) as error:
         raise RefusalError("invalid_request", f"Invalid {parameter}: {error}") from None
     return converted
 

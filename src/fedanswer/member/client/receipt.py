@@ -1,5 +1,6 @@
 """Receipts: offline proof that an approved enclave reported an answer as saved."""
 
+import json
 from typing import Literal
 
 import msgspec
@@ -37,6 +38,19 @@ def create_receipt(
     versions = {saved.policy_version, decode_message(saved.record, _PolicyReference).policy_version}
     policies = select_policies(chain, frozenset(versions))
     return Receipt(answer=answer, saved=saved, evidence=evidence, policies=policies)
+
+
+def check_receipt_text(text: str, receipt: Receipt) -> None:
+    """Raise VerificationError if `text` has a repeated or unknown key, which `receipt` ignores."""
+
+    def create_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
+        if len(fields := dict(pairs)) != len(pairs):
+            raise VerificationError("answer_altered", "The receipt repeats a field")
+        return fields
+
+    decoded = json.loads(text, object_pairs_hook=create_object)
+    if decoded != json.loads(msgspec.json.encode(receipt)):
+        raise VerificationError("answer_altered", "The receipt has a field that is not signed")
 
 
 def verify_receipt(receipt: Receipt, known_chain: PolicyChain) -> VerifiedEnclave:

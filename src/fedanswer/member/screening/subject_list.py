@@ -112,7 +112,9 @@ def read_subject_list(file: ListFile, date_order: DateOrder | None = None) -> Su
     result = SubjectList()
     report = read_report(file.lines)
     for number, table in enumerate([report] if report else file.tables, 1):
-        _TableReader(result, number if file.is_workbook else None, date_order).read_table(table)
+        hidden_numbers = {row for sheet, row in file.hidden_rows if sheet == number}
+        sheet = number if file.is_workbook else None
+        _TableReader(result, sheet, date_order, hidden_numbers).read_table(table)
     if result.items and not result.columns:
         raise InputError("missing_column", _MISSING_HEADER)
     if not (result.items and any(column.role for column in result.columns)):
@@ -123,10 +125,17 @@ def read_subject_list(file: ListFile, date_order: DateOrder | None = None) -> Su
 class _TableReader:
     """Adds the columns and items of one sheet to `result`."""
 
-    def __init__(self, result: SubjectList, sheet: int | None, order: DateOrder | None) -> None:
+    def __init__(
+        self,
+        result: SubjectList,
+        sheet: int | None,
+        order: DateOrder | None,
+        hidden_numbers: set[int],
+    ) -> None:
         self._result = result
         self._sheet = sheet
         self._date_order = order
+        self._hidden_numbers = hidden_numbers
         self._columns: list[Column] = []
         self._fields: list[Field] = []
 
@@ -194,6 +203,10 @@ class _TableReader:
             self._add_item(number, Notice("rejected" if is_data else "ignored", message))
 
     def _read_row(self, number: int, cells: Row) -> None:
+        if number in self._hidden_numbers:
+            message = "The row is hidden or filtered, and is not sent. Show or delete it"
+            self._add_item(number, Notice("rejected", message))
+            return
         if any(cells[len(self._columns) :]):  # Its cells may be under the wrong headings.
             self._add_item(number, Notice("rejected", "The row has more cells than the header"))
             return
