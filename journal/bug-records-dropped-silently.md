@@ -14,6 +14,6 @@ document. Every array of an envelope is read. A row whose ID another row has tak
 
 **Not chosen:** Deriving every row's ID from all its text: an added comment would no longer update its row, and ordinary IDs would change.
 
-**Cost:** A row without an ID whose comment is rewritten, and not just extended, becomes a second document.
+**Cost:** A row without an ID whose comment is rewritten in a file of another name becomes a second document.
 
 **Test:** `test_every_part_is_stored` in `tests/importers/test_accounting.py`, and `tests/silo/test_record_identity.py`.

@@ -178,3 +178,37 @@ def test_restored_document_is_outdated_again_without_its_file(machine, tmp_path)
         key: bool(each.outdated_source) for key, each in machine.read_documents().items()
     }
     assert (is_outdated, machine.imports.is_complete) == ({"1": True, "2": False}, True)
+
+
+def test_retracted_row_without_a_party_blocks_no_stored_row_with_one(machine, import_file):
+    header, row = "Notes,Account,Restricted\n", "Rule fired.,71100050"
+    [empty_id] = import_file("a.csv", f"{header}Rule fired.,,no\n", "account=Account")
+    import_file("a.csv", f"{header}{row},no\n", "account=Account")
+    machine.retract_documents([empty_id])
+    machine.replace_disk()
+    assert len(import_file("a.csv", f"{header}{row},no\n", "account=Account")) == 1
+    assert machine.list_missing_sources() == []
+    assert import_file("a.csv", f"{header}{row},yes\n", "account=Account") == {}
+
+
+@pytest.mark.parametrize(("name", "flag"), [("a.csv", "no"), ("b.csv", "yes"), ("both.zip", "yes")])
+def test_edited_comment_replaces_its_row_in_the_same_file_or_with_a_marking(
+    machine, import_file, name, flag
+):
+    first, later = (
+        f"Notes,Comments,SAR Filed\n{FIRST},{end}\n" for end in ("Open.,no", f"Closed.,{flag}")
+    )
+    import_file("a.csv", first)
+    content = writers.create_zip({"a.csv": first, "b.csv": later}) if "zip" in name else later
+    assert list(import_file(name, content).values()) == [f"{FIRST}\n\nClosed."]
+
+
+def test_rows_with_one_hash_are_recovered_in_the_other_order(machine, import_file):
+    files = [
+        (f"{n}.csv", f"Notes,Comments\nRule fired.,{text}\n")
+        for n, text in enumerate([FIRST, SECOND])
+    ]
+    stored = [import_file(*file) for file in files][-1]
+    machine.replace_disk()
+    assert [import_file(*file) for file in reversed(files)][-1] == stored
+    assert machine.list_missing_sources() == []

@@ -1,10 +1,12 @@
 """Validate field values and build documents. All formats and the SDK use these rules."""
 
+import os
 from collections.abc import Mapping
 from datetime import datetime
 from decimal import Decimal
 from functools import lru_cache
 from itertools import permutations
+from pathlib import Path
 from typing import Any, cast
 from uuid import UUID
 
@@ -19,6 +21,7 @@ from fedanswer.common.protocol.document import (
     Document,
     DocumentType,
 )
+from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.dates import parse_timestamp
 from fedanswer.importers.identity import add_former_ids, derive_id
@@ -139,10 +142,17 @@ def register_document(source: Source, layout: Layout, document: Document) -> Doc
     if "id" not in layout.indexes:
         table = f"{source.table_number}.{source.sheet_number}"
         row_id = source.id_registry.assign_row_id(table, document)
+        if layout.other_text_indexes:  # Its file tells an edited row from a distinct one.
+            return replace(document, id=row_id, id_column=_compute_path_digest(source.path))
         return document if row_id == document.id else replace(document, id=row_id)
     if name := layout.inferred_id_name:
         return register_inferred_id(source, name, document)
     return document
+
+
+@lru_cache(maxsize=1)
+def _compute_path_digest(path: str) -> str:
+    return compute_digest(os.fsencode(Path(path).absolute())).hex()[:16]
 
 
 def register_inferred_id(source: Source, name: str, document: Document) -> Document:

@@ -71,10 +71,17 @@ class IdRegistry:
         """
         base_id, content = document.id, hash(" ".join(normalize("NFC", document.text).split()))
         copy_count, _ = self.add_occurrence(("copy", table, base_id, content))
-        row_count, first = self.add_occurrence(("row", base_id), f"{table} {content}")
-        first_table, _, first_content = str(first).rpartition(" ")
+        marking = get_marking(document)
+        value = f"{table} {content} {bytes(marking).hex()}"
+        row_count, first = self.add_occurrence(("row", base_id), value)
+        first_table, first_content, flags = str(first).split()
+        first_marking = Marking(*map(bool, bytes.fromhex(flags)))
         if first_table == str(table):
             row_id = base_id if row_count == 1 else f"{base_id}-{row_count}"
+        elif first_marking.combine(marking) != first_marking and (
+            self.add_occurrence(("marked", base_id))[0] == 1
+        ):
+            row_id = base_id  # An edited row must not leave its unmarked version searchable.
         else:
             row_id = derive_variant_id(base_id, document.text, copy_count)
         if (copy_count, str(content)) == (1, first_content):

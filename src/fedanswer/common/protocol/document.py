@@ -25,10 +25,11 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     internal (journal/import-identity.md): a silo may know the record by one of `alias_ids`, and its
     ledger by `flat_fingerprint`. An upgrade sets `outdated_source` to the file to import again.
 
-    A retraction of one of `former_ids`, which are not stored, blocks the record's import.
+    A retraction of one of `former_ids`, which are not stored, blocks a new record's import.
     `linked_ids` are the other documents of its message, which are retracted with an alias that it
-    has taken. `id_column` names the column that was inferred to hold its ID. `has_own_id`, which is
-    not stored, marks an ID that the member supplied although it ends like a derived one.
+    has taken. `id_column` names the column that was inferred to hold its ID, or is a digest of the
+    path of a row that has none. `has_own_id`, which is not stored, marks an ID that the member
+    supplied although it ends like a derived one.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]

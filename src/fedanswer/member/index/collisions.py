@@ -5,10 +5,12 @@ from collections.abc import Callable, Sequence
 from itertools import compress
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import SHARED_ID_NAMES, Document
 from fedanswer.importers.identity import derive_variant_id
+from fedanswer.importers.marking_words import get_marking
 from fedanswer.member.index.content_keys import normalize_words
 from fedanswer.member.index.outdated import read_stored_documents
 from fedanswer.member.index.store import DocumentStore, ImportPlan
@@ -31,6 +33,22 @@ class Collisions(NamedTuple):
         ]
 
 
+def find_renamed_ids(
+    store: DocumentStore,
+    documents: Sequence[Document],
+    find_expected: Callable[[list[str]], dict[str, int]],
+) -> set[str]:
+    """Return the IDs of the new `documents` that were retracted under one of their `former_ids`.
+
+    A stored or expected document is a record of its own, which must still take a restriction.
+    """
+    former_ids = list({name for item in documents for name in item.former_ids})
+    if not (retracted := set(store.find_retracted(former_ids) if former_ids else ())):
+        return set()
+    ids = [item.id for item in documents if not retracted.isdisjoint(item.former_ids)]
+    return set(ids).difference(read_stored_documents(store, ids), find_expected(ids))
+
+
 def find_collisions(
     store: DocumentStore,
     plan: ImportPlan,
@@ -39,7 +57,12 @@ def find_collisions(
 ) -> Collisions:
     """Return those of `documents` that must not be stored as `plan` has them."""
     latest = {document.id: document for document in documents}
-    is_taken = plan.was_stored | plan.is_retracted | plan.selection.is_skipped
+    expected_ids = find_expected(plan.document_ids)
+    is_taken = (
+        plan.was_stored
+        | plan.is_retracted
+        | np.array([n in expected_ids for n in plan.document_ids], np.bool_)
+    )
     is_candidate = is_taken & ~plan.is_equal & ~plan.selection.is_expected
     candidates = [latest[name] for name in compress(plan.document_ids, is_candidate.tolist())]
     variants = {
@@ -48,7 +71,11 @@ def find_collisions(
         if (match := _ROW_ID.fullmatch(item.id))
     }
     changed_ids = set(compress(plan.document_ids, (is_candidate & plan.is_changed).tolist()))
-    inferred = [item for item in candidates if item.id_column and item.id in changed_ids]
+    inferred = [
+        item
+        for item in candidates
+        if item.id_column and item.id in changed_ids and item.id not in variants
+    ]
     ids = [*variants, *variants.values(), *(item.id for item in inferred)]
     if not ids:
         return Collisions([], {})
@@ -58,9 +85,11 @@ def find_collisions(
 
     def is_displacing(row: Document) -> bool:
         other = stored.get(row.id) if row.id in changed_ids else None
-        if other is None or other.text in row_texts or row.is_restricted > other.is_restricted:
+        if other is None or other.text in row_texts or _is_extension(other, row):
             return False
-        return not _is_extension(other, row)
+        # An edited row must not leave its unmarked version searchable.
+        is_marked = get_marking(other).combine(get_marking(row)) != get_marking(other)
+        return not is_marked and not (row.id_column and row.id_column == other.id_column)
 
     return Collisions(
         [item.id for item in inferred if item.id in stored and _is_distinct(stored[item.id], item)],

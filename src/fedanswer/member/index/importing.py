@@ -12,7 +12,7 @@ import numpy as np
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index.collisions import find_collisions
+from fedanswer.member.index.collisions import find_collisions, find_renamed_ids
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import AliasResolver
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
@@ -82,7 +82,9 @@ class Importer:
         current = [
             d for d in originals if not (superseded_keys and compute_row_key(d) in superseded_keys)
         ]
-        documents = self._aliases.resolve_aliases(current, find_expected)
+        renamed_ids = find_renamed_ids(self._store, current, find_expected)
+        accepted = [item for item in current if item.id not in renamed_ids]
+        documents = self._aliases.resolve_aliases(accepted, find_expected)
         own_ids = {item.id for item in current if item.has_own_id}
         refused_ids: list[str] = []
         while commit is None:
@@ -97,14 +99,16 @@ class Importer:
                 if predecessor:
                     predecessor.result()
                 commit = self._commit_plan(batch, plan, segments)
-        batch.report_blocked(list(compress(plan.document_ids, commit.is_retracted.tolist())))
+        blocked_ids = compress(plan.document_ids, commit.is_retracted.tolist())
+        batch.report_blocked([*sorted(renamed_ids), *blocked_ids])
         if recorder:
             recorder.record_refusals(refused_ids)
         counts = commit.counts
-        repeated_count = len(current) - len(refused_ids) - sum(counts)
+        repeated_count = len(accepted) - len(refused_ids) - sum(counts)
         return counts._replace(
             updated_count=counts.updated_count + repeated_count,
             unchanged_count=counts.unchanged_count + len(originals) - len(current),
+            retracted_count=counts.retracted_count + len(current) - len(accepted),
         )
 
     def import_batches(

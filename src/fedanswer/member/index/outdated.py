@@ -85,14 +85,13 @@ class AliasResolver:
         `find_expected` returns the digests that a recovering store must have under some IDs.
         """
         ids = {name for item in documents if item.alias_ids for name in (item.id, *item.alias_ids)}
-        former_ids = {name for item in documents for name in item.former_ids}
-        if not ids and not former_ids:
+        if not ids:
             return list(map(remove_import_fields, documents))
         results, placeholders, expected = [], [], find_expected(list(ids))
         with self._lock:
             # In this order, a concurrent retraction cannot hide an ID from both lookups.
             stored = read_stored_documents(self._store, list(ids))
-            retracted = set(self._store.find_retracted(list(ids | former_ids)))
+            retracted = set(self._store.find_retracted(list(ids)))
             known_ids = stored.keys() | expected.keys()
             self._owners |= {item.id: item.id for item in documents if item.id in known_ids}
             for item in documents:
@@ -104,7 +103,7 @@ class AliasResolver:
                     or (n in expected and self._claim_expected_id(n, item, expected))
                 ]
                 claimed = [_take_alias(item, name, names) for name in names]
-                if blocked := retracted.intersection((item.id, *item.alias_ids, *item.former_ids)):
+                if blocked := retracted.intersection((item.id, *item.alias_ids)):
                     results.append(replace(document, id=min(blocked)))
                 else:
                     results.append(
