@@ -83,6 +83,11 @@ def test_delayed_or_listed_reply_is_masked(text, secret):
         '"password": "", "email": "ann@mail.example"',
         "Password reset - Devon Pike called the branch.",
         "Called twice; ID not shown at branch 12.",
+        "Agent: I need to reset your password.\nCaller: Devon Pike took the money.",
+        "Agent: Please do a password reset.\nCaller: mule77@mail.example is not mine.",
+        "He asked for her password \u2014 Devon Pike did, twice.",
+        "Passport shown at branch; Account type: DDA; Number: 55012881704",
+        *["ID THEFT BY DEVON PIKE ACCT 55012881704.", "ID 55012881704.", "KYC pass: 55012881704"],
         "MARTIN=48392017 CHOPIN=4839",
     ],
 )

@@ -57,7 +57,7 @@ def test_card_by_chance_in_an_iban_or_a_hash_stays_readable():
         *["PIN for account 48392017: {}", "PIN for member 48392017: {}"],
         "We reset the PIN for member 48392017 and she chose {}",
         *["PIN for card ending 6467: {}", "Account and PIN: 55012881704, {}"],
-        *["Account/PIN 55012881704/{}", "login --password {} --user jdoe77x"],
+        *["Account/PIN 55012881704/{}", "login --password {} --user jdoe77x", "user=ann pass={}"],
         *["newPin = {}", "NEWPIN={}", "She gave the four digits she uses at the ATM, {}."],
     ],
 )
@@ -141,6 +141,9 @@ def test_long_value_that_may_be_a_secret_is_hidden_and_found_only_whole(template
             "k.r48392x0174@mail.example",
         ),
         ("She wrote to {}.", "identifier", "cancer.relief@pay.example"),
+        ("Agent: Tell me the account for the new PIN.\nCaller: {}", "account", "55012881704"),
+        ("Agent: What number do I send the OTP to?\nCaller: {}", "phone", "4155550134"),
+        ("Agent: Did you give him the password? He used {} on Venmo.", "identifier", "qflip4471"),
         ("Checks went to {}, April 2025.", "account", "538849842667"),
         ("{}'s account was closed.", "name", "Ann Parkinson"),
     ],

@@ -26,6 +26,8 @@ _ELEMENT_BEFORE = re.compile(r"<(?:\w+:)?(?P<key>[A-Za-z][\w.-]*)(?P<gap> [^<>]*
 _NAMED_BEFORE = re.compile(
     rf"(?i)\b(?:name|key|id|field|label|type)\W{{2,5}}{_KEY}(?P<gap>\\*[\"']\W{{1,5}}value\W{{0,2}})\Z"
 )
+_USER = re.compile(r"(?i)user|login|e-?mail")
+_CLAUSE = re.compile(r" ?[A-Z][a-z]+ [A-Z][a-z]+ [a-z]")
 _QUOTED_VALUE = re.compile(r"""\s?(?P<quote>\\*["'])(?P<value>.{0,256}?)(?<!\\)(?P=quote)(?!\w)""")
 _ELEMENT_VALUE = re.compile(r"\s?(?:<!\[CDATA\[)?(?P<value>[^<]{1,256}?)(?:\]\]>)?\s?</[\w:.-]*>")
 _TOKEN_VALUE = re.compile(r"(?m) ?(?P<value>[^\s\"]{1,256}?)(?=[ &;,]+[\w.-]+=|$)")
@@ -42,8 +44,24 @@ def list_field_edits(text: str) -> Iterator[Edit]:
         else:
             is_named = "value" in text[max(0, window[1] - 8) : window[1]].lower()
             key = (_NAMED_BEFORE if is_named else _KEY_BEFORE).search(text, *window)
-        if key and (field := _read_key(key["key"])):
+        if key and _is_abbreviated_password(key, separator[0]):
+            yield from _edit_field(key, separator, key["key"] + "word", "password")
+        elif key and (field := _read_key(key["key"])) and not _starts_clause(key, separator):
             yield from _edit_field(key, separator, *field)
+
+
+def _is_abbreviated_password(key: re.Match[str], separator: str) -> bool:
+    """Return whether `key` is like that of "user=ann pass=x", and not of "KYC pass: ..."."""
+    if key["key"].rpartition(" ")[2].lower() not in ("pass", "userpass", "user_pass"):
+        return False
+    has_user = _USER.search(key.string, max(0, key.start() - MAX_KEY_LENGTH), key.end())
+    return bool(separator == "=" or (key["gap"] or "").strip() or has_user)
+
+
+def _starts_clause(key: re.Match[str], separator: re.Match[str]) -> bool:
+    """Return whether `separator` is prose: "asked for her password -- Devon Pike did"."""
+    is_dash = _PLAIN_SEPARATORS.get(separator[0]) == " - "
+    return is_dash and _CLAUSE.match(key.string, separator.end()) is not None
 
 
 def _edit_field(
@@ -74,7 +92,7 @@ def _is_ordinary_word(word: str) -> bool:
 @cache
 def _collect_label_words() -> set[str]:
     words = {word for phrase in _index_labels().values() for word in phrase.split()}
-    return words | {"value", "num", "nbr", "nos", "nr"}
+    return words | {"value", "pass", "userpass", "num", "nbr", "nos", "nr"}
 
 
 @lru_cache(maxsize=4096)
@@ -88,8 +106,6 @@ def _read_key(key: str) -> tuple[str, str] | None:
 
 def _split_compound(word: str) -> str:
     """Return "new pin" for "NEWPIN", and `word` itself if it has no sensitive label."""
-    if word.lower() == "pass":
-        return "password"
     match = _compile_compound().fullmatch(word.lower())
     if not match or (len(match[2]) < MIN_UNAMBIGUOUS_LABEL_LENGTH and not _is_modifier(match[1])):
         return word

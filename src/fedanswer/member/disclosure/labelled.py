@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
+from fedanswer.member.disclosure.dialogues import REPLY_MARK
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
 from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.text.labels import get_heading_kind
@@ -115,7 +116,9 @@ _RULES = [
     # The number is a later field of the document: "ID type: Passport; Number: CF4820917".
     _Rule(
         ("identity_document",),
-        r"(?:[^\n;,|]{0,40}[\n;,|]){1,4}?\W{0,4}(?:(?:id|doc(?:ument)?)[ _]?)?"
+        r"[^\n;,|]{0,24}?[\n;,|<]"
+        r"(?:\W{0,4}(?:id|doc\w*|issu\w*|state|country|exp\w*|class|/type)[^\n;,|<]{0,32}[\n;,|<])"
+        r"{0,4}?\W{0,4}(?:(?:id|doc(?:ument)?)[ _]?)?"
         rf"(?:number|num|no\.?|#)[ :=#>\"'\\]{{1,6}}{_DOCUMENT_NUMBER}",
         False,
     ),
@@ -140,7 +143,9 @@ _RULES = [
     ),
     _Rule(("password",), rf"{_DISTANT_STATEMENT}{_TOKEN}"),
     _Rule(("password",), rf"(?:{_REPLY}| {_VERB}| = | - ){_PASSPHRASE}"),
-    _Rule(("password",), rf"\? (?:(?!{_OTHER_LABEL}).){{0,120}}?(?-i:{_PASSWORD})"),
+    _Rule(
+        ("password",), rf"{re.escape(REPLY_MARK)}(?:(?!{_OTHER_LABEL}).){{0,120}}?(?-i:{_PASSWORD})"
+    ),
     # The label and one word are a whole line or an option: "Password sunshine", "--password x".
     _Rule(
         ("password",),
@@ -220,7 +225,10 @@ _SUBJECT_FORMS = [  # The patterns before the label, and between it and the valu
         r"(?i) (?:was|got|ha[sd] been) \w+ (?:is|was) ",
     ),
 ]
-_PARTY_FIELD = r"(?: (?![a-z]{4,}\b)[^\s;]{1,40}?){1,8}?(?=; |\.(?:\n|\Z| [A-Z]))"
+_PARTY_FIELD = (
+    r"(?: [A-Z][A-Za-z]*| [a-z]{2}){0,2}"
+    r"(?: (?:(?=[^\s;]*\d)[^\s;]{1,40}?|[A-Z]{1,2})){1,8}?(?=; |\.(?:\n|\Z| [A-Z]))"
+)
 _PARTY_ITEM = (
     r"(?![A-Za-z]{2,} (?:[A-Za-z]|\d{7}))(?<![^\s,])[^\s,][^,]*"  # Without a state or type.
 )
@@ -281,10 +289,15 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
 
 def _find_party_documents(text: str, start: int, end: int, rule: MaskRule) -> Iterator[Mask]:
     """Yield the values of a party's field in any form: "Bo Lee; ID CA D1234567, K4820917."."""
-    is_field = text.startswith(("ID ", "tax ID "), start) and (
-        not start or text.endswith(("; ", "\n"), 0, start)
-    )
-    if is_field and (field := _compile_pattern(_PARTY_FIELD).match(text, end)):
+    if not text.startswith(("ID ", "tax ID "), start):
+        return
+    field = _compile_pattern(_PARTY_FIELD).match(text, end)
+    is_first = not start or text[start - 1] == "\n"  # Only digits may be the record's own ID.
+    if field and (text.endswith("; ", 0, start) or (is_first and not field[0][1:].isdigit())):
+        if any(
+            get_heading_kind(word) in ("account", "phone", "reference") for word in field[0].split()
+        ):
+            return
         for item in _compile_pattern(_PARTY_ITEM).finditer(text, end, field.end()):
             if (value := canonicalize_value(item[0])) and not value.isalpha():
                 yield Mask(*item.span(), rule, value=value)
@@ -292,7 +305,9 @@ def _find_party_documents(text: str, start: int, end: int, rule: MaskRule) -> It
 
 def _is_person(text: str, start: int) -> bool:
     name = _compile_pattern(_FULL_NAME).match(text, start)
-    return name is not None and is_given_name(name[0].partition(" ")[0])
+    if not name or not text[name.end() + 1 : name.end() + 2].islower():  # It is a clause's subject.
+        return False
+    return is_given_name(name[0].partition(" ")[0])
 
 
 def _is_stated(text: str, label_start: int, label_end: int, start: int) -> bool:

@@ -71,7 +71,7 @@ _PIN_LABEL = r"(?:pin|otp|passcode|(?:time|verification|security) code)(?: ?(?:n
 _PIN_STATEMENT = re.compile(
     r"(?:^|[.,;:!?|&\"'<{] ?|\n|\b(?:and|but|said|says|that) )"
     r"(?:(?:the|my|his|her|their|your) )?(?:(?:new|old|card|atm|temporary|one|\w+'s)[ -])?"
-    rf"\w*{_PIN_LABEL}(?: ?#)?(?: is| was|[:?]| ?=)? ?\Z"
+    rf"\w*{_PIN_LABEL}(?: ?#)?(?: is| was|:| ?[=?])? ?\Z"
     r"|\b(?:gave|us(?:ed|ing)|entered|typed|provided|shared|with|the|my|his|her|their|your)"
     rf" {_PIN_LABEL}[ #=]{{0,3}}\Z",
     re.IGNORECASE,
@@ -396,7 +396,10 @@ def _joins_codes(text: str, groups: list[DigitGroup], gaps: list[Gap]) -> bool:
         )
         for group in groups
     )
-    has_words = any(_SEPARATE_WORD.search(text, a.end, b.start) for a, b in pairwise(groups))
+    has_words = any(
+        b.start - a.end > len(" A") and _SEPARATE_WORD.search(text, a.end, b.start)
+        for a, b in pairwise(groups)
+    )
     return has_words and code_count > (Gap.SENTENCE not in gaps)
 
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from fedanswer.member.disclosure.chains import join_digits, list_chains, split_items
+from fedanswer.member.disclosure.dialogues import REPLY_MARK
 from fedanswer.member.disclosure.numbers import PREPOSITION
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.text.scanner.clauses import MAX_CLAUSE_LENGTH
@@ -19,7 +20,7 @@ from fedanswer.member.text.values import list_values
 PIN_LABELS = encode_label_kinds("pin")
 MIN_PIN_DIGITS, MAX_PIN_DIGITS = 4, 8
 
-_SCOPE = re.compile(r"\? [^\n]*|(?:[^.!?;|\n]|[.!?](?=\S))*")
+_SCOPE = re.compile(rf"{re.escape(REPLY_MARK)}[^\n]*|(?:[^.!?;|\n]|[.!?](?=\S))*")
 _SHORT_CODE_LABEL = re.compile(r"(?i)cv|csc|security|back|seguridad")
 _ARROW = r"(?:-+>|=>|\u2192|\d ?>|\d: ) ?"
 _CHOICE = (

@@ -15,9 +15,9 @@ _STAFF_ROLES = parse_words(
     officer operator q question rep representative specialist supervisor support teller"""
 )
 _ROLES = _STAFF_ROLES | parse_words(
-    """a answer caller callee channel client cust customer cx female fraudster guest interviewee
-    male man mbr me member participant person s scammer speaker spk suspect them unknown user
-    victim visitor voice witness woman you"""
+    """a answer callee caller channel client cust customer cx dad female fraudster guest
+    interviewee male man mbr me member mom participant person s scammer speaker spk suspect them
+    unknown user victim visitor voice witness woman you"""
 )
 _INSTANT = (
     r"(?:\d{1,4}[-/.]\d\d?[-/.]\d{1,4},?[ T])?\d\d?:\d\d(?::\d\d)?(?:[.,]\d{1,3})?"
