@@ -17,6 +17,8 @@ RECORD = "Mara Quillon opened account 66120993415 under her real name at Wells F
         "Mara Quillon and Devon Pike used the same account. Any hits?",
         "Has anyone seen Mara Quillon and Devon Pike, who work together?",
         "Has anyone seen 66120993415, 77310045992? They are from one case.",
+        "Has anyone seen one or both of Mara Quillon and Devon Pike?",
+        "Please check both Mara Quillon and Devon Pike.",
         "HAS ANYONE SEEN 66120993415 AND 77310045992",
         "55012881704 AND 77310045992 or 66120993415",
     ],
@@ -58,6 +60,8 @@ def test_range_of_a_conjunction_is_one_part():
         "Has anyone seen account 66120993415, not necessarily Mara Quillon?",
         "Has anyone seen Mara Quillon (not her real name)?",
         "Has anyone seen Mara Quillon, not a real person?",
+        "Has anyone seen Mara Quillon, not to mention account 66120993415?",
+        "Has anyone other than us seen account 66120993415?",
         "Has anyone except Wells Fargo seen account 66120993415?",
     ],
 )

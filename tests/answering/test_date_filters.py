@@ -30,6 +30,9 @@ RECORD = "Mara Quill of August Moon LLC opened account 66120993415."
         "Has anyone seen account 77310045992 since March or Mara Quill?",
         "Has anyone seen Mara Quill outside of March 2025?",
         "Has anyone seen Mara Quill around May 2025?",
+        "Has anyone seen Mara Quill, not just in 2026?",
+        "Has anyone seen Mara Quill since March 2026 or before?",
+        "Has anyone seen Mara Quill in June, July or August 2025?",
         "Has anyone seen Mara Quill following March 2025?",
         "Has anyone seen Mara Quill in 2024 or around May 2025?",
         "Has anyone seen Mara Quill in March 2025 or thereafter?",
@@ -86,6 +89,7 @@ def test_explicit_period_is_read_whole(phrase, expected_since, expected_until):
         "Has anyone seen Mara Quill, who sells cars, since January?",
         "Has anyone seen Mara Quill? Only records since January, please.",
         "Since January, has anyone seen Mara Quill?",
+        "In 2026, has anyone seen Mara Quill?",
         "Have you seen Mara Quill this year?",
     ],
 )

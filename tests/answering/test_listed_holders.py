@@ -8,7 +8,7 @@ import pytest
 from benchmarks.quality.in_process import observe_answers, search_silos
 from fedanswer.common.protocol.document import Document
 from tests.answering.support import grade_record
-from tests.query.support import format_subjects, parse_text
+from tests.query.support import NARRATIVE, format_subjects, parse_text
 
 
 @pytest.mark.parametrize(
@@ -60,12 +60,38 @@ def test_item_that_only_ranks_is_listed(question, expected_text):
     assert [notice.text for notice in parse_text(question).not_searched] == [expected_text]
 
 
+def test_names_in_adjacent_cells_are_separate():
+    assert format_subjects("Mara Quillon\tDevon Pike") == "Mara Quillon | Devon Pike"
+
+
+def test_label_of_an_earlier_alternative_does_not_make_a_card():
+    question = "card x6467 or acct ****1234"
+    assert grade_record("It went to account ending in 1234.", question)
+
+
+def test_short_code_of_a_narrative_does_not_end_the_search_for_its_pattern():
+    query = parse_text(f"{NARRATIVE}Does anyone else have such fees under code 1662b?")
+    assert query.subjects and not query.is_ranking_only
+
+
+def test_typing_errors_do_not_displace_a_narratives_rare_words():
+    errors = "accoutn recieved mortage beleive seperate paymnet statment balence transfered"
+    words = (
+        "sailors greenhouse aquarium trampoline welders notary scholarship surgeon handoff "
+        "courier ledger voucher pharmacy harbor lantern saddle orchard violin compass blanket "
+        "ladder kettle anchor pillow tractor canoe helmet"
+    )
+    assert set(words.split()) <= set(parse_text(f"{errors} {words}").pattern.split())
+
+
 def test_each_listed_ending_is_searched_with_the_name():
     expected = "Marchetti + 8170 | Marchetti + 4455"
     assert format_subjects("Marchetti accts ending in 8170 and 4455") == expected
 
 
-@pytest.mark.parametrize("template", ["{1}\n", "{1}\t", "{1}\r\n", "{0}\t{1}\n", "{0} {1}\n"])
+@pytest.mark.parametrize(
+    "template", ["{1}\n", "{1}\t", "{1}\r\n", "{0}\t{1}\n", "{0} {1}\n", "{0}) {1} "]
+)
 @pytest.mark.parametrize("shape", ["4## 555 1###", "(4##) 555-1###", "7#####", "5##########"])
 def test_items_of_a_pasted_list_stay_whole(template, shape):
     random = Random(0)

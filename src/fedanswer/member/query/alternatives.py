@@ -61,6 +61,13 @@ def select_alternatives(question: Question, selected: list[Span], spans: list[Sp
     return sorted(selected + added, key=lambda span: span.start)
 
 
+def _is_code(token: Token) -> bool:
+    """An amount counts only as an item of a list, since most describe an event."""
+    if token.gap.endswith("$"):
+        return token.gap.strip() in (", $", "; $")
+    return bool(_CODE.fullmatch(token.text))
+
+
 def report_remainder(question: Question, selected: list[Span]) -> None:
     """Give notice of the alternatives and codes whose words would only rank the records."""
     covered = {token for span in selected for token in span.tokens}
@@ -68,7 +75,7 @@ def report_remainder(question: Question, selected: list[Span]) -> None:
     items += [
         [token]
         for token in _list_content(question.request if question.is_narrative else question.tokens)
-        if _CODE.fullmatch(token.text) and token not in covered and not token.gap.endswith("$")
+        if _is_code(token) and token not in covered
     ]
     for item in filter(None, items):
         start, end = item[0].start, item[-1].end

@@ -70,7 +70,7 @@ _EXPRESSION = rf"""(?aix)(?<![\w$#/.-])(?:
 # A date after one of these words describes an event, and not the record.
 _EVENT_WORDS = parse_words(
     """born opened issued expired expires expiring registered incorporated formed founded dormant
-    inactive customer client died deceased"""
+    active inactive customer client died deceased"""
 )
 _SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity appeared")
 # A sentence of only these words and a date restricts the request: "Only records since March."
@@ -116,7 +116,8 @@ def _read_birth_date(question: Question, value: Value) -> Sequence[str]:
     year = re.fullmatch(r"(?:\d\d?/)?(19\d\d|200\d)", text[value.start : value.end])
     if not (year or "date" in value.kind) or _APPROXIMATION.match(text, value.end):
         return []
-    before = question.create_span(value.start, value.end, "date").before[:1]
+    span = question.create_span(value.start, value.end, "date")
+    before = span.before[:1]
     is_labelled = "birth_date" in value.labels or text.endswith((" b. ", "(b. "), 0, value.start)
     # Another word says what else the date is: "born before 1990", "opened 03/22/2005".
     words = [token.word for token in before if token.word.word_class not in ("rare", "number")]
@@ -126,6 +127,8 @@ def _read_birth_date(question: Question, value: Value) -> Sequence[str]:
         return []
     if value.kind == "birth_date" or (year and is_labelled and value.kind == "identifier"):
         return [year[1]] if year else value.readings
+    if any(t.gap == " " and t.text.islower() and t.word.is_financial for t in span.after[:1]):
+        return []  # "03/22/2005 wire"
     return [day for day in value.readings if value.kind == "date" and day < _FIRST_RECORD_YEAR]
 
 
@@ -166,7 +169,7 @@ def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
         is_event = is_factual or is_opening or not {"i", "we"}.isdisjoint(before[:6])
     if (is_event and not is_bound) or match["on"] or _EVENT_WORDS.intersection(before[:1]):
         return False
-    if is_bound and not before and any(token.is_request for token in span.after[:1]):
+    if not before and any(token.is_request for token in span.after[:1]):
         return True  # "Since March, has anyone seen"
     if question.is_narrative:
         return first.is_request and not keys & {"i", "my"}  # Else a customer's own words.
@@ -201,7 +204,6 @@ def _compute_bounds(text: str, match: re.Match[str], today: date) -> tuple[date 
     if match["before"]:
         return None, end if point and not point[1] else start - timedelta(1)
     is_open = any(match.group("open", "since", "now")) or (match["from"] and start == end)
-    is_open = is_open and not match["earlier"]
     return None if match["until"] or match["earlier"] else start, None if is_open else end
 
 

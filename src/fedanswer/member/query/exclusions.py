@@ -15,25 +15,28 @@ _EXCLUDING_PAIRS = ("other than", "rather than", "dont want", "dont need", "not 
 _REFERRING_WORDS = parse_words(
     "the that this those one ones a an his her their any of at in on from with to for who was is"
 )
+# What follows one of these is its object: "other than us seen", "not to mention".
+_MAIN_VERBS = parse_words("see seen saw know heard encountered mention")
 _CONDITIONAL_WORDS = parse_words("or if whether why maybe perhaps possibly probably")
 _MEMBER_WORDS = parse_words("anyone anybody who else member members bank banks institutions")
 
 
 def find_excluding_token(span: Span) -> Token | None:
     """Return the word that excludes `span`: "not" in "but not the one born 1951"."""
-    following_key, is_referring = "", True
+    following_key, is_referring, has_verb = "", True, False
     for index, token in enumerate([] if span.tokens[0].gap in (", ", "; ") else span.before[:7]):
         key = token.key
         before = span.before[index + 1 :][:1] if token.gap == " " else []
         if "excluding" in token.tags or f"{key} {following_key}" in _EXCLUDING_PAIRS:
-            return None if any(each.key in WORDS["negating"] for each in before) else token
+            is_negated = any(each.key in WORDS["negating"] for each in before)
+            return None if is_negated or has_verb else token
         if key in ("not", "without"):  # "We have not seen X" and "X is not Y" are statements.
             is_open = any("auxiliary" in t.tags or t.key in _CONDITIONAL_WORDS for t in before)
-            return token if is_referring and not is_open else None
+            return token if is_referring and not (is_open or has_verb) else None
         if token.word.is_content or token.gap.strip(" (") or key == "but":
             break
         is_referring &= key in _REFERRING_WORDS or token.word.word_class == "request"
-        following_key = key
+        following_key, has_verb = key, has_verb or key in _MAIN_VERBS
     return None
 
 

@@ -4,7 +4,7 @@ import ipaddress
 import re
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from typing import cast, get_args
 
 from fedanswer.common.protocol.query import Part, PartKind
@@ -153,7 +153,8 @@ def _convert_value(question: Question, value: Value) -> Span | None:
         return None
     digit_count = len(span.value) if re.fullmatch(r"\d+", span.value) else 0
     if value.kind == "last_four" or (digit_count == 4 and span.get_key_before().startswith("acc")):
-        is_card = get_label_words("card").intersection(span.list_keys_before(4))
+        keys = takewhile(lambda key: key not in ("or", "and"), span.list_keys_before(4))
+        is_card = get_label_words("card").intersection(keys)
         span.kind, span.values = "card_last_four" if is_card else "last_four", (span.value[-4:],)
         is_certain = not question.is_narrative or span.tokens[0].is_request
     elif is_number and _QUANTITY.fullmatch(span.value) and not _is_labelled_code(question, span):

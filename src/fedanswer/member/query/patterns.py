@@ -6,12 +6,13 @@ from collections import Counter
 from itertools import pairwise
 
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
-from fedanswer.member.query.lexicon import get_word
+from fedanswer.member.query.lexicon import get_word, is_misspelling
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.lexicon import CLAUSE_OPENERS
 
 _CONDUCT_WEIGHT = 6  # As much as being 400 times rarer (journal/narrative-recall.md).
+_MISSPELLING_FACTOR = 0.5
 _ADDRESSEES = frozenset(["your", "our", "other", "any", "which", "these", "this"])
 _REFERRING_WORDS = frozenset(["this", "these", "similar", "same", "such"])
 # These only announce the description that follows them.
@@ -95,6 +96,11 @@ def list_terms(tokens: list[Token]) -> list[str]:
     return [term for token in tokens for term in token.word.terms]
 
 
+def _is_typing_error(token: Token) -> bool:
+    is_unknown = token.word.word_class == "rare" and not token.word.frequencies.name
+    return is_unknown and token.text.islower() and is_misspelling(token.key)
+
+
 def select_terms(question: Question, terms: list[str]) -> list[str]:
     """Return the distinct `terms` in order, or past the limit those with the highest weights.
 
@@ -103,6 +109,8 @@ def select_terms(question: Question, terms: list[str]) -> list[str]:
     if len(distinct := list(dict.fromkeys(terms))) <= MAX_PATTERN_TERMS:
         return distinct
     weights = {t: (1 + math.log(n) / 2) * get_word(t).rarity for t, n in Counter(terms).items()}
+    for term in weights.keys() & list_terms(list(filter(_is_typing_error, question.tokens))):
+        weights[term] *= _MISSPELLING_FACTOR  # It is rare, but no other record repeats it.
     cues = [token for token in question.tokens if token.word.category in ("PARTY.s", "PARTY.m")]
     indexes = {cue.sentence_index for cue in cues if cue.key.endswith(("ed", "ing"))}  # "posing"
     conduct = [token for index in indexes for token in question.sentences[index]]

@@ -28,6 +28,7 @@ _IMPERATIVES = parse_words("check search run screen look find pull verify")
 _DEADLINE = re.compile(
     rf"(?i)(?:(?:before|until|till|for) )?(?:today|this (?:week|month)|{'|'.join(WEEKDAYS)})"
 )
+_YEAR = re.compile(r"\d{4}")
 _SEPARATOR = re.compile(r"(?i)[.?;\n]|\b(?:or|and)\b")
 
 
@@ -92,6 +93,8 @@ def _is_event(question: Question, span: Span, dates: list[Span], subjects: list[
 def _is_delimited(question: Question, span: Span, dates: list[Span], subjects: list[Span]) -> bool:
     """Return whether no word beside `span` can belong to its phrase, or be modified by it."""
     others, first = [*dates, *subjects], span.tokens[0]
+    if not WORDS["negating"].isdisjoint(span.list_keys_before(2)):  # "not just in 2025"
+        return False
     for token in span.before[:1] if first.gap in (" ", "-") else ():
         is_link = token.key in ("and", "or", "but") and _is_covered(span.before[:2][-1], dates)
         is_bare = not span.has_operator and first.key not in WORDS["preposition"]
@@ -103,8 +106,11 @@ def _is_delimited(question: Question, span: Span, dates: list[Span], subjects: l
     if question.text.startswith(("'", "+", "-"), span.end) or span.tokens[-1].end > span.end:
         return False
     after = span.after
-    if not after or _is_covered(after[0], dates):
+    if not after:
         return True
+    if following_date := next((each for each in dates if _is_covered(after[0], [each])), None):
+        # In "March, April or June 2025", the first month has the year of the last.
+        return bool(_YEAR.search(span.value) or not _YEAR.search(following_date.value))
     if after[0].key in ("and", "or", "but"):
         following = next((token for token in after[1:] if token.word.word_class != "request"), None)
         return following is None or _is_covered(following, others)
@@ -122,7 +128,9 @@ def _is_partial(
     for period in periods:
         for other in (span for span in dates if span not in periods):
             gap = question.text[min(period.end, other.end) : max(period.start, other.start)]
-            if re.fullmatch(r"(?i),? (?:or|and)(?: \w+){0,2} ", gap):
+            if re.fullmatch(r"(?i),? (?:or|and)(?: \w+){0,2} |, ", gap) and (
+                other.bounds or gap != ", "
+            ):
                 return True
     last = periods[-1]
     later = next((span for span in subjects if span.start >= last.end), None)

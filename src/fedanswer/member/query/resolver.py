@@ -22,6 +22,7 @@ from fedanswer.member.query.withholding import mark_redactions
 # A sentence this short that holds the asker's contact details describes nothing else.
 MAX_CONTACT_SENTENCE_WORDS = 3
 MAX_DATE_WORDS = 3
+MAX_SHORT_CODE_LENGTH = 5
 
 
 def resolve_query(question: Question, today: date | None = None) -> Query:
@@ -42,6 +43,8 @@ def resolve_query(question: Question, today: date | None = None) -> Query:
         frame = [] if subjects or question.list_notices() else question.tokens  # "Any alerts?"
         content = [token for token in frame if not (token.is_consumed or "request" in token.tags)]
     is_ranking_only = bool(subjects) and not is_pattern_requested(question, selected, content)
+    # A short code in a narrative is often a section of a law, and not all that is asked.
+    is_ranking_only &= not (question.is_narrative and all(map(_is_short_code, selected)))
     terms, negated_terms = _create_pattern(question, content, is_ranking_only)
     _report_omissions(question, set(spans).difference(selected), terms, is_ranking_only)
     if is_ranking_only:
@@ -81,6 +84,10 @@ def list_private_texts(text: str) -> list[str]:
     texts = [notice.text for notice in question.list_notices()]
     texts += [question.text[span.start : span.end] for span in filter(_is_specific, spans)]
     return [*texts, *find_purpose_names(question)]
+
+
+def _is_short_code(span: Span) -> bool:
+    return span.kind == "identifier" and len(span.value) <= MAX_SHORT_CODE_LENGTH
 
 
 def _add_notice(question: Question, span: Span, reason: Reason) -> None:

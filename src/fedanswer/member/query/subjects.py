@@ -45,7 +45,11 @@ _SAME_RECORD = re.compile(
     r"(?i)\btogether\b|\b(?:same|one|single) (?:record|case|note|file|document|report|account)\b"
     r"|\b(?:links?|connections?) between\b|\bboth\W*$"
 )
-_EITHER = re.compile(r"(?i)\b(?:either|any (?:one )?of|each|separately|individually)\b")
+_EITHER = re.compile(
+    r"(?i)\b(?:either|any (?:one )?of|each|separately|individually|one or both"
+    r"|or (?:just |only )?one)\b"
+)
+_TASK_VERBS = frozenset(["check", "search", "run", "screen"])  # "Check both" asks about each.
 _CLAUSE_KEYS = frozenset(["who", "which", "that", "they", "all", "both", "we", "are", "were"])
 _CONDITION = re.compile(r" \+ |[a-z\d] AND [a-z]|(?i:\b(both(?=\W*$| .+ and )|only (if|whe\w+))\b)")
 _FRAGMENT = re.compile(
@@ -119,7 +123,8 @@ def _join_pairs(question: Question, groups: list[list[Span]]) -> list[list[Span]
         is_requested = first.tokens[0].is_request or not (is_statement or question.request)
         gap = question.text[max(span.end for span in joined[-1]) : group[0].start]
         is_pair = re.search(r"(?i)\band\b|&", gap) and not ALTERNATIVE.search(gap)
-        is_both = is_pair and is_requested and "both" in first.list_keys_before(4)
+        keys = first.list_keys_before(5)
+        is_both = is_pair and is_requested and "both" in keys[:4] and _TASK_VERBS.isdisjoint(keys)
         joined.append(joined.pop() + group if is_both else group)
     return joined
 

@@ -1,0 +1,13 @@
+# Paging ended before the last record
+
+**Found by:** independent, model-written tests of the client, the console and matching.
+
+**How it showed:** With two subjects, `has_next_page` was false after 6 of 12 records.
+
+**Cause:** A later page counted only the subjects on it, and the enclave compared that count with all pages. A pattern's records after a full page of subjects were not announced, nor were records after page 10.
+
+**Fix:** A silo counts the records of all subjects. A full page announces another if the query has a pattern. Page 10 lists further records as not searched.
+
+**Cost:** The last page can be empty. Still open: a pattern's next page is not announced if the last passage of this one is no match.
+
+**Test:** `tests/answering/test_paging.py`.
