@@ -6,11 +6,16 @@ slow disk accesses or use several cores. A small silo's backlog is no reason for
 would make it costlier when it has the least CPU time (journal/slow-silos.md).
 """
 
+from collections import deque
+from statistics import median_low
+
 MAX_WORK = 10**9  # Of one group of batches: a few milliseconds.
 COLUMN_OVERHEAD = 200_000  # The work of a term or subject in an empty index.
 # A plan's bytes beyond this many are long values, which the interpreter may have to read.
 ORDINARY_PLAN_BYTES, PLAN_BYTE_WORK = 512, 200_000
 MAX_DURATION_S = 0.02
+MAX_THROTTLED_S = 0.25  # A CPU quota stops a process for one or two of its periods of 0.1 s.
+WRITE_SAMPLE_COUNT = 16
 
 
 def estimate_work(passage_count: int, column_count: int) -> int:
@@ -33,11 +38,22 @@ class InlineBudget:
         self.last_duration_s = 0.0
         self._is_enabled = is_enabled
         self._suspended_until_s = 0.0
+        self._write_durations_s: deque[float] = deque(maxlen=WRITE_SAMPLE_COUNT)
 
     def admit_work(self, work: int, monotonic_s: float) -> bool:
         """Return whether the event loop may run `work` now."""
         is_fast = self.last_duration_s <= MAX_DURATION_S and monotonic_s >= self._suspended_until_s
         return self._is_enabled and is_fast and work <= MAX_WORK
+
+    def estimate_write_s(self, elapsed_s: float) -> float:
+        """Record a log write's `elapsed_s`, and return the part of it that the disk took.
+
+        A CPU quota also stops the process during some writes, but a slow disk delays most of them.
+        """
+        self._write_durations_s.append(elapsed_s)
+        if elapsed_s > MAX_THROTTLED_S:
+            return elapsed_s
+        return min(elapsed_s, median_low(self._write_durations_s))
 
     def record_duration(self, duration_s: float, monotonic_s: float) -> None:
         """Record a group's CPU time plus its waits for the disk."""

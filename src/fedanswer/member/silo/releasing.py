@@ -272,7 +272,8 @@ class Releaser:
         # A pause or a CPU quota must not look like costly work, but reads from the disk must.
         is_disk_bound = write_start_s - start_s > MAX_DURATION_S and self._has_new_major_faults()
         search_s = write_start_s - start_s if is_disk_bound else cpu_s
-        self._inline_budget.record_duration(search_s + end_s - write_start_s, end_s)
+        write_s = self._inline_budget.estimate_write_s(end_s - write_start_s)
+        self._inline_budget.record_duration(search_s + write_s, end_s)
         return expired + group
 
     def _has_new_major_faults(self) -> bool:
