@@ -163,3 +163,14 @@ def test_calls_that_a_light_member_sheds_do_not_renew_its_throttle():
         harness.advance_time(0.2)
         harness.answer_attempts(sum(harness.now_s > a.sent_at_s + 2.3 for a in harness.attempts))
     assert len(harness.refused) == refusal_count
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-paused-coordinator-fails-waiting-calls.md",
+)
+def test_failover_at_the_end_of_a_wait_has_time_for_a_quorum_of_200_ms():
+    harness, _ = start_waiting_call(2.5)
+    advance_without_messages(harness, 2.9)
+    assert harness.attempts[0].get_timeout_s(harness.now_s) > 0.2

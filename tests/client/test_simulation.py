@@ -3,6 +3,7 @@ import pytest
 from fedanswer.enclave.aggregator import admission
 from fedanswer.member.client import calls, routes, window
 from fedanswer.operator.coordinator import health
+from verification import routing_nodes
 from verification.routing import SCENARIOS, find_violations
 
 
@@ -71,3 +72,28 @@ def test_disabled_safeguard_is_reported(monkeypatch, owner, name, value, scenari
     monkeypatch.setattr(owner, name, value)
     violations = (each for seed in range(20) for each in find_violations(scenario, seed))
     assert any(expected_figure in violation for violation in violations)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-overload-on-10-cpus.md")
+def test_overload_ends_calls_in_time_although_its_onset_saturates_the_clients_cpu(monkeypatch):
+    """The clients share a CPU that can prepare about half of the offered calls."""
+
+    class SaturatedClient(routing_nodes.Client):
+        def run_task(self, cpu_s, *task):
+            self._world.clients[0].cpu.run_task(cpu_s, *task)
+
+        def __init__(self, world, member):
+            super().__init__(world, member)
+            self.cpu = routing_nodes.Node(world, "clients")
+
+        def _admit_call(self, call):
+            self.run_task(0.6 / routing_nodes.CAPACITY, self._start_call, call)
+
+        def handle_response(self, *arguments):
+            self.run_task(0.2 / routing_nodes.CAPACITY, super().handle_response, *arguments)
+
+        def _handle_tick(self):
+            self.run_task(0, super()._handle_tick)
+
+    monkeypatch.setattr("verification.routing.Client", SaturatedClient)
+    assert find_violations("overload", 930_381) == []

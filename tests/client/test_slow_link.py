@@ -54,3 +54,12 @@ def test_calls_end_once_a_backlogged_link_stops(harness):
     deliver_responses(harness, 4, max_count=320)
     harness.advance_time(6)
     assert Counter(code for _, code, _ in harness.refused) == {"unavailable": 180}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-slow-link-refuses-burst.md"
+)
+def test_calls_below_the_size_of_a_burst_are_slowed_and_not_refused(harness):
+    harness.add_calls(calls.MIN_BURST_SIZE)
+    deliver_responses(harness, 1)
+    assert harness.refused == []

@@ -1,3 +1,5 @@
+import pytest
+
 from fedanswer.member.silo.inline_budget import MAX_WORK, InlineBudget
 
 
@@ -29,3 +31,25 @@ def test_disk_with_some_slow_writes_blocks_at_most_half_of_the_event_loop():
 
 def test_backlog_stays_inline():
     assert len(measure_inline_durations([0.005] * 1000, 0)[0]) == 1000
+
+
+def count_threaded_groups(write_durations_s):
+    budget, count = InlineBudget(is_enabled=True), 0
+    for index, elapsed_s in enumerate(write_durations_s):
+        count += not budget.admit_work(1, index)
+        budget.record_duration(budget.estimate_write_s(elapsed_s), index + elapsed_s)
+    return count
+
+
+def test_stops_of_a_cpu_quota_are_no_slow_disk():
+    assert count_threaded_groups([0.001, 0.001, 0.001, 0.09, 0.09] * 100) == 0
+
+
+@pytest.mark.parametrize(("elapsed_s", "expected_inline_count"), [(0.05, 9), (0.4, 1)])
+def test_disk_that_becomes_slow_leaves_the_event_loop(elapsed_s, expected_inline_count):
+    assert count_threaded_groups([0.001] * 20 + [elapsed_s] * 100) == 100 - expected_inline_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-throttled-silos.md")
+def test_stop_of_several_quota_periods_is_no_slow_disk():
+    assert count_threaded_groups(([0.001] * 50 + [0.3]) * 10) == 0
