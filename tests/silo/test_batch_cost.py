@@ -1,5 +1,6 @@
 """A batch's calls, which include all its system calls, do not grow with the work in its kernel."""
 
+import gc
 import math
 import sys
 from collections import Counter
@@ -31,12 +32,14 @@ def count_calls(harness, plans):  # noqa: F811
             counts[frame.f_code.co_name if event == "call" else function.__name__] += 1
 
     searched_count = harness.releaser.query_counts["searched"]
+    gc.disable()  # A collection would count the finalizers of earlier tests' objects.
     sys.setprofile(count_call)
     try:
         harness.releaser.handle_batch(harness, MEASUREMENT, *receive_batch(batch))
         harness.releaser._run_inline_group()
     finally:
         sys.setprofile(None)
+        gc.enable()
     assert harness.releaser.query_counts["searched"] == searched_count + len(plans)
     return counts
 

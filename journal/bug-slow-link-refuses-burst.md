@@ -1,0 +1,16 @@
+# A burst behind a slow link was refused
+
+**Found by:** an independent, model-written test of the core.
+
+**How it showed:** At 5 Mbit/s, about 290 of 500 concurrent fetches and 310 of 500 questions were `unavailable`, and most of those questions were charged.
+
+**Cause:** Responses that queued on the client's own link counted as lost, so repeats lengthened the queue. The inflated round trip was also subtracted from the aggregator's time.
+
+**Fix:** The client measures the link's backlog. For fetches and bursts it counts neither as a loss nor toward the deadline, and it shrinks the window. Any response restarts a ping's timeout.
+A slow start was not built: calls that wait for a paused silo return nothing for 2.5 s, and would block it.
+
+**Cost:** In a burst, a real loss is found later by twice the backlog.
+
+**Still open:** Up to 64 concurrent questions are no burst, and keep their 2.8 s. Those whose responses the link cannot carry in that time are refused.
+
+**Tests:** `tests/client/test_slow_link.py`, with the expected failure `test_calls_below_the_size_of_a_burst_are_slowed_and_not_refused`.
