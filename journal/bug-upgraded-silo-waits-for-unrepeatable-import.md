@@ -7,7 +7,7 @@ recovery.
 
 **Cause:** The ledger knew the batch by the fingerprints of unmarked documents.
 
-**Fix:** [Versions in the ledger](import-versions.md), which has the cost. Any version satisfies an outdated document, also through an
+**Fix:** [Versions in the ledger](import-versions.md), which has the cost. Any imported version satisfies an outdated document, also through an
 alias, and its later import is recorded. If a reader changes another document, the import fails and names `accept-loss`.
 
 **Test:** `test_outdated_document_is_recovered_as_this_release_reads_it` in `tests/silo/test_imports.py`, and

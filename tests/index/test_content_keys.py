@@ -86,12 +86,18 @@ def test_stored_record_with_the_same_hash_can_be_marked_but_gets_no_retracted_te
     assert collection.add_documents([restricted]).updated_count == 1
 
 
-def test_new_row_with_the_same_hash_is_blocked_only_by_its_text(collection):
+def test_row_with_an_edited_comment_stays_blocked_at_another_position(collection):
     collection.add_documents([row := replace(RECORD, id=f"row-{HASH}")])
-    for _ in range(2):
-        collection.retract_documents([row.id])
-    assert list_blocked_ids(collection, replace(row, id=f"{row.id}-2")) == [f"{row.id}-2"]
-    assert list_blocked_ids(collection, replace(row, id=f"{row.id}-2", text="Checks.")) == []
+    collection.retract_documents([row.id])
+    edited = replace(row, id=f"{row.id}-2", text=f"{row.text}\n\nClosed.")
+    assert list_blocked_ids(collection, edited) == [edited.id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the edited retracted row")
+def test_new_row_that_shares_only_its_first_text_column_is_imported(collection):
+    collection.add_documents([row := Document(f"row-{HASH}", "Call logged\n\nA mule wired 900.")])
+    collection.retract_documents([row.id])
+    assert not list_blocked_ids(collection, Document(f"{row.id}-2", "Call logged\n\nChecks."))
 
 
 def test_row_that_was_retracted_without_its_text_blocks_its_hash(collection):

@@ -28,7 +28,7 @@ class History:
         self.texts = defaultdict(list)
         self.rows, self.files, self.retracted_ids = {}, {}, set()
         self.attempted, self.acknowledged = [], []
-        self.backups, self.counts = [None], Counter()
+        self.backups, self.counts, self.named_sources = [None], Counter(), set()
         self.has_nightly_file, self.is_concurrent = seed % 2, False
         self.machine.start_silo()
 
@@ -62,6 +62,7 @@ class History:
         return dict.fromkeys(DOCUMENT_IDS) | texts
 
     def check_documents(self):
+        self.named_sources.update(self.machine.list_missing_sources())
         assert self.machine.imports.is_complete != bool(self.machine.list_missing_sources())
         for name, text in self.read_texts().items() if self.machine.imports.is_complete else ():
             assert text in ({None} if name in self.retracted_ids else self.allowed[name]), name
@@ -90,7 +91,9 @@ class History:
 
         A recovering silo may take an import for the repetition of a missing one with the same rows.
         """
-        documents, is_recovering = self.files[source], not self.machine.imports.is_complete
+        documents = self.files[source]
+        is_recovering = not self.machine.imports.is_complete or source in self.named_sources
+        self.named_sources.discard(source)
         missing_sources = self.machine.list_missing_sources()
         missing = [content for name, content in self.attempted if name in missing_sources]
         is_known = any(content[: len(documents)] == documents for content in missing)

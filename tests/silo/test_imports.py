@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.silo import imports
 from fedanswer.member.silo.admin.messages import MissingImport
@@ -181,6 +182,47 @@ def test_copy_without_its_marking_replaces_nothing(primary, marking):
     assert_recovery(primary, files, ["export"], files["export"])
 
 
+def test_named_file_replaces_nothing_after_another_has_completed_the_recovery(primary):
+    import_files(primary, files := {"monday": EXPORT, "tuesday": CURRENT_EXPORT})
+    primary.replace_disk()
+    import_files(primary, files, ["tuesday"])
+    with expect_error("recovery_incomplete"):
+        import_files(primary, files, ["monday"])
+    assert_recovery(primary, files, [], CURRENT_EXPORT)
+    assert primary.import_documents("monday", EXPORT)[0].updated_count == 1
+
+
+def test_missing_import_is_replaced_by_its_versions_in_any_grouping_and_by_no_others(primary):
+    import_files(primary, {"export": EXPORT})
+    primary.replace_disk()
+    primary.import_documents("part", EXPORT[:1:-1] + create_rows("xy"))
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("export", CORRECTION)
+    assert primary.imports.get_missing_imports() == [MissingImport("export", 2)]
+    primary.import_documents("rest", EXPORT[:2])
+    assert_recovery(primary, {}, [], EXPORT + create_rows("xy"))
+
+
+@pytest.mark.parametrize("names", ["a", "abc", "abcdefg"])
+@pytest.mark.parametrize(
+    "commands", [[], ["april", "march"], ["april march"] * 2, ["march april", "april march"]]
+)
+def test_files_in_any_order_and_command_reinstate_no_replaced_text(primary, names, commands):
+    files = {month: create_rows([*names, month], month) for month in ("march", "april")}
+    files["last"] = create_rows("z")
+    import_files(primary, files)
+    expected = primary.read_documents().values()
+    primary.replace_disk()
+    for command in commands:
+        rows = [row for source in command.split() for row in files[source]]
+        try:
+            primary.import_documents(command, rows)
+        except FedanswerError as error:
+            assert error.code == "recovery_incomplete"
+        assert not primary.imports.is_complete
+    assert_recovery(primary, files, primary.list_missing_sources(), expected)
+
+
 def test_row_that_its_own_batch_replaced_is_no_correction(primary):
     import_files(primary, files := {"both": [EXPORT[1], *CORRECTION]})
     primary.replace_disk()
@@ -308,3 +350,34 @@ def test_outdated_document_is_recovered_as_this_release_reads_it(
     import_files(primary, files)
     assert primary.imports.is_complete
     assert {n: item.text for n, item in primary.read_documents().items()} == {"flat": "Structured."}
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize("steps", ["export fix", "fix export", "export restart fix"])
+def test_outdated_document_gets_the_version_of_its_last_source(primary, steps, is_stored):
+    outdated = [replace(CORRECTION[0], outdated_source="fix")]
+    primary.collection.add_documents(outdated * is_stored)
+    backup = write_backup(primary)
+    upgrade_silo(primary, LEGACY_FILES)
+    primary.collection.add_documents(outdated)
+    primary.start_silo()
+    primary.record_imports()
+    primary.replace_disk(backup)
+    for step in steps.split():
+        assert not primary.imports.is_complete or primary.collection.outdated_count
+        if step == "restart":
+            primary.start_silo()
+        else:
+            repeat_legacy_files(primary, {step: LEGACY_FILES[step]})
+    primary.start_silo()
+    assert_recovery(primary, {}, [], CURRENT_EXPORT)
+
+
+def test_restricted_outdated_document_needs_no_recovery(primary, standby):
+    upgrade_silo(primary, {"file": [Document("flat", "Flat.", outdated_source="file")]})
+    assert primary.imports.restrict_outdated_documents() == 1
+    backup = write_backup(primary)
+    import_files(primary, files := {"export": EXPORT})
+    standby.replace_disk(backup)
+    import_files(standby, files)
+    assert standby.imports.is_complete

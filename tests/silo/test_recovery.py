@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import os
 import shutil
 import signal
@@ -106,6 +107,23 @@ def test_empty_disk_is_missed_until_each_import_is_repeated_or_accepted_as_lost(
     cluster.kill_node("wipe")
     cluster.start_node("wipe")
     assert find_cited_ids(client, admin) == DOCUMENT_IDS[1:]
+
+
+def test_retracted_text_stays_blocked_without_its_id_after_an_old_disk(cluster, tmp_path):
+    """The second ID is retracted before the silo has its text."""
+    admin, path = open_admin(cluster, "wipe"), tmp_path / "notes.jsonl"
+    notes = [{"id": f"case-{'a1' * 12}-{n}", "text": f"Visit {n}."} for n in range(3)]
+    path.write_text("".join(json.dumps(note) + "\n" for note in notes))
+    admin.write_backup(tmp_path / "old")
+    admin.import_documents(notes[:1])
+    admin.retract_documents([note["id"] for note in notes[:2]])
+    assert admin.import_files([path], report_rejection=pytest.fail)[:] == (1, 0, 0, 2)
+    cluster.kill_node("wipe")
+    shutil.rmtree(admin.config.data_directory)
+    shutil.copytree(tmp_path / "old", admin.config.data_directory)
+    cluster.start_node("wipe")
+    (table := tmp_path / "notes.csv").write_text("Notes\nVisit 0.\nVisit 1.\nVisit 3.\n")
+    assert admin.import_files([table], report_rejection=pytest.fail)[:] == (1, 0, 0, 2)
 
 
 @pytest.mark.usefixtures("same_utc_day")

@@ -15,6 +15,7 @@ from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuilder
+from fedanswer.member.index.content_keys import list_unblocked_text_keys
 from fedanswer.member.index.importing import Importer
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.merging import Merger
@@ -185,6 +186,10 @@ class Collection:
         """Return the further items that a retraction of `document_ids` must block."""
         linked_ids = list_linked_ids(self._store, document_ids)
         return [*linked_ids, *self._store.list_text_keys([*document_ids, *linked_ids])]
+
+    def list_unblocked_text_keys(self, documents: Sequence[Document]) -> list[str]:
+        """Return the items that complete retractions which were made without these texts."""
+        return list_unblocked_text_keys(documents, self._store.retractions, self.get_reference)
 
     @report_storage_errors()
     def retract_documents(

@@ -3,9 +3,6 @@
 Both kinds are rows of the retraction set. A hash key is the HASH of `PREFIX-HASH[-N]`. A text key
 has 8 bytes for a document's words, and 2 each for its date and its title, which are zero if it has
 none. Only the text gives that key, so an item of the ledger's retractions has it before the ID.
-
-Distinct rows of a table can share a HASH, which covers only their first text column. So a row's
-hash is blocked only if its text is unknown.
 """
 
 import re
@@ -40,11 +37,6 @@ class ContentKeys(NamedTuple):
     text_keys: Array
 
 
-class RetractedItems(NamedTuple):
-    has_text_key: dict[str, bool]  # By document ID.
-    text_keys: list[bytes]
-
-
 def normalize_words(text: str) -> str:
     """Return `text` without the case, ASCII punctuation and white space that a format changes."""
     encoded = normalize("NFKC", text).casefold().encode()
@@ -71,25 +63,14 @@ def encode_item(text_key: bytes, document_id: str = "") -> str:
     return f"\0{b64encode(text_key).decode()}{document_id}"
 
 
-def decode_items(items: Iterable[str]) -> RetractedItems:
-    has_text_key: dict[str, bool] = {}
-    text_keys: dict[bytes, None] = {}
+def decode_items(items: Iterable[str]) -> tuple[list[str], list[bytes]]:
+    """Return the distinct document IDs and text keys of a retraction's `items`."""
+    document_ids, text_keys = [], []
     for item in items:
         if match := _ENCODED_TEXT_KEY.match(item):
-            text_keys[b64decode(match[1])] = None
-            if document_id := item[match.end() :]:
-                has_text_key[document_id] = True
-        else:
-            has_text_key.setdefault(item, False)
-    return RetractedItems(has_text_key, list(text_keys))
-
-
-def list_blocked_keys(
-    items: RetractedItems, new_ids: Iterable[str], get_reference: ReferenceFunction
-) -> list[bytes]:
-    """Return the distinct keys to block with `items`, of which `new_ids` were not yet retracted."""
-    hashed = (n for n in new_ids if not (items.has_text_key[n] and n.startswith(_ROW_PREFIX)))
-    return [*items.text_keys, *dict.fromkeys(list_hash_keys(hashed, get_reference))]
+            text_keys.append(b64decode(match[1]))
+        document_ids.append(item[match.end() :] if match else item)
+    return list(filter(None, dict.fromkeys(document_ids))), list(dict.fromkeys(text_keys))
 
 
 def list_unblocked_text_keys(

@@ -269,15 +269,11 @@ class DocumentStore:
 
         If a write fails, the retraction is still in effect until the store is closed.
         """
-        decoded = content_keys.decode_items(items)
-        references = pack_references(map(self.get_reference, ids := list(decoded.has_text_key)))
+        ids, keys = content_keys.decode_items(items)
+        keys += dict.fromkeys(content_keys.list_hash_keys(ids, self.get_reference))
+        references = pack_references([*map(self.get_reference, ids), *keys])
         with self._lock:
-            locations, _ = self.find_documents(self.snapshot, references)
-            is_new = self.retractions.find_states(references) == NOT_RETRACTED
-            keys = content_keys.list_blocked_keys(
-                decoded, compress(ids, is_new.tolist()), self.get_reference
-            )
-            references = np.concatenate([references, pack_references(keys)])
+            locations, _ = self.find_documents(self.snapshot, references[: len(ids)])
             states = self.retractions.find_states(references)
             is_new = states == NOT_RETRACTED
             is_stored = np.append(locations != ABSENT, np.zeros(len(keys), np.bool_))
@@ -598,7 +594,8 @@ class DocumentStore:
 def _is_own_update(stored: Document, document: Document) -> bool:
     """Return whether `document` updates a record that only shares a key with a retracted one."""
     words = {content_keys.normalize_words(item.text) for item in (stored, document)}
-    return len(words) == 1 or document.is_restricted or bool(stored.outdated_source)
+    is_marked = document.is_restricted or (document.type == "sar" != stored.type)
+    return len(words) == 1 or is_marked or bool(stored.outdated_source)
 
 
 def _group_locations(snapshot: Snapshot, locations: Array) -> dict[str, Array]:

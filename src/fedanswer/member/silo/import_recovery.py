@@ -50,6 +50,8 @@ class Recovery:
     ) -> None:
         self._expected, self._is_missing = expected, is_missing
         self._stored_digests = stored_digests
+        # For an outdated document, the rank of the earlier source that has written it.
+        self._source_ranks = np.full(len(is_missing), -1, np.int32)
         self._added: dict[int, tuple[int, int]] = {}  # Digest and entry index, of other keys.
         keys, digests, entry_indexes = list_versions(chain)
         self._history = create_table(keys ^ digests, digests, entry_indexes)
@@ -105,6 +107,29 @@ class Recovery:
             is_skipped[index] = self._origins[entry_indexes[index]] != origin
         return VersionSelection(is_skipped, is_expected)
 
+    def find_outranked(self, keys: Array, source_rank: int) -> Array:
+        """Return whether a later source than `source_rank` has written each of `keys`."""
+        is_found, positions = find_sorted(self._expected.keys, keys)
+        is_found[is_found] = self._source_ranks[positions] > source_rank
+        return is_found
+
+    def defer_versions(self, keys: Array, digests: Array, source_rank: int) -> Array:
+        """Return which of `keys` are outdated. They are missing, as a later source may follow."""
+        is_deferred, positions = find_sorted(self._expected.keys, keys)
+        is_outdated = self._expected.digests[positions] == ANY_VERSION
+        self._count_missing(positions[is_outdated & ~self._is_missing[positions]], 1)
+        self._is_missing[positions[is_outdated]] = True
+        is_deferred[is_deferred] = is_outdated
+        self._source_ranks[positions[is_outdated]] = source_rank
+        self._stored_digests[positions[is_outdated]] = digests[is_deferred]
+        return is_deferred
+
+    def list_deferred_versions(self) -> Iterator[tuple[Array, Array, int]]:
+        """Yield the keys and digests that each source rank has written last."""
+        ranks = np.where(self._is_missing, self._source_ranks, -1)
+        for rank in np.unique(ranks[ranks >= 0]).tolist():
+            yield self._expected.keys[ranks == rank], self._stored_digests[ranks == rank], rank
+
     def add_versions(self, keys: Array, digests: Array, origin: Origin) -> tuple[Array, int]:
         """Note that the disk now has these versions, and that the next entry is of `origin`.
 
@@ -153,6 +178,6 @@ class Recovery:
         groups = np.unique(self._expected.entry_indexes[positions], return_counts=True)
         for index, count in zip(*(array.tolist() for array in groups), strict=True):
             source, import_token = self._origins[index]
-            counts[source] += sign * count
+            counts[source] = counts.get(source, 0) + sign * count
             self._import_counts[import_token] += sign * count
         self.missing_counts = {source: count for source, count in counts.items() if count}

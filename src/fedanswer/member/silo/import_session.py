@@ -50,7 +50,7 @@ def open_session(tracker: ImportTracker, source: str) -> Iterator["ImportSession
             else:
                 tracker.record_baseline()
             return
-    with tracker.use_recovery() as recovery:
+    with tracker.use_recovery(source) as recovery:
         yield ImportSession(tracker, source, recovery)
         tracker.add_repeated_source(source)
 
@@ -105,7 +105,7 @@ class ImportSession:
         if self.skipped_ids and not self._repeated_imports:
             examples = ", ".join(map(repr, islice(sorted(self.skipped_ids), MAX_NAMED_IDS)))
             message = (
-                f"The silo is recovering, and skipped document_count={len(self.skipped_ids)} "
+                f"The silo's recovery skipped document_count={len(self.skipped_ids)} "
                 f"(such as {examples}) whose versions may be older than the confirmed ones. Import "
                 "what `fedanswer silo status` names, in order and with the original options. "
                 "If this import is newer, then repeat it."
@@ -167,14 +167,14 @@ class _BatchRecorder:
             return VersionSelection(~is_selected, is_selected)
         if not session.recovery:
             return select_all_versions(documents, references, digests)
+        keys, rank = get_prefixes(references), self._tracker.get_legacy_rank(session.origin.source)
         with self.lock:
-            return session.recovery.select_versions(
-                documents,
-                get_prefixes(references),
-                digests,
-                session.origin,
-                session.is_source_missing,
+            selection = session.recovery.select_versions(
+                documents, keys, digests, session.origin, session.is_source_missing
             )
+            if rank is not None:
+                selection.is_skipped[session.recovery.find_outranked(keys, rank)] = True
+        return selection
 
     def get_token(self) -> bytes | None:
         return self._tracker.get_catalog_token(self._token)

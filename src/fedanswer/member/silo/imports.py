@@ -9,6 +9,7 @@ nothing to compare.
 
 import secrets
 import threading
+import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -36,6 +37,8 @@ from fedanswer.member.silo.legacy_imports import BatchReplay, describe_batches, 
 
 TOKEN_BYTES = 16
 MAX_ENTRY_PAIRS = TARGET_ENTRY_BYTES // PAIR_BYTES
+# Once one file has completed a recovery, the others that `status` named may still be imported.
+LATE_REPETITION_TIMEOUT_S = 3600.0
 UNKNOWN_SOURCE = "the imports before release 0.4.0"
 
 
@@ -58,11 +61,14 @@ class ImportTracker:
         self.entry_count = 0
         self.recovery: Recovery | None = None
         self._recovery_user_count = 0
+        self._unrepeated_sources: set[str | None] = set()  # Of those that were missing at boot.
+        self._incomplete_at_s = 0.0
         self.replay: BatchReplay | None = None
         self.legacy_digests: set[bytes] = set()
         self._unrecorded_keys = np.empty(0, np.uint64)  # Of versions that the ledger lacks.
         self._is_unrecorded = np.empty(0, np.bool_)
         self._legacy_sources: list[MissingImport] = []
+        self._legacy_ranks: dict[str | None, int] = {}
         self._repeated_sources: frozenset[str] = frozenset()
         self._head_token = self._stored_token = b""
         self._epoch = self._token_count = 0
@@ -81,6 +87,7 @@ class ImportTracker:
                 batches = list_lost_batches(legacy_entries, ())
                 self.legacy_digests = {entry.digest for entry in batches}
                 self._legacy_sources = describe_batches(batches)
+                self._legacy_ranks = {m.source: i for i, m in enumerate(self._legacy_sources)}
                 stored_sources = {e.source for e in batches} - {e.source for e in lost_batches}
                 self._repeated_sources = frozenset(stored_sources)
                 self._head_token = chain[-1].token
@@ -137,10 +144,15 @@ class ImportTracker:
         """
         if stored_token := self.get_catalog_token(token):
             self._stored_token, self._token_count = stored_token, self._token_count + 1
-        is_found, positions = find_sorted(self._unrecorded_keys, keys)
         is_recorded, recovered_count = is_written.copy(), 0
+        rank = None if self.is_complete else self.get_legacy_rank(origin.source)
+        if self.recovery and rank is not None:
+            is_kept = ~self.recovery.defer_versions(keys, digests, rank)
+            keys, digests, recovered_count = keys[is_kept], digests[is_kept], int((~is_kept).sum())
         if self.recovery:
-            is_recorded, recovered_count = self.recovery.add_versions(keys, digests, origin)
+            is_recorded, count = self.recovery.add_versions(keys, digests, origin)
+            recovered_count += count
+        is_found, positions = find_sorted(self._unrecorded_keys, keys)
         is_recorded[is_found] |= self._is_unrecorded[positions]
         self._is_unrecorded[positions] = False
         is_recorded |= np.isin(keys, replaced_rows[0])
@@ -158,22 +170,48 @@ class ImportTracker:
             self._finish_recovery()
 
     @contextmanager
-    def use_recovery(self) -> Iterator[Recovery | None]:
-        """Yield the recovery unless it is complete. It follows all imports until the block ends."""
+    def use_recovery(self, source: str) -> Iterator[Recovery | None]:
+        """Yield the recovery, if it applies to `source`. It lasts until the block ends."""
         with self.lock:
-            recovery = None if self.is_complete else self.recovery
+            self._finish_recovery()
+            is_applicable = not self.is_complete or source in self._unrepeated_sources
+            recovery = self.recovery if is_applicable else None
             self._recovery_user_count += bool(recovery)
         try:
             yield recovery
         finally:
             with self.lock:
                 self._recovery_user_count -= bool(recovery)
+                self._unrepeated_sources.discard(source)
                 self._finish_recovery()
 
+    def get_legacy_rank(self, source: str | None) -> int | None:
+        """Return the position of an earlier release's last import of `source`."""
+        return self._legacy_ranks.get(source)
+
     def add_repeated_source(self, source: str) -> None:
+        """After the last source of an earlier release, record its outdated documents."""
         with self.lock:
-            if self.recovery:
-                self._repeated_sources |= {source}
+            if not self.recovery or source not in self._legacy_ranks:
+                return
+            self._repeated_sources |= {source}
+            if self._repeated_sources.issuperset(self._legacy_ranks):
+                self._record_deferred_versions(self.recovery)
+
+    def restrict_outdated_documents(self) -> int:
+        """Record the result too, because it satisfies no outdated document on another disk."""
+        with self.replay_lock, self.lock:
+            self._unrepeated_sources.clear()
+            self._finish_recovery()
+            keys, digests = self.collection.list_versions()
+            outdated_keys = keys[digests == ANY_VERSION]
+            document_count = self.collection.restrict_outdated_documents()
+            if self.is_complete and not self.recovery:
+                keys, digests = self.collection.list_versions()
+                is_changed = np.isin(keys, outdated_keys)
+                self._add_entries(keys[is_changed], digests[is_changed], Origin(None, b""))
+                self._finish_recovery()
+        return document_count
 
     def discard_retracted(self, document_ids: list[str]) -> None:
         """Stop waiting for those of `document_ids` that are retracted."""
@@ -188,18 +226,30 @@ class ImportTracker:
         """Expect what the disk has instead of the missing documents, and return their sources."""
         with self.replay_lock, self.lock:
             missing = self.get_missing_imports()
+            self._unrepeated_sources.clear()
             if self.replay:
                 self.record_baseline()
             elif recovery := self.recovery:
+                self._record_deferred_versions(recovery)
                 for keys, digests, origin in list(recovery.list_stored_versions()):
                     self._add_entries(keys, digests, origin)
                     recovery.add_versions(keys, digests, origin)
             self._finish_recovery()
         return missing
 
+    def _record_deferred_versions(self, recovery: Recovery) -> None:
+        for keys, digests, rank in list(recovery.list_deferred_versions()):
+            origin = Origin(self._legacy_sources[rank].source, b"")
+            self._add_entries(keys, digests, origin)
+            recovery.add_versions(keys, digests, origin)
+
     def _finish_recovery(self) -> None:
         """Note on the disk that it is complete. If that fails, a boot only expects more imports."""
-        if self.is_complete and not self._recovery_user_count:
+        if not self.is_complete:
+            self._incomplete_at_s = time.monotonic()
+        elif time.monotonic() - self._incomplete_at_s > LATE_REPETITION_TIMEOUT_S:
+            self._unrepeated_sources.clear()
+        if self.is_complete and not (self._recovery_user_count or self._unrepeated_sources):
             self.recovery = None
         token = self._head_token and self.get_catalog_token(self._head_token)
         is_stored = self._stored_token[:TOKEN_BYTES] == self._head_token
@@ -230,12 +280,12 @@ class ImportTracker:
             last = find_last_versions(chain, given_up_keys)
             expected.digests[is_given_up], expected.entry_indexes[is_given_up] = last
         self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
-        is_acceptable = (expected.digests == ANY_VERSION) | bool(self._stored_token)
         is_missing = stored_digests != expected.digests
-        is_missing &= ~np.where(stored_digests == NO_VERSION, is_given_up, is_acceptable)
+        is_missing &= ~np.where(stored_digests == NO_VERSION, is_given_up, bool(self._stored_token))
         is_missing[is_missing] = ~self.collection.find_retracted_keys(expected.keys[is_missing])
         if is_missing.any():
             self.recovery = Recovery(chain, expected, is_missing, stored_digests)
+            self._unrepeated_sources = self.recovery.missing_counts.keys() - {None}
 
     def _add_entries(self, keys: Array, digests: Array, origin: Origin) -> None:
         """Add entries that count only all together."""

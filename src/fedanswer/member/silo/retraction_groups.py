@@ -61,7 +61,7 @@ class RetractionGroups:
             expand_part = partial(self._collection.expand_retraction, part)
             parts.append((part, await self._run_exclusively(expand_part)))
         items = [item for _, further_items in parts for item in further_items]
-        covered_ids = decode_items(items).has_text_key
+        covered_ids = set(decode_items(items)[0])
         items += [item for item in document_ids if item not in covered_ids]
         try:
             await self._ledger.append_entries([Retraction(tuple(items))])

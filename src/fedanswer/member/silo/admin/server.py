@@ -19,6 +19,7 @@ import msgspec
 from fedanswer.common.config import PRIVATE_MODE
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.silo.admin import messages
@@ -148,7 +149,7 @@ class _RequestHandler:
                 return self._run_on_loop(self._accept_ledger_loss())
             case messages.AcceptOutdatedLoss():
                 with self._admit_long_request():
-                    return collection.restrict_outdated_documents()
+                    return self._accept_outdated_loss()
             case messages.ReloadControls():
                 self._run_on_loop(self._reload_controls())
                 return len(silo.aggregators.measurements)
@@ -177,6 +178,12 @@ class _RequestHandler:
         missing = await asyncio.to_thread(self._silo.imports.accept_loss)
         await self._silo.record_imports()
         return missing
+
+    def _accept_outdated_loss(self) -> int:
+        self._run_on_loop(self._wait_for_recovery())
+        document_count = self._silo.imports.restrict_outdated_documents()
+        self._run_on_loop(self._silo.record_imports())
+        return document_count
 
     async def _accept_ledger_loss(self) -> None:
         ledger = self._silo.ledger
@@ -211,8 +218,16 @@ class _RequestHandler:
             if append:  # This bounds the pending entries while the stores are unreachable.
                 append.result()
             append = asyncio.run_coroutine_threadsafe(self._silo.record_imports(), self._loop)
+            encoded, blocked_ids = self._uncommitted.popleft()
+            if blocked_ids:
+                self._block_text_keys(decode_message(encoded, list[Document]))
             with suppress(ConnectionError):
-                self._send_result(self._create_batch_result(*self._uncommitted.popleft(), counts))
+                self._send_result(self._create_batch_result(encoded, blocked_ids, counts))
+
+    def _block_text_keys(self, documents: list[Document]) -> None:
+        """A retraction by an earlier release, or of a document that the disk lacked, has none."""
+        if items := self._silo.collection.list_unblocked_text_keys(documents):
+            self._run_on_loop(self._silo.retract_documents(items))
 
     def _create_batch_result(
         self, encoded: bytes, blocked_ids: list[str], counts: ImportCounts
