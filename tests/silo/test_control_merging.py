@@ -106,6 +106,15 @@ def test_veto_that_is_lifted_before_it_reaches_the_ledger_is_withdrawn():
     assert controls.create_veto_list("bank-0").order_key > first_list.order_key
 
 
+def test_lifted_veto_replaces_the_list_in_a_profile_of_release_0_3_0():
+    controls = Controls()
+    change_control(controls, MEASUREMENT, True, NOW_S)
+    profile_list = credentials.VetoList("bank-0", NOW_S + 100, frozenset([MEASUREMENT]))
+    change_control(controls, MEASUREMENT, False, NOW_S + 200)
+    assert controls.create_veto_list("bank-0").order_key > profile_list.order_key
+    assert Controls().create_veto_list("bank-0").order_key < profile_list.order_key
+
+
 def test_integer_flag_is_stored_as_a_boolean(tmp_path):
     trust = TrustDirectory(tmp_path)
     trust.set_control(PAUSE, 1)

@@ -67,8 +67,9 @@ class VetoList(msgspec.Struct, frozen=True):
     change_count: int = 0
 
     @property
-    def order_key(self) -> tuple[float, int]:
-        return self.issued_at_s, self.change_count
+    def order_key(self) -> tuple[bool, float, int]:
+        """Lists up to release 0.3.0 have no count, and the time of their signing instead."""
+        return self.change_count > 0, self.issued_at_s, self.change_count
 
 
 def verify_member_signature(policy: Policy, name: str, context: str, signed: Signed) -> None:

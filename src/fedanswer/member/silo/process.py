@@ -3,7 +3,6 @@
 import asyncio
 import ctypes
 import os
-import time
 from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 
@@ -46,7 +45,7 @@ def _limit_retained_heap() -> None:
 def run_silo(config: SiloConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises RefusalError if a standby takes over."""
     _limit_retained_heap()
-    start = ProcessStart(time.time())
+    start = ProcessStart(TrustDirectory(config.trust_directory).read_marked_boot())
     while True:
         with suppress(_DamagedCollectionError):
             _run_boot(config, start)
