@@ -66,12 +66,14 @@ def test_edited_archives_survive_another_change(layout, topology, tmp_path):
     assert (config.archives, config.archive_after_s) == (archives, 60)
 
 
+@pytest.mark.usefixtures("topology")
 def test_moved_file_and_restored_version_are_imported(layout, tmp_path, monkeypatch):
     admin = mock.Mock(**{"get_status.return_value.missing_imports": []})
     monkeypatch.setattr(corpus.SiloAdmin, "from_config", lambda _: admin)
     monkeypatch.setattr(corpus, "_import_source", import_source := mock.Mock(return_value=1))
-    (source := tmp_path / "corpus/bank").mkdir(parents=True)
+    (source := tmp_path / "corpus/a").mkdir(parents=True)
     (source / "notes.jsonl").touch()
+    (source.parent / "removed-member.jsonl").touch()
 
     def count_imports():
         corpus.import_corpus(layout, source.parent, print)

@@ -12,7 +12,7 @@ from fedanswer.cluster.settings import Layout, Node
 from fedanswer.common.config import read_json, write_json
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.common.protocol.policy import MemberName
+from fedanswer.common.protocol.policy import MemberName, PolicyChain
 from fedanswer.member.silo.admin.client import SiloAdmin
 
 MAX_REPORTED_ROWS = 10  # Per source.
@@ -98,7 +98,8 @@ def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
             admin.accept_empty_collection()
         return document_count
 
-    sources = list_sources(corpus)
+    roster = PolicyChain.read(layout.policy_file).current.members_by_name
+    sources = {silo: paths for silo, paths in list_sources(corpus).items() if silo in roster}
     try:
         with ThreadPoolExecutor(len(os.sched_getaffinity(0)) + 1) as executor:
             document_count = sum(executor.map(import_silo, sources, sources.values()))
