@@ -6,8 +6,10 @@
 
 **Cause:** `former_ids` blocked every document, before the exemptions for stored and expected ones.
 
-**Fix:** They block only new documents, which the import names by their own IDs.
+**Fix:** They block only new documents, which the import names by their own IDs. A row whose mapped party columns are empty is stored with that fact, and its
+retraction blocks no row that has a party.
 
-**Cost:** A new row with that text, that date and a party is still skipped, and named: it looks like the retracted row with one more column mapped.
+**Cost:** If the retracted row was imported without party columns, or by an earlier release, a new row with its text and date and any party is
+still skipped, and named: it looks like that row with one more column mapped.
 
 **Test:** `test_retracted_row_without_a_party_blocks_no_stored_row_with_one` in `tests/silo/test_record_identity.py`.

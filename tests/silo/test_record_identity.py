@@ -212,3 +212,11 @@ def test_rows_with_one_hash_are_recovered_in_the_other_order(machine, import_fil
     machine.replace_disk()
     assert [import_file(*file) for file in reversed(files)][-1] == stored
     assert machine.list_missing_sources() == []
+
+
+@pytest.mark.parametrize("title", ["", "Alert"])
+def test_retracted_row_without_a_party_blocks_no_new_row_with_one(machine, import_file, title):
+    content = f"Title,Notes,Account\n{title},Rule fired.,"
+    machine.retract_documents(list(import_file("a.csv", content, "account=Account")))
+    assert import_file("b.csv", content) == import_file("b.csv", content, "account=Account") == {}
+    assert len(import_file("a.csv", f"{content}71100050", "account=Account")) == 1

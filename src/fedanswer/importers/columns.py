@@ -106,7 +106,7 @@ class Layout(NamedTuple):
             fields["text_columns"] = [str(cells[i]) for i in text_indexes if cells[i]]
         if not fields.keys().isdisjoint(PARTY_FIELDS):
             party = format_party((field, fields.get(field)) for field in PARTY_FIELDS)
-            fields["own_title"] = fields.get("title")
+            fields["own_title"], fields["lacks_party"] = fields.get("title"), not party
             shown_party = format_party(
                 (name, format_number(fields.get(name))) for name in PARTY_FIELDS
             )

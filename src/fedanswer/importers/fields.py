@@ -17,6 +17,7 @@ from fedanswer.common.protocol.document import (
     INPUT_FIELDS,
     MAX_DOCUMENT_ID_LENGTH,
     MAX_DOCUMENT_LENGTH,
+    NO_PARTY,
     SHARED_ID_NAMES,
     Document,
     DocumentType,
@@ -77,6 +78,7 @@ def build_document(
     text = _parse_string("text", main_text, MAX_DOCUMENT_LENGTH)
     title = created_at = None
     former_ids: list[str] = []
+    id_column = ""
     if not is_blank(value := fields.get("title")):
         title = _parse_string("title", _format_key(value), MAX_DOCUMENT_LENGTH)
     if not is_blank(value := fields.get("created_at")) and value not in _NULL_DATES:
@@ -89,6 +91,7 @@ def build_document(
         check_document_id(document_id)
     else:
         document_id = derive_id(id_prefix, text, title, created_at)
+        id_column = NO_PARTY if fields.get("lacks_party") else ""
         former_ids = _list_former_ids(fields, id_prefix, text, title, created_at)
     if isinstance(value, ImpliedValue) and not str(value.value).startswith("#"):  # No error cell.
         created_at = (
@@ -105,7 +108,9 @@ def build_document(
         text = _parse_string("text", f"{text}\n\n{other_text}", MAX_DOCUMENT_LENGTH)
     document_type = _parse_type(fields.get("type"), options)
     is_restricted = bool(fields.get("is_restricted"))
-    document = Document(document_id, text, document_type, title, created_at, is_restricted)
+    document = Document(
+        document_id, text, document_type, title, created_at, is_restricted, id_column=id_column
+    )
     if id_prefix is None and DERIVED_ID_SUFFIX.search(document_id):
         return replace(document, has_own_id=True)
     return add_former_ids(document, former_ids) if former_ids else document
@@ -142,9 +147,9 @@ def register_document(source: Source, layout: Layout, document: Document) -> Doc
     if "id" not in layout.indexes:
         table = f"{source.table_number}.{source.sheet_number}"
         row_id = source.id_registry.assign_row_id(table, document)
-        if layout.other_text_indexes:  # Its file tells an edited row from a distinct one.
-            return replace(document, id=row_id, id_column=_compute_path_digest(source.path))
-        return document if row_id == document.id else replace(document, id=row_id)
+        # Its file tells an edited row from a distinct one.
+        origin = _compute_path_digest(source.path) if layout.other_text_indexes else ""
+        return replace(document, id=row_id, id_column=origin + document.id_column)
     if name := layout.inferred_id_name:
         return register_inferred_id(source, name, document)
     return document

@@ -13,6 +13,8 @@ DERIVED_ID_SUFFIX = re.compile(r"-([0-9a-f]{24})(?:-\d+)?\Z")
 INPUT_FIELDS = ("id", "text", "type", "title", "created_at", "is_restricted")
 # The values of these ID columns may recur with other records.
 SHARED_ID_NAMES = ("caseid", "casenumber", "caseno", "jobname")
+# Ends the `id_column` of a row that has party columns, all empty. No other party's row repeats it.
+NO_PARTY = " no party"
 
 DocumentType = Literal["case_note", "sar", "call_transcript"]
 Disclosure = Literal["excerpt", "match_only", "exclude"]

@@ -8,10 +8,11 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import SHARED_ID_NAMES, Document
+from fedanswer.common.protocol.document import NO_PARTY, SHARED_ID_NAMES, Document
 from fedanswer.importers.identity import derive_variant_id
 from fedanswer.importers.marking_words import get_marking
-from fedanswer.member.index.content_keys import normalize_words
+from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.content_keys import compute_text_key, normalize_words
 from fedanswer.member.index.outdated import read_stored_documents
 from fedanswer.member.index.store import DocumentStore, ImportPlan
 
@@ -45,7 +46,16 @@ def find_renamed_ids(
     former_ids = list({name for item in documents for name in item.former_ids})
     if not (retracted := set(store.find_retracted(former_ids) if former_ids else ())):
         return set()
-    ids = [item.id for item in documents if not retracted.isdisjoint(item.former_ids)]
+    renamed = [item for item in documents if not retracted.isdisjoint(item.former_ids)]
+    # A party is the title's last paragraph. A retracted row that had none is another record.
+    copies = (
+        replace(d, title=(d.title or "").rpartition("\n\n")[0], id_column=NO_PARTY) for d in renamed
+    )
+    keys = pack_references(compute_text_key(item, store.get_reference) for item in copies)
+    is_distinct = store.retractions.find_blocked(keys) & np.array(
+        [bool(item.title) for item in renamed]
+    )
+    ids = [item.id for item in compress(renamed, (~is_distinct).tolist())]
     return set(ids).difference(read_stored_documents(store, ids), find_expected(ids))
 
 

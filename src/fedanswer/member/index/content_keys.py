@@ -15,7 +15,7 @@ from unicodedata import normalize
 
 import numpy as np
 
-from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, Document
+from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, NO_PARTY, Document
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.retractions import NOT_RETRACTED, RetractionSet
@@ -53,7 +53,8 @@ def compute_text_key(document: Document, get_reference: ReferenceFunction) -> by
     key = get_reference(f"\0text {normalize_words(document.text)}")[:_WORDS_BYTES]
     date = document.created_at
     timestamp = repr(date.replace(tzinfo=date.tzinfo or UTC).timestamp()) if date else ""
-    for value in (timestamp, normalize_words(document.title or "")):
+    title = (document.title or "") + NO_PARTY * document.id_column.endswith(NO_PARTY)
+    for value in (timestamp, normalize_words(title)):
         digest = int.from_bytes(get_reference(f"\0field {value}")[:_FIELD_BYTES]) or 1
         key += (digest if value else 0).to_bytes(_FIELD_BYTES)
     return key
