@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedanswer.member.disclosure import disclose_text
+from fedanswer.member.disclosure import DisclosureRules, disclose_text
 
 OPENING = (
     "thank you for calling i sent a wire to account 55012881704 on monday and now i think that it "
@@ -41,6 +41,12 @@ def test_own_statement_is_withheld(text):
 )
 def test_claim_or_other_meaning_is_kept(text):
     assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize("sentence", ["我们的苍鹭计划已经开始。", "我们的Project Heron已经开始。"])
+def test_phrase_of_a_member_is_withheld_in_a_script_without_spaces(sentence):
+    rules = DisclosureRules(withhold_phrases=("苍鹭计划", "Project Heron"))
+    assert disclose_text(f"账户正常。{sentence}", rules).text == "账户正常。"
 
 
 def test_footer_does_not_withhold_the_earlier_message():

@@ -235,6 +235,12 @@ def test_question_inside_a_narrative_is_no_request():
     assert (query.is_ranking_only, query.since, query.until) == (False, None, None)
 
 
+def test_general_statement_with_a_code_is_searched_as_a_pattern():
+    query = parse_text("Coating A-7696621 slows the corrosion of steel pipes.")
+    assert query.subjects
+    assert not query.is_ranking_only
+
+
 def test_short_statement_with_an_identifier_is_a_lookup():
     query = parse_text("VIN 1FTFW1E58NKD40927 - we think it's been financed more than once")
     assert query.subjects

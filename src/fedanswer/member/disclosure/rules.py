@@ -8,6 +8,11 @@ from pathlib import Path
 
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.text.scanning import hash_scanner_sources
+from fedanswer.member.text.words import UNSPACED
+
+# The bounds of a word. In a script without spaces, such as Chinese, one may be anywhere.
+_START = rf"(?<![^\W_{UNSPACED}])|(?=[{UNSPACED}])"
+_END = rf"(?![^\W_{UNSPACED}])|(?<=[{UNSPACED}])"
 
 
 @cache
@@ -46,7 +51,8 @@ class DisclosureRules:
         patterns = [_compile_pattern("withhold_patterns", each) for each in self.withhold_patterns]
         for phrase in self.withhold_phrases:
             source = r"[\W_]*".join(re.findall(r"[^\W_]+", normalize_text(phrase)))
-            patterns.append(_compile_pattern("withhold_phrases", rf"(?<![^\W_]){source}(?![^\W_])"))
+            source = source and f"(?:{_START}){source}(?:{_END})"
+            patterns.append(_compile_pattern("withhold_phrases", source))
         return patterns
 
     @cached_property

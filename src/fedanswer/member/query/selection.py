@@ -14,6 +14,7 @@ from fedanswer.member.text.words import compact_text
 
 # Among more content words than this, a round amount or a price is part of a description.
 MAX_AMOUNT_CONTEXT = 2
+MAX_LOOKUP_WORDS = 4  # More content words around a code may be a statement about something else.
 
 # Which spans a request means by each class of `REFERENTS`.
 _REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
@@ -242,6 +243,16 @@ def _is_subject_requested(question: Question) -> bool:
     return not has_content or not question.request_keys.isdisjoint(GENDERS)
 
 
+def _is_general_statement(question: Question, selected: list[Span], content: list[Token]) -> bool:
+    """Return whether a sentence is like "Coating A-7696621 slows the corrosion of steel pipes."."""
+    if question.request or question.sentences[1:] or not question.text.endswith("."):
+        return False
+    names_thing = all(s.kind == "identifier" and {*s.before[:1]} & {*content} for s in selected)
+    words = [token.word for token in question.tokens]
+    is_case = any(w.is_financial or w.noun or w.tags & {"offense", "pronoun"} for w in words)
+    return names_thing and len(content) > MAX_LOOKUP_WORDS and not is_case
+
+
 def is_pattern_requested(question: Question, selected: list[Span], content: list[Token]) -> bool:
     """Return whether members that match only the pattern are listed beside the holders."""
     if all(span.confidence < Confidence.CERTAIN for span in selected):
@@ -250,4 +261,5 @@ def is_pattern_requested(question: Question, selected: list[Span], content: list
     if question.request_keys & WORDS["scheme"]:
         return not is_in_request or "similar" in question.request_keys
     is_description = question.is_narrative or (not question.request and len(content) >= 8)
+    is_description |= _is_general_statement(question, selected, content)
     return is_description and not (is_in_request or _is_subject_requested(question))

@@ -32,6 +32,7 @@ SCANNER = NativeLibrary(
 )
 
 _NON_ASCII = re.compile("[^\\x00-\\x7f]")
+_SYMBOL_BYTES = {"\u2022": layout.BULLET, "\u3002": layout.IDEOGRAPHIC_PERIOD}
 _ROW_FORMATS: dict[type[Struct], struct.Struct] = {
     row_type: struct.Struct(f"{len(row_type.__annotations__)}q")
     for row_type in (layout.ValueRow, layout.Term, layout.Label, layout.Hint, layout.Link)
@@ -102,7 +103,7 @@ class _ScannedCharacters(dict[int, int]):
             byte = code
         elif not character.isalpha():
             is_currency = unicodedata.category(character) == "Sc"
-            other = layout.BULLET if character == "\u2022" else layout.OTHER_SYMBOL
+            other = _SYMBOL_BYTES.get(character, layout.OTHER_SYMBOL)
             byte = layout.CURRENCY_SIGN if is_currency else other
         elif (code < 0x250 or 0x1E00 <= code < 0x1F00) and anyascii(character).isalpha():
             byte = ord(anyascii(character)[0])

@@ -12,12 +12,12 @@ from fedanswer.member.text.lexicon import WORD_GROUPS
 
 # Scripts without spaces between words: Thai, Lao, Myanmar, Khmer, kana, Han, and Hangul, whose
 # particles are suffixes.
-_UNSPACED = "\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3041-\u30fa\u30fc\u3400-\u9fff\uac00-\ud7a3"
+UNSPACED = "\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3041-\u30fa\u30fc\u3400-\u9fff\uac00-\ud7a3"
 _INDIC = "\u0900-\u0963\u0970-\u0dff"  # Their vowel signs are not in \w.
 _WORD = re.compile(
     r"((?:\d{1,3}(?:,\d{3}){1,5}|\d+)(?:\.\d\d?)?)(?![a-z\d])"
-    rf"|([{_UNSPACED}]+)"
-    rf"|((?:[^\W_{_UNSPACED}]+|[{_INDIC}]|(?<=[a-z])['\u2019](?=[a-z]))+)"
+    rf"|([{UNSPACED}]+)"
+    rf"|((?:[^\W_{UNSPACED}]+|[{_INDIC}]|(?<=[a-z])['\u2019](?=[a-z]))+)"
 )
 _CLITIC = re.compile("['\u2019\u02bb\u02bc](?:(?:s|ll|ve|re|d|m)$)?")
 _ACCENT = re.compile("[\u0300-\u036f\u0591-\u05c7\u0640\u064b-\u065f]+")
