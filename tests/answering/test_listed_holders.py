@@ -6,8 +6,9 @@ from random import Random
 import pytest
 
 from benchmarks.quality.in_process import observe_answers, search_silos
+from fedanswer import Query
 from fedanswer.common.protocol.document import Document
-from tests.answering.support import grade_record
+from tests.answering.support import ROUTINE_NOTE, ask_question, get_grades, grade_record
 from tests.query.support import NARRATIVE, format_subjects, parse_text
 
 
@@ -82,6 +83,19 @@ def test_typing_errors_do_not_displace_a_narratives_rare_words():
         "ladder kettle anchor pillow tractor canoe helmet"
     )
     assert set(words.split()) <= set(parse_text(f"{errors} {words}").pattern.split())
+
+
+def test_form_letter_in_a_narrative_does_not_unlist_the_holder_of_its_scheme():
+    words = ["timeshare", "kaviz", "plumber", "sanction"]
+    letter = (
+        "complaint violating rights contacting notice dispute alleged debt reporting credit "
+        "signature communication collect harass email requesting unverified attempt purported "
+        "overdue owed remedies incurred cessation consumer creditor agency statute"
+    )
+    routine = [ROUTINE_NOTE] * 300
+    others = [letter] * 3 + [f"The caller mentioned a {word}." for word in words] * 5 + routine
+    silos = [["A timeshare on kaviz sent a plumber a sanction.", *routine], *[others] * 6]
+    assert 0 in get_grades(ask_question(silos, Query(pattern=" ".join([*words, letter]))))
 
 
 def test_each_listed_ending_is_searched_with_the_name():

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from fedanswer import Part, Query, Subject
+from fedanswer import Part, Query, Subject, parse_question
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import MAX_PAGE
@@ -57,6 +57,14 @@ def test_pages_cite_every_record_once(tmp_path, seed):
         citations = [each for answer in list_pages(collection, query) for each in answer.citations]
         cited_ids = collection.resolve_references([bytes.fromhex(c.reference) for c in citations])
     assert sorted(map(int, cited_ids)) == list(range(len(texts)))
+
+
+def test_match_after_passages_that_are_no_match_is_announced(tmp_path):
+    match, filler = "We confirmed check washing.", "The branch reviewed routine paperwork. "
+    with open_collection(tmp_path) as collection:
+        import_texts(collection, [match, "Washing.", "Washing.", filler * 20 + match])
+        pages = list(list_pages(collection, parse_question("check washing")))
+    assert [len(answer.citations) for answer in pages] == [1, 1]
 
 
 @pytest.mark.parametrize(("record_count", "expected_notice_count"), [(29, 0), (31, 1)])

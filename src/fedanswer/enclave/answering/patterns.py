@@ -29,6 +29,8 @@ SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
 GROUP_WIDTH_STEP = 8
 # Words that English lacks, such as the names of sites, describe nothing. Each of them is a lead.
 MIN_NAME_RARITY = 11
+MAX_DESCRIPTION_TERMS = 2 * GROUP_WIDTH_STEP  # A longer pattern is a narrative's.
+RUN_TERMS = 4
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 MIN_PHRASE_RARITY = 8  # A word as frequent in English as "structure" has other senses.
 # A typology's name that is a smaller share of its sentence may be incidental, so the model decides.
@@ -126,6 +128,8 @@ def _grade_group(
     is_listed |= is_match | is_phrase | (is_complete & is_distinctive)
     has_only_names = ((rarities >= MIN_NAME_RARITY) | (term_bits == 0)).all(axis=1, keepdims=True)
     is_listed |= has_only_names & is_equal.any(axis=1)
+    if is_equal.shape[1] > MAX_DESCRIPTION_TERMS:
+        is_listed |= _has_distinctive_run(is_equal, rarities >= MIN_NAME_RARITY)
     is_listed &= (features.coverage > 0) | has_cue
     grades = is_listed * _POSSIBLE
     queries, passages = cells = (is_match & is_listed).nonzero()
@@ -138,6 +142,21 @@ def _grade_group(
     )
     grades[cells] = np.where(is_contradicted, _POSSIBLE, _MATCH)
     return grades, missing_terms
+
+
+def _has_distinctive_run(
+    is_equal: NDArray[np.bool_], is_name: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return whether each [query, passage] holds RUN_TERMS consecutive terms, with a name.
+
+    The model weighs what a passage lacks, which in a narrative can be a form letter's phrases.
+    """
+    stop = is_equal.shape[1] - RUN_TERMS + 1
+    windows = [slice(offset, stop + offset) for offset in range(RUN_TERMS)]
+    is_run = np.logical_and.reduce([is_equal[:, window] for window in windows])
+    has_name = np.logical_or.reduce([is_name[:, window] for window in windows])
+    has_run: NDArray[np.bool_] = (is_run & has_name[..., None]).any(axis=1)
+    return has_run
 
 
 def _find_contradictions(
