@@ -38,6 +38,20 @@ def ask_question(page, question=f"account {ACCOUNT}"):
     page.get_by_role("button", name="Ask all members").dblclick()
 
 
+def lose_next_answer(page):
+    page.evaluate(
+        """() => {
+          const originalFetch = fetch;
+          window.fetch = async (path, options) => {
+            const response = await originalFetch(path, options);
+            if (!path.endsWith("/answers")) return response;
+            window.fetch = originalFetch;
+            throw new TypeError("The response was lost");
+          };
+        }"""
+    )
+
+
 def expect_heading(page, text=TWO_MATCHES):
     expect(page.locator("#answer-heading")).to_have_text(text)
 

@@ -10,6 +10,7 @@ from tests.gateway.console import (
     click_button,
     expect_heading,
     get_history_entries,
+    lose_next_answer,
     sign_in,
     submit_sign_in,
 )
@@ -216,17 +217,7 @@ def test_hung_gateway_times_out(page):
 
 
 def test_retry_after_a_lost_response_returns_the_saved_answer(page, cluster, investigator):
-    page.evaluate(
-        """() => {
-          const originalFetch = fetch;
-          window.fetch = async (path, options) => {
-            const response = await originalFetch(path, options);
-            if (!path.endsWith("/answers")) return response;
-            window.fetch = originalFetch;
-            throw new TypeError("The response was lost");
-          };
-        }"""
-    )
+    lose_next_answer(page)
     ask_question(page)
     expect(page.get_by_role("alert")).to_contain_text("unreachable")
     click_button(page, "Ask again")

@@ -13,6 +13,7 @@ from tests.gateway.console import (
     click_button,
     expect_heading,
     get_history_entries,
+    lose_next_answer,
 )
 from tests.gateway.provider import create_bearer_header
 from tests.gateway.support import (
@@ -128,17 +129,7 @@ def test_later_page_does_not_deny_a_held_subject(page, cluster, client, issuer, 
 
 def test_question_after_a_lost_response_is_new_once_the_page_was_left(page, cluster):
     account = create_account()
-    page.evaluate(
-        """() => {
-          const originalFetch = fetch;
-          window.fetch = async (path, options) => {
-            const response = await originalFetch(path, options);
-            if (!path.endsWith("/answers")) return response;
-            window.fetch = originalFetch;
-            throw new TypeError("The response was lost");
-          };
-        }"""
-    )
+    lose_next_answer(page)
     ask_question(page, f"account {account}")
     expect(page.get_by_role("alert")).to_contain_text("unreachable")
     import_text(cluster, "bank-b", f"A stolen deposit reached account {account}.")

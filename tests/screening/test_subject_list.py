@@ -155,6 +155,10 @@ def test_unreadable_row_is_named_and_the_others_are_kept(row):
         ("Last,First\nPan,Wei\nCard,Orson\n", ["Wei Pan", "Orson Card"]),
         ("Name,Remarks\nAcme Company,Business\n", ["Acme Company"]),
         (f"Boost Mobile\n{NAME}\nAcme Savings\n", ["Boost Mobile", NAME, "Acme Savings"]),
+        (
+            "Name,Type\nAnn Lee,x\n\nGolden Dragon,Savings\nBo Ray,Checking",
+            ["Ann Lee", "Golden Dragon", "Bo Ray"],
+        ),
         ("First,Last,Alias\nLena,Marchetti,Bo Ray\n", [NAME, "Bo Ray"]),
         ("Account,Routing\n0055012,21000021\n", ["0055012 + 021000021"]),
         ("Account,Routing,Account 2\n0055012,021000021,7731004599\n", ["0055012", "7731004599"]),
@@ -303,6 +307,13 @@ def test_html_table_is_refused_by_name(tmp_path):
         ("name", f"Casimir Oduya with {NAME}", NAME),
         ("name", "MARCHETTI*LENA", "MARCHETTI, LENA"),
         ("name", "Kestrel Motors LLC #12", "Kestrel Motors LLC"),
+        ("name", f"{NAME} 2/17/84", NAME),
+        ("name", f"{NAME}\t7", NAME),
+        ("phone", "2) 212-555-0100", "212-555-0100"),
+        ("phone", "(02) 9374 4000", "(02) 9374 4000"),
+        ("phone", "415. 555. 0134", "415. 555. 0134"),
+        ("email", f"{NAME} <lm@mail.example>", "lm@mail.example"),
+        ("account", "7.731.004.599", "7731004599"),
         ("name on card", NAME, NAME),
         ("SSN", "12345678", "012345678"),
         ("EIN", "1234567", "001234567"),
@@ -333,6 +344,7 @@ def test_subject_of_an_ordinary_format_is_searched(heading, cell, expected):
         ("IP", "203.0.113.*", "partly masked"),
         ("IP", "203.0.0.0/4", "cannot be searched"),
         ("SSN", "5678", "some digits"),
+        ("subject", "DOB: 02/17/1984", "no identifier"),
         ("card", "4539148803436460", "rounded"),
         ("Phn Number", "(415) 555-0134", "heading is unknown"),
     ],
@@ -435,3 +447,8 @@ def test_hidden_row_is_rejected_and_not_sent(tmp_path):
     workbook.save(tmp_path / "list.xlsx")
     subject_list = create_subject_list(tmp_path / "list.xlsx")
     assert (list_values(subject_list), list_notices(subject_list)) == ([NAME], [(2, "rejected")])
+
+
+def test_name_below_a_heading_of_notes_is_rejected():
+    subject_list = read_content("\n".join(["Ann Lee", "Notes", *["called twice"] * 6, NAME]))
+    assert list_notices(subject_list)[-2:] == [(8, "ignored"), (9, "rejected")]

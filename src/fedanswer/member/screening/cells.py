@@ -35,7 +35,11 @@ _PLACEHOLDER = re.compile(
     r"[\W_]*(?:(?:NULL|null|NA|na|NaN|nan|NaT|NIL|nil|\\N|0[-0 ./()]*"
     r"|(?i:n[/.]a|none|unk|unknown|tbd|not (?:known|available|applicable|provided)))[\W_]*)?"
 )
-_LIST_MARKER = re.compile(r"^(?:\d{1,3}\.|\(?\d{1,2}\)|\(?[a-z]\)|[-*\u2022\u00b7]) +(?=\S)", re.M)
+# "(02) 9374 4000" and "415. 555. 0134" are no items of a list.
+_LIST_MARKER = re.compile(
+    r"^(?:\d{1,4}[.)]|\(\d{1,3}\)(?! +\d)|\(?[a-z]\)|[-*\u2022\u00b7]) +(?!\d+\. )(?=\S)", re.M
+)
+_DISPLAY_NAME = re.compile(r"[^<\d]*<[^<>@]+@[^<>]+>\s*")  # As a mail client copies an address.
 _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 
@@ -59,8 +63,7 @@ def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
     if NESTED_DATA.search(cell):
         return [], Notice("rejected", "The cell has nested fields; give each a column of its own")
     text, private_notice = _remove_private_text(cell)
-    if role != "phone":  # "(02) 9374 4000" and "415. 555. 0134" are no items of a list.
-        text = _LIST_MARKER.sub("", text)
+    text = _LIST_MARKER.sub("", text)
     parts, notice = _read_text(text, role) if text else ([], None)
     return parts, private_notice or notice
 
@@ -134,6 +137,8 @@ def _read_identifiers(text: str, kind: PartKind, reads_names: bool = False) -> R
 
 
 def _read_remainder(piece: str, remainder: str, reads_names: bool) -> Reading:
+    if not reads_names and _DISPLAY_NAME.fullmatch(piece):
+        return [], None
     remainder = remainder.strip(" ,-:#/<>()")
     is_label = has_heading_words(remainder) and not has_proper_name(remainder)
     if not reads_names or is_label or classify_cell(remainder) >= CellKind.HEADING:

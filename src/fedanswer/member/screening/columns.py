@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import zip_longest
+from itertools import chain, repeat
 from typing import Literal, cast, get_args
 
 from fedanswer.importers.tables import MAX_HEADER_ROW
@@ -122,13 +122,15 @@ def is_next_header(row: Row, roles: Sequence[Role | None]) -> bool:
     return (is_notes_heading and len(roles) == 1) or _is_possible_header(row)
 
 
-def is_unknown_header(row: Row, roles: Sequence[Role | None]) -> bool:
-    """Return whether `row`, which follows an empty one, has known headings in other columns."""
-    pairs = list(zip_longest(row, roles[: len(row)]))
-    if any(role and has_proper_name(cell) for cell, role in pairs):
+def is_unknown_header(row: Row, roles: Sequence[Role | None], next_row: Row) -> bool:
+    """Return whether `row`, which follows an empty one, has a new heading that fits `next_row`."""
+    if any(role and has_proper_name(cell) for cell, role in zip(row, roles, strict=False)):
         return False
     is_new = any(
-        find_role(cell) not in (None, role) and _is_bare_heading(cell) for cell, role in pairs
+        find_role(cell) not in (None, role)
+        and _is_bare_heading(cell)
+        and (_has_value(next_cell) or has_proper_name(next_cell))
+        for cell, role, next_cell in zip(row, chain(roles, repeat(None)), next_row, strict=False)
     )
     return is_new and sum(map(bool, row)) > 1 and _is_possible_header(row)
 

@@ -19,6 +19,7 @@ MIN_TAX_ID_DIGITS, TAX_ID_DIGITS = 7, 9  # An SSN starts with at most two zeros.
 Reading = tuple[list[Part], Notice | None]
 
 _FORMATTED_INTEGER = re.compile(r"(\d{1,3}(?:,\d{3})+|\d+)(?:\.0+)?|(\d{1,3}(?:\.\d{3})+|\d+),00")
+_DOTTED_INTEGER = re.compile(r"\d{1,3}(?:\.\d{3}){2,}")
 _ENCLOSING_CHARACTERS = "'\"=<>"  # A spreadsheet or a mail client adds them.
 _MASKED_CHARACTERS = re.compile(
     r"[*\u2022#?]{2}|\w[*\u2022]\w|\.{3}\w|\d\.\*|(?<![^\W\dxX])[xX]{2,}[ -]?\d|\d[ -]?[xX]{2,}\b"
@@ -34,6 +35,8 @@ def read_identifier_text(text: str, kind: PartKind) -> tuple[Reading, str]:
     text = " ".join(text.split()).strip(_ENCLOSING_CHARACTERS)
     if match := _FORMATTED_INTEGER.fullmatch(text):
         text = re.sub(r"\D", "", match[1] or match[2])
+    elif kind == "account" and _DOTTED_INTEGER.fullmatch(text):
+        text = text.replace(".", "")
     if kind == "identifier" and _IP_RANGE.fullmatch(text):
         return ([Part("ip_range", text)], None), ""
     values = find_values(text)
@@ -72,7 +75,8 @@ def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple
     )
     if is_one_code or not (parts or kind == "address"):
         is_user_name = kind == "identifier" and " " not in text
-        is_readable = parts or is_user_name or (any(map(str.isdigit, text)) and text.count(" ") < 3)
+        is_code = any(map(str.isdigit, remainder)) and text.count(" ") < 3
+        is_readable = parts or is_user_name or is_code
         return [Part(parts[0].kind if parts else kind, text)] if is_readable else [], ""
     return parts, remainder
 

@@ -16,16 +16,16 @@ _PLAIN_NAME = re.compile(r"[A-Za-z]+(?: [A-Z]\.?)?(?: [A-Za-z]+)?")
 _ALIAS_MARKER = re.compile(r"\(?\b(?:[af]ka|dba|DBA|(?i:[af][/.]k[/.]a|d[/.]b[/.]a))\b[.:]?")
 # These end a name in an account's title or before a remark, and also occur within some names.
 _ANNOTATION = re.compile(
-    r"[\n:()\[\]]| -+ |\b(?:AKA|FKA|P\.?O\.?D|TOD|ITF|FBO|ATF|CUST|U[GT]MA|(?i:c/o|attn|(?:jt)?wros"
-    r"|ttees?|trustees?|custodian(?: for)?|payable on death(?: to)?|in trust for|estate of"
-    r"|(?:(?:ir)?revocable |living )+trust))\b\.?"
+    r"[\n\t:()\[\]]| -+ |\b(?:AKA|FKA|P\.?O\.?D|TOD|ITF|FBO|ATF|CUST|U[GT]MA|(?i:c/o|attn|dob"
+    r"|(?:jt)?wros|ttees?|trustees?|custodian(?: for)?|payable on death(?: to)?|in trust for"
+    r"|estate of|(?:(?:ir)?revocable |living )+trust))\b\.?"
 )
-_CONJUNCTION = re.compile(r" and/or |[/&+]| (?:and|or|with) ", re.IGNORECASE)
+_CONJUNCTION = re.compile(r" and/or |(?<!\d)/|[&+]| (?:and|or|with) ", re.IGNORECASE)
 _NAME_SUFFIX = re.compile(r"(?:jr|sr|ii|iii|iv)\W*", re.IGNORECASE)
 _FIELD_SEPARATOR = re.compile(r"(?<=\w)[*^]+(?=\w)")  # "LAST*FIRST"
 # Another code page writes "?" for a letter, or shows the bytes of UTF-8.
 _LOST_LETTER = re.compile(r"[?\ufffd]|(?<=[a-z])[\u00c3-\u00c5]|[\u00c2-\u00df][\u0080-\u00bf]")
-_UNREAD_CHARACTER = re.compile(r"[<>{}=~\t]|\w\*{2}|\*{2}\w")
+_UNREAD_CHARACTER = re.compile(r"[<>{}=~\x00-\x08\x0e-\x1f]|\w\*{2}|\*{2}\w")
 _LONG_NUMBER = re.compile(r"\d{5}|(?:\d[ ./-]?){7}")
 _OUTER_NUMBER = re.compile(r"^\W*\d[\d/.-]* +| +#?\d[\d/.-]*\W*$")  # A row's or a branch's.
 _COMPANY_NUMBER = re.compile(r"\b\d{5,8}\b")  # "1234567 Ontario Inc."

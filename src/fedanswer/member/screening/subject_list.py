@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import date
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -117,7 +118,7 @@ def read_subject_list(file: ListFile, date_order: DateOrder | None = None) -> Su
         _TableReader(result, sheet, date_order, hidden_numbers).read_table(table)
     if result.items and not result.columns:
         raise InputError("missing_column", _MISSING_HEADER)
-    if not (result.items and any(column.role for column in result.columns)):
+    if not result.items:
         raise InputError("invalid_argument", "The list has no subject")
     return result
 
@@ -153,7 +154,7 @@ class _TableReader:
             (number, header), *rows = rows[header_index:]
             self._start_columns(number + 1, header, map(find_role, header))
         previous_number = 0
-        for number, cells in rows:
+        for (number, cells), (_, next_cells) in pairwise([*rows, (0, [])]):
             roles = [column.role for column in self._columns]
             follows_gap, previous_number = 0 < previous_number < number - 1, number
             if not self._columns:
@@ -162,7 +163,7 @@ class _TableReader:
                 continue
             elif is_next_header(cells, roles if any(roles) else ["subject"]):
                 self._start_next_table(number, cells, follows_gap)
-            elif follows_gap and is_unknown_header(cells, roles):
+            elif follows_gap and is_unknown_header(cells, roles, next_cells):
                 message = "The row is read as a header, and is not searched. Name its columns"
                 self._add_item(number, Notice("rejected", f"{message}, or remove the empty row"))
                 self._start_next_table(number, cells, follows_gap)
@@ -225,8 +226,9 @@ class _TableReader:
         contents = [*subjects.values(), *notices]
         if not contents:
             is_note = all(is_private_heading(column.heading) for column in self._columns)
-            message = "The row has no name and no identifier"
-            contents.append(Notice("ignored" if is_note else "rejected", message))
+            message = "A note is not sent" if is_note else "The row has no name and no identifier"
+            is_ignored = is_note and not any(map(_is_subject, filter(None, cells)))
+            contents.append(Notice("ignored" if is_ignored else "rejected", message))
         for content in contents:
             self._add_item(number, content)
 
@@ -256,7 +258,7 @@ def _format_cell(cell: object) -> str:
     """A JSON array lists several values. A `FormattedNumber` stays one."""
     if isinstance(cell, list) and not any(isinstance(each, dict | list) for each in cell):
         return "; ".join(map(clean_cell, cell))
-    return cell if isinstance(cell, FormattedNumber) else clean_cell(cell)
+    return cell if isinstance(cell, FormattedNumber) else clean_cell(cell).strip("\0 ")
 
 
 def _read_column_cell(column: Column, cell: str, date_order: DateOrder | None) -> Reading:
