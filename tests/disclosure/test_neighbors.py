@@ -80,6 +80,8 @@ def test_secret_after_another_value_is_masked(template, secret):
         ("Her password is {}.", "correct horse battery"),
         ("Password: {}", "tulip@home.example"),
         ("She has {}.", "MS"),
+        ("Backup code: {}", "7HJK-22PQ"),
+        ("The security question was asked. Answer: {}.", "Fairweather"),
     ],
 )
 def test_stated_secret_is_neither_shown_nor_found(template, secret):

@@ -99,3 +99,15 @@ def test_name_of_a_victim_is_listed_and_not_sent(statement, name):
 )
 def test_suspect_is_sent_and_the_customer_is_not(question):
     assert {"Devon Pike", "Ann Lee"}.intersection(list_sent_values(question)) == {"Devon Pike"}
+
+
+@pytest.mark.parametrize(
+    "layout", ["{}|09/27|264", "{}|0927|264", "{}:09:2027:264", "VI{}", "%B{}^LEE/ANN^27121010000"]
+)
+def test_card_with_other_fields_is_sent_only_if_requested_and_only_as_a_subject(layout):
+    card = "4012888888881881"
+    request = f"Who has seen {layout.format(card)}?"
+    assert card in list_sent_values(request)
+    assert card not in create_ask(request).query.pattern
+    query = create_ask(NARRATIVE.format(f"The data was {layout.format(card)} in full.", "")).query
+    assert card not in repr((query.subjects, query.pattern))

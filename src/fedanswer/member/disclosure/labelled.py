@@ -157,6 +157,11 @@ _RULES = [
         ("pin",),
         rf"(?:{_ANY_CONNECTION}|,? )(?P<token>(?-i:(?=\d*[A-Z]+\d)[A-Z\d]{{5,8}}))(?!-?\w)",
     ),
+    _Rule(  # "Backup code: 7HJK-22PQ"
+        ("pin",),
+        r"(?: is| was|:| ?=| \?)? (?P<token>(?-i:(?=\S*[A-Z])(?=\S*\d)[A-Z\d]{4,6}"
+        r"(?:-[A-Z\d]{4,6}){1,3}))(?!-?\w)",
+    ),
     _Rule(
         ("password", "pin", "security_answer"),
         rf"{_ANY_CONNECTION}{_PARAPHRASE}",
@@ -166,7 +171,7 @@ _RULES = [
         ("security_answer",),
         rf"(?:{_STATEMENT}|,? \(?(?=(?-i:[A-Z][a-z]))){_CLAUSE}{{0,23}})|{_QUOTED}",
     ),
-    _Rule(("security_answer",), rf"[^\n]{{0,80}}?[;|?\n] ?answer{_FIELD}"),
+    _Rule(("security_answer",), rf"[^\n]{{0,80}}?[;|?.\n] ?answer{_FIELD}"),
     _Rule(
         ("security_answer",),
         r"""[^\n]{0,120}?["'<]answer\d?(?:\\*["']: ?\\*["']|>)(?P<quoted>[^"<\\\n]{1,120})""",

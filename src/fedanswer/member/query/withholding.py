@@ -10,6 +10,7 @@ from fedanswer.member.disclosure import find_redactions
 from fedanswer.member.disclosure.concepts import TOPICS
 from fedanswer.member.disclosure.pipeline import Span as Redaction
 from fedanswer.member.disclosure.sentences import extract_features
+from fedanswer.member.disclosure.shapes import canonicalize_value, is_issued_card
 from fedanswer.member.query.spans import Confidence, Reason, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import OFFENDERS, WORDS
@@ -26,6 +27,7 @@ _MASKED_LABELS = get_label_words("card", "tax_id", "identity_document")
 _WHOLE_KINDS = ("identifier", "phone", "account")
 _FILING_NUMBER = re.compile(r"(?i)(?: (?:number|no\.?|id))?[ #]+\d[\w/-]*")
 _HOST = re.compile(r"[@.][a-z]{2}")  # "fincen-refund.example" is a scammer's.
+_CARD_FIELD = re.compile(r"[A-Za-z|:/]")
 _GROUPED_NUMBER = re.compile(r"\d{3,4}(?:[- ]\d{3,4}){2,}")
 
 
@@ -110,6 +112,9 @@ def mark_redactions(question: Question, values: list[Span], scan: Scan | None = 
         start, end, rule, is_withheld, _ = redaction
         if not is_withheld and (masked := _list_masked_values(question, values, redaction)):
             spans += masked
+            # Even if another span displaces it, a masked value is no pattern term.
+            digits = [t for t in question.get_tokens(start, end) if not t.key.isalpha()]
+            question.private_terms.update(term for token in digits for term in token.word.terms)
             continue
         for token in question.get_tokens(start, end):
             token.is_restricted |= is_withheld
@@ -134,6 +139,9 @@ def _list_masked_values(question: Question, values: list[Span], mask: Redaction)
     index = bisect(values, end - 1, key=lambda span: span.start)
     wholes = [span for span in values[max(0, index - 8) : index] if start < span.end]
     wholes = [s for s in wholes if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
+    if rule == "card" and is_issued_card(canonicalize_value(question.text[start:end])):
+        # A record has a valid card under its own digits, whatever letters or fields adjoin it.
+        wholes = [span for span in wholes if not _CARD_FIELD.search(span.value)]
     for outer in wholes:
         is_enclosing = outer.start <= start and end <= outer.end
         is_longer = len(outer.value) > end - start
