@@ -15,4 +15,5 @@ longer misread, and a mail's footer withholds no earlier message. The two assert
 position, as in `resetPassword: jdoe77x`, cannot be told from a password and is still not found.
 
 **Test:** `test_long_value_that_may_be_a_secret_is_hidden_and_found_only_whole` and `test_ordinary_value_beside_a_secret_is_found` in
-`tests/disclosure/test_neighbors.py`.
+`tests/disclosure/test_neighbors.py`. Expected to fail: `test_user_name_in_the_position_of_a_password_is_found` in
+`tests/disclosure/test_known_issues.py`.
