@@ -61,13 +61,18 @@ def test_item_that_only_ranks_is_listed(question, expected_text):
     assert [notice.text for notice in parse_text(question).not_searched] == [expected_text]
 
 
+@pytest.mark.parametrize("cell", ["66120993415.0", "66,120,993,415"])
+def test_account_that_a_spreadsheet_formatted_is_searched(cell):
+    assert format_subjects(f"Mara Quillon\t{cell}") == "Mara Quillon | 66120993415"
+
+
 def test_names_in_adjacent_cells_are_separate():
     assert format_subjects("Mara Quillon\tDevon Pike") == "Mara Quillon | Devon Pike"
 
 
 def test_label_of_an_earlier_alternative_does_not_make_a_card():
     question = "card x6467 or acct ****1234"
-    assert grade_record("It went to account ending in 1234.", question)
+    assert grade_record("It went to acct x1234.", question)
 
 
 def test_short_code_of_a_narrative_does_not_end_the_search_for_its_pattern():

@@ -42,6 +42,8 @@ _TRUNCATED_CARD = re.compile(
     r"(?<![\w*])(?P<bin>[2-6]\d{3}[ -]?(?:\d\d){0,2}[ -]?)?"
     r"(?P<mask>(?:[Xx*#\u2022\u25cf][ -]?){4,15}|(?<=\d{6})\.{3,6})(?P<last>\d{4})(?![\w*])"
 )
+# A long identifier that a spreadsheet has formatted as a number, and that is not round.
+_CELL_NUMBER = re.compile(r"(?!.*000(?:\.0+)?$)(?:\d{8,}\.0{1,2}|\d{1,3}(?:,\d{3}){3,5})")
 _MIN_CARD_LENGTH = 13
 _USER_NAME = re.compile(
     r"(?i)\b(?:user ?name|user ?id|screen ?name|gamer ?tag)s?(?: is|:)? ([a-z]{4,40})\b(?![.@_-]\w)"
@@ -148,6 +150,9 @@ def _list_networks(match: re.Match[str]) -> list[str]:
 def _convert_value(question: Question, value: Value) -> Span | None:
     kind = value.kind if value.kind in _PART_KINDS else "identifier"
     span = question.create_span(*_find_bounds(question, value), cast(PartKind, kind))
+    if value.kind == "amount" and not question.is_narrative and _CELL_NUMBER.fullmatch(span.value):
+        span.kind, span.values = "identifier", (value.readings[0],)
+        return span
     is_number = value.kind in ("identifier", "phone", "address") or "XX" in span.value
     if "date" in value.kind or not span.tokens:
         return None
