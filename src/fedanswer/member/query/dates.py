@@ -86,6 +86,9 @@ _APPROXIMATION = re.compile(
     r"(?i)(?: ?- ?| to )(?:(?:19|20)\d\d|\d\d)\b(?![-/ ]?\d)|'?s\b|-?ish\b| \d\d?:\d\d"
     r"| (?:or|and) (?:so|earlier|later|before|after|thereabouts)\b"
 )
+_UNCERTAIN_START = re.compile(
+    r"(?i)since (?!.* (?:to|through|thru|until|till) )"
+)  # "since 2023-2024"
 _FACTUAL_WORDS = parse_words("who what which when where why how i my")
 _TRIGGERS = _UNIT_WORDS.union(MONTHS, _SEASONS, _NAMED_DAYS)
 _TRIGGERS |= {"easter", "holidays", *(f"mid{month}" for month in MONTHS)}
@@ -194,7 +197,8 @@ def _compute_bounds(text: str, match: re.Match[str], today: date) -> tuple[date 
         if last:
             is_relative = re.search("(?i)last|this|ago|day", first)
             other = _parse_period(first.lower(), expression, today if is_relative else end)
-            return min(other[0], start), max(other[1], end)
+            is_uncertain_start = _UNCERTAIN_START.match(expression)
+            return min(other[0], start), None if is_uncertain_start else max(other[1], end)
     except (ValueError, OverflowError):
         raise RefusalError("invalid_question", f'"{expression}" is not a valid date') from None
     # A point inside a period has no exact day, so both of its sides include the whole period.

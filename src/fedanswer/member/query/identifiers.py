@@ -89,7 +89,12 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
             first.first_peer = second.first_peer = first.first_peer or first  # "accounts X and Y"
             second.kind = "account" if second.value.isdigit() else second.kind
     yield from spans
-    yield from (question.create_span(*m.span(), "address") for m in _NAMED_STREET.finditer(text))
+    for match in _NAMED_STREET.finditer(text):
+        span = question.create_span(*match.span(), "address")
+        words = span.tokens[0].text, span.tokens[-1].text  # A record can add a direction.
+        span.partial_reading = [Part("phrase", word) for word in words]
+        if not any(t.gap == " " and t.word.is_plain and t.text.istitle() for t in span.after[:1]):
+            yield span  # Unlike "3 Broadway Deli charges".
     yield from () if question.is_narrative else _find_streets(question)
     for match in () if question.is_narrative else _USER_NAME.finditer(text):
         if not (word := get_word(match[1])).frequencies.word and word.is_content:
@@ -104,6 +109,8 @@ def _find_truncated_cards(question: Question) -> Iterator[Span]:
         if is_long and get_label_words("account").isdisjoint(span.list_keys_before(2)):
             is_certain = not question.is_narrative or span.tokens[0].is_request
             span.confidence = Confidence.CERTAIN if is_certain else Confidence.TENTATIVE
+            if not match["bin"] and get_label_words("card").isdisjoint(span.list_keys_before(2)):
+                span.other_reading = Part("last_four", match["last"])  # It may be an account.
             yield span
 
 
@@ -156,6 +163,9 @@ def _convert_value(question: Question, value: Value) -> Span | None:
     is_number = value.kind in ("identifier", "phone", "address") or "XX" in span.value
     if "date" in value.kind or not span.tokens:
         return None
+    is_dated = span.get_key_before() in ("before", "after", "since", "until", "during", "in")
+    if value.kind == "address" and is_dated and re.match(r"20[0-3]\d ", span.value):
+        return None  # "Before 2020 Devon Pike"
     digit_count = len(span.value) if re.fullmatch(r"\d+", span.value) else 0
     if value.kind == "last_four" or (digit_count == 4 and span.get_key_before().startswith("acc")):
         keys = takewhile(lambda key: key not in ("or", "and"), span.list_keys_before(4))

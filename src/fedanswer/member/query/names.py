@@ -129,7 +129,7 @@ def extend_name(question: Question, span: Span) -> None:
     if text.replace(" ", "").isalpha() and (is_given_name if span.tokens[1:] else is_noun):
         span.partial_reading = [Part("name" if span.is_name else "identifier", span.value)]
         if is_given_name:  # Abroad, such a name is often only the last word and the first.
-            span.short_name = f"{content[0].text} {span.tokens[0].text}"
+            span.other_reading = Part("name", f"{content[0].text} {span.tokens[0].text}")
         span.end, span.kind, span.values = content[0].end, "name", (text,)
         span.tokens = span.tokens + content
 

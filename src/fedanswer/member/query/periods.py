@@ -86,8 +86,20 @@ def _is_event(question: Question, span: Span, dates: list[Span], subjects: list[
         return has_content or is_apposition or any(token.key.endswith("ed") for token in before)
     if subjects and is_participle and before[0].word.is_content:
         return True
+    if follows_subject and _is_attribute(before[0]):
+        return True
     is_remark = subjects and subjects[0].end < sentence[0].start and not first.is_request
     return has_content and bool(is_remark or (follows_subject and not span.has_operator))
+
+
+def _is_attribute(token: Token) -> bool:
+    """Return whether a period after `token` completes it: "valid until 2024".
+
+    After a noun for records or events, such as "wires", it bounds the request.
+    """
+    is_noun = token.key.endswith("s") and not token.key.endswith("ss")
+    is_noun |= not token.tags.isdisjoint(("record", "offense", "scheme", "banking", "request"))
+    return not is_noun and (token.word.is_content or token.key in ("good", "business"))
 
 
 def _is_delimited(question: Question, span: Span, dates: list[Span], subjects: list[Span]) -> bool:

@@ -105,7 +105,7 @@ class Span:
     has_operator: bool = False  # It is a date filter with a word such as "since".
     is_masked: bool = False
     partial_reading: Sequence[Part] = ()  # Parts of the value, whose holders are possible matches.
-    short_name: str = ""  # Its holders are possible matches too.
+    other_reading: Part | None = None  # Its holders are possible matches too.
     cues: set[Cue] = field(default_factory=set)
     cue: Cue = NO_CUE  # The heaviest.
     noun: str = ""  # What the text calls it, or its list: "payee".

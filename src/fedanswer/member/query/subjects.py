@@ -169,9 +169,13 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[_Readin
             parts.insert(0, (whole, False))
         readings += parts
     readings += [
-        ([replace(head, values=(head.short_name,)), *rest], True)
-        for head, *rest in groups
-        if head.short_name
+        (
+            [replace(s, kind=part.kind, values=(part.value,)) if s is span else s for s in group],
+            True,
+        )
+        for group in groups
+        for span in group
+        if (part := span.other_reading)
     ]
     return readings + [
         ([replace(head, kind=p.kind, values=(p.value,)) for p in head.partial_reading] + rest, True)
