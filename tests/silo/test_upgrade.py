@@ -25,7 +25,7 @@ from fedanswer.member.silo.config import Disclosures, SiloConfig
 from fedanswer.member.silo.import_session import open_session
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.ledger import LedgerState
-from tests.importers.writers import create_zip, write_csv, write_docx
+from tests.importers.writers import create_mail, create_zip, write_csv, write_docx
 from tests.index.support import create_plan, find_ids, search_plans
 from tests.silo.machines import create_legacy_entry
 
@@ -365,3 +365,16 @@ def test_unreadable_file_is_listed(member, monkeypatch):
     assert upgrade.prepare_upgrade(member.config, 1).outdated_counts == {
         f"{member.directory}/a.csv": 1
     }
+
+
+def test_message_whose_attachment_lost_its_marking_is_outdated(member):
+    def write_message(first_cell):
+        attachment = write_docx([create_note(0).text, [[first_cell, ""], ["Name", "Bo Lee"]]])
+        path.write_bytes(bytes(create_mail(attachments={"a.docx": attachment})))
+
+    member.is_flattened, path = False, member.directory / "a.eml"
+    write_message("")  # Release 0.3.0 dropped the legend, and so read the same text.
+    member.import_documents("a.eml", list(read_documents([path])))
+    write_message("PRIVILEGED")
+    with member.open_upgraded() as collection:
+        assert (find_notes(collection), collection.outdated_count) == ([], 1)

@@ -46,6 +46,11 @@ class Content:
     def add_unread_part(self, code: str, cause: str, page_number: int | None = None) -> None:
         self.unread_parts.append((page_number, InputError(code, cause)))
 
+    def add_table_legends(self, rows: Sequence[Sequence[str | None]]) -> None:
+        """`format_table` omits a label that has no value, which may be a legend."""
+        lone_cells = (values[0] for row in rows if len(values := [*filter(None, row)]) == 1)
+        self.legends += filter(is_restricting_legend, lone_cells)
+
     def format_text(self) -> str:
         known = set(self.paragraphs)
         margins = [text for text in dict.fromkeys(self.margins) if text not in known]
@@ -65,10 +70,7 @@ def convert_table(
     for paragraph in format_table(rows):
         check_text_length(length := length + len(paragraph))
         paragraphs.append(paragraph)
-    # `format_table` omits a label that has no value, which may be a legend.
-    lone_cells = (values[0] for row in rows if len(values := [*filter(None, row)]) == 1)
-    legends = [cell for cell in dict.fromkeys(lone_cells) if is_restricting_legend(cell)]
-    return paragraphs + [cell for cell in legends if cell not in paragraphs]
+    return paragraphs
 
 
 def is_joined_number(left: str, right: str) -> bool:

@@ -241,6 +241,7 @@ class _TreeReader:
 
     def _close_table(self) -> None:
         table = self._tables.pop()
+        self._content.add_table_legends(table.rows)
         self._flows[-1].paragraphs += convert_table(table.rows, table.has_nested_table)
 
 

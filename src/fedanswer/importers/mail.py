@@ -137,6 +137,10 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         )
         if text != flat_text
     ]
+    if len(documents) > 1:  # A release that missed an attachment's marking stored one document.
+        former_ids.append(
+            derive_id("mail", " ".join(reader.all_texts), flat.title, flat.created_at)
+        )
     for document, text in zip(documents, full_texts, strict=True):
         own_id = document.id  # Release 0.3.0 used it if it missed the next message's separator.
         if document.created_at and date.datetime and date.datetime.day != document.created_at.day:
@@ -161,12 +165,15 @@ class _MessageReader:
         self._source, self._number, self._part_count = source, number, 0
         self.texts: dict[Marking, list[str]] = defaultdict(list)
         self.additions: dict[Marking, list[str]] = defaultdict(list)
+        self.all_texts: list[str] = []
+        self._legends: list[str] = []  # Of the body that was read last.
         self.rejections: list[RejectedRow] = []
 
     def read_message(self, message: Any, marking: Marking, is_forwarded: bool) -> None:
         if message.get_content_subtype() in ("encrypted", "pkcs7-mime", "x-pkcs7-mime"):
             raise InputError("encrypted_file", "the message is encrypted")
         attachments: list[tuple[int, Any]] = []
+        self._legends = []
         body, outer_texts = (
             self._read_body(message, attachments).strip(),
             self._read_outer_texts(message),
@@ -174,17 +181,22 @@ class _MessageReader:
         headers = [str(message[name] or "") for name in _MARKING_HEADERS]
         headers += _SENSITIVITY_LABEL.findall(str(message["msip_labels"] or ""))
         marking = marking.combine(
-            read_legends((), "\n".join([body, *outer_texts])), *map(read_title_marking, headers)
+            read_legends(self._legends, "\n".join([body, *outer_texts])),
+            *map(read_title_marking, headers),
         )
         self.additions[marking] += outer_texts
         names = (*_ADDRESS_HEADERS, "Subject") if is_forwarded else _ADDRESS_HEADERS
         fields = [(name, value) for name in names for value in message.get_all(name, ())]
-        self.texts[marking] += [*(f"{name}: {value}" for name, value in fields if value), body]
+        self._add_texts(marking, *(f"{name}: {value}" for name, value in fields if value), body)
         for part_number, part in attachments:
             try:
                 self._read_attachment(part_number, part, marking)
             except InputError as error:
                 self._reject_part(part_number, error.code, error.message)
+
+    def _add_texts(self, marking: Marking, *texts: str) -> None:
+        self.texts[marking] += texts
+        self.all_texts += texts
 
     def _read_outer_texts(self, part: Any) -> list[str]:
         """Return the texts before the first boundary and after the last, but for boilerplate."""
@@ -240,6 +252,7 @@ class _MessageReader:
         content = read_html(parse_html(payload.decode(encoding) if encoding else payload))
         for _, error in content.unread_parts:
             self._reject_part(self._part_count, error.code, error.message)
+        self._legends += content.legends
         return content.format_text()
 
     def _get_encoding(self, part: Any) -> str | None:
@@ -279,7 +292,7 @@ class _MessageReader:
         stream = io.BufferedReader(io.BytesIO(payload))
         for row in read_member(source, f"attachment{suffix}", stream) if payload.strip() else ():
             if isinstance(row, Document):
-                self.texts[get_marking(row)] += [row.title or "", row.text]
+                self._add_texts(get_marking(row), row.title or "", row.text)
             else:
                 location = f"row {row.row}: " if row.row else ""
                 self._reject_part(part_number, row.code, location + row.cause)

@@ -176,6 +176,7 @@ class _PackageReader:
                 check_cell_count((len(rows) + 1) * (len(row) + column_count))
                 row += [text, *[None] * (column_count - 1)]
             rows.append(row)
+        self._content.add_table_legends(rows)
         return convert_table(rows, table.find(f".//{W}tbl") is not None)
 
     def _read_inline(self, element: Any, instructions: list[str]) -> Iterator[str]:

@@ -95,7 +95,8 @@ class Inventory:
         return self._by_reference.find_indexes(self._compute_keys(each.id for each in documents))
 
     def find_by_alias(self, documents: Sequence[Document]) -> Array:
-        ids = (name for each in documents for name in each.alias_ids)
+        """A message with several documents may be stored whole, under one of their `former_ids`."""
+        ids = (n for d in documents for n in (d.former_ids if d.linked_ids else d.alias_ids))
         return self._by_reference.find_indexes(self._compute_keys(ids))
 
     def select_by_id(self, documents: Sequence[Document], indexes: Array) -> list[Document]:

@@ -158,7 +158,7 @@ class ImportSource:
             identified = inventory.find_by_id(group)
             unmarked = inventory.select_unmarked(identified, marking)
             aliased = inventory.find_by_alias(group)
-            if not self._skipped_formats and not any(each.linked_ids for each in group):
+            if not self._skipped_formats:
                 unmarked = np.union1d(unmarked, inventory.select_unmarked(aliased, marking))
             self.verified.append(identical)
             self.identified += [identified, aliased]
