@@ -10,6 +10,7 @@ was discarded.
 **Fix:** A separator is a bare or dated `From` line before a block of headers. An epilogue is imported as text, or rejected if it holds a message, so
 an unknown separator loses nothing silently.
 
-**Cost:** Messages that 0.3.0 merged into one document get their own IDs, and the merged document stays until it is retracted.
+**Cost:** Messages that 0.3.0 merged into one document are parsed once more, to compute its ID. Its retraction blocks them all, and the upgrade
+outdates a stored one.
 
 **Test:** `test_every_message_of_an_mbox_is_a_document` in `tests/importers/test_accounting.py`.

@@ -181,6 +181,17 @@ def test_other_keys_of_a_comment_are_named_and_not_stored(tmp_path):
     assert "author" in notices[0].cause
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        {"data": [{"id": 1, "text": A}], "meta": {"warnings": [{"message": B}]}},
+        {"id": 1, "description": A, "attachments": [{"id": 2, "description": B}]},
+    ],
+)
+def test_warnings_and_attachment_lists_are_no_records(read_file, content):
+    assert read_file("a.json", json.dumps(content)) == ([Document("1", A)], [])
+
+
 def test_title_of_a_text_table_is_no_document(read_file):
     [document], _ = read_file(
         "a.txt", f"Case notes\nExported: 2026-03-14\nID\tDate\tNotes\n1\t\t{A}\n"

@@ -220,3 +220,23 @@ def test_retracted_row_without_a_party_blocks_no_new_row_with_one(machine, impor
     machine.retract_documents(list(import_file("a.csv", content, "account=Account")))
     assert import_file("b.csv", content) == import_file("b.csv", content, "account=Account") == {}
     assert len(import_file("a.csv", f"{content}71100050", "account=Account")) == 1
+
+
+def test_retraction_of_merged_messages_holds_for_each(machine, import_file):
+    """Release 0.3.0 missed a bare separator, and stored both messages under this ID."""
+    machine.retract_documents(["mail-196823e774b46c5a8d3f683d"])
+    assert import_file("a.mbox", f"From \n{MAIL}\nFrom \n{MAIL.replace(FIRST, SECOND)}") == {}
+
+
+def test_retraction_of_a_page_whose_hidden_text_was_read_holds(machine, import_file):
+    machine.retract_documents(["a-93f7eba23707e4f6c029bc15"])  # Its ID in release 0.3.0.
+    page = f'<p>{FIRST}<p><a href="https://a.example/b">Pay</a></p><dialog>{SECOND}</dialog>'
+    assert import_file("a.html", page) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ID depends on the misread text")
+def test_retraction_of_a_misread_page_with_a_link_holds(machine, import_file):
+    link = "Pay (https://a.example/b)"
+    machine.retract_documents([derive_id("a", f"{FIRST} {link}", None, None)])  # As in 0.3.0.
+    page = f'<p>{FIRST}<p><a href="https://a.example/b">Pay</a><p style="mso-hide: all">{SECOND}'
+    assert import_file("a.html", page) == {}

@@ -17,6 +17,7 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers import read_documents
+from fedanswer.importers.html_styles import StyleSheet
 from fedanswer.importers.identity import derive_id
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
@@ -378,3 +379,17 @@ def test_message_whose_attachment_lost_its_marking_is_outdated(member):
     write_message("PRIVILEGED")
     with member.open_upgraded() as collection:
         assert (find_notes(collection), collection.outdated_count) == ([], 1)
+
+
+@pytest.mark.parametrize("link", ["", '<a href="https://a.example/b">Pay</a>'])
+def test_page_whose_hidden_text_was_imported_is_outdated(member, monkeypatch, link):
+    member.is_flattened, path = False, member.directory / "a.html"
+    style = "<style>.a {display: none !important} .b {display: block}</style>"
+    path.write_text(f'{style}<p>{create_note(0).text} {link}<p class="a b">{create_note(1).text}')
+    with monkeypatch.context() as patch:  # Release 0.3.0 took the paragraph for visible.
+        patch.setattr(StyleSheet, "compute_style", lambda self, node, parent: parent)
+        member.import_documents("a.html", list(read_documents([path])))
+    with member.open_upgraded() as collection:
+        assert (find_notes(collection), collection.outdated_count) == ([], 1)
+        collection.add_documents(list(read_documents([path])))
+        assert find_notes(collection) == [0]

@@ -20,7 +20,7 @@ from fedanswer.importers.content import (
 )
 from fedanswer.importers.flat_text import flatten_html
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
-from fedanswer.importers.identity import derive_id
+from fedanswer.importers.identity import add_former_ids, derive_id
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
     MAX_MARKUP_BYTES,
@@ -62,7 +62,21 @@ def read_rows(source: Source) -> Rows:
     content = read_html(tree)
     alias_ids = [] if source.is_attachment else _list_undeclared_ids(source, markup, tree)
     for row in convert_content(source, content, lambda: _flatten_file(tree.raw_html.decode())):
-        yield add_alias_ids(row, alias_ids) if isinstance(row, Document) else row
+        if isinstance(row, Document):
+            yield add_former_ids(
+                add_alias_ids(row, alias_ids), _list_unstyled_ids(source, tree, row)
+            )
+        else:
+            yield row
+
+
+def _list_unstyled_ids(source: Source, tree: LexborHTMLParser, document: Document) -> list[str]:
+    """Return the page's ID with its hidden text, which release 0.3.0 read under some styles."""
+    with suppress(InputError):
+        text = "" if source.is_attachment else _TreeReader(tree, None).read_content().format_text()
+        if text and text != document.text:
+            return [derive_id(get_id_prefix(source.path), text, None, None)]
+    return []
 
 
 def _list_undeclared_ids(source: Source, markup: bytes, tree: LexborHTMLParser) -> list[str]:
@@ -92,7 +106,7 @@ def parse_html(markup: str | bytes) -> LexborHTMLParser:
 
 
 def read_html(tree: LexborHTMLParser) -> Content:
-    return _TreeReader(tree).read_content()
+    return _TreeReader(tree, StyleSheet(tree, tree.raw_html.count(b"<"))).read_content()
 
 
 @dataclass
@@ -136,9 +150,8 @@ class _Table:
 class _TreeReader:
     """Visits the nodes in order. `_pending` replaces recursion, which deep pages would exhaust."""
 
-    def __init__(self, tree: LexborHTMLParser) -> None:
-        self._content = Content()
-        self._styles = StyleSheet(tree, tree.raw_html.count(b"<"))
+    def __init__(self, tree: LexborHTMLParser, styles: StyleSheet | None) -> None:
+        self._content, self._styles = Content(), styles
         self._flows = [_Flow(self._content.paragraphs)]
         self._tables: list[_Table] = []
         self._pending: list[Callable[[], None]] = [self._flows[0].end_paragraph]
@@ -157,7 +170,7 @@ class _TreeReader:
             text = (node.text_content or "") if parent.is_visible else " "
             self._add_text(text if is_preformatted else _WHITESPACE.sub(" ", text))
         elif node.is_element_node and node.tag not in _SKIPPED_TAGS:
-            style = self._styles.compute_style(node, parent)
+            style = self._styles.compute_style(node, parent) if self._styles else parent
             if style and self._open_element(node, style) and node.first_child:
                 is_preformatted |= node.tag in ("pre", "textarea")
                 visit = partial(self._visit_node, node.first_child, style, is_preformatted)

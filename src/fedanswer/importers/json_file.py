@@ -16,20 +16,15 @@ from fedanswer.importers.fields import (
     register_inferred_id,
 )
 from fedanswer.importers.identity import add_former_ids
+from fedanswer.importers.json_envelopes import list_records
 from fedanswer.importers.json_lines import convert_object, decode_json
 from fedanswer.importers.marking_columns import read_nested_marking
-from fedanswer.importers.marking_words import normalize_name
-from fedanswer.importers.markings import UNMARKED, Marking, read_legends, read_name_marking
-from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.source import InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
 
 MAX_JSON_FILE_LENGTH = 128 * 2**20
-MAX_ENVELOPE_DEPTH = 5
 
-_DESCRIPTION_KEYS = ("description", "details", "comment", "comments", "message", "summary")
 _OWN_FIELDS = ("id", "title", "created_at")
-_TITLE_KEYS = ("title", "name", "subject", "header", "footer", "legend", "notice", "report")
 
 
 class _Transcript(msgspec.Struct):
@@ -57,7 +52,7 @@ def read_rows(source: Source) -> Rows:
         content = decode_json(source.read_text(MAX_JSON_FILE_LENGTH))
     except InputError as error:
         raise InputError(error.code, f"{error}; for JSON Lines, set --format jsonl") from None
-    for number, (record, marking) in enumerate(_list_records(content, source), 1):
+    for number, (record, marking) in enumerate(list_records(content, source), 1):
         try:
             yield marking.mark_document(_convert_record(record, source))
         except InputError as error:
@@ -66,82 +61,6 @@ def read_rows(source: Source) -> Rows:
             # The structs above have no enum or mapping, so the message has only types and fields.
             cause = f"invalid Amazon Transcribe output: {error}"
             yield source.reject_row(number, InputError("invalid_document", cause))
-
-
-def _list_records(content: Any, source: Source) -> list[tuple[Any, Marking]]:
-    """An object without text is an API's envelope if it has arrays of records, at any depth."""
-    column_map = source.options.column_map
-
-    def has_text(value: Any) -> bool:
-        return isinstance(value, dict) and "text" in find_layout(list(value), column_map).indexes
-
-    def is_collection(key: str, value: Any) -> bool:
-        return key != "Transcript" and isinstance(value, list) and any(map(has_text, value[:100]))
-
-    def read_envelope(envelope: Any, depth: int) -> list[tuple[Any, Marking]]:
-        if not isinstance(envelope, dict) or depth > MAX_ENVELOPE_DEPTH:
-            return []
-        arrays = {key: value for key, value in envelope.items() if is_collection(key, value)}
-        others = {key: value for key, value in envelope.items() if key not in arrays}
-        own_records: list[tuple[Any, Marking]] = []
-        if has_text(others) and not depth:
-            # An export's `description` may also be a case's narrative, so both are imported.
-            arrays = {
-                key: items
-                for key, items in arrays.items()
-                if _is_export(key, items, others, column_map)
-            }
-            if not arrays:
-                return []
-            others = {key: value for key, value in envelope.items() if key not in arrays}
-            own_records += [(others, UNMARKED)] * (
-                "id" in find_layout(list(others), column_map).indexes
-            )
-        nested = {key: read_envelope(value, depth + 1) for key, value in others.items()}
-        groups = {key: [(item, UNMARKED) for item in items] for key, items in arrays.items()}
-        groups |= {key: records for key, records in nested.items() if records}
-        properties = {key: value for key, value in others.items() if key not in groups}
-        if not groups:
-            return []
-        unread = [
-            key for key, value in properties.items() if value and isinstance(value, dict | list)
-        ]
-        source.report_unused_columns(unread)
-        marking = read_nested_marking(properties).combine(_read_titles(properties))
-        return own_records + [
-            (record, marking.combine(own_marking, key_marking))
-            for key, records in groups.items()
-            for key_marking in [read_name_marking(key)]
-            for record, own_marking in records
-        ]
-
-    is_job = isinstance(content, dict) and ("Transcript" in content or "jobName" in content)
-    records = [] if is_job else read_envelope(content, 0)
-    return records or [
-        (each, UNMARKED) for each in (content if isinstance(content, list) else [content])
-    ]
-
-
-def _is_export(key: str, items: list[Any], others: dict[str, Any], column_map: ColumnMap) -> bool:
-    """Return whether `items` are records of their own, and not parts of the record `others`."""
-    layout = find_layout([*others, key], column_map)
-    is_described = all(
-        layout.names[index] in _DESCRIPTION_KEYS
-        for index in find_layout(list(others), column_map).indexes["text"]
-    )
-    has_ids = isinstance(items[0], dict) and "id" in find_layout(list(items[0]), column_map).indexes
-    return is_described and has_ids and layout.names[-1] not in ("comment", "comments")
-
-
-def _read_titles(properties: dict[str, Any]) -> Marking:
-    """Return the marking of an envelope's title, and of any other value that is only a legend."""
-    fields = [*properties.items()]
-    fields += [
-        item for value in properties.values() if isinstance(value, dict) for item in value.items()
-    ]
-    texts = [(normalize_name(key), value) for key, value in fields if isinstance(value, str)]
-    titles = [value for key, value in texts if key.endswith(_TITLE_KEYS)]
-    return read_legends(titles, "\n".join(["", *(value for _, value in texts)]))
 
 
 def _convert_record(record: Any, source: Source) -> Document:

@@ -14,6 +14,7 @@ import quopri
 import re
 from collections import defaultdict
 from collections.abc import Iterable
+from contextlib import suppress
 from datetime import UTC
 from email.message import EmailMessage
 from itertools import count
@@ -36,7 +37,7 @@ from fedanswer.importers.markings import (
     read_name_marking,
     read_title_marking,
 )
-from fedanswer.importers.mbox import KNOWN_HEADER, MAX_MESSAGE_BYTES, split_messages
+from fedanswer.importers.mbox import KNOWN_HEADER, MAX_MESSAGE_BYTES, Message, group_messages
 from fedanswer.importers.options import ImportOptions
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
@@ -63,20 +64,37 @@ _TRANSFER_ENCODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable
 
 
 def read_rows(source: Source) -> Rows:
-    for number, content in enumerate(_read_messages(source), 1):
-        try:
-            yield from _convert_message(source, number, content)
-        except InputError as error:
-            yield source.reject_row(number, error)
+    numbers = count(1)
+    for group in _read_messages(source):
+        merged_ids = _list_merged_ids(source, group)
+        for message, number in zip(group, numbers, strict=False):
+            try:
+                for row in _convert_message(source, number, message.content):
+                    if merged_ids and isinstance(row, Document):
+                        add_ids = add_alias_ids if message is group[0] else add_former_ids
+                        row = add_ids(row, merged_ids)
+                    yield row
+            except InputError as error:
+                yield source.reject_row(number, error)
 
 
-def _read_messages(source: Source) -> Iterable[bytes]:
+def _read_messages(source: Source) -> Iterable[list[Message]]:
     """Return each message, truncated just past MAX_MESSAGE_BYTES."""
     if source.options.file_format == "eml":
-        return [source.stream.read(MAX_MESSAGE_BYTES + 1)]
+        return [[Message(source.stream.read(MAX_MESSAGE_BYTES + 1))]]
     if source.first_bytes and not source.first_bytes.startswith((b"From ", b"From\n", b"From\r")):
         raise InputError("malformed_file", "the mbox file does not start with a From line")
-    return split_messages(source.stream)
+    return group_messages(source.stream)
+
+
+def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
+    """Return the ID of the one document in which release 0.3.0 stored the texts of `group`."""
+    with suppress(InputError), report_damage("e-mail"):
+        if len(group) > 1 and not _parse_message(group[0].content).is_multipart():
+            content = group[0].content + b"".join(m.missed_separator + m.content for m in group[1:])
+            rows = _convert_message(source, 0, content)
+            return [row.id for row in rows if isinstance(row, Document)]
+    return []
 
 
 def _parse_message(content: bytes) -> Any:

@@ -4,35 +4,62 @@ import re
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import islice, takewhile
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 MAX_MESSAGE_BYTES = 64 * 2**20
 KNOWN_HEADER = re.compile(rb"(?:From|To|Date|Subject|Received|[A-Z]\w*-[\w-]+):", re.IGNORECASE)
 
 _LOOKAHEAD_LINE_COUNT = 50
+_MAX_GROUP_BYTES = 8 * 2**20
 _TIME_AND_YEAR = re.compile(rb"\d:\d\d.*\d{4}|\d{4}.*\d:\d\d")
 _CTIME_ENVELOPE = re.compile(rb"From \S+ .*\d:\d\d.*\d{4}")
 _HEADER_LINE = re.compile(rb"[!-9;-~]+:|[ \t]")
 _MAX_ENVELOPE_LENGTH = 1000
 
 
-def split_messages(stream: BinaryIO) -> Iterator[bytes]:
+class Message(NamedTuple):
+    """`missed_separator` is the line before `content`, if release 0.3.0 did not split there."""
+
+    content: bytes
+    missed_separator: bytes = b""
+
+
+def group_messages(stream: BinaryIO) -> Iterator[list[Message]]:
+    """Yield the messages that release 0.3.0 read as one, as far as a document could hold them."""
+    group: list[Message] = []
+    size = 0
+    for message in _split_messages(stream):
+        if group and (not message.missed_separator or size > _MAX_GROUP_BYTES):
+            yield group
+            group, size = [], 0
+        group.append(message)
+        size += len(message.content)
+    if group:
+        yield group
+
+
+def _split_messages(stream: BinaryIO) -> Iterator[Message]:
     """Yield each message without its separator, truncated just past MAX_MESSAGE_BYTES."""
     lines = iter(lambda: stream.readline(MAX_MESSAGE_BYTES), b"")
     following: deque[bytes] = deque()
     message, is_first = bytearray(), True
+    missed_separator = b""
     while line := following.popleft() if following else next(lines, b""):
         if may_separate := line.startswith(b"From ") or line.rstrip() == b"From":
             following.extend(islice(lines, _LOOKAHEAD_LINE_COUNT - len(following)))
         if may_separate and (is_first or _is_separator(line, following)):
             if message:
-                yield bytes(message)
+                yield Message(bytes(message), missed_separator)
             message.clear()
+            is_plain = is_first or _is_plain_separator(line, following[0])
+            missed_separator = b"" if is_plain else line
         elif len(message) <= MAX_MESSAGE_BYTES and (message or not line.startswith(b">From ")):
             message += line
+        elif not message:
+            missed_separator += line
         is_first = False
     if message:
-        yield bytes(message)
+        yield Message(bytes(message), missed_separator)
 
 
 def _is_separator(line: bytes, following: Iterable[bytes]) -> bool:
@@ -41,6 +68,10 @@ def _is_separator(line: bytes, following: Iterable[bytes]) -> bool:
     block = [each for each in takewhile(bytes.strip, following) if not each.startswith(b">From ")]
     if not block or not (len(line.split()) <= 2 or _TIME_AND_YEAR.search(line)):
         return False
-    if KNOWN_HEADER.match(block[0]) and (len(line.split()) == 2 or _CTIME_ENVELOPE.match(line)):
-        return True
-    return any(map(KNOWN_HEADER.match, takewhile(_HEADER_LINE.match, block)))
+    headers = takewhile(_HEADER_LINE.match, block)
+    return _is_plain_separator(line, block[0]) or any(map(KNOWN_HEADER.match, headers))
+
+
+def _is_plain_separator(line: bytes, next_line: bytes) -> bool:
+    is_envelope = len(line.split()) == 2 or _CTIME_ENVELOPE.match(line[:_MAX_ENVELOPE_LENGTH])
+    return bool(is_envelope and KNOWN_HEADER.match(next_line))

@@ -71,14 +71,17 @@ def _concatenate(arrays: Iterable[Array]) -> Array:
 def _find_unmarked(
     inventory: Inventory, sources: list[ImportSource], is_unchecked: Array
 ) -> dict[int, str]:
-    """Return the documents that lack the marking of the file that was imported last."""
+    """Return the documents that were misread, or lack the marking of their last file."""
     outdated: dict[int, str] = {}
     for source in sources:
         indexes = _concatenate(source.batches)
         for index in _concatenate([indexes, *source.verified]).tolist() if outdated else ():
             outdated.pop(index, None)
         unmarked = inventory.select_unmarked(indexes[is_unchecked[indexes]], source.table_marking)
-        outdated |= dict.fromkeys(unmarked.tolist(), source.name) | source.unmarked_documents
+        outdated |= dict.fromkeys(
+            [*unmarked.tolist(), *source.find_renamed(is_unchecked)], source.name
+        )
+        outdated |= source.unmarked_documents
     return outdated
 
 

@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
@@ -39,7 +40,8 @@ class ImportSource:
     """The paths of one `import` command, which `name` joins.
 
     `lost_marking` is what any of its documents may lack, besides the `unmarked_documents` that are
-    known to lack one. `flattened_files` has the common path of the files of each ID prefix. They
+    known to lack one or to be misread.
+    `flattened_files` has the common path of the files of each ID prefix. They
     are not read if `is_flattened`, since all their documents are outdated then.
     """
 
@@ -48,6 +50,7 @@ class ImportSource:
         self._skipped_formats = _FLATTENED_FORMATS if is_flattened else ()
         self.verified: list[Array] = []  # The documents that its files still give.
         self.identified: list[Array] = []  # Those whose IDs they give.
+        self._new_fingerprints: Counter[bytes] = Counter()  # Of the files that are not stored.
         self.table_marking = UNMARKED  # Of all its rows, if it is one file that needs options.
         self.batches: list[Array] = []
         self.has_unlocated_batch = False
@@ -132,7 +135,10 @@ class ImportSource:
         )
         while batch := list(islice(rows, _BATCH_SIZE)):
             documents = [row for row in batch if isinstance(row, Document)]
-            self._review_documents(_choose_path(root, name), documents)
+            self._review_documents(listed_path := _choose_path(root, name), documents)
+            if not self._skipped_formats:
+                files = [each for each in documents if each.flat_fingerprint or each.alias_ids]
+                self.unmarked_documents |= dict.fromkeys(self._find_misread(files), listed_path)
             for row in batch:
                 if (
                     isinstance(row, RejectedRow)
@@ -149,6 +155,38 @@ class ImportSource:
             )
             if self.name == name and None not in markings and markings:
                 self.table_marking = Marking(*map(all, zip(*filter(None, markings), strict=True)))
+
+    def _find_misread(self, documents: list[Document]) -> Iterator[int]:
+        """Yield the stored files and messages that are now read as other text."""
+        inventory = self._inventory
+        for document in documents:
+            indexes = np.union1d(
+                inventory.find_by_id([document]), inventory.find_by_alias([document])
+            )
+            if not len(indexes):
+                self._new_fingerprints[document.flat_fingerprint] += 1
+            indexes = inventory.select_unmarked(indexes, ANY_MARKING)
+            for index, stored in zip(
+                indexes.tolist(), inventory.read_documents(indexes), strict=True
+            ):
+                # A form's alias may be another copy's ID. Merged messages have their pieces' IDs.
+                is_merged = len(stored.alias_ids) > 1
+                is_own = is_merged or document.id in (stored.id, *stored.alias_ids)
+                if is_own and stored.text != document.text:
+                    yield index
+
+    def find_renamed(self, is_unchecked: Array) -> list[int]:
+        """Return the misread files whose IDs have changed with their text.
+
+        Filled copies of a form share a flat text, so only a single pair is taken for one file.
+        """
+        indexes_by_fingerprint = self._inventory.indexes_by_flat_fingerprint
+        groups = (
+            [index for index in indexes_by_fingerprint.get(fingerprint, ()) if is_unchecked[index]]
+            for fingerprint, count in self._new_fingerprints.items()
+            if count == 1
+        )
+        return [group[0] for group in groups if len(group) == 1]
 
     def _review_documents(self, name: str, documents: list[Document]) -> None:
         inventory = self._inventory
