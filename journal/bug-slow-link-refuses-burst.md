@@ -9,6 +9,8 @@
 **Fix:** The client measures the link's backlog. For fetches and bursts it counts neither as a loss nor toward the deadline, and it shrinks the window. Any response restarts a ping's timeout.
 A slow start was not built: calls that wait for a paused silo return nothing for 2.5 s, and would block it.
 
+**Failed attempt:** That passed at 5 Mbit/s, but at 2 Mbit/s 211 questions were refused. Their aggregators' verification had queued on the link, and left them no time. That wait now extends the deadline.
+
 **Cost:** In a burst, a real loss is found later by twice the backlog.
 
 **Still open:** Up to 64 concurrent questions are no burst, and keep their 2.8 s. Those whose responses the link cannot carry in that time are refused.

@@ -43,6 +43,14 @@ def test_burst_is_slowed_and_neither_refused_nor_repeated(harness, count, cost, 
     assert min(each.get_timeout_s(each.sent_at_s) for each in attempts) > 1
 
 
+def test_verification_that_queued_on_the_link_leaves_a_burst_its_time(harness):
+    harness.add_calls(500)
+    deliver_responses(harness, 4, max_count=320)
+    attempt = harness.attempts.pop()
+    harness.scheduler.record_verification(attempt, harness.now_s)
+    assert attempt.get_timeout_s(harness.now_s) > 2.5
+
+
 def test_window_shrinks_to_what_the_link_carries(harness):
     harness.add_calls(1500)
     deliver_responses(harness, 4, max_count=1000)

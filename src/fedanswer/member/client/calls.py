@@ -184,6 +184,12 @@ class CallScheduler:
         self._window.remove_entry(call)
         self._admit_held_calls(now_s)
 
+    def record_verification(self, attempt: Attempt, now_s: float) -> None:
+        """Call it before `attempt` is sent. Its verification may have queued on the link too."""
+        backlog_s = self._get_backlog_s(attempt, now_s)
+        if attempt.call.allows_backlog:
+            attempt.call.deadline_s += min(now_s - attempt.sent_at_s, backlog_s)
+
     def handle_failure(
         self, attempt: Attempt, cause: Cause, refusal: Refusal, now_s: float
     ) -> None:
@@ -262,7 +268,7 @@ class CallScheduler:
             call.attempt = None
             # A coordinator can claim to have returned a request that it delivered.
             call.lost_count += attempt.is_sent and cause in (Cause.RETURNED, Cause.LOST)
-        had_little_time = call.deadline_s - attempt.sent_at_s < MIN_ATTEMPT_S
+        had_little_time = call.lost_count and call.deadline_s - attempt.sent_at_s < MIN_ATTEMPT_S
         if cause is Cause.OVERLOADED and had_little_time and not self._is_congested():
             cause, refusal = Cause.UNAVAILABLE, TIMED_OUT  # An earlier fault had used its time.
         if cause > call.cause:

@@ -272,6 +272,7 @@ class Transport:
             session = RequestSession(self._keys, self._profile.credential, key, time_s)
             self._sessions[route.aggregator] = session
         now_s = self._clock.read_time()
+        self._scheduler.record_verification(attempt, now_s)
         request = Request(
             operation=operation,
             investigator=attempt.call.investigator,
