@@ -35,6 +35,7 @@ def test_requirements_hold(scenario, seed):
         ("faults", 4_001_987),
         ("faults", 5_000_537),
         ("overload", 930_381),
+        ("lost_batches", 6_000_088),
     ],
 )
 def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
