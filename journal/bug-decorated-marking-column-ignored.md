@@ -6,9 +6,9 @@
 
 **Cause:** A name had to match a pattern whole.
 
-**Fix:** Usual decorations are ignored. Any other name that mentions a marking, and no account or party, marks a row by a plain "yes", so an unknown
-decoration fails closed.
+**Fix:** Usual decorations and namespaces are ignored. Another name that mentions a marking marks a row by a plain "yes", if its other words are
+about the record.
 
-**Cost:** A column such as `Prior SAR` now makes its flagged rows SARs.
+**Cost:** A name with an unknown further word still marks nothing. A notice names it as an unused column.
 
 **Test:** `test_every_spelling_of_a_column_marks_its_record` in `tests/importers/test_marking_spellings.py`.

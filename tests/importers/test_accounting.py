@@ -186,10 +186,38 @@ def test_other_keys_of_a_comment_are_named_and_not_stored(tmp_path):
     [
         {"data": [{"id": 1, "text": A}], "meta": {"warnings": [{"message": B}]}},
         {"id": 1, "description": A, "attachments": [{"id": 2, "description": B}]},
+        {"id": 1, "description": A, "transactions": [{"id": 2, "narrative": B}]},
     ],
 )
 def test_warnings_and_attachment_lists_are_no_records(read_file, content):
     assert read_file("a.json", json.dumps(content)) == ([Document("1", A)], [])
+
+
+@pytest.mark.parametrize("separator", ["\n", "\n\n"])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [
+            "Note ID,Type,Category,Text",
+            "N-1,Note,Wire,Paid",
+            "N-2,Note,ID,Called back",
+            "N-3,Note,Title,Notes",
+        ],
+        [
+            "Type,Category,Text",
+            "Note,Wire,Paid",
+            "Note,Date,Called back",
+            f"Transcript,Created,Sent to {A}.",
+        ],
+        ["Ref,Channel,Notes", "A,Message,Paid", "B,Text,Date", "C,Message,Closed"],
+    ],
+)
+def test_record_whose_values_are_column_names_is_no_header(read_file, rows, separator):
+    documents, rejections = read_file("a.csv", separator.join(rows))
+    assert ([each.text for each in documents], rejections) == (
+        [row.split(",")[-1] for row in rows[1:]],
+        [],
+    )
 
 
 def test_title_of_a_text_table_is_no_document(read_file):

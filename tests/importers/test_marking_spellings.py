@@ -34,6 +34,9 @@ COLUMN_WRITERS = {
             ["1", TEXT, value],
         ]
     ),
+    "second-table.xlsx": lambda column, value: writers.write_xlsx(
+        [["Ref", "Notes"], ["R", OTHER], [], [column, "Narrative", "ID"], [value, TEXT, "1"]]
+    ),
     "a.xlsx": lambda column, value: writers.write_xlsx(
         [["id", "text", column], ["1", TEXT, value]]
     ),
@@ -105,11 +108,26 @@ def test_every_spelling_of_a_column_marks_its_record(read_file, name):
         ("SAR Due Date", "2026-03-14"),
         ("Share Balance", "0"),
         ("Glossary", "Y"),
+        ("Overdraft Privilege", "Y"),
+        ("Online Banking Restricted", "Y"),
+        ("Account.Restricted", "Y"),
+        ("Confidentiality Agreement Signed", "Y"),
+        ("Transfer to Share", "N"),
+        ("Share (Suffix)", "01"),
+        ("FinCEN 314(a) Match", "Y"),
+        ("Days to SAR", "1"),
+        ("Fee (SAR)", "1"),
+        ("SAR (Amount)", "500"),
         ("is_restricted", "\0"),
     ],
 )
 def test_similar_column_marks_nothing(read_file, column, value):
     assert read_marking(read_file, "a.csv", COLUMN_WRITERS["a.csv"](column, value)) == UNMARKED
+
+
+def test_name_of_a_person_in_an_envelope_marks_nothing(read_file):
+    content = json.dumps({"user": {"name": "Sar Kim"}, "records": [{"id": 1, "text": TEXT}]})
+    assert read_marking(read_file, "a.json", content) == UNMARKED
 
 
 def test_database_bit_marks_its_row(read_file):

@@ -1,5 +1,6 @@
 """Find the header among the first rows of a table, and a further header among its records."""
 
+import re
 from collections.abc import Collection, Sequence
 from itertools import chain, zip_longest
 
@@ -14,6 +15,9 @@ MAX_HEADER_ROW = 50
 MAX_HEADING_LENGTH = 80
 
 Cells = Sequence[object]
+
+_DIGIT = re.compile(r"\d")
+_SENTENCE_END = re.compile(r" \S+ \S+[.!]$")
 
 
 def find_header(
@@ -42,10 +46,12 @@ def find_header(
             if "text" not in fields or not is_candidate or (reading_index, index) in excluded:
                 continue
             is_property = _is_property(cells) and fields == {"text": [0]}
-            has_record = width > 1 and not is_property and any(widths[index + 1 : index + 2])
+            below = [*widths[index + 1 : index + 5], 0, 0, 0, 0]
+            is_double_spaced = not below[0] and not below[2] and min(below[1], below[3]) > 1
+            has_record = not is_property and (below[0] > 1 or is_double_spaced)
             is_weak = is_property and not is_certain
             ranks[reading_index, index] = (len(fields), width > 1, not is_weak, -index)
-            if width > 1 and (is_certain or (has_record and widths[index + 1] > 1)):
+            if width > 1 and (is_certain or has_record):
                 break  # Later rows are records.
     if not ranks:
         return _find_labelled_table(readings, options.column_map)
@@ -108,17 +114,40 @@ def merge_subheadings(header: Cells, row: Cells, column_map: ColumnMap) -> Cells
     return merged if any(find_marking_columns(row)) else None
 
 
-def is_further_header(cells: Cells, layout: Layout, column_map: ColumnMap) -> bool:
-    """Return whether `cells`, below a header with `layout`, start a table with other columns."""
-    names = [cell for cell in cells if not is_blank(cell)]
-    if len(names) < 2 or not any(_names_text(cell, column_map) for cell in names):
-        return False
-    if not all(map(_is_heading, names)):
-        return False
-    other = find_layout(cells, column_map)
-    repeats_name = any(a and a == b for a, b in zip(layout.names, other.names, strict=False))
-    has_flag = other.markings.prohibitions and not any(layout.markings)
-    return "text" in other.indexes and bool(len(other.indexes) > 1 or repeats_name or has_flag)
+class HeaderTracker:
+    """Follows the rows below a header, and has the `layout` of the table that they are in."""
+
+    def __init__(self, layout: Layout, column_map: ColumnMap) -> None:
+        self.layout, self._column_map = layout, column_map
+        self._follows_gap = False
+        self._has_record = False
+        self._is_double_spaced = False  # A gap then separates no tables.
+
+    def advance_to_row(self, cells: Cells) -> bool:
+        """Return whether the next row, `cells`, is the header of a table with other columns."""
+        names = [cell for cell in cells if not is_blank(cell)]
+        follows_gap, self._follows_gap = self._follows_gap, len(names) < 2
+        if len(names) < 2:
+            return False
+        if not self._has_record:
+            self._has_record, self._is_double_spaced = True, follows_gap
+        self._is_double_spaced &= follows_gap
+        if not any(_names_text(cell, self._column_map) for cell in names):
+            return False
+        layout, other = self.layout, find_layout(cells, self._column_map)
+        if "text" not in other.indexes or not all(map(_is_heading, names)):
+            return False
+        # A record's type or channel may be `Note` too, but not its ID and its text together.
+        keys = [*layout.indexes.get("id", ()), *layout.indexes.get("text", ())[:1]]
+        roles = [(field, i) for field in ("id", "text") for i in layout.indexes.get(field, ())[:1]]
+        repeats_roles = bool(keys) and all(i in other.indexes.get(field, ()) for field, i in roles)
+        repeats_name = any(a and a == b for a, b in zip(layout.names, other.names, strict=False))
+        has_fields = len(other.indexes) > 1 or repeats_name or any(other.markings)
+        is_apart = follows_gap and not self._is_double_spaced
+        has_id = any(_DIGIT.search(str(cells[i])) for i in keys if i < len(cells))
+        if is_header := has_fields and not has_id and (is_apart or repeats_roles):
+            self.layout, self._has_record = other, False
+        return bool(is_header)
 
 
 def _names_text(cell: object, column_map: ColumnMap) -> bool:
@@ -129,4 +158,6 @@ def _names_text(cell: object, column_map: ColumnMap) -> bool:
 
 def _is_heading(cell: object) -> bool:
     is_short = isinstance(cell, str) and len(cell) <= MAX_HEADING_LENGTH
-    return is_short and not normalize_name(cell)[:1].isdigit()
+    return (
+        is_short and not normalize_name(cell)[:1].isdigit() and not _SENTENCE_END.search(str(cell))
+    )

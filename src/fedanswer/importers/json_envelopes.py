@@ -13,7 +13,8 @@ MAX_ENVELOPE_DEPTH = 5
 
 _SAMPLE_SIZE = 100
 _DESCRIPTION_KEYS = ("description", "details", "comment", "comments", "message", "summary")
-_TITLE_KEYS = ("title", "name", "subject", "header", "footer", "legend", "notice", "report")
+_COLLECTION_KEYS = ("records", "items", "data", "results", "rows", "entries", "documents")
+_TITLE_KEYS = ("title", "reportname", "subject", "header", "footer", "legend", "notice", "report")
 
 
 class _Collection(NamedTuple):
@@ -39,14 +40,15 @@ def list_records(content: Any, source: Source) -> list[tuple[Any, Marking]]:
     keys = [key for key in content if (key,) not in (each.path for each in collections)]
     layout = find_layout(keys, source.options.column_map)
     if has_text := "text" in layout.indexes:
-        # An export's description may also be a case's narrative, so both are imported.
+        # An export's description may also be a case's narrative, so both are imported. A case's
+        # arrays, such as its transactions, are parts of it.
         collections = [
             each
             for each in collections
             if _is_description(layout)
             and each.has_ids
             and not all(map(_is_description, each.layouts))
-            and normalize_name(each.path[-1]) not in _DESCRIPTION_KEYS
+            and ("id" not in layout.indexes or normalize_name(each.path[-1]) in _COLLECTION_KEYS)
         ]
     if not collections:
         return [(content, UNMARKED)]
@@ -97,4 +99,5 @@ def _read_titles(properties: dict[str, Any]) -> Marking:
     objects = [properties, *(value for value in properties.values() if isinstance(value, dict))]
     texts = [(k, v) for each in objects for k, v in each.items() if isinstance(v, str)]
     titles = [value for key, value in texts if normalize_name(key).endswith(_TITLE_KEYS)]
+    titles += [name for name in [properties.get("name")] if isinstance(name, str)]
     return read_legends(titles, "\n".join(["", *(value for _, value in texts)]))

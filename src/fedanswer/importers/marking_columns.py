@@ -49,16 +49,28 @@ _SHARE = re.compile("u?sharec?")
 _SHARE_ACCOUNT = re.compile(
     r"(?!0$)[a-z]?\d+|.*(?:saving|checking|sharedraft|certificate|moneymarket|regular|primary).*"
 )
-# Any other name with these words marks a row by a plain "yes" or "no" alone.
+# Another name with these words marks a row by a plain "yes" or "no", if its other words are
+# about the record. In `Overdraft Privilege`, they are about the customer's product.
 _MENTIONED_PROHIBITION = re.compile(
     r"\b(?:privilege|confidential(?:ity)?|internal only|(?:dont|not for) (?:shar|disclos))", re.I
 )
 _MENTIONED_PERMISSION = re.compile(
     r"\b(?:share?able|(?:can|may|to|allow) shar(?:e|ing)|sharing allowed|share with)\b", re.I
 )
+_RECORD_WORDS = """a access activity allow allowed an and any are as attorney be been bool boolean
+bsa by c call can case cf checkbox client communication compliance confidential confidentiality
+consortium contains content counsel custom data disclose disclosure distribution do doc document
+dont enabled external externally f false field fields file filed filing fincen fl flag flagged flg
+for from has highly ind indicator info information internal is it item label legal legally mark
+marked material may member members n narrative no not note notes ok only or other others outside
+privilege privileged product record related release report restricted sar sars sensitive sharable
+share shareable shared sharing should status strictly submitted suspicious t tag text the this to
+transcript true u value was with work x y yes yn"""
+_RECORD_WORD_SET = frozenset(_RECORD_WORDS.split())
+_NAMESPACE = re.compile(r"^.*(?:\.|:|__)(?=[^\W_]{3})")  # As in `acme__Restricted__c`.
 _OTHER_SUBJECT = re.compile(
     r"\b(?:acc(?:oun)?t|amount|amt|balance|card|countr|customer|fund|informant|member\b|part[iy]"
-    r"|price|stock|total|user)",
+    r"|price|stock|suffix|total|user)",
     re.I,
 )
 _VALUE_KEYS = ("value", "displayvalue", "name", "label")  # Of an object that wraps one value.
@@ -178,12 +190,16 @@ class MarkingColumns(NamedTuple):
 @lru_cache(maxsize=4096)
 def _classify_name(name: str) -> tuple[bool, ...]:
     """Return whether `name` belongs to each field of MarkingColumns."""
-    spellings = normalize_name(name), normalize_name(_HINT.sub("", name))
+    has_other_subject = bool(_OTHER_SUBJECT.search(split_name(name)))
+    hint = _HINT.search(name)
+    is_hint = hint and not _OTHER_SUBJECT.search(hint[0])
+    spellings = normalize_name(name), normalize_name(_HINT.sub("", name) if is_hint else name)
     patterns = _SAR_FIELD, _SAR_FLAG, _CATEGORY, _PROHIBITION, _PERMISSION
     kinds = [any(map(pattern.fullmatch, spellings)) for pattern in patterns]
-    is_share = bool(_SHARE.fullmatch(spellings[0]))
-    words = " ".join(re.findall(r"[^\W_]+", NEGATED_VALUE.sub("", split_name(name))))
-    if _OTHER_SUBJECT.search(words):
+    is_share = any(map(_SHARE.fullmatch, spellings)) and not (hint and "/" in hint[0])
+    own_name = NEGATED_VALUE.sub("", split_name(_NAMESPACE.sub("", name)))
+    words = " ".join(re.findall(r"[^\W\d_]+", own_name))
+    if has_other_subject or not _RECORD_WORD_SET.issuperset(words.lower().split()):
         return *kinds, is_share, False, False, False
     marking = find_marking_words(words)
     is_prohibition = marking.is_restricted or bool(_MENTIONED_PROHIBITION.search(words))

@@ -10,8 +10,8 @@ from fedanswer.importers.fields import build_document, is_blank, register_docume
 from fedanswer.importers.headers import (
     MAX_HEADER_ROW,
     Cells,
+    HeaderTracker,
     complete_header,
-    is_further_header,
     merge_subheadings,
 )
 from fedanswer.importers.markings import (
@@ -104,21 +104,18 @@ def _read_legend(layout: Layout, row: Cells) -> Marking:
 def _find_legends(
     source: Source, layout: Layout, rows: Iterable[NumberedRow]
 ) -> Iterator[tuple[int, Cells | InputError, Marking]]:
-    column_map = source.options.column_map
+    tracker = HeaderTracker(layout, source.options.column_map)
     for number, row in rows:
-        if isinstance(row, InputError):
-            yield number, row, UNMARKED
-        elif is_further_header(row, layout, column_map):
-            layout = find_layout(row, column_map)
+        if isinstance(row, InputError) or tracker.advance_to_row(row):
             yield number, row, UNMARKED
         else:
-            yield number, row, _read_legend(layout, row)
+            yield number, row, _read_legend(tracker.layout, row)
 
 
 def _remove_legends(
     source: Source, layout: Layout, rows: Iterable[NumberedRow], marking: Marking
 ) -> Iterator[NumberedRow]:
-    """Omit each row that is a legend, and stop at one that the table's `marking` lacks."""
+    """Empty each row that is a legend, and stop at one that the table's `marking` lacks."""
     for number, row, legend in _find_legends(source, layout, rows):
         if legend == UNMARKED:
             yield number, row
@@ -127,6 +124,8 @@ def _remove_legends(
                 "ambiguous_layout",
                 f"the legend in row {number} was added while the file was read; import it again",
             )
+        else:
+            yield number, ()
 
 
 def _read_transposed_records(source: Source, first_row: Cells, rows: Iterable[NumberedRow]) -> Rows:
@@ -157,15 +156,15 @@ def _read_records(
         layout = check_layout(find_layout(header, column_map), column_map)
         source.report_unused_columns(layout.unused_names)
         names, header = _trim_cells(header), ()
-        unnamed_indexes = layout.list_unnamed_indexes()
+        unnamed_indexes, tracker = layout.list_unnamed_indexes(), HeaderTracker(layout, column_map)
         for row_number, row in remaining_rows:
             if isinstance(row, InputError):
                 yield source.reject_row(row_number, row)
-            elif (cells := _trim_cells(row)) and cells != names:
-                if is_further_header(cells, layout, column_map):
-                    check_header(header := row)
-                    source.add_notice("further_header", f"row {row_number} is read as a header")
-                    break
+            elif tracker.advance_to_row(cells := _trim_cells(row)) and cells != names:
+                check_header(header := row)
+                source.add_notice("further_header", f"row {row_number} is read as a header")
+                break
+            elif cells and cells != names:
                 if unnamed_indexes:
                     _report_unnamed_columns(source, unnamed_indexes, cells)
                 try:

@@ -3,12 +3,12 @@
 import re
 import warnings
 import zipfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import replace
 from datetime import date, datetime
 from functools import partial
-from itertools import chain, compress, count, islice, pairwise, repeat
+from itertools import chain, compress, count, islice, repeat
 from operator import attrgetter, is_not
 from string import digits
 from typing import Any, NamedTuple, cast
@@ -247,13 +247,13 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
         (
             number,
             error
-            if number in view.hidden_row_numbers
+            if cells and number in view.hidden_row_numbers
             else _convert_serials(cells, date_indexes, epoch),
         )
-        for number, cells in chain(first_rows[index + 1 :], rows)
+        for number, cells in _mark_gaps(chain(first_rows[index + 1 :], rows))
         if number not in incomplete_numbers
     )
-    reread_rows = islice(read_cells(worksheet), index + 1, None)
+    reread_rows = _mark_gaps(islice(read_cells(worksheet), index + 1, None))
     margins = [*_MARGIN_CODE.split("".join(view.margin_texts)), *text_boxes]
     label = read_office_marking(worksheet.parent._archive)
     marking = read_name_marking(worksheet.title).combine(read_legends(margins), label)
@@ -274,11 +274,17 @@ def _convert_serials(cells: Cells, indexes: list[int], epoch: datetime) -> Cells
     ]
 
 
+def _mark_gaps(rows: Iterable[tuple[int, Cells]]) -> Iterator[tuple[int, Cells]]:
+    """Add one empty row for each gap, which may separate a title or a table from the next table."""
+    previous_number = None
+    for number, cells in rows:
+        if previous_number and number > previous_number + 1:
+            yield number - 1, []
+        yield (previous_number := number), cells
+
+
 def _find_header_index(source: Source, first_rows: list[tuple[int, Cells]]) -> int:
-    """One empty row stands for each gap, which may separate a report's title from its table."""
-    reading: list[Cells] = []
-    for (previous_number, _), (number, cells) in pairwise([first_rows[0], *first_rows]):
-        reading += [[]] * (number > previous_number + 1) + [[*cells, None]]
+    reading = [[*cells, None] if cells else [] for _, cells in _mark_gaps(first_rows)]
     return sum(map(bool, reading[: find_header([reading], source)[1]]))
 
 
