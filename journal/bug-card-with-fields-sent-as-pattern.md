@@ -2,7 +2,8 @@
 
 **Found by:** a model-written set of 120 cases, whose author had not seen the fixes. On its first run, 114 passed: this bug, two quoted
 secrets (`Backup code: 7HJK-22PQ`, and `Answer: Fairweather` after a period), two subjects that were withheld as references to a SAR, and
-one dated question on an undated record.
+one dated question on an undated record. Against 0.3.0, its listed holders rose from 94 to 97 and its notices from 29 to 32, and it showed
+the same 2 secrets.
 
 **How it showed:** `Who has seen 4012888888881881|09/27|264?` found no holder, and sent the card as a pattern term.
 

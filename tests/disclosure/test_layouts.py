@@ -88,6 +88,11 @@ def test_delayed_or_listed_reply_is_masked(text, secret):
         "He asked for her password \u2014 Devon Pike did, twice.",
         "Passport shown at branch; Account type: DDA; Number: 55012881704",
         *["ID THEFT BY DEVON PIKE ACCT 55012881704.", "ID 55012881704.", "KYC pass: 55012881704"],
+        "Caller: I need a new password.\nAgent: Devon Pike was added as a payee today.",
+        "Agent: Tell me how he got your password.\nCaller: Devon Pike sent me a link.",
+        "Agent: Please choose a new password. Now, who called you?\nCaller: Devon Pike.",
+        "Agent: Please bring your passport.\nCaller: 415-555-0134 is my new number.",
+        "Passport verified, number 415-555-0134 called back.",
         "MARTIN=48392017 CHOPIN=4839",
     ],
 )
@@ -106,3 +111,24 @@ def test_unrelated_line_changes_no_other_line():
         assert [each[2:] for each in disclosed.masked_values] == [
             each[2:] for each in expected.masked_values
         ]
+
+
+@pytest.mark.parametrize(
+    ("text", "secrets"),
+    [
+        ("Agent: Thank you. And your password?\nCaller: Falcon2291, I think.", ["Falcon"]),
+        ("Agent: Thanks, and your maiden name?\n[0:12] Caller: Kowalski, with a K.", ["Kowalski"]),
+        ("Agent: Thank you Ann, password please.\nCaller: sunflower, as before.", ["sunflower"]),
+        ("Agent: Give your password and PIN.\nCaller: sunflower and 7316", ["sunflower", "7316"]),
+        (
+            "Agent: Password?\nCaller: Sorry?\nAgent: Your password.\nCaller: sunflower",
+            ["sunflower"],
+        ),
+        ("4111 uh-1111 uh-1111 1111", ["4111"]),
+        ('{"securityAnswer": "St. Louis", "user": "dpike77"}', ["Louis"]),
+        ('Password: "Falcon22" changed to "Summer23"', ["Falcon", "Summer"]),
+        ("password=Falcon22 confirm=Falcon22", ["Falcon"]),
+    ],
+)
+def test_each_secret_of_a_reply_or_field_is_masked(text, secrets):
+    assert [each for each in secrets if each in disclose_text(text).text] == []

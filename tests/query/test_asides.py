@@ -24,6 +24,7 @@ def list_sent_values(question):
         ('The caller asked, "Is anyone else using SSN {}?"', "536-22-8174"),
         ("Did she give out her card {}? She is not sure.", "4539148803436467"),
         ("Was her account {} compromised? We think so.", "77310045992"),
+        ("Is your SSN {}? That was his question.", "536-22-8174"),
         ("Did the caller get SSN {}?", "536-22-8174"),
         ("Could SSN {} have leaked too?", "536-22-8174"),
         ("She asked us to please check SSN {}.", "536-22-8174"),
@@ -39,7 +40,15 @@ def test_aside_sends_no_value_of_the_victim(aside, value, request_text):
 
 @pytest.mark.parametrize(
     "request_text",
-    ["Has anyone seen SSN {}?", "Is SSN {} familiar?", "SSN {}?", "Do you have SSN {} on file?"],
+    [
+        "Has anyone seen SSN {}?",
+        "Is SSN {} familiar?",
+        "SSN {}?",
+        "Do you have SSN {} on file?",
+        "Who holds SSN {}?",
+        "Does SSN {} belong to one of your customers?",
+        "Can anyone tell us which customer has SSN {}?",
+    ],
 )
 def test_request_sends_its_value(request_text):
     question = NARRATIVE.format("", request_text.format("412-90-3318"))

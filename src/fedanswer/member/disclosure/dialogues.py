@@ -7,6 +7,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import pairwise
+from typing import NamedTuple
 
 from fedanswer.member.disclosure.turns import Turn, find_turns
 from fedanswer.member.disclosure.views import Edit
@@ -20,20 +21,34 @@ _SENSITIVE_LABELS = encode_label_kinds("pin", "password", "security_answer", "id
 _SENTENCE = re.compile(r"\S(?:[^.?!\n]|\.(?=\S))*[.?!]?")
 _REQUEST = re.compile(
     r"(?i)\b(?:whats?|confirm|verify|tell|give|provide|read|enter|type|state|say|spell|repeat"
-    r"|need|send (?:me|us)|share|choose|pick|please|(?:can|could|may) (?:i|we) (?:have|get)"
-    r"|let's have|and your)\b|^(?:and )?(?:(?:your|the) .*|[\w']+(?: \w+){0,2})\?"
+    r"|send (?:me|us)|share|need(?= your| the)|(?:can|could|may) (?:i|we) (?:have|get)"
+    r"|let's have)\b"
 )
-_NO_REQUEST = re.compile(r"(?i)\b(?:never|do not|don't|did|when|who|why|my)\b")
-# The label is not the request's object: "need to reset your PIN", "the e-mail for the password".
-_INDIRECT = re.compile(r"(?i)\b(?:for|with|after|about|reset|change|update|do|(?<!answer )to)\b")
+# A request without a verb: "Thanks, and your password?", "PIN, please."
+_ELLIPSIS_START = re.compile(r"(?i)(?:^|, )(?:and )?(?:your |the )?(?:[\w']+ )?\Z")
+_ELLIPSIS_END = re.compile(r"(?i)(?: \w+){0,3}?(?:,? please\b|\?)")
+_OTHER_QUESTION = re.compile(r"(?i)\b(?:wh(?:at|o|en|ere|ich|y)|how)\b")
+_NO_REQUEST = re.compile(r"(?i)\b(?:never|do not|don't|did|when|who|why|my|you(?: will)? need)\b")
+# The label is not the request's object: "tell me how he got your PIN", "the e-mail for the PIN".
+_INDIRECT = re.compile(
+    r"(?i)\b(?:for|with|after|about|reset|change|update|do|how|if|s?he|they|an?|(?<!answer )to)\b"
+)
 _MODIFIED_NOUN = re.compile(r"(?i) (?:(?:reset|change|link|request)\b|to\?)")
-_ENUMERATION = re.compile(r"(?i)(?:,| and) (?:your |the )?(?:[\w']+ )?\Z")
+_ENUMERATION = re.compile(r"(?i)\w(?:,| and) (?:your |the )?(?:[\w']+ )?\Z")
 _LAST_ITEM = re.compile(r".{0,200}(?:,| and) ")
 _STALLING = re.compile(
     r"(?i)(?:\W|(?:uh|um|oh|ok(?:ay)?|sure|yes|yeah|of course|(?:hold|hang) on|wait|sorry"
     r"|(?:one|just a|give me a) (?:moment|sec(?:ond)?|minute)|let me \w+(?: it)?(?: up)?"
-    r"|take your time|no problem|go ahead|thanks|thank you)\b)*"
+    r"|take your time|no problem|go ahead|thanks|thank you|pardon|excuse me|what(?=\?))\b)*"
 )
+
+
+class _Request(NamedTuple):
+    """A prompt's label. It `is_later_item` in "your name and password"."""
+
+    start: int
+    end: int
+    is_later_item: bool
 
 
 def list_turn_edits(scan: Scan) -> Iterator[Edit]:
@@ -46,54 +61,61 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
     labels = sorted({label[1:] for label in scan.list_labels(_SENSITIVE_LABELS)})
     ends = [turn.start for turn in turns[1:]] + [len(scan.text)]
     for index, (turn, reply) in enumerate(pairwise(turns) if labels else ()):
-        label = _find_requested_label(scan.text, labels, turn.end, reply.start)
-        if label and turn.speaker != reply.speaker:
+        requested = _list_requested_labels(scan.text, labels, turn.end, reply.start)
+        if requested and turn.speaker != reply.speaker:
             stop = index + 2 + MAX_STALLING_TURNS
             replies = zip(turns[index + 1 : stop], ends[index + 1 : stop], strict=True)
-            yield from _label_reply(scan.text, label, turn.speaker, list(replies))
+            yield from _label_reply(scan.text, requested, turn.speaker, list(replies))
 
 
-def _find_requested_label(
+def _list_requested_labels(
     text: str, labels: list[tuple[int, int]], start: int, end: int
-) -> tuple[int, int] | None:
-    """Return the last of `labels` in the last request of the turn `text[start:end]`."""
+) -> list[_Request]:
+    """Return those of `labels` that the last request of the turn `text[start:end]` asks for."""
     sentences = _SENTENCE.finditer(text, max(start, end - MAX_PROMPT_LENGTH), end)
     for sentence in reversed(list(sentences)):
-        index = bisect_left(labels, (sentence.end(),)) - 1
-        if index >= 0 and labels[index][0] >= sentence.start():
-            is_requested = _is_requested(text, sentence, *labels[index])
-            return labels[index] if is_requested else None
-        if sentence[0].endswith("?") and _REQUEST.search(sentence[0]):
+        first, stop = (bisect_left(labels, (offset,)) for offset in sentence.span())
+        if first < stop:
+            requests = (_read_request(text, sentence.start(), *each) for each in labels[first:stop])
+            return list(filter(None, requests))
+        is_question = _REQUEST.search(sentence[0]) or _OTHER_QUESTION.search(sentence[0])
+        if sentence[0].endswith("?") and is_question:
             break
-    return None
+    return []
 
 
-def _is_requested(text: str, sentence: re.Match[str], start: int, end: int) -> bool:
-    """Return whether `sentence` asks for the value of its label `text[start:end]`."""
-    requests = [match.span() for match in _REQUEST.finditer(sentence[0])]
-    offsets = [
-        sentence.start() + last for first, last in requests if sentence.start() + first <= start
-    ]
-    is_indirect = _INDIRECT.search(text, max(offsets, default=start), start)
-    is_denied = _NO_REQUEST.search(text, sentence.start(), start)
-    return bool(requests) and not (is_indirect or is_denied or _MODIFIED_NOUN.match(text, end))
+def _read_request(text: str, sentence_start: int, start: int, end: int) -> _Request | None:
+    """Return the request for the value of the label `text[start:end]`, if its sentence is one."""
+    opening = text[sentence_start:start]
+    if _NO_REQUEST.search(opening) or _MODIFIED_NOUN.match(text, end):
+        return None
+    if verbs := list(_REQUEST.finditer(opening)):
+        phrase = opening[verbs[-1].end() :]
+        is_later_item = _ENUMERATION.search(phrase) is not None
+        return None if _INDIRECT.search(phrase) else _Request(start, end, is_later_item)
+    is_request = _ELLIPSIS_START.search(opening) and _ELLIPSIS_END.match(text, end)
+    return _Request(start, end, False) if is_request else None
 
 
 def _label_reply(
-    text: str, label: tuple[int, int], asker: str, replies: list[tuple[Turn, int]]
+    text: str, requests: list[_Request], asker: str, replies: list[tuple[Turn, int]]
 ) -> Iterator[Edit]:
-    """Insert `label` into the first of `replies`, each with its end, that does more than stall."""
+    """Insert the labels into the first of `replies`, each with its end, that is no stalling."""
     for turn, end in replies:
         stalling = _STALLING.match(text, turn.end, end)
         start = stalling.end() if stalling else turn.end
-        if start == end:
-            continue
+        label = text[requests[-1].start : requests[-1].end].lower()
+        if start == end or (turn.speaker == asker and label in text[start:end].lower()):
+            continue  # The asker may repeat the prompt.
         if turn.speaker != asker:
-            is_last_item = _ENUMERATION.search(text, max(0, label[0] - 40), label[0])
-            item = _LAST_ITEM.match(text, start, end) if is_last_item else None
-            start = item.end() if item else max(turn.end, text.rfind(" ", 0, start) + 1)
-            yield Edit(start, start, f"{text[label[0] : label[1]]}{REPLY_MARK}")
-            # The prompt's own label must not take the inserted one for its value.
-            if (mark := text.find("?", label[1], replies[0][0].start)) >= 0:
+            item = _LAST_ITEM.match(text, start, end)
+            first = max(turn.end, text.rfind(" ", 0, start) + 1)
+            labels = {
+                item.end() if item and each.is_later_item else first: text[each.start : each.end]
+                for each in reversed(requests)
+            }
+            yield from (Edit(at, at, each + REPLY_MARK) for at, each in labels.items())
+            # The prompt's own label must not take an inserted one for its value.
+            if (mark := text.find("?", requests[-1].end, replies[0][0].start)) >= 0:
                 yield Edit(mark, mark + 1, ".")
         return

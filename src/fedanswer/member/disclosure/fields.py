@@ -26,6 +26,7 @@ _ELEMENT_BEFORE = re.compile(r"<(?:\w+:)?(?P<key>[A-Za-z][\w.-]*)(?P<gap> [^<>]*
 _NAMED_BEFORE = re.compile(
     rf"(?i)\b(?:name|key|id|field|label|type)\W{{2,5}}{_KEY}(?P<gap>\\*[\"']\W{{1,5}}value\W{{0,2}})\Z"
 )
+_CONTINUATION = re.compile(r" (?:[a-z]+ |[-=]>)")  # `"Falcon22" changed to "Summer23"`
 _USER = re.compile(r"(?i)user|login|e-?mail")
 _CLAUSE = re.compile(r" ?[A-Z][a-z]+ [A-Z][a-z]+ [a-z]")
 _QUOTED_VALUE = re.compile(r"""\s?(?P<quote>\\*["'])(?P<value>.{0,256}?)(?<!\\)(?P=quote)(?!\w)""")
@@ -74,7 +75,8 @@ def _edit_field(
     if value:
         quote = '"' if kind in _WORD_KINDS or label.lower().endswith("passcode") else ""
         yield Edit(start, value.start("value"), f"{label}: {quote}")
-        yield Edit(value.end("value"), value.end(), f"{quote}\n")
+        is_continued = separator[0] != ">" and _CONTINUATION.match(text, value.end())
+        yield Edit(value.end("value"), value.end(), quote + ("" if is_continued else "\n"))
     elif separator[0] != ">":
         replacement = label + _PLAIN_SEPARATORS.get(separator[0], ": ")
         end += text.startswith(" ", end)

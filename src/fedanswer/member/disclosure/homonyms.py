@@ -25,13 +25,13 @@ _UNAMBIGUOUS = (
     r"(?i:\b(?:suite|ste|apt|apartment|unit|room|lot|box|po|invoice|route|flight|claim)"
     r"\.? #?314[ -]?a\b"
     r"|(?<=search.and.rescue) \(sar\)|\bsars-cov\b|\battorney.client(?= trust)"
+    r"|(?<!we )\bpaid for (?:a production order|work product)|\bshipped (?:it |them )?under seal"
     r"|(?<=registered with )fincen|\bfincen(?= (?:advisor|guidance|published|logo|\w+ fee\b)))"
     r"|\b(?:in|to|from) (?:Hong Kong|Maca[ou]),? SAR\b|\b(?:Mrs?|Ms|Dr)\.? Sar\b"
     r"|\bSar(?= (?P<surname>[A-Z][a-z]+))"
     r"|\b314A(?= [A-Z][a-z]+ (?:St|Street|Ave|Avenue|Road)\b)"
 )
 _LEGAL_TERM = r"subpoena|(?:gag|sealing) order|(?:search|seizure) warrant|national security letter"
-_PURCHASE = r"(?<!we )(?<!bank )(?:paid|payment|deposit) for(?= (?:a |the )?(?:production|work) )"
 _SENSES = (
     _Sense(
         r"\bSAR ?\d{1,3}(?:,\d{3}|\.\d\d)\b|(?<![$\d,])(?:\d{1,3}(?:,\d{3}|\.\d\d)+|\d{3}) SAR\b"
@@ -50,14 +50,10 @@ _SENSES = (
     ),
     _Sense(r"\bSARS\b", r"south africa\w*|outbreak|epidemic|virus"),
     _Sense(r"\bSTRs\b", r"airbnb|vrbo|short.term rentals?"),
-    _Sense(
-        r"(?i)\bproduction order\w*", rf"factory|plant|mill|film|units|supplier|invoice|{_PURCHASE}"
-    ),
+    _Sense(r"(?i)\bproduction order\w*", r"factory|plant|mill|film|units|supplier|invoice"),
     _Sense(r"(?i)\bmonitoring order\w*", r"(?:credit|alarm|identity) monitoring"),
-    _Sense(
-        r"(?i)\bwork product", rf"freelance\w*|(?:designer|contractor|developer)(?:'s)?|{_PURCHASE}"
-    ),
-    _Sense(r"(?i)\bunder seal", r"bags?|container|cassettes?|coins|cargo|trailer|shipped|shipment"),
+    _Sense(r"(?i)\bwork product", r"freelance\w*|(?:designer|contractor|developer)(?:'s)?"),
+    _Sense(r"(?i)\bunder seal", r"bags?|container|cassettes?|coins|cargo|trailer"),
     _Sense(r"(?i)\bprivileged\b(?! (?:and|&) conf)", r"user id|admin|administrator|credentials?"),
     _Sense(
         r"(?i)\bsubpoenaed(?= as a witness| to testify)", r"^(?:the )?(?:customer|member|victim)"

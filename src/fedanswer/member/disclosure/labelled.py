@@ -119,7 +119,7 @@ _RULES = [
         r"[^\n;,|]{0,24}?[\n;,|<]"
         r"(?:\W{0,4}(?:id|doc\w*|issu\w*|state|country|exp\w*|class|/type)[^\n;,|<]{0,32}[\n;,|<])"
         r"{0,4}?\W{0,4}(?:(?:id|doc(?:ument)?)[ _]?)?"
-        rf"(?:number|num|no\.?|#)[ :=#>\"'\\]{{1,6}}{_DOCUMENT_NUMBER}",
+        rf"(?:number|num|no\.?|#)(?! \w)[ :=#>\"'\\]{{1,6}}{_DOCUMENT_NUMBER}",
         False,
     ),
     _Rule(("identity_document",), rf"(?:{_DESCRIPTION}|{_HEADING_END}: ){_DOCUMENT_NUMBER}", False),
@@ -169,8 +169,9 @@ _RULES = [
     _Rule(("password", "security_answer"), _FIELD),
     _Rule(
         ("security_answer",),
-        rf"(?:{_STATEMENT}|,? \(?(?=(?-i:[A-Z][a-z]))){_CLAUSE}{{0,23}})|{_QUOTED}",
+        rf"(?:{_STATEMENT}|,? \(?(?=(?-i:[A-Z][a-z]))){_CLAUSE}{{0,23}})",
     ),
+    _Rule(("security_answer",), _QUOTED),
     _Rule(("security_answer",), rf"[^\n]{{0,80}}?[;|?.\n] ?answer{_FIELD}"),
     _Rule(
         ("security_answer",),

@@ -31,6 +31,7 @@ from fedanswer.member.text.scanning import Scan, scan_text, unpack_rows
 from fedanswer.member.text.values import Value, list_values
 
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
+_LABELLED_RULES = ("secret", "identity_document")
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
 _LONG_NUMBER = re.compile(r"\+?0{0,2}[1-9]\d{9,11}")  # Too many to guess, even without a charge.
 # A turn's time or speaker's number, which would interrupt the digits of a value.
@@ -47,11 +48,12 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     edits = list(list_field_edits(text))
     if scan.links or scan.label_kinds & LABEL_KINDS or _PREFIX_DIGIT.search(text):
         edits += list_turn_edits(scan)
+    masks = _find_value_masks(scan)
     if edits:
+        # A view may end a label's scope too early, so it only adds to the secrets of the text.
         view = View(text, edits)
-        masks = view.restore_masks(_find_value_masks(scan_text(view.text)))
-    else:
-        masks = _find_value_masks(scan)
+        secrets = [m for m in masks if m.rule in _LABELLED_RULES and not view.is_edited(m)]
+        masks = _merge_masks(view.restore_masks(_find_value_masks(scan_text(view.text))) + secrets)
     others = find_health_masks(text)
     for pattern in rules.mask_expressions:
         others += [

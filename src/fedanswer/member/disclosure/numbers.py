@@ -400,7 +400,7 @@ def _joins_codes(text: str, groups: list[DigitGroup], gaps: list[Gap]) -> bool:
         b.start - a.end > len(" A") and _SEPARATE_WORD.search(text, a.end, b.start)
         for a, b in pairwise(groups)
     )
-    return has_words and code_count > (Gap.SENTENCE not in gaps)
+    return has_words and any(gaps) and code_count > (Gap.SENTENCE not in gaps)
 
 
 def _extends_complete_value(text: str, groups: list[DigitGroup], first: int, stop: int) -> bool:

@@ -37,6 +37,12 @@ class View:
         """Return the `masks` of `text` with the offsets and the separators of the source."""
         return [mask for mask in map(self._restore_mask, masks) if mask.start < mask.end]
 
+    def is_edited(self, mask: Mask) -> bool:
+        """Return whether an edit replaces a part of `mask`, whose offsets are the source's."""
+        stop = bisect_left(self._edits, (mask.end,))
+        nearby = self._edits[max(0, stop - 2) : stop]
+        return any(edit.end > max(edit.start, mask.start) for edit in nearby)
+
     def _restore_mask(self, mask: Mask) -> Mask:
         first, stop = bisect_right(self._starts, mask.start), bisect_left(self._starts, mask.end)
         start, end = mask.start, mask.end

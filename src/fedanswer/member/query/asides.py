@@ -17,7 +17,8 @@ _SEARCH_WORDS = parse_words(
     """any anybody anyone anything appear appears bell else elsewhere familiar file hit hits known
     match matches members records recognise recognize see seeing seen"""
 )
-_OWN_WORDS = parse_words("she her he him his your customer victim member client")
+_OWN_WORDS = parse_words("she her he him his customer victim member client")
+_OWN_VALUE = re.compile(r"(?i)\byour(?: [a-z]+){1,3}[ :#]+\d")
 _SPEECH = re.compile(
     r"(?i)\b(?:ask(?:ed|s|ing)|said|says|wrote|read|texted|demanded)"
     r"(?: (?:her|him|them|us|me))?(?:[:,]| if| whether| to)? [\"']?\Z"
@@ -39,7 +40,10 @@ def is_aside(text: str, tokens: list[Token], is_addressed: bool) -> bool:
     if is_addressed or not any(token.word.word_class == "number" for token in request):
         return False
     keys = {token.key for token in request}
-    if keys >= {"you", "have"} and keys.isdisjoint(_OWN_WORDS):
+    if _OWN_VALUE.search(text, start, request[-1].end):
+        return True  # "Is your SSN 536-22-8174?"
+    asks_members = "your" in keys or keys >= {"you", "have"} or request[0].key in ("who", "which")
+    if asks_members and keys.isdisjoint(_OWN_WORDS):
         return False
     has_verb = any(
         (t.word.is_verb and "label" not in t.tags) or "auxiliary" in t.tags for t in request

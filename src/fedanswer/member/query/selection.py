@@ -27,7 +27,7 @@ _REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
     "everything": lambda span: True,
 }
 _SPECIFIC_KINDS = ("organization", "person", "customer", "value")
-_POSSESSORS = {"her", "customer", "victim", "member"}
+_OWNERS = {"customer", "victim", "member"}
 _SUBORDINATORS = {"who", "which", "after", "when", "because"}
 _LIST_SEPARATOR = re.compile(r"(?i)\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*")
 _AFFILIATE = re.compile(r",? (?:or|and) (?:its|his|her) \w+,? ")  # "X or its owner Y"
@@ -79,7 +79,8 @@ def _is_requested(question: Question, span: Span, is_alone: bool) -> bool:
 def _is_described(span: Span) -> bool:
     """Return whether `span` only describes the request's object: "the man who took her SSN X"."""
     keys = [token.key for token in span.before if token.is_request]
-    return not (_POSSESSORS.isdisjoint(keys[:4]) or _SUBORDINATORS.isdisjoint(keys[:-1]))
+    is_owned = any(t.key == "her" or (t.key in _OWNERS and "'" in t.text) for t in span.before[:4])
+    return is_owned and not _SUBORDINATORS.isdisjoint(keys[:-1])
 
 
 def _find_reason(question: Question, span: Span, is_requested: bool) -> Reason | None:

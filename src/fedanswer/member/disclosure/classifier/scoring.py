@@ -134,12 +134,17 @@ def _is_own_statement(scan: Workspace, first: int, stop: int) -> bool:
     last = first + 1
     while last < stop and not _starts_clause(scan, last):
         last += 1
-    is_own = has_outsider = False
+    is_own = has_outsider = has_topic = False
     for index in range(first, last):
         found = scan.words[index].concepts
         is_own |= index <= first + _SUBJECT_WORDS and found & concepts.OWN_SUBJECT != 0
-        is_own |= found & concepts.OWN_ACTION != 0 or _is_word(scan, index, b"received")
-        is_own |= _is_word(scan, index, b"rcvd") or _is_word(scan, index, b"served")
+        is_received = _is_word(scan, index, b"received") or _is_word(scan, index, b"rcvd")
+        is_served = has_topic and _is_word(scan, index, b"served")
+        # With another subject, it is no note of the bank's: "mother received a subpoena".
+        has_no_subject = index == first + _is_word(scan, first, b"and")
+        is_own |= is_served or (is_received and (has_topic or has_no_subject))
+        is_own |= found & concepts.OWN_ACTION != 0 and not _is_word(scan, index, b"served")
+        has_topic |= found & concepts.TOPICS != 0
         has_outsider |= not is_own and found & concepts.CLAIM_SUBJECT != 0
     return is_own and not has_outsider
 
