@@ -18,7 +18,7 @@ replaced text, forgot an import or never ended.
 
 Skipping every unexpected version is simpler, but fails the guide's "import a current export, then `accept-loss`" whenever that export has a
 correction. The price of accepting unknown versions: an old file under a new path, read with other options that change more than its marking,
-counts as a new import.
+counts as a new import (`test_copy_that_is_read_without_a_column_replaces_nothing`, which is expected to fail).
 
 ## Cost
 

@@ -1,5 +1,6 @@
 """Recovery of imports, one case at a time. See also test_import_model.py."""
 
+from contextlib import suppress
 from unittest.mock import Mock
 
 import pytest
@@ -221,6 +222,15 @@ def test_files_in_any_order_and_command_reinstate_no_replaced_text(primary, name
             assert error.code == "recovery_incomplete"
         assert not primary.imports.is_complete
     assert_recovery(primary, files, primary.list_missing_sources(), expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a correction")
+def test_copy_that_is_read_without_a_column_replaces_nothing(primary):
+    import_files(primary, {"export": [replace(item, title="Devon Pike") for item in EXPORT]})
+    primary.replace_disk()
+    with suppress(FedanswerError):
+        primary.import_documents("copy", EXPORT)
+    assert not primary.imports.is_complete
 
 
 def test_row_that_its_own_batch_replaced_is_no_correction(primary):
