@@ -11,3 +11,5 @@
 **Cost:** `X, not a dentist` no longer excludes; it is listed as a negation. The first rule lost `not his father`.
 
 **Test:** `tests/answering/test_conjunctions.py`.
+
+A test of the fix found that `not to mention X` excluded X, and that `excluding A, B and C` searched for B and C. Both are fixed.

@@ -19,6 +19,7 @@ RECORD = "Mara Quillon opened account 66120993415 under her real name at Wells F
         "Has anyone seen 66120993415, 77310045992? They are from one case.",
         "Has anyone seen one or both of Mara Quillon and Devon Pike?",
         "Please check both Mara Quillon and Devon Pike.",
+        "Please check both accounts: 66120993415 and 77310045992",
         "HAS ANYONE SEEN 66120993415 AND 77310045992",
         "55012881704 AND 77310045992 or 66120993415",
     ],
@@ -42,6 +43,14 @@ def test_holder_of_one_alternative_matches(question):
 )
 def test_holder_of_one_part_of_a_conjunction_is_no_full_match(question, expected):
     assert grade_record(RECORD, question) == expected
+
+
+def test_exclusion_covers_its_whole_list():
+    (subject,) = parse_text(
+        "Quillon excluding Paolo Quillon, Ana Quillon and Mara Quillon"
+    ).subjects
+    assert len(subject.exclusions) == 3
+    assert grade_record(RECORD, "Devon Pike excluding Ana Pike, Mara Quillon") == "match"
 
 
 def test_range_of_a_conjunction_is_one_part():

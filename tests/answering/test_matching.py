@@ -443,6 +443,16 @@ def test_possible_pin_is_reported_as_not_searched_whether_or_not_a_record_has_it
     assert present.text == absent.text
 
 
+def test_found_number_of_a_pins_length_has_only_the_notice_that_any_such_number_has():
+    silos = [[ROUTINE_NOTE], ["We reset the PIN for account 483920."]]
+    found, absent = (
+        ask_question(each, "Who has seen account 483920?") for each in (silos, silos[:1])
+    )
+    assert get_grades(found) == {1: "match"}
+    assert found.not_searched == absent.not_searched
+    assert [(each.text, each.silos) for each in found.not_searched] == [("483920", [])]
+
+
 @pytest.mark.parametrize("number", ["48392017", "4839201745"])
 def test_long_number_that_is_found_or_too_long_for_a_pin_has_no_notice(number):
     silos = [[ROUTINE_NOTE], ["We reset the PIN for account 48392017."]]

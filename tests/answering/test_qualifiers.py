@@ -66,6 +66,8 @@ def test_routing_number_of_an_account_with_the_same_last_four_digits_is_no_confl
         "Mara Quillon, account opened 03/22/2005",
         "Has anyone seen Mara Quillon? Her license was issued 03/22/2006.",
         "Mara Quillon born before 1990",
+        "Mara Quillon DOB 07/23/1951 or any other DOB",
+        "Mara Quillon DOB 07/23/1951 (unconfirmed)",
         "Mara Quillon born around 1985",
         "Mara Quillon born 1980-1990",
         "Mara Quillon born 1983 or 1984",

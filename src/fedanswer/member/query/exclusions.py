@@ -46,7 +46,8 @@ def find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
     if question.asked_keys.isdisjoint(WORDS["negating"]) and "than" not in question.asked_keys:
         return exclusions
     phrases = [span for span in list_free_phrases(question) if spans[0].start < span.start]
-    for span in sorted(spans + phrases, key=lambda span: span.start):
+    items = sorted(spans + phrases, key=lambda span: span.start)
+    for index, span in enumerate(items):
         end = exclusions[-1].end if exclusions else 0
         token = find_excluding_token(span)
         if token and (token.is_request or not question.is_narrative):
@@ -54,10 +55,20 @@ def find_exclusions(question: Question, spans: list[Span]) -> list[Span]:
         else:  # A further item of a list, or the excluded person's birth date.
             gap = question.text[end : span.start].strip(" ,(").lower()
             is_excluded = end > 0 and gap in ("or", "and", "nor", "dob", "born")
+            is_excluded |= end > 0 and _continues_list(question, [exclusions[-1], *items[index:]])
         if is_excluded and span.start >= end:
             exclusions.append(span)
             question.consume_range((token or span).start, span.end)
     return exclusions
+
+
+def _continues_list(question: Question, items: list[Span]) -> bool:
+    """Return whether commas and a final conjunction list `items`, as in "A, B and C"."""
+    for count, (first, second) in enumerate(pairwise(items)):
+        gap = question.text[first.end : second.start].lower()
+        if first.is_name != second.is_name or gap != ", ":
+            return count > 0 and gap.strip(", ") in ("and", "or", "nor")
+    return False
 
 
 def remove_inapplicable(

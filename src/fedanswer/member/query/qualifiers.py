@@ -16,6 +16,11 @@ NARROWING_KINDS = {
 }
 ALTERNATIVE = re.compile(r"(?i)\bor\b|[;\n]|[a-z\d]{3}[.?] [A-Z]")
 _LIST_GAP = re.compile(r"(?i),? (?:and|or|&) |, ")
+# After a qualifier, these say that the subject may have another.
+_RESERVATION = re.compile(
+    r"(?i)[ ,(]+(?:or (?:any|another|other|a different|similar)|maybe|possibly|probably|approx"
+    r"|unconfirmed|unverified|not (?:sure|confirmed)|(?:may|might|could) be|i think)"
+)
 _OWN_ITEM = re.compile(r"(?i),? or (?:\w+\W+){0,4}")
 
 
@@ -33,6 +38,8 @@ def attach_qualifiers(question: Question, spans: list[Span]) -> list[list[Span]]
 
 def is_doubtful(question: Question, host: Span, span: Span) -> bool:
     """Return whether the wording leaves open whether the qualifier `span` is that of `host`."""
+    if _RESERVATION.match(question.text, span.end):
+        return True
     if host.first_peer and span.kind == "birth_date":  # An alias stands between them.
         return False
     first, second = sorted((host, span), key=lambda each: each.start)
