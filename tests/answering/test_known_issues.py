@@ -23,3 +23,7 @@ def test_record_that_lacks_a_word_of_the_pattern_is_no_full_match():
     record = "A recruiter on panez and kenadiv asked for a deposit."
     question = "Which members have seen a recruiter on panez and kenadiv with a deposit puppy?"
     assert grade_record(record, question) != "match"
+
+
+def test_phrase_that_is_respaced_in_two_places_is_found():
+    assert grade_record("Memo: pay roll advance set up", 'memo "payroll advance setup"')
