@@ -36,7 +36,7 @@ from fedanswer.member.text.words import compact_text, stem_word
 ANALYZER_VERSION = 11
 # An index of this version or later is searched while it is rebuilt. Raise it whenever a lookup
 # stops producing the terms of an earlier version, which would then silently match nothing.
-MIN_SEARCHABLE_VERSION = 10
+MIN_SEARCHABLE_VERSION = 11
 PASSAGE_WORDS = 400
 
 # A mask can keep a non-ASCII separator, which must stay so that byte offsets do not shift.
