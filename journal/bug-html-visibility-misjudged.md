@@ -10,6 +10,6 @@ rendering.
 **Fix:** `css_cascade.py` applies specificity, importance and media queries for a desktop screen. Variables are resolved, colors blended, and an
 unknown color hides nothing.
 
-**Cost:** Text that only Outlook hides is imported. A misread page with links or fields gets a new ID.
+**Cost:** Text that only Outlook hides is imported.
 
 **Test:** `test_html_text_is_imported_if_a_desktop_browser_shows_it` in `tests/importers/test_markup.py`.

@@ -50,10 +50,11 @@ and the others stay resolvable as restricted documents.
 The ledger knows an import by the fingerprints of its documents. Each file therefore also carries the fingerprint of its flat
 document. Otherwise a silo that lost its disk would wait forever for text that no reader produces any more.
 
+A later correction of a reader also changes the new text's hash. So the readers keep the reading of 0.3.0 (`Source.is_legacy`), whose ID is an alias.
+
 ## Remaining costs
 
 An edited record is a new document, and the old one stays until it is retracted. A derived ID does
 not say where its row is. Only a real ID column fixes both.
 
-An inferred column such as `case_id` may not be a key. Its repeats within a table are rejected
-instead of replacing each other. Repeats across files cannot be told from updates, and do replace.
+An inferred column such as `case_id` may not be a key. Its repeats with other text are rejected instead of replacing each other.

@@ -65,6 +65,11 @@ STORED_FILES = {
         f"{HEADERS}Content-Transfer-Encoding: base64\n\n"
         + "\n".join(encode_base64(f"{token}. ") for token in TOKENS)
     ),
+    "footer.eml": lambda: (
+        f"{HEADERS}Content-Transfer-Encoding: base64\n\n"
+        + encode_base64(f"{A} {B}")
+        + f"\n-- \nFraud list, call {C}\n"
+    ),
     "uuencoded.eml": lambda: (
         f"{HEADERS}\n{A}\n\nbegin 644 note.txt\n"
         f"{binascii.b2a_uu(B.encode(), backtick=True).decode()}`\nend\n{C}\n"
@@ -86,6 +91,9 @@ STORED_FILES = {
         [["Description", "Notes of March"], [], ["Ref", "Narrative"], ["R1", f"{A} {B} {C}"]]
     ),
     "two-tables.csv": lambda: f"Ref,Narrative\n1,{A}\n\nNotes,ID,Date\n{B},2,\n{C},3,\n",
+    "two-columns.csv": lambda: (
+        f"Notes,Channel\nPaid to account {A}.,Phone\n\nAnalyst,Notes\nBo,{B} {C}\n"
+    ),
     "windows.zip": lambda: writers.create_zip({".\\a.txt": A, "b\\": "", "b\\c.txt": f"{B} {C}"}),
     "branches.zip": lambda: writers.create_zip(
         {f"{token}.csv": f"Notes,Description\nCall logged,{token}\n" for token in TOKENS}
@@ -125,6 +133,10 @@ REJECTED_FILES = {
             {"a.csv": f"Call ID,Notes\n7,{A}", "b.csv": f"Note ID,Notes\n7,{B}"}
         ),
         "duplicate_id",
+    ),
+    "outranked.csv": (
+        lambda: f"Notes\nPaid to account {B}.\n\nID,Notes\n1,{A}\n",
+        "ambiguous_layout",
     ),
     "wrapped-case-id.csv": (lambda: f'"Case\nID",Notes\n7,{A}\n7,{B}\n', "duplicate_id"),
     "jobs.json": (

@@ -69,6 +69,9 @@ COLUMNS = [
     *((name, "true", "false", SAR) for name in ("SAR Filed (Yes/No)", "SAR_Filed__c")),
     ("Was a SAR filed?", "Y", "N", SAR),
     ("Shareable (Yes/No)", "No", "Yes", RESTRICTED),
+    ("OK to share with member banks", "N", "Y", RESTRICTED),
+    ("Marked restricted by user", "Y", "N", RESTRICTED),
+    ("Customer Opt-Out: Do Not Share", "Y", "N", RESTRICTED),
     ("Share with consortium", "N", "Y", RESTRICTED),
     ("Shareable", "\u2610", "\u2714\ufe0f", RESTRICTED),
     ("Record_Type__c", "SAR", "Note", SAR),
@@ -128,6 +131,11 @@ def test_similar_column_marks_nothing(read_file, column, value):
 def test_name_of_a_person_in_an_envelope_marks_nothing(read_file):
     content = json.dumps({"user": {"name": "Sar Kim"}, "records": [{"id": 1, "text": TEXT}]})
     assert read_marking(read_file, "a.json", content) == UNMARKED
+
+
+def test_status_in_the_last_row_of_a_page_marks_nothing(read_file):
+    content = writers.draw_pdf([(72, 600, TEXT), (72, 72, "Bo Lee"), (300, 72, "RESTRICTED")])
+    assert read_marking(read_file, "a.pdf", content) == UNMARKED
 
 
 def test_database_bit_marks_its_row(read_file):

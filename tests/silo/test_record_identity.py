@@ -234,7 +234,6 @@ def test_retraction_of_a_page_whose_hidden_text_was_read_holds(machine, import_f
     assert import_file("a.html", page) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ID depends on the misread text")
 def test_retraction_of_a_misread_page_with_a_link_holds(machine, import_file):
     link = "Pay (https://a.example/b)"
     machine.retract_documents([derive_id("a", f"{FIRST} {link}", None, None)])  # As in 0.3.0.

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import PurePath
 from unicodedata import normalize
@@ -34,6 +35,7 @@ class Content:
     legends: list[str] = field(default_factory=list)
     additions: list[str] = field(default_factory=list)
     has_fields: bool = False
+    may_differ: bool = False  # From the legacy reading.
     marking: Marking = UNMARKED  # Of the file's properties.
     _length: int = 0
 
@@ -95,27 +97,43 @@ def get_id_prefix(path: str) -> str:
     return "".join(filter(str.isprintable, PurePath(path).stem))[:_MAX_PREFIX_LENGTH]
 
 
-def convert_content(source: Source, content: Content, read_flat_text: Callable[[], str]) -> Rows:
-    """Yield a rejection for each unread part, and then the document."""
+def convert_content(
+    source: Source, read_content: Callable[[bool], Content], read_flat_text: Callable[[], str]
+) -> Rows:
+    """Yield a rejection for each unread part, and then the document.
+
+    `read_content` takes the value of `Source.is_legacy`.
+    """
+    content = read_content(source.is_legacy)
     for page_number, error in content.unread_parts:
         yield source.reject_row(page_number, error)
     text, prefix = content.format_text(), get_id_prefix(source.path)
-    full_text = append_texts(text, content.additions)
+    full_text = text if source.is_legacy else append_texts(text, content.additions)
     if full_text or not content.unread_parts:
-        marking = read_legends([*content.margins, *content.legends], full_text).combine(
-            content.marking
-        )
-        document = build_document({"text": text or full_text}, source.options, prefix)
-        if not source.is_attachment and (flat_text := read_flat_text()):
-            flat_type = "sar" if source.marking.is_sar else document.type
-            flat = Document(derive_id(prefix, flat_text, None, None), flat_text, flat_type)
-            document = assign_flat_id(document, flat)
-            if content.has_fields and document.id == flat.id:
-                # Every filled copy has the flat ID as an alias, so its retraction would block all.
-                form_id = derive_id(prefix, text, "blank form", None)
-                document = replace(document, id=form_id, alias_ids=(flat.id,))
+        marking = read_legends([*content.margins, *content.legends], full_text)
+        flat_text = "" if source.is_attachment else read_flat_text()
+        document = _build_file_document(source, text or full_text, flat_text)
+        if content.has_fields and flat_text and not document.alias_ids:
+            # Every filled copy has the flat ID as an alias, so its retraction would block all.
+            form_id = derive_id(prefix, text, "blank form", None)
+            document = replace(document, id=form_id, alias_ids=(document.id,))
+        if content.may_differ and not source.is_attachment:
+            with suppress(InputError):
+                legacy = _build_file_document(source, read_content(True).format_text(), flat_text)
+                document = add_alias_ids(document, [legacy.id])
         check_text_length(len(full_text))
-        yield marking.mark_document(replace(document, text=full_text))
+        yield marking.combine(content.marking).mark_document(replace(document, text=full_text))
+
+
+def _build_file_document(source: Source, text: str, flat_text: str) -> Document:
+    prefix = get_id_prefix(source.path)
+    document = build_document({"text": text}, source.options, prefix)
+    if not flat_text:
+        return document
+    flat_type = "sar" if source.marking.is_sar else document.type
+    return assign_flat_id(
+        document, Document(derive_id(prefix, flat_text, None, None), flat_text, flat_type)
+    )
 
 
 def append_texts(text: str, additions: Iterable[str]) -> str:

@@ -1,8 +1,8 @@
 """Find the header among the first rows of a table, and a further header among its records."""
 
 import re
-from collections.abc import Collection, Sequence
-from itertools import chain, zip_longest
+from collections.abc import Collection, Iterable, Sequence
+from itertools import chain, takewhile, zip_longest
 
 from fedanswer.importers.columns import Layout, find_layout, list_text_names
 from fedanswer.importers.fields import is_blank
@@ -16,6 +16,7 @@ MAX_HEADING_LENGTH = 80
 
 Cells = Sequence[object]
 
+_NARRATIVE = re.compile(r"\S \S+ \S+ \S*(?:[.!?]|\d{7})|\w\.$")
 _DIGIT = re.compile(r"\d")
 _SENTENCE_END = re.compile(r" \S+ \S+[.!]$")
 
@@ -46,6 +47,7 @@ def find_header(
             if "text" not in fields or not is_candidate or (reading_index, index) in excluded:
                 continue
             is_property = _is_property(cells) and fields == {"text": [0]}
+            is_property &= not has_narrative(takewhile(any, rows[index + 1 :]), 0)
             below = [*widths[index + 1 : index + 5], 0, 0, 0, 0]
             is_double_spaced = not below[0] and not below[2] and min(below[1], below[3]) > 1
             has_record = not is_property and (below[0] > 1 or is_double_spaced)
@@ -56,6 +58,11 @@ def find_header(
     if not ranks:
         return _find_labelled_table(readings, options.column_map)
     return max(ranks, key=ranks.__getitem__)
+
+
+def has_narrative(rows: Iterable[Cells], index: int) -> bool:
+    """Return whether a cell of column `index` is a record's text, and no label or title."""
+    return any(index < len(row) and _NARRATIVE.search(str(row[index])) for row in rows)
 
 
 def _is_property(cells: Cells) -> bool:
@@ -142,6 +149,7 @@ class HeaderTracker:
         roles = [(field, i) for field in ("id", "text") for i in layout.indexes.get(field, ())[:1]]
         repeats_roles = bool(keys) and all(i in other.indexes.get(field, ()) for field, i in roles)
         repeats_name = any(a and a == b for a, b in zip(layout.names, other.names, strict=False))
+        repeats_name |= other.names[other.indexes["text"][0]] in layout.names
         has_fields = len(other.indexes) > 1 or repeats_name or any(other.markings)
         is_apart = follows_gap and not self._is_double_spaced
         has_id = any(_DIGIT.search(str(cells[i])) for i in keys if i < len(cells))

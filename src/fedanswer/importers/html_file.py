@@ -20,7 +20,8 @@ from fedanswer.importers.content import (
 )
 from fedanswer.importers.flat_text import flatten_html
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
-from fedanswer.importers.identity import add_former_ids, derive_id
+from fedanswer.importers.identity import derive_id
+from fedanswer.importers.legacy_html_styles import LegacyStyleSheet
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
     MAX_MARKUP_BYTES,
@@ -39,7 +40,7 @@ from fedanswer.member.text.grids import (
 MAX_UNCLOSED_TAGS = 2000
 MAX_COLUMN_SPAN = 1000
 
-_BLOCKS = """address article aside blockquote body caption center dd details dialog div dt fieldset
+_BLOCKS = """address article aside blockquote body caption center dd details div dt fieldset
 figcaption figure footer form h1 h2 h3 h4 h5 h6 header hr legend li main nav ol p pre section
 summary text title ul"""
 _BLOCK_TAGS = frozenset(_BLOCKS.split())
@@ -59,24 +60,11 @@ def read_rows(source: Source) -> Rows:
     markup = source.stream.read(MAX_MARKUP_BYTES + 1)
     check_markup_size(markup)
     tree = parse_html(markup if source.encoding == "utf-8" else markup.decode(source.encoding))
-    content = read_html(tree)
     alias_ids = [] if source.is_attachment else _list_undeclared_ids(source, markup, tree)
-    for row in convert_content(source, content, lambda: _flatten_file(tree.raw_html.decode())):
-        if isinstance(row, Document):
-            yield add_former_ids(
-                add_alias_ids(row, alias_ids), _list_unstyled_ids(source, tree, row)
-            )
-        else:
-            yield row
-
-
-def _list_unstyled_ids(source: Source, tree: LexborHTMLParser, document: Document) -> list[str]:
-    """Return the page's ID with its hidden text, which release 0.3.0 read under some styles."""
-    with suppress(InputError):
-        text = "" if source.is_attachment else _TreeReader(tree, None).read_content().format_text()
-        if text and text != document.text:
-            return [derive_id(get_id_prefix(source.path), text, None, None)]
-    return []
+    for row in convert_content(
+        source, partial(read_html, tree), lambda: _flatten_file(tree.raw_html.decode())
+    ):
+        yield add_alias_ids(row, alias_ids) if isinstance(row, Document) else row
 
 
 def _list_undeclared_ids(source: Source, markup: bytes, tree: LexborHTMLParser) -> list[str]:
@@ -105,8 +93,8 @@ def parse_html(markup: str | bytes) -> LexborHTMLParser:
     return tree
 
 
-def read_html(tree: LexborHTMLParser) -> Content:
-    return _TreeReader(tree, StyleSheet(tree, tree.raw_html.count(b"<"))).read_content()
+def read_html(tree: LexborHTMLParser, is_legacy: bool) -> Content:
+    return _TreeReader(tree, is_legacy).read_content()
 
 
 @dataclass
@@ -150,8 +138,12 @@ class _Table:
 class _TreeReader:
     """Visits the nodes in order. `_pending` replaces recursion, which deep pages would exhaust."""
 
-    def __init__(self, tree: LexborHTMLParser, styles: StyleSheet | None) -> None:
-        self._content, self._styles = Content(), styles
+    def __init__(self, tree: LexborHTMLParser, is_legacy: bool) -> None:
+        self._content, self._is_legacy = Content(may_differ=True), is_legacy
+        tag_count = tree.raw_html.count(b"<")
+        self._styles = (
+            LegacyStyleSheet(tree, tag_count) if is_legacy else StyleSheet(tree, tag_count)
+        )
         self._flows = [_Flow(self._content.paragraphs)]
         self._tables: list[_Table] = []
         self._pending: list[Callable[[], None]] = [self._flows[0].end_paragraph]
@@ -170,7 +162,7 @@ class _TreeReader:
             text = (node.text_content or "") if parent.is_visible else " "
             self._add_text(text if is_preformatted else _WHITESPACE.sub(" ", text))
         elif node.is_element_node and node.tag not in _SKIPPED_TAGS:
-            style = self._styles.compute_style(node, parent) if self._styles else parent
+            style = self._styles.compute_style(node, parent)
             if style and self._open_element(node, style) and node.first_child:
                 is_preformatted |= node.tag in ("pre", "textarea")
                 visit = partial(self._visit_node, node.first_child, style, is_preformatted)
@@ -179,15 +171,16 @@ class _TreeReader:
     def _add_text(self, text: str) -> None:
         self._content.count_text(text.strip())
         flow = self._flows[-1]
-        if flow.is_at_boundary and flow.pieces and is_joined_number(flow.pieces[-1], text):
+        previous = "".join(flow.pieces[-3:]) if flow.is_at_boundary else ""  # Some are empty.
+        if is_joined_number(previous, text):
             text = f" {text}"
         flow.is_at_boundary &= not text
-        flow.pieces += [text] * bool(text)
+        flow.pieces.append(text)
 
     def _open_element(self, node: LexborNode, style: TextStyle) -> bool:
         """Start `node`, schedule its end, and return whether its children are to be read."""
         flow, tag, attributes = self._flows[-1], node.tag, node.attributes
-        if style.is_separate or tag in ("sup", "sub"):
+        if style.is_separate or (tag in ("sup", "sub") and not self._is_legacy):
             flow.mark_boundary()
             self._pending.append(flow.mark_boundary)
         if tag in ("table", "dl"):
@@ -198,7 +191,7 @@ class _TreeReader:
             self._pending.append(self._close_table)
         elif tag in ("tr", "td", "th", "dt", "dd") and self._tables:
             self._open_table_part(node, self._tables[-1])
-        elif tag in _BLOCK_TAGS:
+        elif tag in _BLOCK_TAGS or (tag == "dialog" and not self._is_legacy):
             flow.end_paragraph()
             self._pending.append(flow.end_paragraph)
         elif tag == "br":

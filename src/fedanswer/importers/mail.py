@@ -58,6 +58,7 @@ _MARKING_HEADERS = ("Subject", "Sensitivity", "Keywords", "X-Classification")
 _SENSITIVITY_LABEL = re.compile("_Name=([^;]*)")  # Of Microsoft Purview.
 _UUENCODED_FILE = re.compile(r"^begin [0-7]{3,4} ([^\n]+)\n((?:[ -`]*\n)+?)end[ \t]*$", re.M)
 _BASE64_CHUNK = re.compile(rb"[^=]+=*")
+_FOOTER_LINE = re.compile(rb"\n(?![A-Za-z0-9+/=]*[ \t\r]*$)", re.M)
 _IDENTIFIER = re.compile(r"\d{4}|@")
 _PADDED_BREAK = re.compile(rb"=[ \t]+\r?\n")
 _TRANSFER_ENCODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable", "x-uuencode")
@@ -87,12 +88,16 @@ def _read_messages(source: Source) -> Iterable[list[Message]]:
     return group_messages(source.stream)
 
 
+def _copy_as_legacy(source: Source) -> Source:
+    return dataclasses.replace(source, is_legacy=True, report_notice=lambda notice: None)
+
+
 def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
     """Return the ID of the one document in which release 0.3.0 stored the texts of `group`."""
     with suppress(InputError), report_damage("e-mail"):
         if len(group) > 1 and not _parse_message(group[0].content).is_multipart():
             content = group[0].content + b"".join(m.missed_separator + m.content for m in group[1:])
-            rows = _convert_message(source, 0, content)
+            rows = _convert_message(_copy_as_legacy(source), 0, content)
             return [row.id for row in rows if isinstance(row, Document)]
     return []
 
@@ -128,7 +133,7 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         reader.read_message(message, source.marking, is_forwarded=False)
         title, date = str(message["Subject"] or ""), message["Date"]
     yield from reader.rejections
-    documents, full_texts = [], []
+    documents, full_texts, legacy_ids = [], [], []
     for marking, texts in sorted(reader.texts.items()):
         if text := "\n\n".join(filter(None, map(str.strip, texts))) or title:
             fields = {"text": text, "title": title, "created_at": date and (date.datetime or date)}
@@ -159,7 +164,13 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         former_ids.append(
             derive_id("mail", " ".join(reader.all_texts), flat.title, flat.created_at)
         )
-    for document, text in zip(documents, full_texts, strict=True):
+    if not source.is_legacy and any(
+        p.get_content_type() != "text/plain" for p in message.walk() if not p.is_multipart()
+    ):
+        with suppress(InputError):
+            rows = _convert_message(_copy_as_legacy(source), number, content)
+            legacy_ids = [row.id for row in rows if isinstance(row, Document)]
+    for index, (document, text) in enumerate(zip(documents, full_texts, strict=True)):
         own_id = document.id  # Release 0.3.0 used it if it missed the next message's separator.
         if document.created_at and date.datetime and date.datetime.day != document.created_at.day:
             # A date filter means the day that the message shows, and the index has UTC days.
@@ -169,8 +180,11 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
             document = replace(document, alias_ids=alias_ids, linked_ids=linked_ids)
         elif flat_text:
             document = assign_flat_id(document, flat)
-        document = add_alias_ids(document, original_ids) if original_ids else document
-        yield add_former_ids(replace(document, text=text), [*former_ids, own_id])
+        own_legacy_ids = legacy_ids[index : index + 1] if len(legacy_ids) == len(documents) else ()
+        document = add_alias_ids(document, [*original_ids, *own_legacy_ids])
+        yield add_former_ids(
+            replace(document, text=text), [*former_ids, own_id, *legacy_ids * (not own_legacy_ids)]
+        )
 
 
 class _MessageReader:
@@ -267,7 +281,8 @@ class _MessageReader:
         payload, encoding = _decode_payload(part), self._get_encoding(part)
         if part.get_content_subtype() == "plain":
             return str(payload.decode(encoding or "utf-8")).replace("\r\n", "\n")
-        content = read_html(parse_html(payload.decode(encoding) if encoding else payload))
+        tree = parse_html(payload.decode(encoding) if encoding else payload)
+        content = read_html(tree, self._source.is_legacy)
         for _, error in content.unread_parts:
             self._reject_part(self._part_count, error.code, error.message)
         self._legends += content.legends
@@ -335,8 +350,13 @@ def _decode_bytes(payload: bytes, encoding: str) -> bytes:
     if encoding == "quoted-printable":  # RFC 2045: spaces at the end of a line are padding.
         return quopri.decodestring(_PADDED_BREAK.sub(b"=\n", payload))
     # Some programs pad each chunk, and the library stops at the first padding.
-    chunks = _BASE64_CHUNK.findall(b"".join(payload.split()))
-    return b"".join(binascii.a2b_base64(chunk + b"==") for chunk in chunks)
+    # A mailing list may add a plain footer after the last chunk.
+    footer = _FOOTER_LINE.search(payload, payload.find(b"=")) if b"=" in payload else None
+    end = footer.start() if footer else len(payload)
+    chunks = _BASE64_CHUNK.findall(b"".join(payload[:end].split()))
+    content = b"".join(binascii.a2b_base64(chunk + b"==") for chunk in chunks)
+    has_identifier = _IDENTIFIER.search(payload[end:].decode("latin-1").replace("@", ""))
+    return content + (payload[end:] if has_identifier else b"")
 
 
 def _decode_payload(part: Any) -> bytes:

@@ -67,6 +67,8 @@ privilege privileged product record related release report restricted sar sars s
 share shareable shared sharing should status strictly submitted suspicious t tag text the this to
 transcript true u value was with work x y yes yn"""
 _RECORD_WORD_SET = frozenset(_RECORD_WORDS.split())
+_OBJECT = re.compile(r" (?:with|by) .*", re.I)  # Who may see the record, or who marked it.
+_PLAIN_MARKING = re.compile(r"\b(?:do not (?:share|disclose)|sar filed|attorney client)\b", re.I)
 _NAMESPACE = re.compile(r"^.*(?:\.|:|__)(?=[^\W_]{3})")  # As in `acme__Restricted__c`.
 _OTHER_SUBJECT = re.compile(
     r"\b(?:acc(?:oun)?t|amount|amt|balance|card|countr|customer|fund|informant|member\b|part[iy]"
@@ -190,7 +192,6 @@ class MarkingColumns(NamedTuple):
 @lru_cache(maxsize=4096)
 def _classify_name(name: str) -> tuple[bool, ...]:
     """Return whether `name` belongs to each field of MarkingColumns."""
-    has_other_subject = bool(_OTHER_SUBJECT.search(split_name(name)))
     hint = _HINT.search(name)
     is_hint = hint and not _OTHER_SUBJECT.search(hint[0])
     spellings = normalize_name(name), normalize_name(_HINT.sub("", name) if is_hint else name)
@@ -199,7 +200,9 @@ def _classify_name(name: str) -> tuple[bool, ...]:
     is_share = any(map(_SHARE.fullmatch, spellings)) and not (hint and "/" in hint[0])
     own_name = NEGATED_VALUE.sub("", split_name(_NAMESPACE.sub("", name)))
     words = " ".join(re.findall(r"[^\W\d_]+", own_name))
-    if has_other_subject or not _RECORD_WORD_SET.issuperset(words.lower().split()):
+    has_other_subject = _OTHER_SUBJECT.search(_OBJECT.sub("", split_name(name)))
+    is_about_record = _RECORD_WORD_SET.issuperset(_OBJECT.sub("", words).lower().split())
+    if (has_other_subject or not is_about_record) and not _PLAIN_MARKING.search(words):
         return *kinds, is_share, False, False, False
     marking = find_marking_words(words)
     is_prohibition = marking.is_restricted or bool(_MENTIONED_PROHIBITION.search(words))

@@ -4,6 +4,7 @@ import io
 import logging
 from collections.abc import Iterator
 from contextlib import closing
+from functools import partial
 from typing import Any
 
 import pypdf
@@ -38,21 +39,29 @@ _FIELD_TEXT_HEIGHT = 10
 
 def read_rows(source: Source) -> Rows:
     logging.getLogger("pypdf").setLevel(logging.CRITICAL)  # Its warnings quote the content.
-    data, content = source.read_bytes(), Content()
+    data = source.read_bytes()
     with report_damage("PDF"):
         reader = pypdf.PdfReader(io.BytesIO(data))
         if reader.is_encrypted and not reader.decrypt(""):
             raise InputError("encrypted_file", "the PDF is encrypted; remove its password")
         if len(reader.pages) > MAX_PAGES:
             raise InputError("too_large", f"the PDF exceeds {MAX_PAGES} pages")
+    yield from convert_content(
+        source, partial(_read_content, reader, data), lambda: flatten_pdf(reader)
+    )
+
+
+def _read_content(reader: Any, data: bytes, is_legacy: bool) -> Content:
+    content = Content()
+    with report_damage("PDF"):
         with PDFIUM_LOCK, closing(pypdfium2.PdfDocument(data)) as document:
-            _read_pages(reader, document, content)
+            _read_pages(reader, document, content, is_legacy)
         _report_embedded_content(reader, content)
         properties = (reader.metadata or {}).items()
         content.marking = read_property_marking((k[1:], _convert_text(v)) for k, v in properties)
     if not content.unread_parts and not (content.format_text() or any(content.additions)):
         raise InputError("no_text_layer", "the PDF has no text layer; if it is a scan, run OCR")
-    yield from convert_content(source, content, lambda: flatten_pdf(reader))
+    return content
 
 
 def _report_embedded_content(reader: Any, content: Content) -> None:
@@ -64,7 +73,7 @@ def _report_embedded_content(reader: Any, content: Content) -> None:
         content.add_unread_part("unsupported_format", cause)
 
 
-def _read_pages(reader: Any, document: Any, content: Content) -> None:
+def _read_pages(reader: Any, document: Any, content: Content, is_legacy: bool) -> None:
     pages: list[list[Line]] = []
     notes: list[str] = []
     for number, page in enumerate(reader.pages, 1):
@@ -73,7 +82,8 @@ def _read_pages(reader: Any, document: Any, content: Content) -> None:
         redactions = [box for item in annotations for box in _list_redactions(item)]
         try:
             with closing(document[number - 1]) as rendered_page:
-                text = read_page_text(rendered_page, redactions)
+                text = read_page_text(rendered_page, redactions, is_legacy)
+            content.may_differ |= text.may_differ
             for annotation in annotations:
                 is_hidden = (_get_entry(annotation, "/F") or 0) & _HIDDEN_ANNOTATION_FLAGS
                 box = _get_bounds(annotation["/Rect"])
@@ -116,7 +126,7 @@ def _list_edge_legends(lines: list[Line]) -> list[str]:
         for line in edge_lines
         if not (is_header(texts := [each.text for each in line.cells]) or is_flag_value(texts[-1]))
         for cell in line.cells
-        if is_restricting_legend(cell.text)
+        if is_restricting_legend(cell.text) and cell.text != "RESTRICTED"  # It may be a status.
     ]
 
 

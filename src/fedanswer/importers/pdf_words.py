@@ -68,6 +68,7 @@ class PageText(NamedTuple):
     angle: int
     has_unread_image: bool
     faint_texts: list[str]
+    may_differ: bool  # From the legacy reading.
 
 
 def rotate_box(box: Box, angle: int) -> Box:
@@ -101,19 +102,20 @@ def _is_opaque_box(path: Any) -> bool:
 class _Rendering:
     """Which parts of `page` show text. Afterwards the page's text objects are invisible."""
 
-    def __init__(self, page: Any, glyphs: Glyphs) -> None:
+    def __init__(self, page: Any, glyphs: Glyphs, is_legacy: bool) -> None:
         page.set_rotation(0)
         self._left, bottom, right, self._top = page.get_bbox()
         self.area = (right - self._left) * (self._top - bottom)
         sizes = glyphs.boxes[3] - glyphs.boxes[1]
         small_size = sizes[sizes >= MIN_LEGIBLE_SIZE].min(initial=math.inf)
-        scale = max(PIXELS_PER_POINT, MIN_PIXELS_PER_EM / small_size)
+        scale = max(PIXELS_PER_POINT, 0 if is_legacy else MIN_PIXELS_PER_EM / small_size)
+        self.may_differ, self._is_legacy = bool(scale > PIXELS_PER_POINT), is_legacy
         self._scale = min(scale, math.sqrt(MAX_PAGE_PIXELS / self.area))
         self._pixels = self._render_page(page)
         self.images: list[Box] = []
         self._orders: dict[int, int] = {}  # Of the text objects, by address.
         self._captioned_boxes: list[tuple[int, Box]] = []
-        self._layers = _assign_layers(glyphs)
+        self._layers = _assign_layers(glyphs) * (not is_legacy)
         layers = dict(zip(glyphs.addresses.tolist(), self._layers.tolist(), strict=True))
         texts: dict[int, list[Any]] = defaultdict(list)
         cover = None
@@ -168,6 +170,9 @@ class _Rendering:
         for layer, offsets in self._text_offsets.items():
             is_in_layer = self._layers == layer
             is_shown[is_in_layer] = self._find_drawn(boxes[:, is_in_layer], offsets)
+        self.may_differ |= not is_shown.all()
+        if self._is_legacy:
+            return is_shown
         is_thin = (boxes[2:] - boxes[:2]).min(axis=0) * self._scale < MAX_THIN_PIXELS
         shown_counts, hidden_counts = (
             np.bincount(words, f & ~is_thin) for f in (is_shown, ~is_shown)
@@ -242,10 +247,10 @@ def _join_glyphs(glyphs: Glyphs, is_selected: Flags) -> dict[int, Word]:
     return dict(zip(word_indexes.tolist(), words, strict=True))
 
 
-def read_page_text(page: Any, redactions: list[Box]) -> PageText:
+def read_page_text(page: Any, redactions: list[Box], is_legacy: bool = False) -> PageText:
     """Return the visible text of `page` outside `redactions`. The caller holds PDFIUM_LOCK."""
     glyphs = read_glyphs(page.get_textpage())
-    rendering = _Rendering(page, glyphs)
+    rendering = _Rendering(page, glyphs, is_legacy)
     image_area = sum((box[2] - box[0]) * (box[3] - box[1]) for box in rendering.images)
     has_large_image = image_area > MAX_LOGO_SHARE * rendering.area
     is_kept, is_on_image = ~rendering.find_covered(glyphs), np.zeros_like(glyphs.angles, np.bool_)
@@ -301,6 +306,7 @@ def read_page_text(page: Any, redactions: list[Box]) -> PageText:
         angle,
         has_unread_image or (not visible and rendering.has_drawing()),
         _list_faint_texts(glyphs, is_kept, is_shown),
+        rendering.may_differ,
     )
 
 

@@ -89,6 +89,7 @@ class Source:
     marking: Marking = UNMARKED
     depth: int = 0
     is_attachment: bool = False
+    is_legacy: bool = False  # Text is read as release 0.3.0 did, to compute the ID that it gave.
     skipped_formats: Collection[str] = ()
     report_notice: ReportNotice = lambda notice: None
     reread_content: Callable[[], BinaryIO] = io.BytesIO

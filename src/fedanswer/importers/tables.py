@@ -12,6 +12,7 @@ from fedanswer.importers.headers import (
     Cells,
     HeaderTracker,
     complete_header,
+    has_narrative,
     merge_subheadings,
 )
 from fedanswer.importers.markings import (
@@ -65,8 +66,23 @@ def read_table(
         )
     rows = _remove_legends(source, layout, rows, marking.combine(source.marking))
     if "text" in layout.indexes or layout.labels:
-        return mark_rows(_read_records(source, header, rows, check_header), marking)
+        records = mark_rows(_read_records(source, header, rows, check_header), marking)
+        return chain(_reject_skipped_table(source, preamble), records)
     return mark_rows(_read_transposed_records(source, header, rows), marking)
+
+
+def _reject_skipped_table(source: Source, preamble: Iterable[Cells]) -> Rows:
+    """Name the records that a later header has outranked. A text file has them as a note."""
+    rows = [] if source.path.lower().removesuffix(".gz").endswith(".txt") else list(preamble)
+    for index, cells in enumerate(rows):
+        text_indexes = find_layout(cells, source.options.column_map).indexes.get("text", ())
+        if any(
+            not str(cells[i]).endswith(":") and has_narrative(rows[index + 1 :], i)
+            for i in text_indexes
+        ):
+            cause = "a table above the header is not read; move it to a file of its own"
+            yield source.reject_row(index + 1, InputError("ambiguous_layout", cause))
+            return
 
 
 def _read_whole_header(

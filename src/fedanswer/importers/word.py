@@ -29,7 +29,7 @@ from fedanswer.importers.source import (
     check_markup_size,
     report_damage,
 )
-from fedanswer.importers.word_styles import Styles, W, get_value
+from fedanswer.importers.word_styles import Styles, W, get_value, is_unfilled
 from fedanswer.member.text.grids import join_paragraphs
 
 MAX_LOGO_AREA = 12 * 914_400**2  # 12 square inches, an eighth of a page.
@@ -58,10 +58,16 @@ def read_rows(source: Source) -> Rows:
         if (size := sum(part.file_size for part in parts)) > MAX_MARKUP_BYTES:
             raise InputError("too_large", f"the file's XML exceeds {MAX_MARKUP_BYTES} bytes")
         source.budget.charge_bytes(size)
-        check_markup_size(b"".join(map(archive.read, parts)))
-        content = _PackageReader(archive).read_content()
-        content.marking = read_office_marking(archive)
-    yield from convert_content(source, content, lambda: flatten_docx(stream))
+        check_markup_size(markup := b"".join(map(archive.read, parts)))
+
+    def read_content(is_legacy: bool) -> Content:
+        with report_damage("docx"), zipfile.ZipFile(stream) as archive:
+            content = _PackageReader(archive, is_legacy).read_content()
+            content.marking = read_office_marking(archive)
+        content.may_differ = b"superscript" in markup or b"textFill" in markup
+        return content
+
+    yield from convert_content(source, read_content, lambda: flatten_docx(stream))
 
 
 def _get_name(element: Any) -> str:
@@ -78,8 +84,8 @@ def _find_children(parent: Any, *names: str) -> Iterator[Any]:
 
 
 class _PackageReader:
-    def __init__(self, archive: zipfile.ZipFile) -> None:
-        self._archive, self._content = archive, Content()
+    def __init__(self, archive: zipfile.ZipFile, is_legacy: bool) -> None:
+        self._archive, self._content, self._is_legacy = archive, Content(), is_legacy
         self._links: dict[str, str] = {}
         self._text_boxes: list[str] = []
         [self._main_path] = self._list_parts("", "officeDocument")
@@ -184,6 +190,8 @@ class _PackageReader:
         name = _get_name(element)
         if name in _SKIPPED_ELEMENTS or (name == "r" and self._styles.is_concealed(element)):
             return
+        if name == "r" and not self._is_legacy and is_unfilled(element):
+            return
         if name == "t":
             yield element.text or ""
         elif name in _CHARACTERS:
@@ -216,6 +224,6 @@ class _PackageReader:
             )
             text = "".join(pieces)
             is_raised = name == "r" and get_value(element, "rPr", "vertAlign") == "superscript"
-            yield f"{_BOUNDARY}{text}{_BOUNDARY}" if is_raised else text
+            yield f"{_BOUNDARY}{text}{_BOUNDARY}" if is_raised and not self._is_legacy else text
             if name == "hyperlink" and text:
                 yield format_link(text, self._links.get(element.get(_RELATIONSHIP_ID), ""))

@@ -38,6 +38,11 @@ def get_value(element: Any, *path: str) -> str | None:
     return str(element.get(f"{W}val", ""))
 
 
+def is_unfilled(run: Any) -> bool:
+    has_no_fill = run.find(f"{W}rPr/{{*}}textFill/{{*}}noFill") is not None
+    return has_no_fill and run.find(f"{W}rPr/{{*}}textOutline/{{*}}solidFill") is None
+
+
 def _parse_color(text: str | None) -> Color | None:
     return bytes.fromhex(text) if text and _HEX_COLOR.fullmatch(text) else None
 
@@ -79,9 +84,6 @@ class Styles:
             | (direct := _read_properties(run, "rPr"))
         )
         if properties.get("vanish") in ("true", "1", "on"):
-            return True
-        is_unfilled = run.find(f"{W}rPr/{{*}}textFill/{{*}}noFill") is not None
-        if is_unfilled and run.find(f"{W}rPr/{{*}}textOutline/{{*}}solidFill") is None:
             return True
         color = _parse_color(properties.get("color"))
         highlight = _HIGHLIGHTS.get(properties.get("highlight", ""))

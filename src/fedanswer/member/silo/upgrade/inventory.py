@@ -1,7 +1,6 @@
 """What is known about the origin of stored documents, which do not record their files."""
 
 import re
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import compress
 
@@ -49,7 +48,6 @@ class Inventory:
     ) -> None:
         self._get_reference = get_reference
         self.file_prefixes: dict[int, str] = {}
-        self.indexes_by_flat_fingerprint: dict[bytes, list[int]] = defaultdict(list)
         content_keys, reference_keys, fingerprints, markings = [], [], bytearray(), bytearray()
         text_keys, is_live = bytearray(), []
         self._segments: list[tuple[Segment, Array]] = []
@@ -63,9 +61,6 @@ class Inventory:
                 document = _decode_document(encoded)
                 if prefix := _get_file_prefix(document):
                     self.file_prefixes[len(fingerprints) // FINGERPRINT_BYTES] = prefix
-                if document.flat_fingerprint and document.alias_ids:
-                    index = len(fingerprints) // FINGERPRINT_BYTES
-                    self.indexes_by_flat_fingerprint[document.flat_fingerprint].append(index)
                 fingerprints += compute_digest(encoded)[:FINGERPRINT_BYTES]
                 text_keys += _compute_text_key(document)
                 markings.extend(

@@ -78,9 +78,7 @@ def _find_unmarked(
         for index in _concatenate([indexes, *source.verified]).tolist() if outdated else ():
             outdated.pop(index, None)
         unmarked = inventory.select_unmarked(indexes[is_unchecked[indexes]], source.table_marking)
-        outdated |= dict.fromkeys(
-            [*unmarked.tolist(), *source.find_renamed(is_unchecked)], source.name
-        )
+        outdated |= dict.fromkeys(unmarked.tolist(), source.name)
         outdated |= source.unmarked_documents
     return outdated
 

@@ -2,7 +2,6 @@
 
 import os
 import re
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
@@ -50,7 +49,6 @@ class ImportSource:
         self._skipped_formats = _FLATTENED_FORMATS if is_flattened else ()
         self.verified: list[Array] = []  # The documents that its files still give.
         self.identified: list[Array] = []  # Those whose IDs they give.
-        self._new_fingerprints: Counter[bytes] = Counter()  # Of the files that are not stored.
         self.table_marking = UNMARKED  # Of all its rows, if it is one file that needs options.
         self.batches: list[Array] = []
         self.has_unlocated_batch = False
@@ -163,30 +161,16 @@ class ImportSource:
             indexes = np.union1d(
                 inventory.find_by_id([document]), inventory.find_by_alias([document])
             )
-            if not len(indexes):
-                self._new_fingerprints[document.flat_fingerprint] += 1
             indexes = inventory.select_unmarked(indexes, ANY_MARKING)
             for index, stored in zip(
                 indexes.tolist(), inventory.read_documents(indexes), strict=True
             ):
-                # A form's alias may be another copy's ID. Merged messages have their pieces' IDs.
+                # A form's alias may be the ID of another copy, whose alias is then its own ID.
+                shares_alias = not {*stored.alias_ids}.isdisjoint(document.alias_ids)
                 is_merged = len(stored.alias_ids) > 1
-                is_own = is_merged or document.id in (stored.id, *stored.alias_ids)
+                is_own = shares_alias or is_merged or document.id in (stored.id, *stored.alias_ids)
                 if is_own and stored.text != document.text:
                     yield index
-
-    def find_renamed(self, is_unchecked: Array) -> list[int]:
-        """Return the misread files whose IDs have changed with their text.
-
-        Filled copies of a form share a flat text, so only a single pair is taken for one file.
-        """
-        indexes_by_fingerprint = self._inventory.indexes_by_flat_fingerprint
-        groups = (
-            [index for index in indexes_by_fingerprint.get(fingerprint, ()) if is_unchecked[index]]
-            for fingerprint, count in self._new_fingerprints.items()
-            if count == 1
-        )
-        return [group[0] for group in groups if len(group) == 1]
 
     def _review_documents(self, name: str, documents: list[Document]) -> None:
         inventory = self._inventory
