@@ -8,6 +8,6 @@
   rounded card are rejected. A column with an unknown heading is sampled even if that ends in `Number`.
 - **Rejected:** Adding the names that the question parser finds in a long cell: 207 of those names got further readings, such as `Joint Stock
   Company`, and it split no title that the separators do not.
-- **Cost:** Of 6,132 public names, 2 are rejected (both have a registration number), and about 70 have further readings, where 45 had. A short tax ID
+- **Cost:** Of 6,132 public names, 3 are rejected (for a number or a remark), and about 70 have further readings, where 45 had. A short tax ID
   costs two lookups.
 - **Test:** `tests/screening/test_subject_list.py::test_subject_of_an_ordinary_format_is_searched`, and the six tests after it

@@ -159,6 +159,11 @@ def test_unreadable_row_is_named_and_the_others_are_kept(row):
             "Name,Type\nAnn Lee,x\n\nGolden Dragon,Savings\nBo Ray,Checking",
             ["Ann Lee", "Golden Dragon", "Bo Ray"],
         ),
+        ("Account  Number\n0055012\n", ["0055012"]),
+        (
+            "Type,Name\nPerson,Bo Ray\n\nCompany,Golden Gate\nPerson,Ann Lee",
+            ["Bo Ray", "Golden Gate", "Ann Lee"],
+        ),
         ("First,Last,Alias\nLena,Marchetti,Bo Ray\n", [NAME, "Bo Ray"]),
         ("Account,Routing\n0055012,21000021\n", ["0055012 + 021000021"]),
         ("Account,Routing,Account 2\n0055012,021000021,7731004599\n", ["0055012", "7731004599"]),
@@ -303,7 +308,16 @@ def test_html_table_is_refused_by_name(tmp_path):
         ("name", f"Ann Lee c/o {NAME}", NAME),
         ("name", f"{NAME} Revocable Living Trust", NAME),
         ("name", f"{NAME}, Tacoma, WA", NAME),
-        ("name", f"{NAME} (DECEASED)", NAME),
+        ("name", f"{NAME} (Lenka)", NAME),
+        ("name", f"{NAME}; Golden Dragon", "Golden Dragon"),
+        ("company", "CHECKS CASHED FOR LESS", "CHECKS CASHED FOR LESS"),
+        ("company", "Wired for Sound", "Wired for Sound"),
+        ("email", "xx123@mail.example", "xx123@mail.example"),
+        (
+            "wallet",
+            "bc1qxy2kgdygjrsqtzq2n0yrf25xx4p83kkfjhx0wlh",
+            "bc1qxy2kgdygjrsqtzq2n0yrf25xx4p83kkfjhx0wlh",
+        ),
         ("name", f"Casimir Oduya with {NAME}", NAME),
         ("name", "MARCHETTI*LENA", "MARCHETTI, LENA"),
         ("name", "Kestrel Motors LLC #12", "Kestrel Motors LLC"),
@@ -340,6 +354,7 @@ def test_subject_of_an_ordinary_format_is_searched(heading, cell, expected):
         ("phone", "415-555-0134 or 0135", "beside the value"),
         ("account", "4839XXXX550", "partly masked"),
         ("account", "4839****550", "partly masked"),
+        ("account", "DE89XXXXXXXX532013000", "partly masked"),
         ("email", "l***@mail.example", "partly masked"),
         ("IP", "203.0.113.*", "partly masked"),
         ("IP", "203.0.0.0/4", "cannot be searched"),
@@ -452,3 +467,24 @@ def test_hidden_row_is_rejected_and_not_sent(tmp_path):
 def test_name_below_a_heading_of_notes_is_rejected():
     subject_list = read_content("\n".join(["Ann Lee", "Notes", *["called twice"] * 6, NAME]))
     assert list_notices(subject_list)[-2:] == [(8, "ignored"), (9, "rejected")]
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        " (CUSTOMER SAYS HE IS A MULE)",
+        " (UNDER INVESTIGATION)",
+        " (Suspected Mule)",
+        " [DECEASED]",
+        " - BRANCH VISIT",
+        "; SUSPECTED MULE",
+        "\nDO NOT CONTACT",
+        " (WAS SEEN WITH MARIA)",
+    ],
+)
+def test_remark_is_not_sent_in_any_letter_case(remark):
+    subject_list = read_content(f'ref,name\nA,"ANN LEE{remark}"\n')
+    assert (list_values(subject_list), list_notices(subject_list)) == (
+        ["ANN LEE"],
+        [(2, "rejected")],
+    )

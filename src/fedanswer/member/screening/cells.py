@@ -40,6 +40,8 @@ _LIST_MARKER = re.compile(
     r"^(?:\d{1,4}[.)]|\(\d{1,3}\)(?! +\d)|\(?[a-z]\)|[-*\u2022\u00b7]) +(?!\d+\. )(?=\S)", re.M
 )
 _DISPLAY_NAME = re.compile(r"[^<\d]*<[^<>@]+@[^<>]+>\s*")  # As a mail client copies an address.
+# Under such a heading, "Checks Cashed For Less" is no note.
+_COMPANY_PHRASE = re.compile(r"[A-Z][A-Za-z]*(?: (?:[A-Z][A-Za-z]*|[a-z]{2,3})){0,4}")
 _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 
@@ -100,7 +102,9 @@ def _read_text(text: str, role: Role) -> Reading:
     if _is_identifier(text):
         return [], Notice("rejected", "The cell is a number or an e-mail address, and not a name")
     names, notice = read_names(text)
-    if role in NAME_PART_ROLES and not notice:
+    is_phrase = role == "organization" and notice and _COMPANY_PHRASE.fullmatch(text)
+    if is_phrase or (role in NAME_PART_ROLES and not notice):
+        notice = None
         names = [" ".join(text.split())]
     return [Part("organization" if role == "organization" else "name", n) for n in names], notice
 

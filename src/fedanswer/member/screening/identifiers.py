@@ -22,7 +22,9 @@ _FORMATTED_INTEGER = re.compile(r"(\d{1,3}(?:,\d{3})+|\d+)(?:\.0+)?|(\d{1,3}(?:\
 _DOTTED_INTEGER = re.compile(r"\d{1,3}(?:\.\d{3}){2,}")
 _ENCLOSING_CHARACTERS = "'\"=<>"  # A spreadsheet or a mail client adds them.
 _MASKED_CHARACTERS = re.compile(
-    r"[*\u2022#?]{2}|\w[*\u2022]\w|\.{3}\w|\d\.\*|(?<![^\W\dxX])[xX]{2,}[ -]?\d|\d[ -]?[xX]{2,}\b"
+    r"[*\u2022#?]{2}|\w[*\u2022]\w|\.{3}\w|\d\.\*"
+    # An "x" is also a letter of an e-mail address, a wallet or a user name.
+    r"|^(?=.*\d)[\W\dxX]*[xX]{2}[\W\dxX]*$|^[^@]*(?:\d[ -]?XXXX|XXXX[ -]?\d)[^@]*$"
 )
 _IP_RANGE = re.compile(r"(?:\d+\.){3}\d+/\d+|[\da-f:]*:[\da-f:]*/\d+", re.IGNORECASE)
 _ADJACENT_NUMBERS = re.compile(r"\d{7,}(?:[ /]+\d{7,})+")

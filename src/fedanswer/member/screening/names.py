@@ -9,6 +9,7 @@ from fedanswer.member.text.grids import is_bare_label
 
 MAX_NAME_WORDS = 24
 
+NOTE_CAUSE = "Text that reads as a note is not sent"
 PARTY_SEPARATOR = re.compile(r"[;|]")
 
 _WORD = re.compile(r"[^\W\d_]+(?:['\u2019-][^\W\d_]+)*")
@@ -20,6 +21,7 @@ _ANNOTATION = re.compile(
     r"|(?:jt)?wros|ttees?|trustees?|custodian(?: for)?|payable on death(?: to)?|in trust for"
     r"|estate of|(?:(?:ir)?revocable |living )+trust))\b\.?"
 )
+_REMARK = re.compile(r"(?:(?P<aside>[(\[]| -+ )|[\n\t:])(?=(?P<text>[^\n]*)$)", re.MULTILINE)
 _CONJUNCTION = re.compile(r" and/or |(?<!\d)/|[&+]| (?:and|or|with) ", re.IGNORECASE)
 _NAME_SUFFIX = re.compile(r"(?:jr|sr|ii|iii|iv)\W*", re.IGNORECASE)
 _FIELD_SEPARATOR = re.compile(r"(?<=\w)[*^]+(?=\w)")  # "LAST*FIRST"
@@ -67,11 +69,16 @@ def read_names(cell: str) -> tuple[list[str], Notice | None]:
         return [cell], None
     names, notice = [], None
     text = _FIELD_SEPARATOR.sub(", ", re.sub(r",\s*\n", ", ", cell))
-    for party in PARTY_SEPARATOR.split(text):
+    for index, party in enumerate(PARTY_SEPARATOR.split(text)):
+        if index and _is_remark(party):
+            notice = Notice("rejected", NOTE_CAUSE)
+            continue
         for alias in _ALIAS_MARKER.split(party):
             alias = alias if "(" in alias else alias.strip().rstrip(")")
             if not any(map(str.isalnum, alias)) and "?" not in alias:
                 continue
+            if (end := _find_remark(alias)) is not None:
+                alias, notice = alias[:end], Notice("rejected", NOTE_CAUSE)
             if cause := _find_defect(alias):
                 notice = Notice("rejected", cause)
             readings = [*[alias] * (not cause), *_list_inner_names(alias, has_defect=bool(cause))]
@@ -92,6 +99,28 @@ def _is_specific(name: str) -> bool:
     return has_proper_name(name) or is_company(name)
 
 
+def _is_remark(text: str, is_aside: bool = False) -> bool:
+    """Return whether `text`, which follows a name, is about it. Letter case is no evidence."""
+    words = _list_words(text)
+    if not words or any(word.is_legal_form or "business" in word.tags for word in words):
+        return False
+    english = [word for word in words if word.is_plain and word.is_english]
+    grammar = {word.key for word in english if word.word_class == "grammar"} - _NAME_CONNECTORS
+    if has_proper_name(text) or len(english) < len(words):
+        # "Do Thi My" has two short grammar words, and is a name.
+        return any(len(key) > 2 or len(english) > 2 for key in grammar)
+    has_term = any(word.is_financial or word.key.endswith("ed") for word in words)
+    return is_aside or bool(grammar) or has_term
+
+
+def _find_remark(text: str) -> int | None:
+    """Return the offset of the first remark that follows a full name in `text`."""
+    for match in _REMARK.finditer(text):
+        if _is_full_name(text[: match.start()]) and _is_remark(match["text"], bool(match["aside"])):
+            return match.start()
+    return None
+
+
 def _find_defect(text: str) -> str | None:
     """Return why `text` is not sent as one name."""
     if _LOST_LETTER.search(text):
@@ -100,7 +129,7 @@ def _find_defect(text: str) -> str | None:
         return "The name is partly masked, or has the separator of another format"
     if _LONG_NUMBER.search(_COMPANY_NUMBER.sub("", text) if is_company(text) else text):
         return "A number beside a name is not searched; give it a column of its own"
-    return "Text that reads as a note is not sent" if is_prose(text) else None
+    return NOTE_CAUSE if is_prose(text) else None
 
 
 def _list_inner_names(text: str, has_defect: bool) -> list[str]:

@@ -33,7 +33,9 @@ def read_report(lines: Sequence[str]) -> Table | None:
         for delimiter in "~^":
             if _is_list_header(header.split(delimiter)):
                 return [(number, line.split(delimiter)) for number, line in numbered_lines]
-        if _is_list_header(_ALIGNED_CELL.findall(header)):
+        has_columns = sum(len(_ALIGNED_CELL.findall(line)) > 1 for line in first_lines) > 1
+        is_one_heading = not has_columns and find_role(header)  # "Account  Number"
+        if _is_list_header(_ALIGNED_CELL.findall(header)) and not is_one_heading:
             spans = [match.span() for match in _ALIGNED_CELL.finditer(header)]
             return [(number, _align_cells(line, spans)) for number, line in numbered_lines]
     return None
