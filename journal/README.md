@@ -99,67 +99,234 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 
 | Entry | Bug |
 |---|---|
+| [absent-pattern-is-full-match](bug-absent-pattern-is-full-match.md) | A record that lacks a word of the pattern is a full match (open) |
+| [accept-loss-forgets-current-export](bug-accept-loss-forgets-current-export.md) | `accept-loss` dropped the current export from the ledger |
+| [accept-loss-lets-backup-serve-replaced-text](bug-accept-loss-lets-backup-serve-replaced-text.md) | After `accept-loss`, an old backup served a replaced version |
 | [added-member-holds-no-share](bug-added-member-holds-no-share.md) | An added member held no share |
+| [address-fields-misread](bug-address-fields-misread.md) | An address's fields were misread |
+| [adjacent-markup-joins-values](bug-adjacent-markup-joins-values.md) | A footnote's number was joined to an account |
 | [archive-refill-reported-healthy](bug-archive-refill-reported-healthy.md) | An emptied archive was reported as working |
+| [async-import-loses-reused-mapping](bug-async-import-loses-reused-mapping.md) | The asynchronous import lost the records of a reused mapping |
+| [backup-link-and-stray-files](bug-backup-link-and-stray-files.md) | A link failed a backup, and a stray file failed its restore |
+| [backup-lost-in-private-tmp](bug-backup-lost-in-private-tmp.md) | `backup` confirmed a copy that only the silo could see |
+| [blank-lines-stall-import](bug-blank-lines-stall-import.md) | Blank lines made an import quadratic |
+| [blank-question-stalls-gateway](bug-blank-question-stalls-gateway.md) | A question with blank lines stalled a gateway |
 | [blocked-member-refused-by-limit](bug-blocked-member-refused-by-limit.md) | A silo that had blocked a member still refused it for its limit |
+| [card-list-stalls-imports](bug-card-list-stalls-imports.md) | A list of cards made an import quadratic |
+| [card-with-fields-sent-as-pattern](bug-card-with-fields-sent-as-pattern.md) | A card with its expiry date was sent as a pattern word |
+| [chance-card-hides-number](bug-chance-card-hides-number.md) | Open: a long number that forms a card by chance is not found |
+| [citation-omits-held-subject](bug-citation-omits-held-subject.md) | A citation omitted a subject of its record |
+| [clock-correction-fences-only-silo](bug-clock-correction-fences-only-silo.md) | A corrected clock made the only silo exit |
 | [cluster-up-drops-archives](bug-cluster-up-drops-archives.md) | `cluster up` removed the archives of `replica.toml` |
 | [cluster-up-fails-after-removal](bug-cluster-up-fails-after-removal.md) | `cluster up` failed after a member's removal |
 | [cluster-up-lowers-quorum](bug-cluster-up-lowers-quorum.md) | `cluster up` lowered a voted quorum |
+| [cluster-up-makes-coordinator-config-unreadable](bug-cluster-up-makes-coordinator-config-unreadable.md) | `cluster up` made a coordinator's file unreadable |
 | [cluster-up-merges-dotted-directories](bug-cluster-up-merges-dotted-directories.md) | `cluster up` merged two members |
 | [cluster-up-skips-changed-source](bug-cluster-up-skips-changed-source.md) | `cluster up` skipped changed sources |
+| [code-around-a-word-not-joined](bug-code-around-a-word-not-joined.md) | A code with a word between two long numbers is not joined (open) |
+| [code-list-masked-as-card](bug-code-list-masked-as-card.md) | A list of codes was masked as one card |
+| [common-name-sample-hides-holder](bug-common-name-sample-hides-holder.md) | A sample hid a common name's holder |
+| [compact-keeps-text-of-dead-worker](bug-compact-keeps-text-of-dead-worker.md) | `compact` left the file of a dead import worker |
 | [compressed-body-stalls-gateway](bug-compressed-body-stalls-gateway.md) | A gzip body stalled the gateway |
+| [concurrent-imports-recovered-in-wrong-order](bug-concurrent-imports-recovered-in-wrong-order.md) | A correction during a bulk import was recovered before it |
+| [conjunction-becomes-alternatives](bug-conjunction-becomes-alternatives.md) | `AND` was searched as `or` |
+| [conjunction-shares-qualifier](bug-conjunction-shares-qualifier.md) | One party's qualifier was compared with the other's |
+| [console-wrong-statements](bug-console-wrong-statements.md) | The console sent other than it showed, and said untrue things |
 | [coordinator-response-crashes-silo](bug-coordinator-response-crashes-silo.md) | One malformed response of a coordinator ended a silo |
 | [corrupt-answer-stops-all-questions](bug-corrupt-answer-stops-all-questions.md) | One corrupt answer stopped all questions |
+| [costly-question-stalls-all-silos](bug-costly-question-stalls-all-silos.md) | One question stalled every silo |
+| [date-phrase-read-as-other-range](bug-date-phrase-read-as-other-range.md) | A date phrase was read as another range |
+| [decayed-index-column](bug-decayed-index-column.md) | A decayed index column can change answers (partly open) |
+| [decorated-marking-column-ignored](bug-decorated-marking-column-ignored.md) | A marking column with a prefix or suffix marked nothing |
 | [deleted-controls-file-lifts-veto](bug-deleted-controls-file-lifts-veto.md) | A deleted controls file lifted a pause and a veto |
 | [deleted-release-log-keeps-releasing](bug-deleted-release-log-keeps-releasing.md) | Releases reached no file after the open one was deleted |
+| [deleted-segment-not-repaired](bug-deleted-segment-not-repaired.md) | A deleted segment or catalog stopped the next start |
 | [delisted-address-keeps-link](bug-delisted-address-keeps-link.md) | A silo kept its link to a delisted address |
+| [denied-pattern-is-full-match](bug-denied-pattern-is-full-match.md) | A record that denied the pattern was a full match |
+| [dry-run-ignores-stored-records](bug-dry-run-ignores-stored-records.md) | Open: `--dry-run` does not predict a refused ID |
 | [duplicate-members-poison-key-rotation](bug-duplicate-members-poison-key-rotation.md) | One unauthenticated request made the next storage key need every share |
 | [earlier-start-fences-standby](bug-earlier-start-fences-standby.md) | An earlier start fenced the later standby |
+| [edited-comment-undoes-row-retraction](bug-edited-comment-undoes-row-retraction.md) | An edited comment undid a row's retraction |
+| [either-question-becomes-conjunction](bug-either-question-becomes-conjunction.md) | A question for either subject needed both |
+| [encoding-option-undoes-retraction](bug-encoding-option-undoes-retraction.md) | `--encoding` spoiled the first column of a Unicode file |
 | [entra-sign-in-escapes-revocation](bug-entra-sign-in-escapes-revocation.md) | A sign-in ended an Entra ID user's revocation |
+| [equals-line-decodes-key-values](bug-equals-line-decodes-key-values.md) | An underline of equals signs corrupted every `key=value` |
+| [expired-policy-cannot-be-renewed](bug-expired-policy-cannot-be-renewed.md) | An expired policy could not be renewed after a restart |
 | [export-log-ignores-longer-archive-copy](bug-export-log-ignores-longer-archive-copy.md) | `export-log --archive` ignored the complete copy of a file |
 | [export-log-misses-releases-during-store-partition](bug-export-log-misses-releases-during-store-partition.md) | A silo that was cut off from the stores released without an anchor |
 | [export-log-omits-standby-releases](bug-export-log-omits-standby-releases.md) | `export-log` on a former primary omitted the standby's releases |
+| [failed-cluster-up-stops-running-cluster](bug-failed-cluster-up-stops-running-cluster.md) | A mistyped archive stopped a running cluster |
+| [failed-import-keeps-retracted-text](bug-failed-import-keeps-retracted-text.md) | `compact` left the segment of a failed import |
+| [failed-repeat-reuses-old-screening](bug-failed-repeat-reuses-old-screening.md) | After a failed repeat, the next screening reported old results |
+| [failed-retraction-discards-correction](bug-failed-retraction-discards-correction.md) | After a failed retraction, a correction had no effect |
+| [failed-retraction-undoes-next-retraction](bug-failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
+| [formatted-cell-crashes-import](bug-formatted-cell-crashes-import.md) | One formatted cell crashed the import |
+| [former-id-blocks-restriction](bug-former-id-blocks-restriction.md) | A retracted former ID blocked a stored row's restriction |
+| [full-disk-hides-failed-watch](bug-full-disk-hides-failed-watch.md) | On a full disk, a watch failed silently and a request was asked twice |
+| [gateway-casework-wrong-results](bug-gateway-casework-wrong-results.md) | Cases, watches and screenings showed wrong results |
+| [hash-key-blocks-own-ids](bug-hash-key-blocks-own-ids.md) | A retraction blocked a member's other IDs that looked derived |
+| [html-visibility-misjudged](bug-html-visibility-misjudged.md) | HTML: visible text was dropped, and hidden text quoted |
 | [idle-posts-block-vetoes-and-votes](bug-idle-posts-block-vetoes-and-votes.md) | Idle POSTs kept out every veto, proposal and policy |
+| [import-during-recovery-overwritten](bug-import-during-recovery-overwritten.md) | A repeated import overwrote a new one |
+| [incidental-date-becomes-filter](bug-incidental-date-becomes-filter.md) | An incidental date became a filter |
+| [inclusive-phrase-becomes-exclusion](bug-inclusive-phrase-becomes-exclusion.md) | An inclusive phrase or a comment became an exclusion |
+| [indirect-statement-not-withheld](bug-indirect-statement-not-withheld.md) | Open: an indirect statement about a filing is quoted |
+| [inferred-id-replaces-explicit-id](bug-inferred-id-replaces-explicit-id.md) | Open: an inferred ID replaces a record that has an explicit one |
 | [interrupted-screening-keeps-sending](bug-interrupted-screening-keeps-sending.md) | An interrupted screening went on sending |
+| [json-case-children-become-documents](bug-json-case-children-become-documents.md) | A case's transactions became documents |
+| [json-envelope-imported-as-one-record](bug-json-envelope-imported-as-one-record.md) | An envelope with a description lost its records |
+| [labelled-secret-formats-not-masked](bug-labelled-secret-formats-not-masked.md) | Passwords and identity numbers were quoted in system formats |
 | [later-pause-loses-to-clock-skew](bug-later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
+| [line-joining-loses-or-leaks-values](bug-line-joining-loses-or-leaks-values.md) | Joined lines lost labels and values |
+| [listed-value-form-not-found-attached-characters](bug-listed-value-form-not-found-attached-characters.md) | Attached characters hid a value |
+| [long-notice-list-freezes-gateway](bug-long-notice-list-freezes-gateway.md) | A long list of notices froze a gateway |
 | [lost-key-recovery-drops-controls](bug-lost-key-recovery-drops-controls.md) | The steps for a lost key lifted the member's blocks |
+| [mapped-identity-column-not-masked](bug-mapped-identity-column-not-masked.md) | A declared identity column was quoted |
+| [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
+| [mbox-messages-lost](bug-mbox-messages-lost.md) | An mbox file gave only its first message |
 | [member-frame-stalls-aggregators](bug-member-frame-stalls-aggregators.md) | One member's frame stopped every aggregator |
+| [member-phrase-missed-in-chinese](bug-member-phrase-missed-in-chinese.md) | A member's phrase was not withheld inside Chinese text |
+| [middle-name-takes-surname-link](bug-middle-name-takes-surname-link.md) | A middle name took the surname's link |
+| [misread-file-changes-id](bug-misread-file-changes-id.md) | Open: a misread file that 0.3.0 retracted returns |
 | [missing-open-log-file-stops-store](bug-missing-open-log-file-stops-store.md) | A store did not recover from the loss of its open log file |
+| [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words is missed (open) |
+| [named-file-reverts-after-early-recovery](bug-named-file-reverts-after-early-recovery.md) | A named file replaced text after another had completed the recovery |
+| [namesake-exclusion-removes-subject](bug-namesake-exclusion-removes-subject.md) | Excluding a namesake excluded the subject |
+| [narrative-misses-holder](bug-narrative-misses-holder.md) | A narrative missed the holder of its scheme |
+| [narrative-question-mark-sends-victim-values](bug-narrative-question-mark-sends-victim-values.md) | A question mark sent the victim's SSN to every member |
+| [narrative-request-read-as-aside](bug-narrative-request-read-as-aside.md) | A narrative's request was read as an aside |
+| [narrative-sends-own-people](bug-narrative-sends-own-people.md) | A narrative sent the asker's own people |
 | [new-keys-undo-renewal](bug-new-keys-undo-renewal.md) | New keys undid a renewal |
 | [new-member-reads-removed-members-answers](bug-new-member-reads-removed-members-answers.md) | A newcomer under a removed member's name read that member's answers |
+| [new-subject-reading-loses-holder](bug-new-subject-reading-loses-holder.md) | New readings of a subject lost its holder |
+| [nul-in-question-raises-index-error](bug-nul-in-question-raises-index-error.md) | A NUL in a question raised `IndexError` |
+| [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
 | [one-archive-credentials-stop-service](bug-one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
+| [ordinary-flag-column-marks-row](bug-ordinary-flag-column-marks-row.md) | A product's flag restricted its row |
+| [other-party-qualifier-removes-holder](bug-other-party-qualifier-removes-holder.md) | Another party's birth date or routing number removed the holder |
 | [outage-reports-stale-quorum-refusal](bug-outage-reports-stale-quorum-refusal.md) | An outage was reported with an old `quorum_not_met` |
+| [overload-on-10-cpus](bug-overload-on-10-cpus.md) | The overload scenarios fail on 10 CPUs |
 | [overloaded-client-refuses-fetches](bug-overloaded-client-refuses-fetches.md) | An overloaded client refused fetches |
 | [oversized-record-fails-whole-batch](bug-oversized-record-fails-whole-batch.md) | One request failed the other questions of its batch |
 | [padded-policy-stops-service](bug-padded-policy-stops-service.md) | One member padded a policy's signatures, and clients got no answer |
+| [paging-ends-before-last-record](bug-paging-ends-before-last-record.md) | Paging ended before the last record |
+| [pasted-list-items-merge-or-split](bug-pasted-list-items-merge-or-split.md) | Items of a pasted list were split or merged |
 | [pause-succeeds-but-silo-releases](bug-pause-succeeds-but-silo-releases.md) | `pause` and `block` exited with 0 while the silo released |
 | [paused-coordinator-cuts-websocket-silos](bug-paused-coordinator-cuts-websocket-silos.md) | One paused coordinator cut off the WebSocket silos |
+| [paused-coordinator-fails-waiting-calls](bug-paused-coordinator-fails-waiting-calls.md) | A paused coordinator failed calls that waited for all silos |
+| [phrase-spacing-not-ignored](bug-phrase-spacing-not-ignored.md) | A phrase depended on spacing |
 | [policy-status-passes-paused-replica](bug-policy-status-passes-paused-replica.md) | `policy status` passed a paused replica |
+| [prepare-upgrade-reuses-stale-review](bug-prepare-upgrade-reuses-stale-review.md) | A repeated `prepare-upgrade` reused its first review |
+| [privilege-legend-lost](bug-privilege-legend-lost.md) | A visible legend did not mark its file |
+| [prompt-connective-unmasks-reply](bug-prompt-connective-unmasks-reply.md) | A prompt with `and` showed its reply |
 | [proposal-ignores-lapsed-member](bug-proposal-ignores-lapsed-member.md) | A proposal counted a lapsed member toward the quorum |
+| [proxy-never-loads-late-credentials](bug-proxy-never-loads-late-credentials.md) | A proxy that started without credentials never loaded them |
+| [purpose-with-name-reaches-logs](bug-purpose-with-name-reaches-logs.md) | A purpose with a name reached other members' logs |
+| [question-drops-identifier-without-notice](bug-question-drops-identifier-without-notice.md) | An identifier beside a subject was dropped |
+| [question-invents-qualifier](bug-question-invents-qualifier.md) | The parser invented a qualifier |
+| [quorum-refusals-drain-retry-budget](bug-quorum-refusals-drain-retry-budget.md) | One investigator's quorum refusals used up a shared client's retries |
+| [quoted-field-unmasks-secret](bug-quoted-field-unmasks-secret.md) | A quoted field showed its second secret |
 | [readmitted-member-loses-revocations](bug-readmitted-member-loses-revocations.md) | A revoked profile worked again when its member was added back |
+| [record-misdated](bug-record-misdated.md) | Records were misdated |
+| [record-parts-dropped](bug-record-parts-dropped.md) | Parts of records were dropped |
+| [record-read-as-further-header](bug-record-read-as-further-header.md) | A record was read as a further header |
+| [records-dropped-silently](bug-records-dropped-silently.md) | Whole records were dropped or overwritten |
+| [records-of-one-command-overwritten](bug-records-of-one-command-overwritten.md) | Records with inferred IDs replaced each other |
+| [recovery-accepts-import-without-options](bug-recovery-accepts-import-without-options.md) | A recovery took a file without its options for a correction |
+| [recovery-accepts-superseded-row](bug-recovery-accepts-superseded-row.md) | A recovery took a row that its own command had replaced for a correction |
+| [recovery-names-import-forever](bug-recovery-names-import-forever.md) | `status` named one export forever |
+| [recovery-of-outdated-record-drops-correction](bug-recovery-of-outdated-record-drops-correction.md) | An outdated document was recovered from the first file that had its ID |
+| [recovery-order-loses-variant-row](bug-recovery-order-loses-variant-row.md) | Rows with one hash could be recovered only in their first order |
+| [recovery-serves-replaced-text](bug-recovery-serves-replaced-text.md) | Following `status` after a restore served replaced text |
+| [removed-member-fails-export-and-corpus](bug-removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
+| [removed-tax-id-is-saved](bug-removed-tax-id-is-saved.md) | A tax ID that an edit removed was saved |
 | [renewal-reinstates-replaced-key](bug-renewal-reinstates-replaced-key.md) | A renewal put a replaced key back in force |
 | [repeated-revocations-exhaust-limit](bug-repeated-revocations-exhaust-limit.md) | Repeated revocations used up the limit |
+| [request-id-lost-with-profile](bug-request-id-lost-with-profile.md) | A repeated `request_id` is asked again after the gateway's profile is replaced (open) |
+| [restart-forgets-missing-import](bug-restart-forgets-missing-import.md) | A restart during a recovery forgot a missing import |
+| [restore-accepts-backup-of-lost-key](bug-restore-accepts-backup-of-lost-key.md) | `restore` accepted the backup of a lost key |
+| [restore-undoes-outdated-restriction](bug-restore-undoes-outdated-restriction.md) | A restore made an outdated document searchable again |
+| [restricted-marking-lost](bug-restricted-marking-lost.md) | A restricted row or a SAR lost its marking |
+| [restricted-option-disables-other-markings](bug-restricted-option-disables-other-markings.md) | `--column is_restricted=` turned off other markings |
+| [restricted-record-changes-grades](bug-restricted-record-changes-grades.md) | A withdrawn record changed grades until compaction |
+| [restricted-term-not-withheld](bug-restricted-term-not-withheld.md) | The bank's own subpoena was quoted |
 | [retired-code-creates-storage-key](bug-retired-code-creates-storage-key.md) | Retired code created the next storage key |
+| [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
+| [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |
 | [revocation-ignored-after-clock-skew](bug-revocation-ignored-after-clock-skew.md) | A revocation had no effect on a profile from a faster clock |
 | [revoked-person-reads-screening-hits](bug-revoked-person-reads-screening-hits.md) | A revoked person read a screening's hits |
 | [rotate-key-as-root-stops-silo](bug-rotate-key-as-root-stops-silo.md) | `rotate-key` by root made the silo exit |
+| [routing-seeds](bug-routing-seeds.md) | Rare wrongful refusals in the routing simulation |
+| [row-returns-without-equal-column](bug-row-returns-without-equal-column.md) | Open: a retracted row returns without one of two text columns |
+| [sar-flag-with-edited-comment-keeps-row](bug-sar-flag-with-edited-comment-keeps-row.md) | A row that became a SAR stayed searchable under its first ID |
+| [scam-subpoena-hides-holder](bug-scam-subpoena-hides-holder.md) | A scammer's subpoena hid a holder |
+| [screening-asks-excluded-silo](bug-screening-asks-excluded-silo.md) | A screening asked an excluded member |
+| [screening-list-formats-silently-missed](bug-screening-list-formats-silently-missed.md) | Ordinary list formats read as an all-clear |
+| [screening-qualifier-of-other-party](bug-screening-qualifier-of-other-party.md) | A screening gave one party's birth date or routing number to another |
+| [screening-repeat-drops-hit](bug-screening-repeat-drops-hit.md) | A repeat discarded a hit that it had found |
+| [screening-sends-filtered-rows](bug-screening-sends-filtered-rows.md) | A screening sent a workbook's hidden rows |
+| [screening-sends-notes-and-sar-statements](bug-screening-sends-notes-and-sar-statements.md) | A screening sent notes, SAR statements and PINs to every member |
 | [sdk-calls-hang-forever](bug-sdk-calls-hang-forever.md) | Calls of the SDK never returned |
+| [sdk-import-drops-notes-and-keys](bug-sdk-import-drops-notes-and-keys.md) | A case's notes from a program replaced each other |
+| [sdk-replay-fails-on-stored-call](bug-sdk-replay-fails-on-stored-call.md) | A program's replay failed at a call that the disk already had |
 | [second-answer-holds-limit-exceeded](bug-second-answer-holds-limit-exceeded.md) | A saved second answer held `limit_exceeded` |
 | [second-rotation-overwrites-standby-key](bug-second-rotation-overwrites-standby-key.md) | A second key rotation overwrote the standby's only current key |
+| [secret-after-other-value-not-masked](bug-secret-after-other-value-not-masked.md) | A secret after another value was quoted |
 | [set-paused-integer-corrupts-controls](bug-set-paused-integer-corrupts-controls.md) | `set_paused(1)` corrupted the controls file |
+| [shipment-word-discloses-sealed-case](bug-shipment-word-discloses-sealed-case.md) | A shipment disclosed a sealed case |
 | [short-quorum-query-stalls-others](bug-short-quorum-query-stalls-others.md) | One asker without a quorum turned a paused silo into an outage |
 | [silent-provider-delays-every-question](bug-silent-provider-delays-every-question.md) | A silent identity provider delayed every question by 10 s |
 | [silo-accepts-commands-of-other-release](bug-silo-accepts-commands-of-other-release.md) | A silo took another release's commands |
+| [since-with-two-dates-closes-range](bug-since-with-two-dates-closes-range.md) | `since` with two dates closed the range |
+| [slow-link-refuses-burst](bug-slow-link-refuses-burst.md) | A burst behind a slow link was refused |
+| [small-command-and-api-errors](bug-small-command-and-api-errors.md) | Small errors of the commands and the API |
+| [small-pdf-text-loses-letters](bug-small-pdf-text-loses-letters.md) | Small PDF text lost letters |
+| [sorted-answer-gives-invalid-receipt](bug-sorted-answer-gives-invalid-receipt.md) | A sorted answer gave an invalid receipt |
 | [stale-case-share-exposes-answers](bug-stale-case-share-exposes-answers.md) | A stale case share opened answers that nobody shared |
+| [stale-progress-answers-new-list](bug-stale-progress-answers-new-list.md) | An abandoned screening's progress answered for another list |
+| [stale-request-keys-refuse-first-question](bug-stale-request-keys-refuse-first-question.md) | Stale request keys refused an idle client's first question |
 | [stale-watch-hides-all-watches](bug-stale-watch-hides-all-watches.md) | One watch of a former service hid all watches |
+| [statement-about-secret-hides-next-turn](bug-statement-about-secret-hides-next-turn.md) | A statement about a password masked the next turn |
+| [stray-quote-merges-tsv-rows](bug-stray-quote-merges-tsv-rows.md) | Two stray quotes merged rows of a TSV |
+| [subject-spelling-silently-missed](bug-subject-spelling-silently-missed.md) | Ordinary spellings of a subject were missed |
 | [superseded-silo-overwrites-veto](bug-superseded-silo-overwrites-veto.md) | A superseded silo kept erasing its standby's veto |
+| [tax-id-read-as-routing-number](bug-tax-id-read-as-routing-number.md) | Open: an unlabelled tax ID that is a valid routing number is quoted |
+| [throttled-silos](bug-throttled-silos.md) | Silos with just enough CPU time fell behind |
 | [tls-error-fails-archived-fetch](bug-tls-error-fails-archived-fetch.md) | A TLS error of one bucket failed every archived fetch |
 | [torn-save-breaks-audit-export](bug-torn-save-breaks-audit-export.md) | A torn commit broke `audit --json` for good |
+| [track-one-card-not-masked](bug-track-one-card-not-masked.md) | A card beside a letter was quoted whole |
+| [transcript-reply-secret-not-masked](bug-transcript-reply-secret-not-masked.md) | A transcript with timestamps quoted its secrets |
+| [truncated-card-question-finds-nothing](bug-truncated-card-question-finds-nothing.md) | A truncated card found nothing |
+| [truncated-retraction-file-crashes-silo](bug-truncated-retraction-file-crashes-silo.md) | A truncated retraction file killed the silo |
 | [two-hung-proxies-fail-archived-fetches](bug-two-hung-proxies-fail-archived-fetches.md) | Two hung proxies of five failed some archived fetches |
+| [two-row-header-loses-marking](bug-two-row-header-loses-marking.md) | A header of two rows lost its marking column |
+| [type-option-ignored-for-transcripts](bug-type-option-ignored-for-transcripts.md) | `--type sar` was ignored for transcripts |
 | [unauthenticated-policy-pages-stop-service](bug-unauthenticated-policy-pages-stop-service.md) | Unsigned policies from two connections stopped all answers |
+| [unchanged-import-lost-on-move-back](bug-unchanged-import-lost-on-move-back.md) | An import that changed nothing on the standby was lost on the move back |
+| [unpunctuated-transcript-withheld-whole](bug-unpunctuated-transcript-withheld-whole.md) | A transcript without punctuation was withheld whole |
 | [unreadable-archive-copy-not-rewritten](bug-unreadable-archive-copy-not-rewritten.md) | A copy whose read failed was never rewritten |
+| [unrestricted-value-restricts-row](bug-unrestricted-value-restricts-row.md) | `0.00` and `Not restricted` restricted a row |
 | [update-member-twice-drops-new-keys](bug-update-member-twice-drops-new-keys.md) | Two updates of one member dropped its new keys |
+| [upgrade-from-0-1-0-undoes-text-file-retraction](bug-upgrade-from-0-1-0-undoes-text-file-retraction.md) | A text file that 0.1.0 retracted returned as rows |
+| [upgrade-ignores-file-of-unchanged-import](bug-upgrade-ignores-file-of-unchanged-import.md) | The upgrade ignored an import that had changed nothing |
+| [upgrade-lists-path-that-leaks](bug-upgrade-lists-path-that-leaks.md) | The upgrade listed paths whose import leaked |
+| [upgrade-misses-marking-of-file-with-options](bug-upgrade-misses-marking-of-file-with-options.md) | The upgrade missed the marking of a file that needs options |
+| [upgrade-reimport-reverts-corrections](bug-upgrade-reimport-reverts-corrections.md) | Importing a listed file again reverted later corrections |
+| [upgrade-reimport-undoes-retraction](bug-upgrade-reimport-undoes-retraction.md) | Importing files again after the upgrade from 0.2.0 undid retractions |
+| [upgrade-treats-unreadable-file-as-gone](bug-upgrade-treats-unreadable-file-as-gone.md) | The upgrade took an unreadable file for a deleted one |
+| [upgraded-silo-waits-for-unrepeatable-import](bug-upgraded-silo-waits-for-unrepeatable-import.md) | An upgraded silo waited for an import that no reader could repeat |
+| [validity-date-becomes-filter](bug-validity-date-becomes-filter.md) | A document's validity became a filter |
+| [veto-removal-misses-old-profile](bug-veto-removal-misses-old-profile.md) | A lifted veto never reached a profile of 0.3.0 |
 | [veto-unpublished-after-start](bug-veto-unpublished-after-start.md) | A silo that started with a veto of the running code never published it |
 | [wait-for-all-cites-superseded-boot](bug-wait-for-all-cites-superseded-boot.md) | A first answer cited a superseded boot's retracted document |
+| [wait-for-all-fails-on-late-replica-pause](bug-wait-for-all-fails-on-late-replica-pause.md) | A replica that paused late in the wait failed `wait_for_all` calls |
 | [wait-for-missed-raises](bug-wait-for-missed-raises.md) | `wait_for_missed` raised although the first answer was saved |
+| [watch-answer-reads-as-all-clear](bug-watch-answer-reads-as-all-clear.md) | A watch's saved answer read as an all-clear |
+| [watch-keeps-first-date](bug-watch-keeps-first-date.md) | A watch kept its answer's first date |
+| [watch-misses-records-across-upgrade](bug-watch-misses-records-across-upgrade.md) | A watch missed records that arrived just before the upgrade |
+| [watch-skips-arrival-after-omission](bug-watch-skips-arrival-after-omission.md) | A watch skipped what arrived before a check that left its subject out |
+| [watermark-reveals-covered-text](bug-watermark-reveals-covered-text.md) | A watermark revealed the text under black boxes |
 | [withdrawn-signing-key-accepted](bug-withdrawn-signing-key-accepted.md) | Tokens of a withdrawn signing key were accepted |
+| [word-transparent-text-quoted](bug-word-transparent-text-quoted.md) | Word text without a fill was imported |
+| [zeroed-retraction-file-unblocks-document](bug-zeroed-retraction-file-unblocks-document.md) | A zeroed block undid a retraction |
+| [zip-code-matches-last-four](bug-zip-code-matches-last-four.md) | A ZIP code matches a question for last four digits (open) |
