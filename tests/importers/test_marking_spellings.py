@@ -316,3 +316,10 @@ def test_sensitivity_label_in_the_properties_marks_its_file(read_file, label, ex
         "a.pdf": writers.serialize(pdf.write),
     }
     assert [read_marking(read_file, *file) for file in files.items()] == [expected] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a column's own name is read")
+def test_group_heading_marks_the_rows_of_its_columns(read_file):
+    rows = [["Case", None, "Restricted"], ["ID", "Notes", "Legal", "HR"], ["1", TEXT, "N", "Y"]]
+    content = writers.edit_workbook(rows, lambda sheet: sheet.merge_cells("C1:D1"))
+    assert [each.is_restricted for each in read_file("a.xlsx", content)[0]] == [True]
