@@ -39,6 +39,12 @@ def test_files_stay_searchable_without_another_import(cluster):
         assert answer["not_searched"] == []
 
 
+def test_upgrade_keeps_arrival_times(cluster):
+    query = {"subjects": [{"identifiers": [KEPT_ACCOUNT]}], "imported_since": 1}
+    answer = cluster.call_gateway("answers", {"question": query, "wait_for_all": True})
+    assert [match["silo"] for match in answer["matches"]] == [BIRCH]
+
+
 @pytest.mark.parametrize("is_disk_lost", [False, True])
 def test_next_export_undoes_no_retraction_of_a_derived_id(stopped_cluster, expected, is_disk_lost):
     if is_disk_lost:

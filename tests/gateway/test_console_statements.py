@@ -255,3 +255,28 @@ def test_member_is_included_again_when_the_utc_day_changes(page, cluster, invest
         page.clock.set_fixed_time(midnight + timedelta(seconds=offset_s))
         page.get_by_label("Case reference").fill(str(offset_s))
         expect(page.get_by_text("Questions leave out bank-b")).to_have_count(expected_count)
+
+
+@pytest.mark.parametrize("text", ["SSN 219-09-9998", "card 4539148803436467"])
+def test_masked_value_typed_with_its_label_is_found(page, cluster, text):
+    import_text(cluster, "bank-b", f"The applicant gave {text} on the form.")
+    open_editor(page, "account 9988776655")
+    click_button(page, "Add a subject")
+    page.keyboard.type(text)
+    click_button(page, "Confirm and ask")
+    expect_heading(page, ONE_MATCH)
+
+
+def test_added_tax_id_that_is_removed_is_not_saved(page):
+    open_editor(page, "account 9988776655")
+    click_button(page, "Add a subject")
+    page.keyboard.type("219-09-9999")
+    page.get_by_role("button", name="Remove subject").last.click()
+    assert "219-09-9999" not in json.dumps(confirm_search(page))
+
+
+def test_numbered_company_is_confirmed_unchanged(page, client, issuer, investigator):
+    query = {"subjects": [{"name": "10250 Constellation Holdings"}]}
+    open_answer(page, client, issuer, investigator, question=query)
+    click_button(page, "Refine")
+    assert confirm_search(page)["subjects"][0]["name"] == "10250 Constellation Holdings"

@@ -125,6 +125,7 @@ class PreparedIndex:
                 raise RuntimeError(
                     f"{is_live.sum()} of {len(live_keys.keys)} documents are upgraded"
                 )
+            _copy_arrival_times(views, outputs)
             store.replace_legacy_segments(views, outputs, is_live)
 
     def _build_segments(
@@ -157,6 +158,19 @@ class PreparedIndex:
             self._segments.append(self._builder.open_segment(name))
             for index in reversed(indexes):
                 self._builder.remove_segment(self._segments.pop(index).name)
+
+
+def _copy_arrival_times(views: Sequence[SegmentView], outputs: Sequence[Segment]) -> None:
+    """Give each document of `outputs` the arrival time of its live predecessor, for watches."""
+    keys = [get_reference_keys(view.segment)[view.is_live] for view in views]
+    if not sum(map(len, keys)):
+        return
+    order = np.argsort(all_keys := np.concatenate(keys))
+    times = np.concatenate([view.segment.arrival_times[view.is_live] for view in views])
+    sorted_keys, sorted_times = all_keys[order], times[order]
+    for segment in outputs:  # A document without a predecessor is not live.
+        indexes = np.searchsorted(sorted_keys, get_reference_keys(segment))
+        segment.arrival_times[:] = sorted_times.take(indexes, mode="clip")
 
 
 def _mark_outdated(encoded: bytes, source: str | None) -> bytes:

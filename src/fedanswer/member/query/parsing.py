@@ -6,12 +6,14 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import (
+    MASKED_KINDS,
     NotSearched,
     Query,
     Subject,
     validate_query,
     validate_sizes,
 )
+from fedanswer.member.disclosure import find_redactions, normalize_text
 from fedanswer.member.glossary.cues import add_cues
 from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.patterns import list_terms
@@ -19,6 +21,7 @@ from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.resolver import list_private_texts, resolve_pattern, resolve_query
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason
 from fedanswer.member.query.tokens import Question
+from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
 from fedanswer.member.text.words import compact_text, split_words, stem_word
 
 REMOVAL_MARK = "[...]"
@@ -90,6 +93,8 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
     if query.question and not is_parsed:
         private_texts |= _list_private_notices(resolve_query(Question(query.question)))
         private_texts |= _list_masked_texts(query.question)
+    if not is_parsed:
+        private_texts |= _list_removed_values(query)
     parts = [part for each in query.subjects for part in each.list_parts() + each.list_exclusions()]
     searched = {compact_text(part.value) for part in parts}
     private_texts = {text for text in private_texts if compact_text(text) not in searched}
@@ -117,6 +122,17 @@ def _list_masked_texts(text: str) -> set[str]:
     question = Question(text)
     spans = [span for span in propose_spans(question, None) if span.is_masked]
     return {question.text[span.start : span.end] for span in spans}
+
+
+def _list_removed_values(query: Query) -> set[str]:
+    """Return the masked values of the notices, which an editor may have added to the question."""
+    subjects = filter(None, (notice.subject for notice in query.not_searched))
+    parts = [part for each in subjects for part in each.list_parts() + each.list_exclusions()]
+    values = {part.value for part in parts if classify_lookup(part) == REQUIRED_LOOKUP}
+    texts = [notice.text for notice in query.not_searched if any(map(str.isdigit, notice.text))]
+    text = normalize_text("\n\n".join(texts))
+    masks = find_redactions(text) if text else []
+    return values | {text[each.start : each.end] for each in masks if each.rule in MASKED_KINDS}
 
 
 def _list_keys(subject: Subject | None) -> list[str]:

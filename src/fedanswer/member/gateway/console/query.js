@@ -6,7 +6,10 @@ import { PART_KINDS } from "./messages.js";
 export const NAME_KINDS = ["name", "person", "organization"];
 const QUALIFIER_KINDS = ["birth_date", "routing_number"];
 const NUMBER_IN_NAME = /\d{5}|(\d[ ./-]?){7}|\w@\w|^\P{L}*\d\P{L}*$/u;
-const COMPANY_NUMBER = /\b\d{5,8}\b(?=.*\b(inc|ltd|limited|llc|corp|corporation|co|lp)\W*$)/i;
+const COMPANY_NUMBER =
+  /\b(\d{5,8}|\d{4}-\d{4})\b(?=.*\b(inc|ltd|limited|llc|corp|corporation|co|lp)\W*$)/i;
+const MASKED_LABEL = /^\s*(ssn|tin|ein|card)(\W+(number|no))?\W+(?=\d)/i;
+const LABELLED_KINDS = ["identifier", "card", "tax_id"];
 const REPLACED = "The asker replaced it.";
 const MASKED_KINDS = ["card", "tax_id", "identity_document"];
 
@@ -37,6 +40,13 @@ export const describeSubject = (subject) => describeParts(listParts(subject));
 export const getSubjectLabel = (subject) =>
   listParts(subject).filter(isMainPart).map(getPartLabel).join(" and ");
 
+/** Returns the kind of a typed number. A masked value is found only without its label. */
+export function getIdentifierKind(value) {
+  const label = value.match(MASKED_LABEL)?.[1].toLowerCase();
+  if (!label) return "identifier";
+  return label === "card" ? "card" : "tax_id";
+}
+
 const isValidDay = (text) => new Date(text).toJSON()?.slice(0, 10) === text;
 
 /** Returns the API's Subject, or null if every part is blank. */
@@ -44,7 +54,7 @@ export function createSubject({ parts, is_partial }) {
   const filledParts = parts.filter((part) => part.value.trim());
   const subject = { identifiers: [], exclusions: [], is_partial };
   for (const { kind, value: text, isExcluded } of filledParts) {
-    const value = text.trim();
+    const value = (LABELLED_KINDS.includes(kind) ? text.replace(MASKED_LABEL, "") : text).trim();
     if (isExcluded) {
       subject.exclusions.push({ kind, value });
     } else if (NAME_KINDS.includes(kind) && !subject.name) {
@@ -77,14 +87,15 @@ export function createDraft({ subjects = [], negated_terms = [], since, until, .
   };
 }
 
-/** Throws ApiError for a birth date that is no day or year, and for a name with a long number. */
+/** Throws ApiError for a birth date that is no day or year, and for a typed name with a number. */
 export function validateDraft(draft) {
-  for (const { kind, value } of draft.subjects.flatMap((subject) => subject.parts)) {
+  for (const { kind, value, nameKind } of draft.subjects.flatMap((subject) => subject.parts)) {
     if (kind === "birth_date" && !/^\s*(\d{4})?\s*$/.test(value) && !isValidDay(value.trim())) {
       const message = `Write the birth date "${value}" as year-month-day, such as 1984-02-17.`;
       throw new ApiError({ code: "invalid_question", field: "question", message });
     }
-    if (NAME_KINDS.includes(kind) && NUMBER_IN_NAME.test(value.replace(COMPANY_NUMBER, ""))) {
+    // `nameKind` is set only on a value that was typed since its kind was chosen.
+    if (kind === nameKind && NUMBER_IN_NAME.test(value.replace(COMPANY_NUMBER, ""))) {
       const message = `"${value}" is no name. Set its Kind, or make the number a subject by itself.`;
       throw new ApiError({ code: "invalid_question", field: "question", message });
     }

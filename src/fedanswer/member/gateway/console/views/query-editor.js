@@ -3,21 +3,22 @@
 import { removeSubject, updateDraft } from "../actions/form.js";
 import { focusElement, tags } from "../dom.js";
 import { PART_KINDS } from "../messages.js";
-import { NAME_KINDS } from "../query.js";
+import { getIdentifierKind, NAME_KINDS } from "../query.js";
 import { renderButton, renderField } from "./components.js";
 
 const { div, fieldset, h3, input, label, legend, option, p, select, textarea } = tags;
 
 // A number, a code or an e-mail address, with at most a label before it.
 const IDENTIFIER =
-  /^\s*((account|acct|phone|tel|card|ssn|iban|number|no)\W+)*(\P{L}*\d{3}\P{L}*|\S*(\d{3}|@)\S*)\s*$/iu;
+  /^\s*((account|acct|phone|tel|card|ssn|tin|ein|iban|number|no)\W+)*(\P{L}*\d{3}\P{L}*|\S*(\d{3}|@)\S*)\s*$/iu;
 
 function renderPart(part, replacePart) {
   const updatePart = (changes) => replacePart({ ...part, ...changes });
   // A number that is searched as a name finds nothing. `nameKind` is the kind to return to.
   const nameKind = NAME_KINDS.includes(part.kind) ? part.kind : part.nameKind;
   const setValue = (value) => {
-    const kind = nameKind && IDENTIFIER.test(value) ? "identifier" : (nameKind ?? part.kind);
+    const kind =
+      nameKind && IDENTIFIER.test(value) ? getIdentifierKind(value) : (nameKind ?? part.kind);
     updatePart({ value, kind, nameKind });
   };
   return div(
