@@ -48,6 +48,7 @@ In each area, entries about replaced designs come last.
 | | [findings](findings.md) | Charging and logging every finding, free repeats, and arrival times |
 | | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
 | | [ledger-history](ledger-history.md) | Restarts and checkpoints that do not grow with retractions |
+| | [import-versions](import-versions.md) | Each document's confirmed version in the ledger, and what it costs |
 | | [ledger-rollback](ledger-rollback.md) | The high-water mark, and controls in the ledger |
 | | [release-log](release-log.md) | The cost of syncing each release before its reply |
 | | [release-path](release-path.md) | A small silo's CPU time for each batch |
@@ -115,6 +116,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [card-list-stalls-imports](bug-card-list-stalls-imports.md) | A list of cards made an import quadratic |
 | [card-with-fields-sent-as-pattern](bug-card-with-fields-sent-as-pattern.md) | A card with its expiry date was sent as a pattern word |
 | [chance-card-hides-number](bug-chance-card-hides-number.md) | Open: a long number that forms a card by chance is not found |
+| [changed-reading-undoes-retraction](bug-changed-reading-undoes-retraction.md) | A corrected reader undid retractions of 0.3.0 |
 | [citation-omits-held-subject](bug-citation-omits-held-subject.md) | A citation omitted a subject of its record |
 | [clock-correction-fences-only-silo](bug-clock-correction-fences-only-silo.md) | A corrected clock made the only silo exit |
 | [cluster-up-drops-archives](bug-cluster-up-drops-archives.md) | `cluster up` removed the archives of `replica.toml` |
@@ -147,6 +149,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [duplicate-members-poison-key-rotation](bug-duplicate-members-poison-key-rotation.md) | One unauthenticated request made the next storage key need every share |
 | [earlier-start-fences-standby](bug-earlier-start-fences-standby.md) | An earlier start fenced the later standby |
 | [edited-comment-undoes-row-retraction](bug-edited-comment-undoes-row-retraction.md) | An edited comment undid a row's retraction |
+| [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |
+| [editor-saves-removed-added-ssn](bug-editor-saves-removed-added-ssn.md) | An SSN that was added and removed in the editor was saved |
 | [either-question-becomes-conjunction](bug-either-question-becomes-conjunction.md) | A question for either subject needed both |
 | [encoding-option-undoes-retraction](bug-encoding-option-undoes-retraction.md) | `--encoding` spoiled the first column of a Unicode file |
 | [entra-sign-in-escapes-revocation](bug-entra-sign-in-escapes-revocation.md) | A sign-in ended an Entra ID user's revocation |
@@ -162,8 +166,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [failed-retraction-undoes-next-retraction](bug-failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
 | [formatted-cell-crashes-import](bug-formatted-cell-crashes-import.md) | One formatted cell crashed the import |
 | [former-id-blocks-restriction](bug-former-id-blocks-restriction.md) | A retracted former ID blocked a stored row's restriction |
+| [former-id-blocks-stored-record](bug-former-id-blocks-stored-record.md) | A retracted former ID stopped a recovery |
 | [full-disk-hides-failed-watch](bug-full-disk-hides-failed-watch.md) | On a full disk, a watch failed silently and a request was asked twice |
 | [gateway-casework-wrong-results](bug-gateway-casework-wrong-results.md) | Cases, watches and screenings showed wrong results |
+| [group-heading-marks-nothing](bug-group-heading-marks-nothing.md) | Open: a group heading marks nothing |
 | [hash-key-blocks-own-ids](bug-hash-key-blocks-own-ids.md) | A retraction blocked a member's other IDs that looked derived |
 | [html-visibility-misjudged](bug-html-visibility-misjudged.md) | HTML: visible text was dropped, and hidden text quoted |
 | [idle-posts-block-vetoes-and-votes](bug-idle-posts-block-vetoes-and-votes.md) | Idle POSTs kept out every veto, proposal and policy |
@@ -178,16 +184,16 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [labelled-secret-formats-not-masked](bug-labelled-secret-formats-not-masked.md) | Passwords and identity numbers were quoted in system formats |
 | [later-pause-loses-to-clock-skew](bug-later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
 | [line-joining-loses-or-leaks-values](bug-line-joining-loses-or-leaks-values.md) | Joined lines lost labels and values |
-| [listed-value-form-not-found-attached-characters](bug-listed-value-form-not-found-attached-characters.md) | Attached characters hid a value |
+| [listed-value-form-not-found](bug-listed-value-form-not-found.md) | Attached characters hid a value |
 | [long-notice-list-freezes-gateway](bug-long-notice-list-freezes-gateway.md) | A long list of notices froze a gateway |
 | [lost-key-recovery-drops-controls](bug-lost-key-recovery-drops-controls.md) | The steps for a lost key lifted the member's blocks |
 | [mapped-identity-column-not-masked](bug-mapped-identity-column-not-masked.md) | A declared identity column was quoted |
+| [marking-column-with-party-word-ignored](bug-marking-column-with-party-word-ignored.md) | A marking column that names a party marked nothing |
 | [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
 | [mbox-messages-lost](bug-mbox-messages-lost.md) | An mbox file gave only its first message |
 | [member-frame-stalls-aggregators](bug-member-frame-stalls-aggregators.md) | One member's frame stopped every aggregator |
 | [member-phrase-missed-in-chinese](bug-member-phrase-missed-in-chinese.md) | A member's phrase was not withheld inside Chinese text |
 | [middle-name-takes-surname-link](bug-middle-name-takes-surname-link.md) | A middle name took the surname's link |
-| [misread-file-changes-id](bug-misread-file-changes-id.md) | Open: a misread file that 0.3.0 retracted returns |
 | [missing-open-log-file-stops-store](bug-missing-open-log-file-stops-store.md) | A store did not recover from the loss of its open log file |
 | [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words is missed (open) |
 | [named-file-reverts-after-early-recovery](bug-named-file-reverts-after-early-recovery.md) | A named file replaced text after another had completed the recovery |
@@ -200,6 +206,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [new-member-reads-removed-members-answers](bug-new-member-reads-removed-members-answers.md) | A newcomer under a removed member's name read that member's answers |
 | [new-subject-reading-loses-holder](bug-new-subject-reading-loses-holder.md) | New readings of a subject lost its holder |
 | [nul-in-question-raises-index-error](bug-nul-in-question-raises-index-error.md) | A NUL in a question raised `IndexError` |
+| [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
 | [one-archive-credentials-stop-service](bug-one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
 | [ordinary-flag-column-marks-row](bug-ordinary-flag-column-marks-row.md) | A product's flag restricted its row |
@@ -253,6 +260,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [retired-code-creates-storage-key](bug-retired-code-creates-storage-key.md) | Retired code created the next storage key |
 | [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
 | [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |
+| [retraction-misses-alias-on-other-machine](bug-retraction-misses-alias-on-other-machine.md) | A failover undid the retraction of an upgraded file |
 | [revocation-ignored-after-clock-skew](bug-revocation-ignored-after-clock-skew.md) | A revocation had no effect on a profile from a faster clock |
 | [revoked-person-reads-screening-hits](bug-revoked-person-reads-screening-hits.md) | A revoked person read a screening's hits |
 | [rotate-key-as-root-stops-silo](bug-rotate-key-as-root-stops-silo.md) | `rotate-key` by root made the silo exit |
@@ -263,9 +271,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [screening-asks-excluded-silo](bug-screening-asks-excluded-silo.md) | A screening asked an excluded member |
 | [screening-list-formats-silently-missed](bug-screening-list-formats-silently-missed.md) | Ordinary list formats read as an all-clear |
 | [screening-qualifier-of-other-party](bug-screening-qualifier-of-other-party.md) | A screening gave one party's birth date or routing number to another |
+| [screening-rejects-ordinary-subjects](bug-screening-rejects-ordinary-subjects.md) | The new checks of a list rejected ordinary subjects |
 | [screening-repeat-drops-hit](bug-screening-repeat-drops-hit.md) | A repeat discarded a hit that it had found |
 | [screening-sends-filtered-rows](bug-screening-sends-filtered-rows.md) | A screening sent a workbook's hidden rows |
 | [screening-sends-notes-and-sar-statements](bug-screening-sends-notes-and-sar-statements.md) | A screening sent notes, SAR statements and PINs to every member |
+| [screening-sends-upper-case-note](bug-screening-sends-upper-case-note.md) | A screening sent a remark in upper case |
 | [sdk-calls-hang-forever](bug-sdk-calls-hang-forever.md) | Calls of the SDK never returned |
 | [sdk-import-drops-notes-and-keys](bug-sdk-import-drops-notes-and-keys.md) | A case's notes from a program replaced each other |
 | [sdk-replay-fails-on-stored-call](bug-sdk-replay-fails-on-stored-call.md) | A program's replay failed at a call that the disk already had |
@@ -298,6 +308,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [transcript-reply-secret-not-masked](bug-transcript-reply-secret-not-masked.md) | A transcript with timestamps quoted its secrets |
 | [truncated-card-question-finds-nothing](bug-truncated-card-question-finds-nothing.md) | A truncated card found nothing |
 | [truncated-retraction-file-crashes-silo](bug-truncated-retraction-file-crashes-silo.md) | A truncated retraction file killed the silo |
+| [two-column-table-read-as-properties](bug-two-column-table-read-as-properties.md) | A first table was skipped as a report's properties |
 | [two-hung-proxies-fail-archived-fetches](bug-two-hung-proxies-fail-archived-fetches.md) | Two hung proxies of five failed some archived fetches |
 | [two-row-header-loses-marking](bug-two-row-header-loses-marking.md) | A header of two rows lost its marking column |
 | [type-option-ignored-for-transcripts](bug-type-option-ignored-for-transcripts.md) | `--type sar` was ignored for transcripts |
@@ -308,6 +319,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [unrestricted-value-restricts-row](bug-unrestricted-value-restricts-row.md) | `0.00` and `Not restricted` restricted a row |
 | [update-member-twice-drops-new-keys](bug-update-member-twice-drops-new-keys.md) | Two updates of one member dropped its new keys |
 | [upgrade-from-0-1-0-undoes-text-file-retraction](bug-upgrade-from-0-1-0-undoes-text-file-retraction.md) | A text file that 0.1.0 retracted returned as rows |
+| [upgrade-hides-arrival-from-checked-watch](bug-upgrade-hides-arrival-from-checked-watch.md) | An upgrade reset the arrival times |
 | [upgrade-ignores-file-of-unchanged-import](bug-upgrade-ignores-file-of-unchanged-import.md) | The upgrade ignored an import that had changed nothing |
 | [upgrade-lists-path-that-leaks](bug-upgrade-lists-path-that-leaks.md) | The upgrade listed paths whose import leaked |
 | [upgrade-misses-marking-of-file-with-options](bug-upgrade-misses-marking-of-file-with-options.md) | The upgrade missed the marking of a file that needs options |

@@ -3,10 +3,12 @@
 import errno
 import shutil
 import struct
+import time
 from collections import Counter
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -19,6 +21,7 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers import read_documents
 from fedanswer.importers.html_styles import StyleSheet
 from fedanswer.importers.identity import derive_id
+from fedanswer.member.index import store
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo import upgrade
@@ -40,10 +43,14 @@ def create_flat_document(stem, number):
     return Document(derive_id(stem, text, None, None), text)
 
 
-def find_notes(collection, count=10):
+def find_notes(collection, count=10, **filters):
     """Return the numbers of the notes whose accounts are found."""
     subjects = [f"account:{71100000 + 11 * number}" for number in range(count)]
-    return [number for number in range(count) if find_ids(collection, subjects=[subjects[number]])]
+    return [
+        number
+        for number in range(count)
+        if find_ids(collection, subjects=[subjects[number]], **filters)
+    ]
 
 
 def mark_as_legacy(path, is_flattened):
@@ -122,6 +129,26 @@ def test_start_analyzes_only_what_changed_after_the_preparation(member, monkeypa
             assert collection.find_retracted(["N1"]) == ["N1"]
     assert counts == [2]
     assert not (member.config.collection_directory / "upgrade").exists()
+
+
+def test_arrival_times_survive_the_upgrade(member, monkeypatch):
+    start_s = int(time.time())
+
+    def import_notes(elapsed_s, numbers, **fields):
+        monkeypatch.setattr(store, "time", SimpleNamespace(time=lambda: start_s + elapsed_s))
+        member.import_documents("a.csv", [create_note(number, **fields) for number in numbers])
+
+    import_notes(0, range(4))
+    import_notes(10, [4, 5])
+    upgrade.prepare_upgrade(member.config, 1)
+    import_notes(20, [1, 6], title="Corrected")
+    for _ in range(2):
+        with member.open_upgraded() as collection:
+            arrivals = [
+                find_notes(collection, imported_since=start_s + elapsed_s)
+                for elapsed_s in (0, 1, 11, 21)
+            ]
+        assert arrivals == [list(range(7)), [1, 4, 5, 6], [1, 6], []]
 
 
 def test_damaged_and_duplicate_prepared_files_lose_nothing(member):
