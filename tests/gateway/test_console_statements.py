@@ -280,3 +280,15 @@ def test_numbered_company_is_confirmed_unchanged(page, client, issuer, investiga
     open_answer(page, client, issuer, investigator, question=query)
     click_button(page, "Refine")
     assert confirm_search(page)["subjects"][0]["name"] == "10250 Constellation Holdings"
+
+
+def test_back_leaves_no_refined_search_above_the_first_answer(page):
+    ask_question(page, "account 9988776655")
+    click_button(page, "Refine")
+    click_button(page, "Add a subject")
+    page.keyboard.type(ACCOUNT)
+    click_button(page, "Confirm and ask")
+    expect_heading(page)
+    page.evaluate("history.back()")
+    expect_heading(page, "No matching records")
+    expect(page.get_by_label("Preview")).to_have_count(0)

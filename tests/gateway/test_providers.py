@@ -20,6 +20,7 @@ from fedanswer.member.gateway import oidc, signing_keys
 from fedanswer.member.gateway.config import OidcConfig
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.people import People
+from fedanswer.member.gateway.sessions import create_person
 from tests.gateway.provider import (
     API_AUDIENCE,
     CLIENT_ID,
@@ -252,6 +253,15 @@ async def test_entra_version_1_token_names_the_person_who_signed_in(create_party
     party = create_party(api_issuer=claims["iss"])
     assert await party.sign_in(**directory) == await party.send_token(**claims) == "ann"
     assert await party.send_token(**claims | {"oid": "other"}) == "api-sub"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+async def test_entra_api_id_of_release_0_3_0_is_linked_at_sign_in(create_party, tmp_path):
+    with closing(Database(tmp_path, bytes(32))) as database:
+        for investigator in ("api-sub", "ann"):  # That release stored only this of the API's ID.
+            await People(database).record_person(create_person(investigator))
+        await create_party().sign_in(tid="tenant", oid="object")
+        assert "api-sub" in await database.select_column("SELECT investigator FROM person_ids")
 
 
 async def test_entra_group_overage_is_resolved_at_sign_in(create_party, mock_provider):

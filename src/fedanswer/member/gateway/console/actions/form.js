@@ -137,9 +137,9 @@ export function replaceForm(fields, unsentForms = state.unsentForms) {
 }
 
 /** Empties a form that shows an answered question, so that it is not taken for another answer's. */
-export function clearAnsweredForm({ question }) {
+export function clearAnsweredForm() {
   const { form, isFormEdited, isReviewing, submission } = state;
-  if (isFormEdited || isReviewing || submission || form.question === question) return;
+  if (isFormEdited || isReviewing || submission) return;
   if (form.question || form.draft) replaceForm({ ...form, question: "", draft: null });
 }
 

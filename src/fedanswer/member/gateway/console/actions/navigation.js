@@ -24,9 +24,8 @@ export const fetchDetails = (id) => sendRequest("GET", getPath("answers", id, "d
 const loadDetails = (id) => runRead("details", () => fetchDetails(id));
 
 async function loadAnswer(id) {
-  const outcome = await runRead("answer", () => sendRequest("GET", getPath("answers", id)));
-  if (isSuccess(outcome)) {
-    clearAnsweredForm(outcome.value);
+  if (isSuccess(await runRead("answer", () => sendRequest("GET", getPath("answers", id))))) {
+    clearAnsweredForm();
     loadDetails(id);
     focusElement("#answer-heading");
   }
