@@ -42,6 +42,18 @@ def test_stalled_aggregator_is_suspect_only_if_another_hears_the_silos(has_heard
 
 
 @pytest.mark.parametrize(
+    ("short_wait_s", "heard_count", "expected"),
+    [(1, 3, "SUSPECT"), (1, 2, "READY"), (0, 3, "READY")],
+)
+def test_query_without_its_own_quorum_moves_only_if_another_aggregator_hears_the_silo(
+    short_wait_s, heard_count, expected
+):
+    waiting = {"short_wait_s": short_wait_s, "oldest_ages_s": (short_wait_s, 0)}
+    fields = {**waiting, "responsive_share": 2 / 3}, {"heard_share": heard_count / 3}, {}
+    assert grade_aggregators(fields=fields) == f"{expected} READY READY"
+
+
+@pytest.mark.parametrize(
     ("counts", "expected"),
     [
         ([(2, 3), (0, 5), (1, 4)], "READY READY READY"),

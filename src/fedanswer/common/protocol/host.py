@@ -61,6 +61,9 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     fan_out_s: float = 0  # What any batch takes for the size of the roster alone.
     # The part of the oldest ordinary age that only queries short of their own quorum have reached.
     short_wait_s: float = 0
+    # Of the roster: the silos that it has just heard, and those that owe it no late acknowledgment.
+    heard_share: float = 0
+    responsive_share: float = 1
 
     @property
     def delay_s(self) -> float:

@@ -113,6 +113,7 @@ class Aggregator:
         self._is_stalled, self._stall_refusal = False, OVERLOADED
         self._joined_at_s = math.inf
         self._silent_count = self._lagging_count = 0  # Of connected silos, at the last tick.
+        self._heard_count = self._responsive_count = 0  # The same.
 
     async def serve(self) -> None:
         enclave = self._enclave
@@ -197,6 +198,9 @@ class Aggregator:
         self._is_stalled = fan_out.is_stalled(since_s)
         counts = fan_out.count_slow_silos(now_s - SILENT_LINK_S, now_s)
         self._silent_count, self._lagging_count = counts
+        # A silo that pauses leaves the first count everywhere before it leaves the second anywhere.
+        self._heard_count = fan_out.count_heard_silos(now_s - STALL_TIMEOUT_S / 3)
+        self._responsive_count = len(fan_out.list_reachable_silos(now_s - STALL_TIMEOUT_S / 2))
         if is_silent := self._is_stalled and not fan_out.has_heard_quorum(since_s):
             reachable = fan_out.list_reachable_silos(since_s)
             absent = [name for name in policy.member_names if name not in reachable]
@@ -226,6 +230,8 @@ class Aggregator:
             oldest_ages_s=(now_s - ordinary_s, now_s - waiting_s),
             fan_out_s=self._scheduler.queue.fan_out_s,
             short_wait_s=next(delayed_s, now_s) - ordinary_s,
+            heard_share=self._heard_count / len(self._chain.current.members),
+            responsive_share=self._responsive_count / len(self._chain.current.members),
         )
         request.send_response(encode_message(health))
 

@@ -118,8 +118,11 @@ class HealthTracker:
     @property
     def needs_probe(self) -> bool:
         """Whether idle aggregators should test their links, to tell slow silos from a partition."""
-        histories = self.histories.values()
-        return self._is_probe_due and any(h.health and h.health.is_stalled for h in histories)
+        return self._is_probe_due and any(
+            health.is_stalled or health.short_wait_s > SHORT_WAIT_S / 2
+            for each in self.histories.values()
+            if (health := each.health)
+        )
 
     def update_report(self, due_at_s: float, now_s: float) -> bool:
         """Return whether a client may need the new report. The caller's timer was `due_at_s`."""
@@ -189,10 +192,17 @@ def _find_suspects(live: Mapping[PingHistory, Health], now_s: float) -> set[Ping
     has_idle_witness = any(
         not health.is_saturated and health.delay_s < SHORT_WAIT_S for health in witnesses
     )
+    max_heard_share = max(health.heard_share for health in live.values())
     for each, health in live.items():
         # Overloaded silos also acknowledge late, but all aggregators still hear from them.
         is_alone = has_idle_witness or (witnesses and not health.has_heard_quorum)
-        each.isolated_count = each.isolated_count + 1 if health.is_stalled and is_alone else 0
+        # A query that lacks its own quorum is no stall, unless another aggregator has the silo.
+        lacks_link = (
+            health.short_wait_s > SHORT_WAIT_S
+            and health.responsive_share < max_heard_share - UNREACHABLE_SHARE_MARGIN
+        )
+        is_isolated = lacks_link or (health.is_stalled and is_alone)
+        each.isolated_count = each.isolated_count + 1 if is_isolated else 0
     return {
         each
         for each, health in live.items()
