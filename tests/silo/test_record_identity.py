@@ -239,3 +239,42 @@ def test_retraction_of_a_misread_page_with_a_link_holds(machine, import_file):
     machine.retract_documents([derive_id("a", f"{FIRST} {link}", None, None)])  # As in 0.3.0.
     page = f'<p>{FIRST}<p><a href="https://a.example/b">Pay</a><p style="mso-hide: all">{SECOND}'
     assert import_file("a.html", page) == {}
+
+
+@pytest.mark.parametrize("name", ["a.html", "a.mbox"])
+def test_new_reading_replaces_the_misread_copy_that_no_upgrade_saw(machine, import_file, name):
+    link, other = "Pay (https://a.example/b)", MAIL.replace(FIRST, SECOND)
+    content = {
+        "a.html": '<p>400<sup>1</sup><p><a href="https://a.example/b">Pay</a>',
+        "a.mbox": f"From \n{MAIL}\nFrom \n{other}",
+    }[name]
+    legacy = {  # As release 0.3.0 stored them.
+        "a.html": Document(
+            derive_id("a", f"4001 {link}", None, None),
+            f"4001\n\n{link}",
+            alias_ids=(derive_id("a", "4001 Pay", None, None),),
+        ),
+        "a.mbox": Document("mail-196823e774b46c5a8d3f683d", "Merged.", alias_ids=("1", "2")),
+    }[name]
+    machine.import_documents(name, [legacy])
+    for _ in range(2):
+        stored = import_file(name, content)
+        assert stored[legacy.id] != legacy.text
+        assert len(stored) == 1 + (name == "a.mbox")
+
+
+def store_row_of_earlier_release(machine):
+    row_id = derive_id("row", "Call logged", None, None)
+    machine.import_documents("a.csv", [Document(row_id, f"Call logged\n\n{FIRST}")])
+
+
+def test_edited_comment_replaces_a_row_of_an_earlier_release(machine, import_file):
+    store_row_of_earlier_release(machine)
+    stored = import_file("a.csv", f"Notes,Comments\nCall logged,{SECOND}\n")
+    assert list(stored.values()) == [f"Call logged\n\n{SECOND}"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its path was not stored")
+def test_row_of_another_file_replaces_no_row_of_an_earlier_release(machine, import_file):
+    store_row_of_earlier_release(machine)
+    assert len(import_file("b.csv", f"Notes,Comments\nCall logged,{SECOND}\n")) == 2

@@ -99,7 +99,8 @@ def find_collisions(
             return False
         # An edited row must not leave its unmarked version searchable.
         is_marked = get_marking(other).combine(get_marking(row)) != get_marking(other)
-        return not is_marked and not (row.id_column and row.id_column == other.id_column)
+        # An earlier release stored no path, and replaced every such row.
+        return not is_marked and other.id_column not in ("", row.id_column)
 
     return Collisions(
         [item.id for item in inferred if item.id in stored and _is_distinct(stored[item.id], item)],

@@ -113,7 +113,8 @@ class AliasResolver:
         return results + placeholders
 
     def _claim_id(self, stored: Document, document: Document) -> bool:
-        if stored.outdated_source or (not stored.alias_ids and stored.text == document.text):
+        is_copy = not stored.alias_ids and stored.text == document.text
+        if stored.outdated_source or is_copy or is_legacy_reading(stored, document):
             return self._owners.setdefault(stored.id, document.id) == document.id
         return stored.alias_ids == (document.id,)
 
@@ -123,6 +124,16 @@ class AliasResolver:
         claimed = _take_alias(document, name, [n for n in document.alias_ids if n in expected])
         versions = map(msgspec.msgpack.encode, (claimed, replace(claimed, is_restricted=True)))
         return expected[name] in compute_digests(versions).tolist()
+
+
+def is_legacy_reading(stored: Document, document: Document) -> bool:
+    """Return whether `stored`, whose ID is an alias of `document`, is its file as 0.3.0 read it.
+
+    It then has the same flat ID as an alias, or the IDs of merged messages. Another filled copy of
+    a form has only its own ID.
+    """
+    is_merged = stored.id.startswith("mail-") and len(stored.alias_ids) > 1
+    return is_merged or not {*stored.alias_ids}.isdisjoint(document.alias_ids)
 
 
 def _take_alias(document: Document, alias_id: str, claimed_ids: list[str]) -> Document:

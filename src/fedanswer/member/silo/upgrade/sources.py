@@ -22,6 +22,7 @@ from fedanswer.importers.files import (
 )
 from fedanswer.importers.markings import UNMARKED, Marking, get_marking
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.outdated import is_legacy_reading
 from fedanswer.member.index.superseded import compute_row_key
 from fedanswer.member.silo.admin.messages import MAX_SOURCE_LENGTH
 from fedanswer.member.silo.ledger import Import
@@ -165,10 +166,9 @@ class ImportSource:
             for index, stored in zip(
                 indexes.tolist(), inventory.read_documents(indexes), strict=True
             ):
-                # A form's alias may be the ID of another copy, whose alias is then its own ID.
-                shares_alias = not {*stored.alias_ids}.isdisjoint(document.alias_ids)
-                is_merged = len(stored.alias_ids) > 1
-                is_own = shares_alias or is_merged or document.id in (stored.id, *stored.alias_ids)
+                is_own = document.id in (stored.id, *stored.alias_ids) or is_legacy_reading(
+                    stored, document
+                )
                 if is_own and stored.text != document.text:
                     yield index
 
