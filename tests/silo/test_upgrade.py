@@ -364,6 +364,35 @@ def test_repeated_import_of_a_listed_file_reverts_no_correction(member):
             assert (find_notes(collection), collection.outdated_count) == (expected, 0)
 
 
+@pytest.mark.parametrize(
+    ("name", "fields", "is_skipped"),
+    [
+        ("january.csv", {}, True),
+        ("moved/january.csv", {}, True),
+        ("", {}, True),
+        ("undo.csv", {}, False),
+        ("january.csv", {"type": "sar"}, False),
+        ("january.csv", {"id": "N2", "title": "Corrected"}, False),
+        ("january.csv", {"id": "N2"}, True),
+    ],
+)
+def test_only_a_replaced_row_of_its_own_file_is_skipped(member, name, fields, is_skipped):
+    rows = [[f"N{n}", create_note(n).text, "2026-03-14", n == 0] for n in range(3)]
+    (path := member.directory / "january.csv").write_text(
+        write_csv([["id", "text", "date", "Is SAR"], *rows])
+    )
+    notes = [replace(each, type="case_note") for each in read_documents([path])]
+    member.import_documents("january.csv", notes)
+    corrections = [replace(notes[1], text=create_note(4).text), replace(notes[2], title="Later")]
+    member.import_documents("february.csv", corrections)
+    row = replace(notes[2 if "id" in fields else 1], **fields)
+    with member.open_upgraded() as collection:
+        (tracker := ImportTracker(collection)).load_ledger(LedgerState([]), 1)
+        with open_session(tracker, str(member.directory / name)) as session:
+            counts = collection.import_batch(session.create_batch(encode_message([row]), list))
+    assert (counts.unchanged_count, counts.updated_count) == (is_skipped, not is_skipped)
+
+
 def test_listed_paths_keep_their_marking_and_add_no_files(member):
     memos, pages = (
         member.directory / "Privileged counsel memos",

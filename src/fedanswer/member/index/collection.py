@@ -243,9 +243,10 @@ class Collection:
         """Return the number of outdated documents, by the file to import again."""
         return count_outdated_sources(self._store.snapshot, max_source_count)
 
-    def read_superseded_keys(self) -> set[int]:
-        """Return the rows that an import must skip while any document is outdated."""
-        return read_row_keys(self._store.builder.directory.parent) if self.outdated_count else set()
+    def read_superseded_keys(self, roots: list[Path]) -> set[int]:
+        """Return the rows that an import of `roots` must skip while any document is outdated."""
+        directory = self._store.builder.directory.parent
+        return read_row_keys(directory, roots) if self.outdated_count else set()
 
     def mark_outdated(self, keys: Array, source: str) -> None:
         """Stop searching the documents whose references start with `keys`."""

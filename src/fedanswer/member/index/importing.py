@@ -25,7 +25,7 @@ from fedanswer.member.index.store import (
     report_storage_errors,
     select_all_versions,
 )
-from fedanswer.member.index.superseded import compute_row_key
+from fedanswer.member.index.superseded import compute_row_keys
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.index.workers import WorkerPool, build_segments
 
@@ -41,7 +41,7 @@ class ImportRecorder(Protocol):
 
     @property
     def superseded_keys(self) -> Collection[int]:
-        """The rows to skip, by `compute_row_key`."""
+        """The rows to skip, by either of `compute_row_keys`."""
 
     def record_refusals(self, document_ids: list[str]) -> None:
         """Receive the IDs of the documents that would have replaced other records."""
@@ -78,10 +78,9 @@ class Importer:
         originals, recorder, commit = decode_documents(batch.documents), batch.recorder, None
         select_versions = recorder.select_versions if recorder else select_all_versions
         find_expected = recorder.find_expected_digests if recorder else lambda document_ids: {}
-        superseded_keys = recorder.superseded_keys if recorder else ()
-        current = [
-            d for d in originals if not (superseded_keys and compute_row_key(d) in superseded_keys)
-        ]
+        current = originals
+        if recorder and (keys := recorder.superseded_keys):
+            current = [d for d in originals if not any(k in keys for k in compute_row_keys(d))]
         renamed_ids = find_renamed_ids(self._store, current, find_expected)
         accepted = [item for item in current if item.id not in renamed_ids]
         documents = self._aliases.resolve_aliases(accepted, find_expected)

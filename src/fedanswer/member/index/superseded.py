@@ -1,9 +1,10 @@
 """The rows that a later import has replaced, in files that an upgrade asks to import again.
 
-While a document is outdated, an import skips these rows, so that it reverts no correction.
+While a document is outdated, an import of such a file skips them, and so reverts no correction.
 """
 
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -13,17 +14,38 @@ from fedanswer.common.protocol.document import Document
 
 FILE_NAME = "superseded"
 
-
-def compute_row_key(document: Document) -> int:
-    """Other fields depend on the import's options."""
-    fields = document.id, document.text, document.is_restricted
-    return xxh3_64_intdigest(msgspec.msgpack.encode(fields))
+KeysByPath = dict[str, set[int]]
 
 
-def write_row_keys(collection_directory: Path, keys: set[int]) -> None:
+class RowKeys(NamedTuple):
+    """`text_key` omits the title and the time, which depend on the import's options.
+
+    A row with the stored text is identified by `full_key`, so that a new title is not skipped.
+    """
+
+    text_key: int
+    full_key: int
+
+
+def compute_row_keys(document: Document) -> RowKeys:
+    fields = document.id, document.text, document.is_restricted, document.type == "sar"
+    details = document.type, document.title, document.created_at
+    encoded = map(msgspec.msgpack.encode, (fields, fields + details))
+    return RowKeys(*map(xxh3_64_intdigest, encoded))
+
+
+def write_row_keys(collection_directory: Path, keys: KeysByPath) -> None:
     write_file(collection_directory / FILE_NAME, msgspec.msgpack.encode(keys), PRIVATE_MODE)
 
 
-def read_row_keys(collection_directory: Path) -> set[int]:
-    path = collection_directory / FILE_NAME
-    return msgspec.msgpack.decode(path.read_bytes(), type=set[int]) if path.exists() else set()
+def read_row_keys(collection_directory: Path, roots: list[Path]) -> set[int]:
+    """Return the keys of the paths that hold the name of one of `roots`, which may have moved."""
+    if not (path := collection_directory / FILE_NAME).exists():
+        return set()
+    names = {root.name for root in roots}
+    return {
+        key
+        for name, keys in msgspec.msgpack.decode(path.read_bytes(), type=KeysByPath).items()
+        if not names.isdisjoint(Path(name).parts)
+        for key in keys
+    }

@@ -22,6 +22,7 @@ from fedanswer.member.index.store import (
     select_all_versions,
 )
 from fedanswer.member.index.types import NO_VERSION, ImportBatch
+from fedanswer.member.silo.admin.messages import list_source_roots
 from fedanswer.member.silo.import_recovery import Origin, Recovery
 from fedanswer.member.silo.imports import TOKEN_BYTES, ImportTracker
 from fedanswer.member.silo.legacy_imports import (
@@ -70,7 +71,7 @@ class ImportSession:
         self.is_source_missing = self._is_source_named()
         self.skipped_ids: set[str] = set()
         self.refused_ids: list[str] = []
-        self.superseded_keys = tracker.collection.read_superseded_keys()
+        self.superseded_keys = tracker.collection.read_superseded_keys(list_source_roots(source))
         self.has_progressed = False
         self._import_digest = b""
         self._repeated_imports: set[bytes] = set()  # Missing ones with the same batches so far.

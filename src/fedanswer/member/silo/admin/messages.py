@@ -3,6 +3,8 @@
 A connection carries one request, after `authentication`. Every response frame is a `Response`.
 """
 
+import re
+from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
@@ -18,6 +20,15 @@ MAX_SOURCE_LENGTH = 500
 
 DocumentId = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
 SiloState = Literal["ready", "recovering", "paused", "stopping"]
+
+
+def list_source_roots(source: str) -> list[Path]:
+    """Return the paths that an import's `source` names. A program's own label names none."""
+    names = re.split(", (?=/)", source) if source.startswith("/") else []
+    roots = [Path(name) for name in names if not name.startswith(("/dev/std", "/dev/fd/"))]
+    if len(source) == MAX_SOURCE_LENGTH:  # The other paths were cut off.
+        return sorted({root.parent for root in roots[:-1] or roots})
+    return roots
 
 
 class Command(msgspec.Struct, frozen=True, tag=True):

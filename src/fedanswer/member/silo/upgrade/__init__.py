@@ -22,7 +22,7 @@ from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuild
 from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.index.snapshot import SegmentView
 from fedanswer.member.index.store import DocumentStore
-from fedanswer.member.index.superseded import write_row_keys
+from fedanswer.member.index.superseded import KeysByPath, write_row_keys
 from fedanswer.member.index.upgrade import KeySet, PreparedIndex, open_segments
 from fedanswer.member.index.warm_up import prepare_kernels
 from fedanswer.member.index.workers import WorkerPool
@@ -56,7 +56,7 @@ class _Review(msgspec.Struct):
     tokens: set[bytes] = set()
     outdated: dict[int, str] = {}
     unchecked_sources: set[str] = set()
-    superseded_keys: set[int] = set()
+    superseded_keys: KeysByPath = {}
     excludes_sars: bool = False
 
 
@@ -142,7 +142,8 @@ def _review_documents(
         for index, source in findings.outdated.items():
             review.outdated[int(inventory.content_keys[index])] = source
         review.unchecked_sources |= findings.unchecked_sources
-        review.superseded_keys |= findings.superseded_keys
+        for name, keys in findings.superseded_keys.items():
+            review.superseded_keys.setdefault(name, set()).update(keys)
         review.content_keys += inventory.content_keys.tobytes()
         review.tokens |= tokens
         content = msgspec.msgpack.encode(review)

@@ -15,6 +15,7 @@ import numpy as np
 
 from fedanswer.importers.markings import Marking, has_marking_trace
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.superseded import KeysByPath
 from fedanswer.member.silo.admin.messages import MAX_SOURCE_LENGTH
 from fedanswer.member.silo.ledger import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
@@ -34,7 +35,7 @@ class Findings(NamedTuple):
 
     outdated: dict[int, str]
     unchecked_sources: set[str]
-    superseded_keys: set[int]
+    superseded_keys: KeysByPath
 
 
 def review_inventory(
@@ -85,15 +86,16 @@ def _find_unmarked(
 
 def _find_superseded(
     inventory: Inventory, sources: list[ImportSource], outdated: dict[int, str]
-) -> set[int]:
+) -> KeysByPath:
     is_current = inventory.is_live.copy()
     is_current[list(outdated)] = False
     is_later = np.zeros_like(is_current)
-    keys: set[int] = set()
+    keys: KeysByPath = {}
     for source in reversed(sources if outdated else []):
         indexes = _concatenate(source.identified)
         if len(indexes := indexes[is_later[indexes] & is_current[indexes]]):
-            keys.update(source.list_row_keys(indexes))
+            for path, key in source.list_row_keys(indexes):
+                keys.setdefault(path, set()).add(key)
         is_later[_concatenate([*source.batches, *source.verified])] = True
     return keys
 

@@ -1,7 +1,6 @@
 """Read the files of an earlier import again, and compare them with the stored documents."""
 
 import os
-import re
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
@@ -23,8 +22,8 @@ from fedanswer.importers.files import (
 from fedanswer.importers.markings import UNMARKED, Marking, get_marking
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import is_legacy_reading
-from fedanswer.member.index.superseded import compute_row_key
-from fedanswer.member.silo.admin.messages import MAX_SOURCE_LENGTH
+from fedanswer.member.index.superseded import compute_row_keys
+from fedanswer.member.silo.admin.messages import list_source_roots
 from fedanswer.member.silo.ledger import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
 
@@ -86,21 +85,23 @@ class ImportSource:
         if self._recognized_count == self._imported_count:
             self.lost_marking = UNMARKED  # `unmarked_documents` is complete.
 
-    def list_row_keys(self, indexes: Array) -> Iterator[int]:
-        """Yield the key of each row of its files that has the ID of one of `indexes`."""
+    def list_row_keys(self, indexes: Array) -> Iterator[tuple[str, int]]:
+        """Yield the path and key of each row of its files that has the ID of one of `indexes`."""
+        stored = {compute_row_keys(d).text_key for d in self._inventory.read_documents(indexes)}
         for root in self._list_roots():
             with suppress(UsageError, OSError):
-                rows = read_files(list_files([root]), skipped_formats=_FLATTENED_FORMATS)
-                documents = (row for row in rows if isinstance(row, Document))
-                while batch := list(islice(documents, _BATCH_SIZE)):
-                    yield from map(compute_row_key, self._inventory.select_by_id(batch, indexes))
+                for _, path in list_files([root]):
+                    name = str(path).encode(errors="replace").decode()
+                    rows = read_files([(root, path)], skipped_formats=_FLATTENED_FORMATS)
+                    documents = (row for row in rows if isinstance(row, Document))
+                    while batch := list(islice(documents, _BATCH_SIZE)):
+                        selected = self._inventory.select_by_id(batch, indexes)
+                        for text_key, full_key in map(compute_row_keys, selected):
+                            yield name, full_key if text_key in stored else text_key
 
     def _list_roots(self) -> list[Path]:
-        """A program's own label, and a pipe, name no file."""
-        names = re.split(", (?=/)", self.name) if self.name.startswith("/") else []
-        roots = [Path(name) for name in names if not name.startswith(("/dev/std", "/dev/fd/"))]
-        if len(self.name) == MAX_SOURCE_LENGTH:  # The other paths were cut off.
-            return sorted({root.parent for root in roots[:-1] or roots})
+        """A pipe names no file."""
+        roots = list_source_roots(self.name)
         return [root for root in roots if root.name != "-" and not _is_special_file(root)]
 
     def _add_loss(self, marking: Marking) -> None:
