@@ -5,6 +5,7 @@ import multiprocessing
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from types import SimpleNamespace
 from unittest import mock
 
@@ -13,6 +14,7 @@ import pytest
 from fedanswer import AsyncClient, Client, RefusalError
 from fedanswer.cli import audit
 from fedanswer.member.client import fetching
+from fedanswer.member.client.calls import TIMED_OUT
 from fedanswer.member.client.fetching import FetchQueue
 from tests.support import expect_error
 
@@ -98,6 +100,26 @@ async def test_fetch_is_repeated_only_for_a_lack_of_capacity(monkeypatch, code, 
     monkeypatch.setattr(fetching, "MAX_RETRY_DELAY_S", 0)
     send_request = mock.AsyncMock(side_effect=[*[RefusalError(code, "")] * 3, "answer"])
     await asyncio.gather(FetchQueue().run_fetch(send_request), return_exceptions=True)
+    assert send_request.call_count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("message", "expected_count"), [(TIMED_OUT.message, 4), ("No store can supply it", 1)]
+)
+async def test_fetch_that_the_stores_refuse_is_not_repeated_while_others_succeed(
+    monkeypatch, message, expected_count
+):
+    queue, errors = FetchQueue(), [RefusalError("unavailable", message)] * 3
+    monkeypatch.setattr(fetching, "MAX_RETRY_DELAY_S", 0)
+    monkeypatch.setattr(fetching, "time", SimpleNamespace(monotonic=count().__next__))
+
+    async def fail_after_another_fetch():
+        await queue.run_fetch(mock.AsyncMock())
+        if errors:
+            raise errors.pop()
+
+    send_request = mock.AsyncMock(side_effect=fail_after_another_fetch)
+    await asyncio.gather(queue.run_fetch(send_request), return_exceptions=True)
     assert send_request.call_count == expected_count
 
 

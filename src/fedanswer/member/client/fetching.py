@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from fedanswer.common.errors import RefusalError
-from fedanswer.member.client.window import DEADLINE_S
+from fedanswer.member.client.calls import TIMED_OUT
 
 T = TypeVar("T")
 
@@ -44,7 +44,6 @@ class FetchQueue:
                 await asyncio.sleep(random.uniform(0, delay_s))
 
     def _is_congestion(self, error: RefusalError, started_at_s: float) -> bool:
-        """A timeout is one too, if the client's other fetches were answered meanwhile."""
-        is_slow = time.monotonic() > started_at_s + DEADLINE_S / 2
-        is_displaced = is_slow and self._answered_at_s > started_at_s
-        return error.code == "overloaded" or (error.code == "unavailable" and is_displaced)
+        """A call without any response is one too, if other fetches were answered meanwhile."""
+        is_displaced = error.message == TIMED_OUT.message and self._answered_at_s > started_at_s
+        return error.code == "overloaded" or is_displaced
