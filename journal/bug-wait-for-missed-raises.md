@@ -10,6 +10,7 @@
 **Fix:** The client returns the first answer, which lists its missed silos, unless the refusal concerns a limit, the reader or the enclave's
 attestation.
 
-**Cost:** A call later than 5 s returns the first answer, where it was `unavailable`.
+**Cost:** A call later than 5 s returns the first answer, where it was `unavailable`. The workload's `second_answer_errors` no
+longer counts such calls; `complete_answer_share` shows them.
 
 **Test:** `test_refused_repeat_returns_the_first_answer` in `tests/client/test_wait_for_missed.py`.

@@ -127,6 +127,7 @@ def test_payment_reference_is_a_phrase(opening, template, reference):
             "Ann Ruiz + 1971-09-14 | Ann Soto + 1971-09-14 | Pavel Novotny",
         ),
         ("Olumide Fashanu born circa 1968", "Olumide Fashanu"),
+        ("Olumide Fashanu born sometime in 1968", "Olumide Fashanu + 1968"),
     ],
 )
 def test_labels_and_qualifiers_belong_to_their_own_values(question, expected):

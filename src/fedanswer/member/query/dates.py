@@ -79,7 +79,7 @@ _RESTRICTING_WORDS = _SEARCH_WORDS | parse_words(
 )
 _BOUND_GROUPS = ("since", "after", "until", "before", "unit", "open", "earlier", "now", "ytd")
 _BIRTH_LABEL = re.compile(
-    r"(?i)(?:birth\w*|born|dob|yob|\bd\W?o\W?b|\bb)\W*(?:(?:is|was|on|in|of)\W+)*$"
+    r"(?i)(?:birth\w*|born|dob|yob|\bd\W?o\W?b|\bb)\W*(?:(?:is|was|on|in|of|sometime)\W+)*$"
 )
 # After a date, these make it a range or a timestamp.
 _APPROXIMATION = re.compile(

@@ -45,7 +45,7 @@ _ATTRIBUTE_WORDS = parse_words(
     birth birthdate birthday dateofbirth born yob year years old age aged ssn tin id device phone
     tel email address jr sr routing aba rtn rt r t rtg transit number numbers no num nbr
     account accounts acct acc dda chk iban checking savings bank credit union branch sort code
-    under for"""
+    under for sometime"""
 )
 # The value of such a field can resemble a person's name: "City: San Antonio".
 _IMPERSONAL_LABELS = parse_words(
