@@ -86,6 +86,7 @@ class Coordinator:
         self._vetoes = VetoRegistry()
         self._proposals = ProposalRegistry()
         self._tunnel_count = 0
+        self._tunnel_writers: set[asyncio.StreamWriter] = set()  # To the enclaves.
         self._request_counter = Counter(
             "fedanswer_coordinator_requests", "Clients' messages", ["kind"], registry=None
         )
@@ -120,6 +121,9 @@ class Coordinator:
         ticker.cancel()
         pinger.cancel()
         listener.close()
+        # `cleanup` stops reading at once, but would keep the tunnels open for another second.
+        for writer in self._tunnel_writers:
+            writer.transport.abort()
         await runner.cleanup()
 
     def _announce_failure(self) -> None:
@@ -230,7 +234,9 @@ class Coordinator:
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(*endpoint)
-            with contextlib.closing(writer):
+            with contextlib.closing(writer), contextlib.ExitStack() as stack:
+                self._tunnel_writers.add(writer)
+                stack.callback(self._tunnel_writers.remove, writer)
                 websocket = web.WebSocketResponse(
                     compress=False, max_msg_size=2 * MAX_CHUNK_BYTES, timeout=1
                 )
