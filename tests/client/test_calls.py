@@ -454,3 +454,14 @@ def test_outage_is_not_explained_by_an_old_refusal(harness):
     assert Counter(code for name, code, _ in harness.refused if name == "bob") == {
         "unavailable": 1000
     }
+
+
+@pytest.mark.parametrize("lost_count", [0, 2])
+def test_quorum_refusals_do_not_exceed_what_silos_charge_once(harness, lost_count):
+    harness.send_reports(**dict.fromkeys("abcdefgh", State.READY))
+    harness.add_calls(1)
+    for _ in range(lost_count):
+        (attempt := harness.attempts.pop()).record_send(harness.now_s)
+        harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
+    assert lost_count + len(harness.refuse_attempts(BELOW_QUORUM)) == 1 + MAX_WAIVER_COUNT
+    assert harness.refused == [("alice", "quorum_not_met", 0)]

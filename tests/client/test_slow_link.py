@@ -57,6 +57,23 @@ def test_window_shrinks_to_what_the_link_carries(harness):
     assert 20 < len(harness.attempts) < 80 * 1.5
 
 
+@pytest.mark.parametrize("round_trip_s", [0.75, 0.95])
+@pytest.mark.parametrize("fast_round_count", [0, 2])
+def test_window_recovers_from_latency_that_it_does_not_cause(
+    harness, round_trip_s, fast_round_count
+):
+    """The bandwidth is unlimited, so each round trip returns all responses."""
+    harness.add_calls(6000)
+    window_sizes = []
+    for duration_s in [calls.TICK_INTERVAL_S] * fast_round_count + [round_trip_s] * 12:
+        harness.advance_time(duration_s - calls.TICK_INTERVAL_S)
+        window_sizes.append(count := len(harness.attempts))
+        deliver_responses(harness, count, max_count=count)
+    assert harness.refused == []
+    assert min(window_sizes) > calls.MIN_BURST_SIZE
+    assert window_sizes[-1] == calls.MAX_CALLS_IN_FLIGHT
+
+
 def test_calls_end_once_a_backlogged_link_stops(harness):
     harness.add_calls(500)
     deliver_responses(harness, 4, max_count=320)

@@ -9,6 +9,7 @@ from itertools import islice
 
 from fedanswer.common.protocol.relay import HEARTBEAT_DELAY_S, AggregatorState
 from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, Refusal
+from fedanswer.member.client.link_latency import LatencyFilter
 from fedanswer.member.client.routes import (
     PING_DELAY_S,
     SILENCE_S,
@@ -90,6 +91,7 @@ class Call(WindowEntry):
     tried_at_s: dict[Route, float] = field(default_factory=dict)
     refusing_aggregators: dict[str, Cause] = field(default_factory=dict)  # Never asked again.
     lost_count: int = 0
+    quorum_refusal_count: int = 0  # Like lost attempts, these may have been searched and charged.
     has_met_outage: bool = False  # No aggregator served while it was urgent.
     has_met_failure: bool = False  # An aggregator that it had tried was DOWN, and not merely busy.
     cause: Cause = Cause.NONE
@@ -117,6 +119,7 @@ class Attempt:
     turn_ends_at_s: float
     sent_at_s: float
     transit_s: float  # The expected round trip, without the time that the aggregator works.
+    in_flight_count: int  # The started calls, with its own.
     is_sent: bool = False  # The aggregator may first have to be verified.
     overdue_since_s: float = math.inf
 
@@ -150,6 +153,7 @@ class CallScheduler:
         self._start_attempt = start_attempt
         self._refuse_call = refuse_call
         self._window: CallWindow[Call] = CallWindow()
+        self._latency_filter = LatencyFilter()
         self._preparing: set[Call] = set()  # Admitted after a wait, and not yet started.
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
         self._fetches: set[Call] = set()  # Those of `_started`.
@@ -177,7 +181,14 @@ class CallScheduler:
     def remove_call(self, call: Call, now_s: float) -> None:
         """Forget a call that was answered, refused or cancelled."""
         if not call.is_follow_up and (call in self._started or call.cause is Cause.FINAL):
-            backlog_s = self._get_backlog_s(call.attempt, now_s) if call.attempt else 0
+            backlog_s = 0.0
+            if attempt := call.attempt:
+                backlog_s = self._latency_filter.subtract_latency(
+                    self._get_backlog_s(attempt, now_s),
+                    attempt.in_flight_count,
+                    attempt.sent_at_s,
+                    now_s,
+                )
             self._window.record_answer(now_s, backlog_s)
         self._stop_call(call)
         self._preparing.discard(call)
@@ -268,6 +279,7 @@ class CallScheduler:
             call.attempt = None
             # A coordinator can claim to have returned a request that it delivered.
             call.lost_count += attempt.is_sent and cause in (Cause.RETURNED, Cause.LOST)
+            call.quorum_refusal_count += cause is Cause.BELOW_QUORUM
         had_little_time = call.lost_count and call.deadline_s - attempt.sent_at_s < MIN_ATTEMPT_S
         if cause is Cause.OVERLOADED and had_little_time and not self._is_congested():
             cause, refusal = Cause.UNAVAILABLE, TIMED_OUT  # An earlier fault had used its time.
@@ -289,7 +301,7 @@ class CallScheduler:
             call.overdue_attempts.add(attempt)
             self._record_failure(attempt, Cause.LOST, call.refusal, now_s)
         can_send = call.deadline_s - now_s > MIN_ATTEMPT_S - 2 * call.extension_s
-        can_send &= call.lost_count < MAX_LOST_ATTEMPTS
+        can_send &= call.lost_count + call.quorum_refusal_count < MAX_LOST_ATTEMPTS
         if not call.attempt and can_send and (routes := self._list_candidates(call, now_s)):
             self._retry_tokens[call.retry_budget] -= bool(call.tried_at_s) and not call.is_follow_up
             self._window.update_class(call, now_s)
@@ -300,7 +312,9 @@ class CallScheduler:
             uses_minimum = self._allows_backlog(call, now_s) or call.is_urgent(now_s)
             link = route.coordinator
             transit_s = link.min_transit_s if uses_minimum else link.transit_s
-            call.attempt = Attempt(call, route, turn_ends_at_s, now_s, transit_s)
+            call.attempt = Attempt(
+                call, route, turn_ends_at_s, now_s, transit_s, len(self._started)
+            )
             self._start_attempt(call.attempt)
         elif self._is_expired(call, now_s) or not self._can_succeed(call, can_send, now_s):
             # A follow-up waits in no queue, and its caller repeats it only after `unavailable`.
