@@ -45,7 +45,8 @@ every such file a new ID, and undone its retraction.
 So `flat_text.py` keeps the three old libraries, for IDs alone, and a test pins IDs that 0.2.0 computed. A silo stores a
 document under its alias if that is retracted or outdated, and records the document's own ID there, so that only one of several
 filled forms takes it. A message that 0.2.0 cut at an unescaped `From` line has one alias for each piece. It takes the first,
-and the others stay resolvable as restricted documents.
+and the others stay resolvable as restricted documents. No message takes the ID of several that 0.3.0 merged, because that ID changes as the
+mailbox grows. A restricted placeholder without content has it, and links it to the first message.
 
 The ledger knows an import by the fingerprints of its documents. Each file therefore also carries the fingerprint of its flat
 document. Otherwise a silo that lost its disk would wait forever for text that no reader produces any more.

@@ -5,6 +5,12 @@ import shutil
 
 import pytest
 
+from fedanswer.common.config import read_config
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.import_history import select_chain
+from fedanswer.member.silo.ledger import Versions
+from fedanswer.member.silo.ledger_files import create_codec, read_local_ledger
 from tests.compatibility.additions_0_3_0 import (
     DERIVED_DIRECTORY,
     KEPT_ACCOUNT,
@@ -73,3 +79,12 @@ def test_recovery_in_progress_and_a_pause_continue(tmp_path):
         cluster.run_cluster_command("start", CEDAR)
         holders = [list(cluster.find_cited_documents(f"account {a}")) for a in RECOVERY_ACCOUNTS]
         assert holders == [[], [], [CEDAR]]
+
+
+def test_ledger_has_the_baseline_once_the_upgraded_silo_is_ready(stopped_cluster):
+    config = read_config(stopped_cluster.directory / f"members/{BIRCH}/silo.toml", SiloConfig)
+    with run_upgraded_cluster(stopped_cluster):
+        pass
+    codec = create_codec(PrivateKeys.read(config.key_file))
+    state, _ = read_local_ledger(config.ledger_directory, config.trust_directory, codec)
+    assert select_chain(state.get_entries(Versions))

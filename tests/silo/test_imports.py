@@ -391,3 +391,36 @@ def test_restricted_outdated_document_needs_no_recovery(primary, standby):
     standby.replace_disk(backup)
     import_files(standby, files)
     assert standby.imports.is_complete
+
+
+def test_named_file_of_an_earlier_release_replaces_nothing_after_the_recovery(primary):
+    upgrade_silo(primary, files := {"monday": EXPORT, "tuesday": CURRENT_EXPORT})
+    primary.record_imports()
+    primary.replace_disk()
+    assert primary.list_missing_sources() == ["monday", "tuesday"]
+    import_files(primary, files, ["tuesday"])
+    with expect_error("recovery_incomplete"):
+        import_files(primary, files, ["monday"])
+    assert_recovery(primary, files, [], CURRENT_EXPORT)
+    assert primary.import_documents("monday", EXPORT)[0].updated_count == 1
+
+
+@pytest.mark.parametrize("is_unchanged", [False, True])
+def test_backup_of_an_earlier_release_does_not_reinstate_an_outdated_document(
+    primary, is_unchanged
+):
+    merged = Document("merged", "First message. Second message.")
+    primary.collection.add_documents([merged])
+    backup = write_backup(primary)  # Its upgrade will not see the file.
+    upgrade_silo(primary, {"box": [replace(merged, outdated_source="box")]})
+    first = merged if is_unchanged else replace(merged, text="First message.")
+    primary.import_documents("box", [first, Document("second", "Second message.")])
+    primary.retract_documents(["second"])
+    primary.replace_disk(backup)
+    primary.accept_loss()
+    for _ in range(2):
+        assert primary.imports.is_complete
+        assert primary.collection.outdated_count == (not is_unchanged)
+        primary.start_silo()
+    primary.import_documents("box", [first])
+    assert primary.read_documents() == {"merged": first}

@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
@@ -259,7 +260,7 @@ def test_new_reading_replaces_the_misread_copy_that_no_upgrade_saw(machine, impo
     machine.import_documents(name, [legacy])
     for _ in range(2):
         stored = import_file(name, content)
-        assert stored[legacy.id] != legacy.text
+        assert machine.read_documents()[legacy.id].text != legacy.text
         assert len(stored) == 1 + (name == "a.mbox")
 
 
@@ -278,3 +279,66 @@ def test_edited_comment_replaces_a_row_of_an_earlier_release(machine, import_fil
 def test_row_of_another_file_replaces_no_row_of_an_earlier_release(machine, import_file):
     store_row_of_earlier_release(machine)
     assert len(import_file("b.csv", f"Notes,Comments\nCall logged,{SECOND}\n")) == 2
+
+
+MERGED_ID = "mail-196823e774b46c5a8d3f683d"  # Of the first two of MESSAGES, in release 0.3.0.
+MERGED = Document(MERGED_ID, f"{FIRST} {SECOND}", alias_ids=("1", "2"))
+MESSAGES = [f"From \n{MAIL.replace(FIRST, text)}" for text in (FIRST, SECOND, "It was closed.")]
+
+
+def store_merged_messages(machine, outdated_source="a.mbox"):
+    merged = replace(MERGED, outdated_source=outdated_source)
+    machine.collection.add_documents([merged], b"\1")
+    machine.stores.payloads.append(encode_entry(create_legacy_entry(b"\1", "a.mbox", [merged])))
+    machine.start_silo()
+    machine.record_imports()
+
+
+@pytest.mark.parametrize("lost_disk_index", [None, 0, 1])
+@pytest.mark.parametrize("is_merged_id_retracted", [False, True])
+def test_split_message_is_stored_once_after_its_mailbox_has_grown(
+    machine, import_file, lost_disk_index, is_merged_id_retracted
+):
+    store_merged_messages(machine)
+    for index in range(2):
+        if index == lost_disk_index:
+            machine.replace_disk()
+        assert len(import_file("a.mbox", "\n".join(MESSAGES[:2]))) == 2
+        assert (machine.imports.is_complete, machine.collection.outdated_count) == (True, 0)
+    texts = import_file("a.mbox", "\n".join(MESSAGES))
+    first_ids = [key for key, text in texts.items() if FIRST in text]
+    assert (len(texts), len(first_ids)) == (3, 1)
+    machine.retract_documents([MERGED_ID] if is_merged_id_retracted else first_ids)
+    assert len(import_file("a.mbox", "\n".join(MESSAGES))) == 2
+    assert not any(FIRST in each.text for each in machine.read_documents().values())
+
+
+def test_import_counts_only_the_messages_of_a_split_mailbox(machine, tmp_path):
+    def import_messages(message_count):
+        (path := tmp_path / "a.mbox").write_text("\n".join(MESSAGES[:message_count]))
+        return machine.import_documents("a.mbox", list(read_files(list_files([path]))))[0]
+
+    store_merged_messages(machine)
+    assert [import_messages(2), import_messages(2)] == [(2, 0, 0, 0), (0, 0, 2, 0)]
+    machine.replace_disk()
+    assert [import_messages(2), import_messages(3)] == [(2, 0, 0, 0), (1, 0, 2, 0)]
+
+
+@pytest.mark.parametrize("outdated_source", [None, "a.mbox"])
+@pytest.mark.parametrize("text", [FIRST, SECOND])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_backup_with_merged_messages_quotes_no_retracted_one(
+    machine, import_file, tmp_path, outdated_source, text, is_restarted
+):
+    machine.collection.add_documents([MERGED])
+    machine.collection.write_backup(tmp_path / "backup")
+    store_merged_messages(machine, outdated_source)
+    texts = import_file("a.mbox", "\n".join(MESSAGES[:2]))
+    machine.retract_documents([key for key in texts if text in texts[key]])
+    machine.replace_disk(tmp_path / "backup")
+    machine.accept_loss()
+    if is_restarted:
+        machine.start_silo()
+    assert (machine.imports.is_complete, machine.collection.outdated_count) == (True, 1)
+    assert len(import_file("a.mbox", "\n".join(MESSAGES[:2]))) == 1
+    assert machine.collection.outdated_count == 0

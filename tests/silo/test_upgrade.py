@@ -19,6 +19,7 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers import read_documents
+from fedanswer.importers.flat_text import list_fragment_ids
 from fedanswer.importers.html_styles import StyleSheet
 from fedanswer.importers.identity import derive_id
 from fedanswer.member.index import store
@@ -449,3 +450,18 @@ def test_page_whose_hidden_text_was_imported_is_outdated(member, monkeypatch, li
         assert (find_notes(collection), collection.outdated_count) == ([], 1)
         collection.add_documents(list(read_documents([path])))
         assert find_notes(collection) == [0]
+
+
+@pytest.mark.parametrize("separator", ["From ", "From a@bank.example 2026-01-05 10:00:00"])
+def test_merged_messages_are_outdated_although_their_mailbox_has_grown(member, separator):
+    messages = [f"From: a@bank.example\nSubject: Wire\n\n{create_note(n).text}\n" for n in range(3)]
+    member.is_flattened, path = False, member.directory / "a.mbox"
+    path.write_text("".join(f"{separator}\n{message}\n" for message in messages))
+    content = f"{messages[0]}\n{separator}\n{messages[1]}\n"
+    merged = Document(f"mail-{'a1' * 12}", content, alias_ids=list_fragment_ids(content.encode()))
+    member.import_documents("a.mbox", [merged])
+    with member.open_upgraded() as collection:
+        assert collection.count_outdated_sources(9) == {str(path): 1}
+        collection.add_documents(documents := list(read_documents([path])))
+        collection.retract_documents([documents[1].id])
+        assert find_notes(collection) == [0, 2]

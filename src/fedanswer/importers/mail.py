@@ -72,7 +72,7 @@ def read_rows(source: Source) -> Rows:
             try:
                 for row in _convert_message(source, number, message.content):
                     if merged_ids and isinstance(row, Document):
-                        add_ids = add_alias_ids if message is group[0] else add_former_ids
+                        add_ids = _add_merged_ids if message is group[0] else add_former_ids
                         row = add_ids(row, merged_ids)
                     yield row
             except InputError as error:
@@ -100,6 +100,11 @@ def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
             rows = _convert_message(_copy_as_legacy(source), 0, content)
             return [row.id for row in rows if isinstance(row, Document)]
     return []
+
+
+def _add_merged_ids(document: Document, ids: Iterable[str]) -> Document:
+    aliased = add_alias_ids(document, ids)
+    return replace(aliased, merged_ids=aliased.alias_ids[len(document.alias_ids) :])
 
 
 def _parse_message(content: bytes) -> Any:

@@ -31,7 +31,8 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     `linked_ids` are the other documents of its message, which are retracted with an alias that it
     has taken. `id_column` names the column that was inferred to hold its ID, or is a digest of the
     path of a row that has none. `has_own_id`, which is not stored, marks an ID that the member
-    supplied although it ends like a derived one.
+    supplied although it ends like a derived one. `merged_ids`, which are not stored, are those of
+    `alias_ids` that also stood for the following messages of its mailbox. It never takes one.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -47,12 +48,16 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     linked_ids: tuple[str, ...] = ()
     has_own_id: bool = False
     id_column: str = ""
+    merged_ids: tuple[str, ...] = ()
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"
 
 
 def remove_import_fields(document: Document) -> Document:
+    if document.merged_ids:
+        alias_ids = tuple(name for name in document.alias_ids if name not in document.merged_ids)
+        document = msgspec.structs.replace(document, alias_ids=alias_ids, merged_ids=())
     if document.former_ids or document.linked_ids or document.has_own_id:
         return msgspec.structs.replace(document, former_ids=(), linked_ids=(), has_own_id=False)
     return document

@@ -85,6 +85,7 @@ class Importer:
         accepted = [item for item in current if item.id not in renamed_ids]
         documents = self._aliases.resolve_aliases(accepted, find_expected)
         own_ids = {item.id for item in current if item.has_own_id}
+        placeholder_ids = {item.id for item in documents[len(accepted) :]}
         refused_ids: list[str] = []
         while commit is None:
             self._wait_for_merges()
@@ -102,7 +103,7 @@ class Importer:
         batch.report_blocked([*sorted(renamed_ids), *blocked_ids])
         if recorder:
             recorder.record_refusals(refused_ids)
-        counts = commit.counts
+        counts = _count_without_placeholders(plan, commit, placeholder_ids)
         repeated_count = len(accepted) - len(refused_ids) - sum(counts)
         return counts._replace(
             updated_count=counts.updated_count + repeated_count,
@@ -156,6 +157,18 @@ class Importer:
             yield from build_segments(
                 self._store.builder, encoded, references, is_compressed, executor
             )
+
+
+def _count_without_placeholders(
+    plan: ImportPlan, commit: ImportCommit, placeholder_ids: set[str]
+) -> ImportCounts:
+    if not placeholder_ids:
+        return commit.counts
+    is_counted = np.array([name not in placeholder_ids for name in plan.document_ids])
+    is_written, is_retracted = commit.is_written, commit.is_retracted
+    is_added, is_updated = is_written & ~plan.was_stored, is_written & plan.was_stored
+    masks = is_added, is_updated, ~is_written & ~is_retracted, is_retracted
+    return ImportCounts(*(int((mask & is_counted).sum()) for mask in masks))
 
 
 def decode_documents(encoded: Sequence[Document] | bytes) -> list[Document]:

@@ -93,7 +93,9 @@ class AliasResolver:
             stored = read_stored_documents(self._store, list(ids))
             retracted = set(self._store.find_retracted(list(ids)))
             known_ids = stored.keys() | expected.keys()
-            self._owners |= {item.id: item.id for item in documents if item.id in known_ids}
+            self._owners |= {
+                d.id: d.id for d in documents if d.id in known_ids and not d.outdated_source
+            }
             for item in documents:
                 document = remove_import_fields(item)
                 names = [
@@ -102,6 +104,8 @@ class AliasResolver:
                     if (n in stored and self._claim_id(stored[n], item))
                     or (n in expected and self._claim_expected_id(n, item, expected))
                 ]
+                placeholders += [_create_link(item, n) for n in names if n in item.merged_ids]
+                names = [name for name in names if name not in item.merged_ids]
                 claimed = [_take_alias(item, name, names) for name in names]
                 if blocked := retracted.intersection((item.id, *item.alias_ids)):
                     results.append(replace(document, id=min(blocked)))
@@ -121,7 +125,9 @@ class AliasResolver:
     def _claim_expected_id(self, name: str, document: Document, expected: dict[str, int]) -> bool:
         if expected[name] == ANY_VERSION:
             return self._owners.setdefault(name, document.id) == document.id
-        claimed = _take_alias(document, name, [n for n in document.alias_ids if n in expected])
+        names = [n for n in document.alias_ids if n in expected and n not in document.merged_ids]
+        is_merged = name in document.merged_ids
+        claimed = _create_link(document, name) if is_merged else _take_alias(document, name, names)
         versions = map(msgspec.msgpack.encode, (claimed, replace(claimed, is_restricted=True)))
         return expected[name] in compute_digests(versions).tolist()
 
@@ -132,8 +138,12 @@ def is_legacy_reading(stored: Document, document: Document) -> bool:
     It then has the same flat ID as an alias, or the IDs of merged messages. Another filled copy of
     a form has only its own ID.
     """
-    is_merged = stored.id.startswith("mail-") and len(stored.alias_ids) > 1
-    return is_merged or not {*stored.alias_ids}.isdisjoint(document.alias_ids)
+    return has_merged_messages(stored) or not {*stored.alias_ids}.isdisjoint(document.alias_ids)
+
+
+def has_merged_messages(stored: Document) -> bool:
+    """Release 0.3.0 gave such a document the ID of each message as an alias."""
+    return stored.id.startswith("mail-") and len(stored.alias_ids) > 1
 
 
 def _take_alias(document: Document, alias_id: str, claimed_ids: list[str]) -> Document:
@@ -142,6 +152,22 @@ def _take_alias(document: Document, alias_id: str, claimed_ids: list[str]) -> Do
     return replace(
         remove_import_fields(document), id=alias_id, alias_ids=(document.id,), linked_ids=others
     )
+
+
+def _create_link(document: Document, merged_id: str) -> Document:
+    """Return a placeholder without content, whose retraction also covers `document`.
+
+    `merged_id` changes as the mailbox grows, so a later import could not find `document` by it.
+    """
+    linked_ids = (document.id, *document.linked_ids)
+    return Document(
+        merged_id, merged_id, is_restricted=True, alias_ids=(document.id,), linked_ids=linked_ids
+    )
+
+
+def is_link(document: Document) -> bool:
+    """Return whether `document` is the placeholder that replaces merged messages."""
+    return bool(document.linked_ids) and document.text == document.id
 
 
 def list_linked_ids(store: DocumentStore, document_ids: Sequence[str]) -> list[str]:

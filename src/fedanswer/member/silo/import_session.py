@@ -15,13 +15,14 @@ from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.index.arrays import get_prefixes, pack_references
 from fedanswer.member.index.importing import decode_documents
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.outdated import is_link
 from fedanswer.member.index.store import (
     ImportCommit,
     ImportPlan,
     VersionSelection,
     select_all_versions,
 )
-from fedanswer.member.index.types import NO_VERSION, ImportBatch
+from fedanswer.member.index.types import ANY_VERSION, NO_VERSION, ImportBatch
 from fedanswer.member.silo.admin.messages import list_source_roots
 from fedanswer.member.silo.import_recovery import Origin, Recovery
 from fedanswer.member.silo.imports import TOKEN_BYTES, ImportTracker
@@ -200,6 +201,14 @@ class _BatchRecorder:
             get_prefixes(plan.references[is_stored]),
             plan.digests[is_stored],
             commit.is_written[is_stored],
-            (get_prefixes(plan.replaced_rows[0]), plan.replaced_rows[1]),
+            _list_replaced_versions(plan, commit),
         )
         session.has_progressed |= bool(recovered_count or commit.is_written.any())
+
+
+def _list_replaced_versions(plan: ImportPlan, commit: ImportCommit) -> tuple[Array, Array]:
+    """Return keys and digests. Replaced merged messages count as outdated, also on other disks."""
+    is_merged = np.fromiter(map(is_link, plan.documents), np.bool_) & commit.is_written
+    references = np.concatenate([plan.replaced_rows[0], plan.references[is_merged]])
+    digests = np.append(plan.replaced_rows[1], np.full(is_merged.sum(), ANY_VERSION, np.uint64))
+    return get_prefixes(references), digests

@@ -260,10 +260,8 @@ class ImportTracker:
 
     def _compare_versions(self, chain: list[Versions]) -> None:
         expected = create_table(*list_versions(chain))
-        outdated_keys = expected.keys[expected.digests == ANY_VERSION]
-        if len(outdated_keys) and not self._stored_token:
-            # This disk's upgrade may not have seen the files that showed a lost marking.
-            self.collection.mark_outdated(outdated_keys, UNKNOWN_SOURCE)
+        if not self._stored_token:
+            self._mark_outdated_versions(chain)
         keys, digests = self.collection.list_versions()
         order = np.argsort(keys)
         keys, digests = keys[order], digests[order]
@@ -285,7 +283,24 @@ class ImportTracker:
         is_missing[is_missing] = ~self.collection.find_retracted_keys(expected.keys[is_missing])
         if is_missing.any():
             self.recovery = Recovery(chain, expected, is_missing, stored_digests)
-            self._unrepeated_sources = self.recovery.missing_counts.keys() - {None}
+            self._unrepeated_sources = {item.source for item in self.get_missing_imports()}
+
+    def _mark_outdated_versions(self, chain: list[Versions]) -> None:
+        """This disk's upgrade may not have seen the files that showed documents to be outdated.
+
+        Only a version that an import has recorded since then stays searchable.
+        """
+        keys, digests, _ = list_versions(chain)
+        if not len(rows := np.flatnonzero(digests == ANY_VERSION)):
+            return
+        outdated = create_table(keys[rows], digests[rows], rows)
+        is_found, positions = find_sorted(outdated.keys, keys)
+        rows = np.flatnonzero(is_found)
+        rows = rows[rows > outdated.entry_indexes[positions]]
+        later_versions = keys[rows] ^ digests[rows]
+        keys, digests = self.collection.list_versions()
+        is_outdated = np.isin(keys, outdated.keys) & ~np.isin(keys ^ digests, later_versions)
+        self.collection.mark_outdated(keys[is_outdated], UNKNOWN_SOURCE)
 
     def _add_entries(self, keys: Array, digests: Array, origin: Origin) -> None:
         """Add entries that count only all together."""

@@ -282,6 +282,8 @@ class Silo:
         )
         del state  # It holds every import.
         await asyncio.to_thread(self._restore_last_askers)
+        with suppress(RefusalError):  # An upgrade's baseline. `record_imports` tries again.
+            await self._import_journal.append_pending_entries()
         await self._commit_top_up()
         with suppress(RefusalError):  # The append continues in the background.
             await self.reload_controls()

@@ -1,6 +1,7 @@
 """What is known about the origin of stored documents, which do not record their files."""
 
 import re
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import compress
 
@@ -13,6 +14,7 @@ from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.importers.identity import derive_id
 from fedanswer.importers.markings import Marking
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.outdated import has_merged_messages
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView
@@ -48,6 +50,7 @@ class Inventory:
     ) -> None:
         self._get_reference = get_reference
         self.file_prefixes: dict[int, str] = {}
+        self._merged_indexes: dict[str, list[int]] = defaultdict(list)  # By first message's ID.
         content_keys, reference_keys, fingerprints, markings = [], [], bytearray(), bytearray()
         text_keys, is_live = bytearray(), []
         self._segments: list[tuple[Segment, Array]] = []
@@ -61,6 +64,9 @@ class Inventory:
                 document = _decode_document(encoded)
                 if prefix := _get_file_prefix(document):
                     self.file_prefixes[len(fingerprints) // FINGERPRINT_BYTES] = prefix
+                if has_merged_messages(document):
+                    index = len(fingerprints) // FINGERPRINT_BYTES
+                    self._merged_indexes[document.alias_ids[0]].append(index)
                 fingerprints += compute_digest(encoded)[:FINGERPRINT_BYTES]
                 text_keys += _compute_text_key(document)
                 markings.extend(
@@ -98,6 +104,11 @@ class Inventory:
         """A message with several documents may be stored whole, under one of their `former_ids`."""
         ids = (n for d in documents for n in (d.former_ids if d.linked_ids else d.alias_ids))
         return self._by_reference.find_indexes(self._compute_keys(ids))
+
+    def find_merged(self, document: Document) -> Array:
+        """Return the merged messages that start with `document`, whichever ones follow it now."""
+        ids = (document.id, *document.alias_ids) if document.merged_ids else ()
+        return np.array([i for name in ids for i in self._merged_indexes.get(name, ())], np.intp)
 
     def select_by_id(self, documents: Sequence[Document], indexes: Array) -> list[Document]:
         """Return those `documents` that have the ID of one of `indexes`."""

@@ -163,6 +163,7 @@ class ImportSource:
             indexes = np.union1d(
                 inventory.find_by_id([document]), inventory.find_by_alias([document])
             )
+            indexes = np.union1d(indexes, inventory.find_merged(document))
             indexes = inventory.select_unmarked(indexes, ANY_MARKING)
             for index, stored in zip(
                 indexes.tolist(), inventory.read_documents(indexes), strict=True
