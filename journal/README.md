@@ -106,10 +106,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [added-member-holds-no-share](bug-added-member-holds-no-share.md) | An added member held no share |
 | [address-fields-misread](bug-address-fields-misread.md) | An address's fields were misread |
 | [adjacent-markup-joins-values](bug-adjacent-markup-joins-values.md) | A footnote's number was joined to an account |
+| [appended-mailbox-duplicates-split-message](bug-appended-mailbox-duplicates-split-message.md) | A split message was stored twice after its mailbox grew |
 | [archive-refill-reported-healthy](bug-archive-refill-reported-healthy.md) | An emptied archive was reported as working |
 | [async-import-loses-reused-mapping](bug-async-import-loses-reused-mapping.md) | The asynchronous import lost the records of a reused mapping |
+| [back-shows-refined-search-above-old-answer](bug-back-shows-refined-search-above-old-answer.md) | Back left a refined search above the first answer |
 | [backup-link-and-stray-files](bug-backup-link-and-stray-files.md) | A link failed a backup, and a stray file failed its restore |
 | [backup-lost-in-private-tmp](bug-backup-lost-in-private-tmp.md) | `backup` confirmed a copy that only the silo could see |
+| [bad-key-set-replaces-cached-keys](bug-bad-key-set-replaces-cached-keys.md) | A provider's other response replaced the signing keys |
 | [blank-lines-stall-import](bug-blank-lines-stall-import.md) | Blank lines made an import quadratic |
 | [blank-question-stalls-gateway](bug-blank-question-stalls-gateway.md) | A question with blank lines stalled a gateway |
 | [blocked-member-refused-by-limit](bug-blocked-member-refused-by-limit.md) | A silo that had blocked a member still refused it for its limit |
@@ -135,6 +138,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [conjunction-shares-qualifier](bug-conjunction-shares-qualifier.md) | One party's qualifier was compared with the other's |
 | [console-wrong-statements](bug-console-wrong-statements.md) | The console sent other than it showed, and said untrue things |
 | [coordinator-response-crashes-silo](bug-coordinator-response-crashes-silo.md) | One malformed response of a coordinator ended a silo |
+| [coordinator-stop-refuses-websocket-quorum](bug-coordinator-stop-refuses-websocket-quorum.md) | A coordinator's graceful stop refused questions if silos use WebSockets |
 | [corrupt-answer-stops-all-questions](bug-corrupt-answer-stops-all-questions.md) | One corrupt answer stopped all questions |
 | [costly-question-stalls-all-silos](bug-costly-question-stalls-all-silos.md) | One question stalled every silo |
 | [date-phrase-read-as-other-range](bug-date-phrase-read-as-other-range.md) | A date phrase was read as another range |
@@ -148,12 +152,16 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [dry-run-ignores-stored-records](bug-dry-run-ignores-stored-records.md) | Open: `--dry-run` does not predict a refused ID |
 | [duplicate-members-poison-key-rotation](bug-duplicate-members-poison-key-rotation.md) | One unauthenticated request made the next storage key need every share |
 | [earlier-start-fences-standby](bug-earlier-start-fences-standby.md) | An earlier start fenced the later standby |
+| [early-stop-loses-upgrade-baseline](bug-early-stop-loses-upgrade-baseline.md) | A stop just after an upgrade left the ledger without its baseline |
 | [edited-comment-undoes-row-retraction](bug-edited-comment-undoes-row-retraction.md) | An edited comment undid a row's retraction |
+| [edited-row-of-old-release-is-not-replaced](bug-edited-row-of-old-release-is-not-replaced.md) | An edited row of 0.3.0 was kept beside its new version |
 | [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |
 | [editor-saves-removed-added-ssn](bug-editor-saves-removed-added-ssn.md) | An SSN that was added and removed in the editor was saved |
 | [either-question-becomes-conjunction](bug-either-question-becomes-conjunction.md) | A question for either subject needed both |
 | [encoding-option-undoes-retraction](bug-encoding-option-undoes-retraction.md) | `--encoding` spoiled the first column of a Unicode file |
+| [entra-revocation-misses-api-id-of-0-3-0](bug-entra-revocation-misses-api-id-of-0-3-0.md) | Revoking an Entra ID user's API ID of 0.3.0 leaves their console access (open) |
 | [entra-sign-in-escapes-revocation](bug-entra-sign-in-escapes-revocation.md) | A sign-in ended an Entra ID user's revocation |
+| [entra-sign-in-loses-saved-answers](bug-entra-sign-in-loses-saved-answers.md) | A first sign-in took an Entra ID user's answers and watches |
 | [equals-line-decodes-key-values](bug-equals-line-decodes-key-values.md) | An underline of equals signs corrupted every `key=value` |
 | [expired-policy-cannot-be-renewed](bug-expired-policy-cannot-be-renewed.md) | An expired policy could not be renewed after a restart |
 | [export-log-ignores-longer-archive-copy](bug-export-log-ignores-longer-archive-copy.md) | `export-log --archive` ignored the complete copy of a file |
@@ -169,6 +177,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [former-id-blocks-stored-record](bug-former-id-blocks-stored-record.md) | A retracted former ID stopped a recovery |
 | [full-disk-hides-failed-watch](bug-full-disk-hides-failed-watch.md) | On a full disk, a watch failed silently and a request was asked twice |
 | [gateway-casework-wrong-results](bug-gateway-casework-wrong-results.md) | Cases, watches and screenings showed wrong results |
+| [gateway-keeps-incomplete-requests](bug-gateway-keeps-incomplete-requests.md) | The gateway kept a connection with unfinished headers |
 | [group-heading-marks-nothing](bug-group-heading-marks-nothing.md) | Open: a group heading marks nothing |
 | [hash-key-blocks-own-ids](bug-hash-key-blocks-own-ids.md) | A retraction blocked a member's other IDs that looked derived |
 | [html-visibility-misjudged](bug-html-visibility-misjudged.md) | HTML: visible text was dropped, and hidden text quoted |
@@ -197,6 +206,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [missing-open-log-file-stops-store](bug-missing-open-log-file-stops-store.md) | A store did not recover from the loss of its open log file |
 | [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words is missed (open) |
 | [named-file-reverts-after-early-recovery](bug-named-file-reverts-after-early-recovery.md) | A named file replaced text after another had completed the recovery |
+| [named-legacy-file-reverts-after-recovery](bug-named-legacy-file-reverts-after-recovery.md) | A named file of 0.3.0 replaced text after another had completed the recovery |
 | [namesake-exclusion-removes-subject](bug-namesake-exclusion-removes-subject.md) | Excluding a namesake excluded the subject |
 | [narrative-misses-holder](bug-narrative-misses-holder.md) | A narrative missed the holder of its scheme |
 | [narrative-question-mark-sends-victim-values](bug-narrative-question-mark-sends-victim-values.md) | A question mark sent the victim's SSN to every member |
@@ -208,6 +218,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [nul-in-question-raises-index-error](bug-nul-in-question-raises-index-error.md) | A NUL in a question raised `IndexError` |
 | [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
+| [old-backup-reinstates-merged-messages](bug-old-backup-reinstates-merged-messages.md) | A backup of 0.3.0 reinstated a retracted message inside a merged document |
 | [one-archive-credentials-stop-service](bug-one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
 | [ordinary-flag-column-marks-row](bug-ordinary-flag-column-marks-row.md) | A product's flag restricted its row |
 | [other-party-qualifier-removes-holder](bug-other-party-qualifier-removes-holder.md) | Another party's birth date or routing number removed the holder |
@@ -217,6 +228,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [oversized-record-fails-whole-batch](bug-oversized-record-fails-whole-batch.md) | One request failed the other questions of its batch |
 | [padded-policy-stops-service](bug-padded-policy-stops-service.md) | One member padded a policy's signatures, and clients got no answer |
 | [paging-ends-before-last-record](bug-paging-ends-before-last-record.md) | Paging ended before the last record |
+| [partition-refuses-question-with-exclusion](bug-partition-refuses-question-with-exclusion.md) | One lost link refused the questions that exclude a silo |
 | [pasted-list-items-merge-or-split](bug-pasted-list-items-merge-or-split.md) | Items of a pasted list were split or merged |
 | [pause-succeeds-but-silo-releases](bug-pause-succeeds-but-silo-releases.md) | `pause` and `block` exited with 0 while the silo released |
 | [paused-coordinator-cuts-websocket-silos](bug-paused-coordinator-cuts-websocket-silos.md) | One paused coordinator cut off the WebSocket silos |
@@ -231,8 +243,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [purpose-with-name-reaches-logs](bug-purpose-with-name-reaches-logs.md) | A purpose with a name reached other members' logs |
 | [question-drops-identifier-without-notice](bug-question-drops-identifier-without-notice.md) | An identifier beside a subject was dropped |
 | [question-invents-qualifier](bug-question-invents-qualifier.md) | The parser invented a qualifier |
+| [quorum-refusal-charged-twice](bug-quorum-refusal-charged-twice.md) | With more than four aggregators, a question without a quorum was charged twice |
 | [quorum-refusals-drain-retry-budget](bug-quorum-refusals-drain-retry-budget.md) | One investigator's quorum refusals used up a shared client's retries |
 | [quoted-field-unmasks-secret](bug-quoted-field-unmasks-secret.md) | A quoted field showed its second secret |
+| [raised-latency-collapses-burst-window](bug-raised-latency-collapses-burst-window.md) | A rise of the link's latency slowed a burst to one call per round trip |
 | [readmitted-member-loses-revocations](bug-readmitted-member-loses-revocations.md) | A revoked profile worked again when its member was added back |
 | [record-misdated](bug-record-misdated.md) | Records were misdated |
 | [record-parts-dropped](bug-record-parts-dropped.md) | Parts of records were dropped |
@@ -245,6 +259,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-of-outdated-record-drops-correction](bug-recovery-of-outdated-record-drops-correction.md) | An outdated document was recovered from the first file that had its ID |
 | [recovery-order-loses-variant-row](bug-recovery-order-loses-variant-row.md) | Rows with one hash could be recovered only in their first order |
 | [recovery-serves-replaced-text](bug-recovery-serves-replaced-text.md) | Following `status` after a restore served replaced text |
+| [reimport-of-moved-file-keeps-old-copy](bug-reimport-of-moved-file-keeps-old-copy.md) | A misread file that had moved was stored twice |
 | [removed-member-fails-export-and-corpus](bug-removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
 | [removed-tax-id-is-saved](bug-removed-tax-id-is-saved.md) | A tax ID that an edit removed was saved |
 | [renewal-reinstates-replaced-key](bug-renewal-reinstates-replaced-key.md) | A renewal put a replaced key back in force |
@@ -299,6 +314,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [statement-about-secret-hides-next-turn](bug-statement-about-secret-hides-next-turn.md) | A statement about a password masked the next turn |
 | [stray-quote-merges-tsv-rows](bug-stray-quote-merges-tsv-rows.md) | Two stray quotes merged rows of a TSV |
 | [subject-spelling-silently-missed](bug-subject-spelling-silently-missed.md) | Ordinary spellings of a subject were missed |
+| [superseded-key-skips-new-version](bug-superseded-key-skips-new-version.md) | After the upgrade, an import skipped a row's new type or title |
 | [superseded-silo-overwrites-veto](bug-superseded-silo-overwrites-veto.md) | A superseded silo kept erasing its standby's veto |
 | [tax-id-read-as-routing-number](bug-tax-id-read-as-routing-number.md) | Open: an unlabelled tax ID that is a valid routing number is quoted |
 | [throttled-silos](bug-throttled-silos.md) | Silos with just enough CPU time fell behind |
@@ -313,6 +329,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [two-row-header-loses-marking](bug-two-row-header-loses-marking.md) | A header of two rows lost its marking column |
 | [type-option-ignored-for-transcripts](bug-type-option-ignored-for-transcripts.md) | `--type sar` was ignored for transcripts |
 | [unauthenticated-policy-pages-stop-service](bug-unauthenticated-policy-pages-stop-service.md) | Unsigned policies from two connections stopped all answers |
+| [unavailable-fetch-waits-three-minutes](bug-unavailable-fetch-waits-three-minutes.md) | A fetch from unreachable archives was repeated for minutes |
 | [unchanged-import-lost-on-move-back](bug-unchanged-import-lost-on-move-back.md) | An import that changed nothing on the standby was lost on the move back |
 | [unpunctuated-transcript-withheld-whole](bug-unpunctuated-transcript-withheld-whole.md) | A transcript without punctuation was withheld whole |
 | [unreadable-archive-copy-not-rewritten](bug-unreadable-archive-copy-not-rewritten.md) | A copy whose read failed was never rewritten |
