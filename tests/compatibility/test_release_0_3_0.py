@@ -1,4 +1,4 @@
-"""The current code opens what release 0.3.0 stored (see additions_0_3_0.py)."""
+"""The current code opens what 0.3.0 and 0.4.0 stored (see additions_0_3_0.py)."""
 
 import json
 import shutil
@@ -33,9 +33,9 @@ from tests.compatibility.test_release_0_2_0 import (  # noqa: F401  They also ru
 )
 
 
-@pytest.fixture(scope="module")
-def release():
-    return Release("0.3.0")
+@pytest.fixture(scope="module", params=["0.3.0", "0.4.0"])
+def release(request):
+    return Release(request.param)
 
 
 def test_files_stay_searchable_without_another_import(cluster):
@@ -67,8 +67,9 @@ def test_next_export_undoes_no_retraction_of_a_derived_id(stopped_cluster, expec
         assert document_count == expected["document_counts"][BIRCH]
 
 
-def test_recovery_in_progress_and_a_pause_continue(tmp_path):
-    with run_upgraded_cluster(Release("0.3.0-recovering").extract_deployment(tmp_path)) as cluster:
+def test_recovery_in_progress_and_a_pause_continue(release, tmp_path):
+    deployment = Release(f"{release.version}-recovering").extract_deployment(tmp_path)
+    with run_upgraded_cluster(deployment) as cluster:
         assert cluster.get_silo_status(ALDER)["state"] == "paused"
         cluster.run_silo_command(ALDER, "resume")
         status = cluster.get_silo_status(CEDAR)
