@@ -9,7 +9,7 @@ import pytest
 from openpyxl.packaging.custom import StringProperty
 
 from fedanswer.importers import read_documents
-from fedanswer.importers.markings import UNMARKED, Marking, get_marking
+from fedanswer.importers.markings import UNMARKED, Marking, get_marking, read_title_marking
 from tests.importers import writers
 
 SAR, RESTRICTED = Marking(is_sar=True), Marking(is_restricted=True)
@@ -318,8 +318,59 @@ def test_sensitivity_label_in_the_properties_marks_its_file(read_file, label, ex
     assert [read_marking(read_file, *file) for file in files.items()] == [expected] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a column's own name is read")
-def test_group_heading_marks_the_rows_of_its_columns(read_file):
-    rows = [["Case", None, "Restricted"], ["ID", "Notes", "Legal", "HR"], ["1", TEXT, "N", "Y"]]
-    content = writers.edit_workbook(rows, lambda sheet: sheet.merge_cells("C1:D1"))
-    assert [each.is_restricted for each in read_file("a.xlsx", content)[0]] == [True]
+def write_grouped_table(file_name, has_upper_names, group, names, records):
+    """`group` spans `names`. The names of the ID and text columns are in either header row."""
+    own_names, gaps = ["ID", "Notes"], [None] * (len(names) - 1)
+    upper, lower = (own_names, [None, None]) if has_upper_names else (["Case", None], own_names)
+    rows = [[*upper, group, *gaps, "Audit"], [*lower, *names, "Reviewed"]]
+    rows += [[str(index), TEXT, *values, "Y"] for index, values in enumerate(records)]
+    if file_name.endswith(".csv"):
+        return writers.write_csv(rows)
+    merged_range = {"start_row": 1, "end_row": 1, "start_column": 3, "end_column": 2 + len(names)}
+    return writers.edit_workbook(rows, lambda sheet: sheet.merge_cells(**merged_range))
+
+
+@pytest.mark.parametrize("file_name", ["a.xlsx", "a.csv"])
+@pytest.mark.parametrize("has_upper_names", [False, True])
+@pytest.mark.parametrize(
+    ("group", "names", "unmarked_values", "marked_values", "expected"),
+    [
+        ("Restricted", ["Legal", "HR"], ["N", "N"], ["N", "Y"], RESTRICTED),
+        ("Privileged (Y/N)", ["Legal", "HR"], ["", ""], ["x", ""], RESTRICTED),
+        ("Restricted", ["Flag", "Reason"], ["N", "Expired"], ["Pending", ""], RESTRICTED),
+        ("Do Not Share", ["Police", "Other banks"], ["No", "No"], ["No", "Yes"], RESTRICTED),
+        ("Sharing", ["Allowed", "Approver"], ["Yes", "Ann"], ["No", "Ann"], RESTRICTED),
+        ("SAR", ["Filed", "Due"], ["N", "2026-03-02"], ["Y", "2026-03-02"], SAR),
+        ("Customer", ["Verified", "Active"], ["N", "N"], ["Y", "Y"], UNMARKED),
+        ("Account Restricted", ["Debits", "Credits"], ["N", "N"], ["Y", "Y"], UNMARKED),
+        ("Overdraft", ["Privilege", "Used"], ["N", "N"], ["N", "Y"], UNMARKED),
+    ],
+)
+def test_group_heading_marks_the_rows_of_its_columns(
+    read_file, file_name, has_upper_names, group, names, unmarked_values, marked_values, expected
+):
+    records = [unmarked_values, marked_values]
+    content = write_grouped_table(file_name, has_upper_names, group, names, records)
+    # A row above the header may also be a title, and then it marks every record.
+    title_marking = UNMARKED if has_upper_names else read_title_marking(f"Case {group} Audit")
+    assert list(map(get_marking, read_file(file_name, content)[0])) == [title_marking, expected]
+
+
+@pytest.mark.parametrize(
+    ("above", "expected"),
+    [
+        (["Restricted:", "No"], UNMARKED),
+        (["Privileged", "N"], UNMARKED),
+        (["SAR filed:", "No"], UNMARKED),
+        (["Report", "Open cases"], UNMARKED),
+        (["Share", "0"], UNMARKED),
+        (["Restricted", "Yes"], RESTRICTED),
+        (["Branch:", "12", "Shareable:", "No"], RESTRICTED),
+        (["Privileged and confidential", None, "Restricted:", "No"], RESTRICTED),
+        (["Privileged", "1"], RESTRICTED),
+        (["SAR filed:", "Yes"], SAR),
+    ],
+)
+def test_flag_above_the_header_marks_by_its_value(read_file, above, expected):
+    rows = [above, ["Reviewed", "Closed", "ID", "Notes"], ["Y", "Y", "1", TEXT]]
+    assert list(map(get_marking, read_file("a.csv", writers.write_csv(rows))[0])) == [expected]

@@ -6,7 +6,12 @@ from itertools import chain, takewhile, zip_longest
 
 from fedanswer.importers.columns import Layout, find_layout, list_text_names
 from fedanswer.importers.fields import is_blank
-from fedanswer.importers.marking_columns import ImpliedValue, find_marking_columns
+from fedanswer.importers.marking_columns import (
+    ImpliedValue,
+    Subheading,
+    find_marking_columns,
+    is_flag_value,
+)
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.source import InputError, Source
@@ -97,7 +102,7 @@ def _find_widest_row(readings: Sequence[Sequence[Cells]]) -> tuple[int, int]:
     return widths.index(best), next(i for i, width in enumerate(best) if width >= min_width)
 
 
-def complete_header(header: Cells, above: Cells) -> tuple[Cells, Cells]:
+def complete_header(header: Cells, above: Cells, column_map: ColumnMap) -> tuple[Cells, Cells]:
     """Return `header` with the headings of the row `above` for its gaps, and that row's rest."""
     is_header_row = sum(not is_blank(cell) for cell in above) > 1
     flags = set(chain(*find_marking_columns(above))) if is_header_row else set()
@@ -107,7 +112,24 @@ def complete_header(header: Cells, above: Cells) -> tuple[Cells, Cells]:
         if is_blank(own) and (index in flags or isinstance(own, ImpliedValue)):
             cells += [None] * (index + 1 - len(cells))
             cells[index], rest[index] = cell or getattr(own, "value", None), None
-    return cells, rest
+    has_groups = is_header_row and not any(map(is_flag_value, above))
+    return (_attach_groups(cells, above, column_map) if has_groups else cells), rest
+
+
+def _attach_groups(header: Cells, groups: Cells, column_map: ColumnMap) -> Cells:
+    """Give each unused column of `header` the nearest heading of `groups` at or before its index.
+
+    A delimited file does not say how many columns a merged heading spans.
+    """
+    unused_names = find_layout(header, column_map).unused_names
+    cells, group = list(header), ""
+    for index, (cell, heading) in enumerate(zip_longest(header, groups[: len(header)])):
+        if not is_blank(heading):
+            is_group = _is_heading(heading) and heading != cell and not str(heading).endswith(":")
+            group = str(heading) if is_group else ""
+        if group and cell in unused_names:
+            cells[index] = Subheading(str(cell), group)
+    return cells
 
 
 def merge_subheadings(header: Cells, row: Cells, column_map: ColumnMap) -> Cells | None:
@@ -118,7 +140,15 @@ def merge_subheadings(header: Cells, row: Cells, column_map: ColumnMap) -> Cells
     if has_text or not text_indexes or len(names) < 2 or not all(map(_is_heading, names)):
         return None
     merged = [cell or heading for cell, heading in zip_longest(row, header)]
-    return merged if any(find_marking_columns(row)) else None
+    merged_header = _attach_groups(merged, header, column_map)
+    if any(find_marking_columns(row)):
+        return merged_header
+    # A record without text has values only where the header has names, or has flags.
+    has_new_column = any(cell and not heading for cell, heading in zip_longest(row, header))
+    marking_indexes = set(chain(*find_marking_columns(merged_header)))
+    has_marking = any(cell and index in marking_indexes for index, cell in enumerate(row))
+    is_header = has_new_column and has_marking and not any(map(is_flag_value, names))
+    return merged_header if is_header else None
 
 
 class HeaderTracker:

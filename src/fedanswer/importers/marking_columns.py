@@ -106,6 +106,17 @@ class ImpliedValue(str):
         return cell
 
 
+class Subheading(str):
+    """The name of a column whose `group` heading, in the row above, may make it a marking."""
+
+    group: str
+
+    def __new__(cls, name: str, group: str) -> Self:
+        heading = super().__new__(cls, name)
+        heading.group = group
+        return heading
+
+
 def _unwrap_value(cell: object) -> object:
     if isinstance(cell, ImpliedValue):
         return cell.value
@@ -210,11 +221,21 @@ def _classify_name(name: str) -> tuple[bool, ...]:
     return *kinds, is_share, marking.is_sar, is_prohibition, is_permission
 
 
+def _classify_heading(heading: str) -> tuple[bool, ...]:
+    """`Filed` below `SAR` is read as one name. `Legal` below `Restricted` says who marked a row."""
+    kinds = _classify_name(str(heading))
+    if any(kinds) or not isinstance(heading, Subheading):
+        return kinds
+    if any(kinds := _classify_name(f"{heading.group} {heading}")):
+        return kinds
+    return _classify_name(f"{heading.group} by {heading}")
+
+
 def find_marking_columns(header: Sequence[object], column_map: ColumnMap = ()) -> MarkingColumns:
     columns = MarkingColumns._make([] for _ in MarkingColumns._fields)
     for index, name in enumerate(header):
         if isinstance(name, str) and len(name) <= MAX_NAME_LENGTH:
-            for indexes, is_member in zip(columns, _classify_name(name), strict=True):
+            for indexes, is_member in zip(columns, _classify_heading(name), strict=True):
                 indexes += [index] * is_member
     if (mapped := dict(column_map).get("is_restricted")) is None:
         return columns

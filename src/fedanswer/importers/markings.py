@@ -5,6 +5,7 @@ In doubt, it is marked. A container's marking holds for everything inside it.
 
 import re
 from collections.abc import Iterable
+from itertools import pairwise
 from urllib.parse import unquote
 
 from fedanswer.common.protocol.document import Document
@@ -126,6 +127,19 @@ def read_legends(margins: Iterable[str], body: str = "") -> Marking:
                 markings.append(marking if index == 0 else marking._replace(is_sar=False))
             markings.append(Marking(is_restricted=_has_privilege_cell(line)))
     return UNMARKED.combine(*markings, _read_labelled_flags(body))
+
+
+def read_row_marking(cells: Iterable[object]) -> Marking:
+    """Return the marking of a row above a table's header: a title, or labels and their flags."""
+    texts = [text for cell in cells if cell and (text := str(cell).strip())]
+    markings = []
+    for index, (label, value) in enumerate(pairwise(list(texts))):
+        columns = find_marking_columns([label])
+        is_flag = columns.sar_flags or columns.prohibitions or columns.permissions
+        if is_flag and not columns.shares and is_flag_value(value):
+            markings.append(columns.read_marking([value]))
+            texts[index] = texts[index + 1] = ""
+    return read_legends([" ".join(filter(None, texts))]).combine(*markings)
 
 
 def _has_privilege_cell(line: str) -> bool:

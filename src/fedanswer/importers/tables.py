@@ -21,7 +21,7 @@ from fedanswer.importers.markings import (
     is_print_detail,
     is_restricting_legend,
     read_footer_marking,
-    read_legends,
+    read_row_marking,
 )
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows
 
@@ -53,7 +53,7 @@ def read_table(
     check_header(header)
     legend_numbers = {legend: n for n, _, legend in _find_legends(source, layout, reread_rows)}
     legend_numbers.pop(UNMARKED, None)
-    title_marking = read_legends(titles)
+    title_marking = UNMARKED.combine(*map(read_row_marking, preamble))
     marking = title_marking.combine(*legend_numbers)
     if source.is_attachment:
         return mark_rows(read_attached_table(source, titles, header, rows), marking)
@@ -90,7 +90,7 @@ def _read_whole_header(
 ) -> tuple[Cells, list[Cells], Iterator[NumberedRow], int]:
     """Join a header of two rows. The last result is the number of a row that it takes, or 0."""
     if preamble:
-        header, preamble[-1] = complete_header(header, preamble[-1])
+        header, preamble[-1] = complete_header(header, preamble[-1], source.options.column_map)
     first_rows = list(islice(rows, 1))
     for number, row in first_rows:
         if not isinstance(row, InputError) and (
