@@ -210,6 +210,21 @@ def test_revoked_person_reads_no_hit_of_a_stopped_screening(start_gateway, clust
             assert get_error(client.get(refused_path)) == (403, "credential_revoked")
 
 
+def test_coverage_names_each_gap_only_on_request(start_gateway):
+    subjects = [{"identifiers": [{"kind": "account", "value": v}]} for v in (ACCOUNT, "483920")]
+    with start_gateway("coverage-reader") as [client]:
+        answer_id = ask_question(client, {"subjects": subjects}, exclude_silos=["bank-c"])
+        path = f"answers/{answer_id}"
+        answer = client.get(path, headers={"Prefer": "coverage"}).json()
+        coverage = answer.pop("coverage")
+        assert client.get(path).json() == answer
+        assert client.get(f"{path}/case/overview").json()["coverage"] == {answer_id: coverage}
+    excluded = {"reason": "excluded", "silos": ["bank-c"], "is_universal": False}
+    [notice], silos = answer["not_searched"], ["bank-a", "bank-b"]
+    secret = {"reason": notice["reason"], "silos": silos, "is_universal": True}
+    assert coverage == {"gaps": [[excluded], [excluded, secret]], "partly_searched_silos": silos}
+
+
 def test_history_search_reads_past_the_first_page(start_gateway):
     with start_gateway("searcher") as [client]:
         oldest = ask_question(client, case_reference="FR-1")

@@ -53,7 +53,7 @@ _SECRET_SHAPE = re.compile(r"0*(?:\d[ -]?){3,8}")
 # From format 4, a number of a PIN's usual length has its notice even if another member holds it.
 _USUAL_SECRET_SHAPE = re.compile(r"(?:\d[ -]?){3,6}")
 _SECRET_REASON = "Where a record may give that number as a PIN or one-time code, it is never found."
-_OMISSION_TEXTS: dict[int, str] = {
+OMISSION_TEXTS: dict[int, str] = {
     Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",
     Omission.WORK_LIMIT: "Too many records resemble it. Add a birth date, an identifier or dates.",
     Omission.MASKED_VALUES: (
@@ -272,7 +272,7 @@ def _get_reference(
 def _list_not_searched(record: AnswerRecord, policy: Policy) -> list[NotSearched]:
     subjects, items = record.query.subjects, list(record.query.not_searched)
     *columns, outdated_silos = _unpack_grades(record, 1 + len(subjects), 2 + 2 * len(subjects))
-    texts = _OMISSION_TEXTS
+    texts = OMISSION_TEXTS
     if record.format_version == 2:
         columns, texts = _unpack_grades(record, 1, 1 + len(subjects)), _FORMAT_2_OMISSION_TEXTS
     for subject, column in zip(subjects, columns, strict=True):

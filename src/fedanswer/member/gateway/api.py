@@ -11,6 +11,7 @@ from aiohttp import web
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.answers.coverage import compute_coverage
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.receipt import Receipt
 from fedanswer.member.gateway.cases import CaseOverview, create_overview
@@ -175,6 +176,9 @@ class Api:
             self._request_counts[person.investigator] -= 1
             if not self._request_counts[person.investigator]:
                 del self._request_counts[person.investigator]
+        # Without the header, an answer's JSON is the same in every release.
+        if isinstance(result, Answer) and request.headers.get("Prefer") == "coverage":
+            result = msgspec.to_builtins(result) | {"coverage": compute_coverage(result)}
         return result if isinstance(result, web.Response) else create_json_response(result)
 
 

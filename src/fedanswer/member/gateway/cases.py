@@ -6,6 +6,7 @@ import msgspec
 
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NAME_KINDS, Part, Subject
+from fedanswer.member.answers.coverage import Coverage, compute_coverage
 from fedanswer.member.disclosure import normalize_text
 from fedanswer.member.screening.names import is_company
 from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
@@ -16,15 +17,19 @@ _WHOLE_KINDS = ("identifier", "account", "phone", "card", "tax_id", "identity_do
 
 
 class CaseOverview(msgspec.Struct, frozen=True):
-    """`subject_ids` has one number for each subject of each answer. Equal subjects share one."""
+    """`subject_ids` has one number for each subject of each answer. Equal subjects share one.
+
+    It and `coverage` are keyed by answer ID.
+    """
 
     answers: list[Answer]
     subject_ids: dict[str, list[int]]
+    coverage: dict[str, Coverage]
 
 
 def create_overview(answers: list[Answer]) -> CaseOverview:
     ids: dict[object, int] = {}
-    overview = CaseOverview(answers, {})
+    overview = CaseOverview(answers, {}, {each.id: compute_coverage(each) for each in answers})
     for answer in answers:
         keys = map(_normalize_subject, answer.query.subjects if answer.query else ())
         overview.subject_ids[answer.id] = [ids.setdefault(key, len(ids)) for key in keys]

@@ -19,6 +19,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
+from fedanswer.member.answers.coverage import list_omissions
 from fedanswer.member.answers.findings import OUTDATED_RECORDS
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
@@ -345,8 +346,7 @@ class Watches:
         updates = (
             await self._replay_updates(person, watch_id, ChangeTracker(first)) if unread else []
         )
-        unsent_items = last.query.not_searched if last.query else ()
-        omissions = [item for item in last.not_searched or () if item not in unsent_items]
+        omissions = list_omissions(last)
         gaps = await self._fetch_lasting_gaps(person, watch_id)
         is_unsaved = self._is_schedule_failing or watch_id in self._unsaved_ids
         return Watch(

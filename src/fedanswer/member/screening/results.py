@@ -70,8 +70,9 @@ class SubjectResult:
             updated = absent & answer.audit.outcomes.keys() | incomplete & {*answer.contributed}
             silos_by_reason = defaultdict[str, list[str]](list)
             for is_new, group in ((False, self.gaps), (True, gaps)):
-                for reason, silos in group:
-                    silos_by_reason[reason] += [s for s in silos if (s in updated) == is_new]
+                for gap in group:
+                    silos = [silo for silo in gap.silos if (silo in updated) == is_new]
+                    silos_by_reason[gap.reason] += silos
             gaps = [
                 Gap(reason, sorted(silos)) for reason, silos in silos_by_reason.items() if silos
             ]
@@ -82,11 +83,11 @@ class SubjectResult:
             ScreeningRow(
                 subject=self.subject.label,
                 status="not_searched",
-                reasons=[reason],
-                not_searched=silos,
+                reasons=[gap.reason],
+                not_searched=gap.silos,
                 answer_id=self.answer_id,
             )
-            for reason, silos in self.gaps
+            for gap in self.gaps
         ]
 
 

@@ -26,6 +26,7 @@ function getHeaders() {
   const { token, investigator = "" } = sessionStorage;
   return {
     "Content-Type": "application/json",
+    Prefer: "coverage",
     "X-Expected-Investigator": encodeURIComponent(getPerson()?.investigator ?? ""),
     ...(token && { Authorization: `Bearer ${token}` }),
     ...(token && { "X-Investigator": encodeURIComponent(investigator) }),

@@ -1,6 +1,6 @@
 // Which members hold each subject of some answers, and how far that subject was searched.
 
-import { listGaps, listMatches } from "./answers.js";
+import { listMatches } from "./answers.js";
 import { formatFilters } from "./messages.js";
 import { describeSubject } from "./query.js";
 
@@ -50,11 +50,15 @@ export function listHoldings(answers, subjectIds) {
     );
   answers.forEach(listSubjectHoldings); // The newest answer gives the order and the labels.
   for (const answer of answers.toReversed()) {
-    const { query, page, citations, audit } = answer;
+    const { query, page, citations, audit, coverage } = answer;
     const subjectHoldings = listSubjectHoldings(answer);
     // A later page omits the records of the earlier ones, so it cannot show that a subject has none.
-    (page === 1 ? listGaps(answer) : []).forEach((gaps, index) => {
-      const search = { ...gaps, filters: formatFilters(query) };
+    (page === 1 && coverage ? coverage.gaps : []).forEach((gaps, index) => {
+      const search = {
+        silos: new Set(gaps.flatMap((gap) => (gap.is_universal ? [] : gap.silos))),
+        caveats: gaps.filter((gap) => gap.is_universal).map((gap) => gap.reason),
+        filters: formatFilters(query),
+      };
       addSearch(subjectHoldings[index], search, answer.contributed);
     });
     for (const { silo, subjects, identifiers, is_partial } of listMatches(answer)) {

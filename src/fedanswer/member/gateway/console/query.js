@@ -36,10 +36,6 @@ export function describeParts(parts) {
 
 export const describeSubject = (subject) => describeParts(listParts(subject));
 
-/** Returns the text by which an answer's `not_searched` names `subject`. */
-export const getSubjectLabel = (subject) =>
-  listParts(subject).filter(isMainPart).map(getPartLabel).join(" and ");
-
 /** Returns the kind of a typed number. A masked value is found only without its label. */
 export function getIdentifierKind(value) {
   const label = value.match(MASKED_LABEL)?.[1].toLowerCase();

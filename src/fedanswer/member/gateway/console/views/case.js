@@ -91,8 +91,11 @@ function renderMember([silo, matches], audit) {
   );
 }
 
-export function renderCase({ answers: allAnswers, subject_ids }) {
-  const answers = omitSuperseded(allAnswers);
+export function renderCase({ answers: allAnswers, subject_ids, coverage }) {
+  const answers = omitSuperseded(allAnswers).map((answer) => ({
+    ...answer,
+    coverage: coverage[answer.id],
+  }));
   const [latest] = answers;
   const { audit } = latest;
   const isOwner = audit.investigator === getPerson().investigator;
