@@ -266,8 +266,10 @@ async def test_member_whose_revocations_took_too_long_is_refused_alone(harness, 
             harness.fan_out.handle_message(link, FanoutKind.REVOCATIONS, encode_message([]))
 
 
-async def test_batch_stops_waiting_for_a_link_that_its_silo_has_replaced(harness):
-    harness.send_replies(batch := harness.send_batch(), 0)
-    for member in ("bank-1", "bank-2"):
-        harness.open_link(member)
-    assert batch.is_closed.is_set()
+@pytest.mark.parametrize("replied_count", [1, 2])
+async def test_batch_stops_waiting_for_a_link_that_its_silo_has_replaced(harness, replied_count):
+    harness.send_replies(batch := harness.send_batch(), *range(replied_count))
+    for silo in range(replied_count, 3):
+        harness.links[silo] = harness.open_link(f"bank-{silo}")
+    harness.send_replies(batch, *range(replied_count, 3))
+    assert (batch.is_closed.is_set(), batch.collector.has_quorum) == (True, True)

@@ -63,6 +63,8 @@ class Batch:
         self.findings: dict[bytes, list[Findings]] = {}  # By the outcomes that they were made of.
         self.silo_indexes: dict[Link, int] = {}
         self.boots: dict[int, Boot] = {}
+        self.unreached_silos: set[int] = set()  # They lacked a link, or lost it before their reply.
+        self.resent_silos: set[int] = set()
         self.timer: asyncio.TimerHandle | None = None
         self.timer_due_at_s = math.inf
         dtype = get_reply_dtype(self.plans.shape)
@@ -103,7 +105,7 @@ class Batch:
             batch_id=self.id,
             policy_version=self.policy.version,
             timestamp_s=self.timestamp_s,
-            timeout_s=self.expires_at_s - self.sent_at_s,
+            timeout_s=self.expires_at_s - time.monotonic(),
             top_k=self.policy.top_k,
             plans=b"".join(plans),
             askers=self.askers,

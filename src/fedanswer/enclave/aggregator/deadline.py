@@ -144,6 +144,13 @@ class Collector:
     def record_absence(self, silo: int, outcome: Outcome) -> None:
         self._record_row(silo, bytes([outcome]) * self._query_count)
 
+    def record_resend(self, silo: int, monitor: SiloMonitor) -> None:
+        """Await `silo` on a new link. It is not judged, since it got the batch after the others."""
+        self._record_row(silo, bytes([Outcome.TIMEOUT]) * self._query_count)
+        self._monitors[silo] = monitor
+        self._late_silos.add(silo)
+        self.pending_silos.add(silo)
+
     def record_reply(self, silo: int, outcomes: bytes, now_s: float) -> None:
         """Record the untrusted per-query `outcomes` of a silo in `pending_silos`."""
         if silo not in self._late_silos and outcomes[0] not in _SHED_OUTCOMES:

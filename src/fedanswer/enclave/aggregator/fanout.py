@@ -35,6 +35,7 @@ from fedanswer.enclave.aggregator.query import AdmittedQuery
 
 MAX_SESSIONS_PER_MEMBER = 4
 MAX_QUEUED_PLAN_BYTES = 2**20
+RECONNECTION_TIMEOUT_S = 1.0
 _BATCH_RESPONSE_KINDS = frozenset({FanoutKind.ACKNOWLEDGMENT, FanoutKind.REPLY})
 
 
@@ -83,6 +84,8 @@ class FanOut:
         self._sessions: dict[Link, SiloSession] = {}
         self._sessions_by_member: dict[str, list[SiloSession]] = {}
         self._last_sessions: dict[str, SiloSession] = {}  # The latest with a boot, open or not.
+        # Of those not in `connected_members`. At a boot, every silo is about to reconnect.
+        self._disconnected_at_s = dict.fromkeys(chain.current.member_names, time.monotonic())
         self._quorum_heard_at_s, self._has_new_frames = -math.inf, False
         self._askers = AskerHistory()
         self._work_budgets = defaultdict[str, WorkBudget](WorkBudget)
@@ -114,6 +117,8 @@ class FanOut:
         self.byte_count += len(sessions) * (len(payload) + batch.replies.itemsize)
         for silo, outcome in absences.items():
             batch.collector.record_absence(silo, outcome)
+            if outcome in (Outcome.DISCONNECTED, Outcome.RECOVERING):
+                batch.unreached_silos.add(silo)
         for silo, session in sessions.items():
             batch.silo_indexes[session.link] = silo
             session.monitor.record_send(batch.id, batch.sent_at_s)
@@ -126,6 +131,16 @@ class FanOut:
         self.outstanding_cost += batch.outstanding_cost
         self._update_batch(batch)
         return batch
+
+    async def wait_for_reconnections(self, excluded: frozenset[str], deadline_s: float) -> None:
+        """Wait while a quorum without `excluded` lacks only silos whose links have just closed."""
+        connected, quorum = self.connected_members, self._chain.current.quorum
+        while (missing_count := quorum - len(connected) + len(excluded & connected)) > 0:
+            since_s = (now_s := time.monotonic()) - RECONNECTION_TIMEOUT_S
+            recent = {name for name, time_s in self._disconnected_at_s.items() if time_s > since_s}
+            if len(recent - excluded) < missing_count or now_s >= deadline_s:
+                return
+            await asyncio.sleep(RECONNECTION_TIMEOUT_S / 20)
 
     def list_reachable_silos(self, since_s: float) -> list[str]:
         """Omit those that are silent since `since_s`: a link that drops packets stays open."""
@@ -215,8 +230,25 @@ class FanOut:
         for batch in list(self.batches.values()):
             silo = batch.silo_indexes.get(session.link, -1)
             if silo in batch.collector.pending_silos:
+                del batch.silo_indexes[session.link]
                 batch.collector.record_absence(silo, Outcome.DISCONNECTED)
+                batch.unreached_silos.add(silo)
                 self._update_batch(batch)
+
+    def _resend_batches(self, session: SiloSession, boot: Boot) -> None:
+        """Repeat on a new link the batches that lack both this silo's reply and a quorum.
+
+        Each is repeated at most once, and to the same boot, which waives the second charge.
+        """
+        for batch in self.batches.values():
+            is_short = batch.short_queries or not batch.collector.has_quorum
+            for silo in batch.unreached_silos - batch.resent_silos if is_short else ():
+                if batch.policy.member_names[silo] == session.member:
+                    batch.resent_silos.add(silo)
+                    batch.silo_indexes[session.link], batch.boots[silo] = silo, boot
+                    batch.collector.record_resend(silo, session.monitor)
+                    session.monitor.record_send(batch.id, time.monotonic())
+                    session.link.send(FanoutKind.BATCH, batch.encode_plans())
 
     def _handle_peer_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == PeerKind.LATE_SILOS and not isinstance(link.peer, VerifiedMember):
@@ -259,6 +291,7 @@ class FanOut:
             if previous and previous.boot == hello.boot:
                 session.monitor.inherit_lag(previous.monitor)
                 self._abandon_replies(previous)  # A paused coordinator keeps its link open.
+                self._resend_batches(session, hello.boot)
             self._last_sessions[session.member] = session
         session.boot = hello.boot
         self._select_session(session.member)
@@ -273,12 +306,15 @@ class FanOut:
     def _select_session(self, member: str) -> None:
         """Use the latest boot, so that a standby replaces a predecessor that is only paused."""
         self.active_sessions.pop(member, None)
-        self.connected_members.discard(member)
+        if member in self.connected_members:
+            self.connected_members.remove(member)
+            self._disconnected_at_s[member] = time.monotonic()
         if sessions := self._sessions_by_member[member]:
             active = max(sessions, key=lambda session: session.boot or ())
             self.active_sessions[member] = active
             if active.boot:
                 self.connected_members.add(member)
+                self._disconnected_at_s.pop(member, None)
         self._freshness.set_link(member, active.link if sessions and active.boot else None)
 
     def _request_shares(self) -> None:

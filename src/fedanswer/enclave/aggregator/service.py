@@ -297,12 +297,16 @@ class Aggregator:
             > len(responder.host_request.payload) - SESSION_HEADER_BYTES
         ):
             raise RefusalError("invalid_request", "The request is shorter than its full encoding")
+        await self._fan_out.wait_for_reconnections(ask.exclude_silos, now_s + request.timeout_s / 2)
         connected = self._fan_out.connected_members
         if len(connected) - len(ask.exclude_silos & connected) < policy.quorum:
             absent = [
                 n for n in policy.member_names if n in ask.exclude_silos or n not in connected
             ]
             is_retryable = len(policy.members) - len(ask.exclude_silos) >= policy.quorum
+            # Silos recover from the stores, so an outage of those is the cause to name.
+            if is_retryable and (dependency := self._store.find_missing_dependency()):
+                raise RefusalError("unavailable", f"The service is waiting for {dependency}")
             return create_quorum_refusal(policy, absent, is_retryable), 0
         self._check_dependencies()
         previous = await self._fetch_previous_answer(credential.member, request.investigator, ask)

@@ -53,12 +53,17 @@ def _select_files(paths: list[Path], batch_key: bytes) -> Iterator[Path]:
 
 
 def _find_record(path: Path, batch_key: bytes) -> ReleaseRecord | None:
-    """Search the file's bytes for the random `batch_key`, and decode only the records around it."""
+    """Search the file's bytes for the random `batch_key`, and decode only the records around it.
+
+    The last record counts, because a batch is sent again only if its first reply was lost.
+    """
     if not path.stat().st_size:
         return None
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
-        if (offset := content.find(batch_key)) < 0:
-            return None
-        window = content[max(offset - _MAX_RECORD_BYTES, 0) : offset + _MAX_RECORD_BYTES]
-    payloads = (payload for payload in parse_records(window) if payload and batch_key in payload)
-    return next((r for r in map(decode_record, payloads) if r.batch_key == batch_key), None)
+        offset = len(content)
+        while (offset := content.rfind(batch_key, 0, offset)) >= 0:
+            window = content[max(offset - _MAX_RECORD_BYTES, 0) : offset + _MAX_RECORD_BYTES]
+            payloads = (each for each in parse_records(window) if each and batch_key in each)
+            if records := [r for r in map(decode_record, payloads) if r.batch_key == batch_key]:
+                return records[-1]
+    return None

@@ -1,0 +1,83 @@
+"""An aggregator's handling of one question, with its links, stores and keys replaced."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from fedanswer.common.protocol.query import Query
+from fedanswer.common.protocol.requests import Ask, Request
+from fedanswer.enclave.aggregator import fanout
+from fedanswer.enclave.aggregator.completion import convert_error
+from fedanswer.enclave.aggregator.service import Aggregator
+from tests.aggregator.test_fanout import Harness
+
+
+def create_aggregator(harness, store_dependency=""):
+    """Its results are the rule and the outcomes that an answer would be composed of."""
+
+    async def send_query(query):
+        return harness.fan_out.send_batch([query])
+
+    async def complete_query(batch, completion):
+        return completion.rule, batch.collector.served_count
+
+    aggregator = mock.Mock(_chain=harness.chain, _fan_out=harness.fan_out)
+    aggregator._store.find_missing_dependency.return_value = store_dependency
+    aggregator._fetch_previous_answer = mock.AsyncMock(return_value=None)
+    aggregator._scheduler.send_query = send_query
+    aggregator._completer.complete_query = complete_query
+    return aggregator
+
+
+async def ask_question(aggregator, timeout_s=60, **options):
+    ask = Ask(Query(pattern="mule"), **options)
+    request = Request(ask, "alice", bytes(32), 1, 0, timeout_s, 0, False)
+    responder, credential = mock.Mock(), mock.Mock(member="bank-0")
+    responder.host_request.payload = bytes(4096)
+    try:
+        result, _ = await Aggregator._answer_question(
+            aggregator, responder, credential, request, ask
+        )
+    except Exception as error:
+        return convert_error(error)
+    return result
+
+
+async def wait_for_batch(harness):
+    async with asyncio.timeout(30):
+        while not harness.fan_out.batches:
+            await asyncio.sleep(0)
+    return next(iter(harness.fan_out.batches.values()))
+
+
+@pytest.mark.parametrize(
+    ("store_dependency", "excluded", "expected_code"),
+    [
+        ("a majority of stores", [], "unavailable"),
+        ("a majority of stores", ["bank-1", "bank-2"], "quorum_not_met"),
+        ("", [], "quorum_not_met"),
+    ],
+)
+async def test_refusal_names_the_stores_that_absent_silos_need(
+    store_dependency, excluded, expected_code
+):
+    harness = Harness()
+    for link in harness.links[1:]:
+        harness.fan_out.handle_close(link)
+    aggregator = create_aggregator(harness, store_dependency)
+    refusal = await ask_question(aggregator, timeout_s=0, exclude_silos=frozenset(excluded))
+    assert refusal.code == expected_code
+
+
+async def test_question_that_arrives_while_its_quorum_reconnects_is_answered(monkeypatch):
+    monkeypatch.setattr(fanout, "RECONNECTION_TIMEOUT_S", 5)
+    harness = Harness()
+    for link in harness.links[1:]:
+        harness.fan_out.handle_close(link)
+    asking = asyncio.create_task(ask_question(create_aggregator(harness)))
+    await asyncio.sleep(0)
+    assert not asking.done()
+    harness.links[1] = harness.open_link("bank-1")
+    harness.send_replies(await wait_for_batch(harness), 0, 1)
+    assert await asking == ("all_replied", 2)

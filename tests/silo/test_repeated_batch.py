@@ -1,0 +1,25 @@
+"""An aggregator sends a batch again on a new link, after the first reply was lost."""
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.grades import create_finding_reference, create_query_id
+from fedanswer.member.silo.finding_references import resolve_finding_references
+from tests.index.support import create_plan
+from tests.silo.batches import ALICE, create_batch
+from tests.silo.test_releasing import HIT, MISS, harness  # noqa: F401
+
+
+async def test_repeated_batch_is_charged_once(harness):  # noqa: F811
+    batch = create_batch(HIT)
+    assert await harness.submit_batch(batch) == await harness.submit_batch(batch)
+    assert harness.get_usage() == {ALICE: 3}
+
+
+async def test_finding_reference_resolves_to_the_record_of_the_last_reply(harness, tmp_path):  # noqa: F811
+    batch = create_batch(MISS, plans=[create_plan(subjects=["account:483920171"])])
+    for document_id in ("retracted", "current"):
+        harness.collection.retract_documents(["retracted"] * (document_id == "current"))
+        harness.collection.add_documents([Document(document_id, f"{document_id} 483920171")])
+        await harness.submit_batch(batch)
+    first, last = (release.findings for release in harness.read_releases())
+    reference = create_finding_reference(create_query_id(batch.batch_key, 0), 0).hex()
+    assert first != last == resolve_finding_references(tmp_path / "releases", [reference])
