@@ -4,6 +4,7 @@ import asyncio
 import random
 import socket
 import time
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
 
@@ -14,11 +15,12 @@ from fedanswer.member.client.connector import create_connector
 
 PROBE_INTERVAL_S = 0.3
 PROBE_TIMEOUT_S = 5.0
-MAX_SILENCE_S = 0.9  # Beyond that of the coordinator that answered last.
+MAX_MISSED_PROBES = 3  # That another coordinator answers.
+MAX_SILENCE_S = MAX_MISSED_PROBES * PROBE_INTERVAL_S
 
 
 class WebSocketTunnels:
-    """Each attempt takes a random coordinator, so that none can keep an enclave from the silo.
+    """Each attempt tries the coordinators in random order, so none can keep an enclave away.
 
     A paused coordinator holds its connections open, and with them a share of every aggregator's
     quorum. Its tunnels are therefore closed as soon as only the others answer their probes.
@@ -29,19 +31,26 @@ class WebSocketTunnels:
         self._proxy = https_proxy
         self._bridges: dict[str, set[asyncio.Task[None]]] = {url: set() for url in urls}
         self._heard_at_s = dict.fromkeys(urls, time.monotonic())
+        self._missed_counts = {url: Counter[str]() for url in urls}  # By answering coordinator.
         self._silent_urls: set[str] = set()
         self._prober: asyncio.Task[None] | None = None
 
     async def open_tunnel(self, host: str, port: int) -> socket.socket:
         """Return a socket that is connected to the enclave at `host`, or raise OSError."""
+        if len(self._bridges) > 1 and self._prober is None:
+            self._prober = asyncio.create_task(self._probe_coordinators())
+        urls = list(self._bridges.keys() - self._silent_urls)
+        random.shuffle(urls)
+        for url in urls[1:]:
+            with suppress(ConnectionError):
+                return await self._open_bridge(url, host, port)
+        return await self._open_bridge(urls[0], host, port)
 
+    async def _open_bridge(self, url: str, host: str, port: int) -> socket.socket:
         async def run_bridge(resources: AsyncExitStack) -> None:
             async with resources:
                 await bridge_stream(websocket, *await asyncio.open_connection(sock=bridge_socket))
 
-        if len(self._bridges) > 1 and self._prober is None:
-            self._prober = asyncio.create_task(self._probe_coordinators())
-        url = random.choice(sorted(self._bridges.keys() - self._silent_urls))
         async with AsyncExitStack() as stack:
             session = aiohttp.ClientSession(connector=create_connector(self._proxy))
             await stack.enter_async_context(session)
@@ -63,11 +72,10 @@ class WebSocketTunnels:
 
         async def probe_coordinator(url: str) -> None:
             while True:
-                sent_at_s = time.monotonic()
                 with suppress(aiohttp.ClientError, OSError):
                     async with session.get(f"{url}/healthz", allow_redirects=False) as response:
                         await response.content.read(MAX_CHUNK_BYTES)
-                    self._record_response(url, sent_at_s)
+                    self._record_response(url, time.monotonic())
                 await asyncio.sleep(PROBE_INTERVAL_S)
 
         timeout = aiohttp.ClientTimeout(PROBE_TIMEOUT_S)
@@ -75,15 +83,15 @@ class WebSocketTunnels:
         async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
             await asyncio.gather(*map(probe_coordinator, self._bridges))
 
-    def _record_response(self, url: str, sent_at_s: float) -> None:
-        """After a pause of this process, no coordinator has had the time to answer."""
-        now_s, previous_s = time.monotonic(), self._heard_at_s[url]
+    def _record_response(self, url: str, now_s: float) -> None:
+        """Silence is counted in another coordinator's answers, which stop with this process."""
+        is_regular = now_s - self._heard_at_s[url] <= MAX_SILENCE_S
         self._heard_at_s[url] = now_s
+        self._missed_counts[url].clear()
         self._silent_urls.discard(url)
-        for other, heard_at_s in self._heard_at_s.items():
-            if sent_at_s - previous_s > MAX_SILENCE_S or now_s - sent_at_s > MAX_SILENCE_S:
-                self._heard_at_s[other] = now_s
-            elif sent_at_s - heard_at_s > MAX_SILENCE_S:
+        for other in self._bridges.keys() - {url} if is_regular else ():
+            self._missed_counts[other][url] += 1
+            if self._missed_counts[other][url] > MAX_MISSED_PROBES:
                 self._silent_urls.add(other)
                 for bridge in self._bridges[other]:
                     bridge.cancel()
