@@ -13,6 +13,8 @@ from authlib.integrations.base_client.async_app import AsyncOAuth2Mixin
 from authlib.integrations.base_client.async_openid import AsyncOpenIDMixin
 from authlib.integrations.httpx_client import AsyncOAuth2Client
 from authlib.oauth2.claims import JWTClaims
+from joserfc.errors import InvalidKeyTypeError, JoseError
+from joserfc.jwk import import_key
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
@@ -49,6 +51,17 @@ class _KeySet(msgspec.Struct):
     keys: list[dict[str, Any]]
 
 
+def _is_key(entry: dict[str, Any]) -> bool:
+    """A malformed entry is ignored (RFC 7517, section 5). Authlib would refuse the whole set."""
+    try:
+        import_key(entry)
+    except InvalidKeyTypeError:
+        return isinstance(entry["kty"], str)  # Authlib skips a key of a type that it does not know.
+    except (JoseError, LookupError, TypeError, ValueError):
+        return False
+    return True
+
+
 class _AuthlibClient(AsyncOAuth2Mixin[Any], AsyncOpenIDMixin, BaseApp[Any]):
     """Authlib would keep any JSON as the metadata or the keys, such as a proxy's error message."""
 
@@ -63,7 +76,11 @@ class _AuthlibClient(AsyncOAuth2Mixin[Any], AsyncOpenIDMixin, BaseApp[Any]):
     async def fetch_jwk_set(self, force: bool = False) -> Any:
         metadata = await self.load_server_metadata()
         if force or "jwks" not in metadata:
-            metadata["jwks"] = await self._fetch_document(metadata["jwks_uri"], _KeySet)
+            entries = (await self._fetch_document(metadata["jwks_uri"], _KeySet))["keys"]
+            keys = list(filter(_is_key, entries))
+            if entries and not keys:  # An empty set withdraws every key.
+                raise httpx2.DecodingError("No entry of the provider's key set is a key")
+            metadata["jwks"] = {"keys": keys}
         return metadata["jwks"]
 
     async def _fetch_document(self, url: str, required_fields: type[msgspec.Struct]) -> Any:
