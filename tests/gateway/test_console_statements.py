@@ -173,6 +173,35 @@ def test_late_reply_changes_the_shared_answer_and_keeps_an_excerpt(
     assert client.get(f"/api/v1/answers/{second['id']}", headers=reader).status_code == 200
 
 
+@pytest.mark.parametrize("case_reference", ["", "FR-0417"])
+def test_share_that_precedes_a_late_reply_stays_listed_and_can_be_ended(
+    page, cluster, client, issuer, investigator, case_reference
+):
+    reader, held_routes = create_bearer_header(issuer, f"{investigator}-reader"), []
+    client.get("/api/v1/person", headers=reader)
+    page.route("**/wait-for-missed", lambda route: held_routes.append(route))
+    page.get_by_label("Question").fill(f"account {ACCOUNT}")
+    page.get_by_label("Case reference").fill(case_reference)
+    with pause_nodes(cluster, "bank-b"), page.expect_request("**/wait-for-missed"):
+        click_button(page, "Ask all members")
+    path = "/api/v1/answers/" + page.evaluate("location.hash").removeprefix("#answer=")
+    headers = create_bearer_header(issuer, investigator) | {"Prefer": "coverage"}
+    second = client.post(f"{path}/wait-for-missed", headers=headers).json()
+    click_button(page, "Share")
+    page.get_by_label("Colleague").select_option(f"{investigator}-reader")
+    click_button(page, "Give access")
+    readers = page.get_by_role("dialog").get_by_role("listitem")
+    expect(readers).to_contain_text("can read this answer")
+    held_routes[0].fulfill(json=second)
+    expect(readers).to_contain_text("only the first answer")
+    click_button(page, "Give access")
+    expect(readers).to_contain_text("can read this answer")
+    click_button(page, "Stop sharing")
+    expect(readers).to_have_count(0)
+    for each in (path, f"/api/v1/answers/{second['id']}"):
+        assert client.get(each, headers=reader).status_code == 403
+
+
 def test_restored_narrative_still_needs_confirmation(page):
     ask_question(page, "Lena Marchetti")
     expect_heading(page, ONE_MATCH)

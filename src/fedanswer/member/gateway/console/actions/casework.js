@@ -42,16 +42,24 @@ export function downloadReceipt({ id, audit }) {
 export const loadColleagues = () =>
   runRead("colleagues", () => sendRequest("GET", getPath("colleagues")));
 
-/** A reader of the whole case is listed with all their shares in it, so that these end together. */
-export function loadShares({ id }, scope) {
+/**
+ * Loads the shares that the open dialog lists, with those of the answer before its late replies.
+ * A reader of the whole case is listed with all their shares in it, so that these end together.
+ */
+export function loadShares() {
+  if (state.dialog?.type !== "share") return null;
+  const { answer, scope } = state.dialog;
+  const answerIds = [answer.id, answer.previous_answer_id].filter(Boolean);
+  const fetchShares = (id) => sendRequest("GET", getPath("answers", id, "case", "shares"));
   return runRead("shares", async () => {
-    const shares = await sendRequest("GET", getPath("answers", id, "case", "shares"));
+    const allShares = (await Promise.all(answerIds.map(fetchShares))).flat();
+    const shares = [...new Map(allShares.map((share) => [share.id, share])).values()];
     const caseReaders = shares
       .filter((share) => share.scope === "case")
       .map(({ reader }) => reader);
     return shares.filter(
       ({ answer_id, reader }) =>
-        scope === "case" || answer_id === id || caseReaders.includes(reader),
+        scope === "case" || answerIds.includes(answer_id) || caseReaders.includes(reader),
     );
   });
 }
@@ -59,19 +67,19 @@ export function loadShares({ id }, scope) {
 export function openShareDialog(answer, scope) {
   setDialog({ type: "share", answer, scope });
   loadColleagues();
-  loadShares(answer, scope);
+  loadShares();
 }
 
 export async function addShare(answer, share) {
   const path = getPath("answers", answer.id, "shares");
-  if (await runCommand(() => sendRequest("POST", path, share))) loadShares(answer, share.scope);
+  if (await runCommand(() => sendRequest("POST", path, share))) loadShares();
 }
 
-export async function deleteShares(answer, scope, shares) {
+export async function deleteShares(shares) {
   const deleteShare = ({ id, answer_id }) =>
     sendRequest("DELETE", getPath("answers", answer_id, "shares", id));
   if (await runCommand(() => Promise.all(shares.map(deleteShare)))) focusElement("#reader");
-  loadShares(answer, scope);
+  loadShares();
 }
 
 export const loadWatches = () => runRead("watches", () => sendRequest("GET", getPath("watches")));

@@ -76,6 +76,6 @@ export function showCompletedAnswer(answer, details) {
     expandLists("matches", "possible matches");
   }
   if (state.dialog?.answer) updateDialog({ answer });
-  if (state.dialog?.type === "share") loadShares(answer, state.dialog.scope);
+  loadShares();
   if (!details) loadDetails(answer.id);
 }

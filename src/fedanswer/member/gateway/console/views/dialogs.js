@@ -72,9 +72,10 @@ function renderShare({ answer, scope }) {
     );
   const describeAccess = (shares) => {
     if (shares.some((share) => share.scope === "case")) return "this case";
-    return scope === "case"
-      ? `${formatCount(shares.length, "answer")} of this case`
-      : "this answer";
+    if (scope === "case") return `${formatCount(shares.length, "answer")} of this case`;
+    return shares.some((share) => share.answer_id === answer.id)
+      ? "this answer"
+      : "only the first answer, without the late replies";
   };
   const renderReader = ([reader, shares]) =>
     li(
@@ -83,7 +84,7 @@ function renderShare({ answer, scope }) {
         bdi(getDisplayName(reader)),
         span({ class: "muted" }, ` can read ${describeAccess(shares)}`),
       ),
-      renderButton("Stop sharing", () => deleteShares(answer, scope, shares), { class: "link" }),
+      renderButton("Stop sharing", () => deleteShares(shares), { class: "link" }),
     );
   return [
     `Share this ${scope}`,
