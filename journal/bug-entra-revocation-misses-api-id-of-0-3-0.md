@@ -1,7 +1,12 @@
-# Revoking an Entra ID user's API ID of 0.3.0 leaves their console access (open)
+# Revoking an Entra ID user's API ID of 0.3.0 left their console access (open for tokens without a name)
 
 - **Found by:** An independent, model-written test of the console's fixes.
 - **Symptom:** After the upgrade, the person could still ask in the console, until they sent an access token.
 - **Cause:** Release 0.3.0 did not store which directory user an access token's `sub` belongs to, and an ID token does not have that `sub`.
-- **Fix:** None is possible from the stored data. The administrator revokes both IDs.
-- **Test:** `tests/gateway/test_providers.py::test_entra_api_id_of_release_0_3_0_is_linked_at_sign_in`, which is expected to fail
+- **Fix:** That release did store the token's `name`. An ID without a directory ID now shares revocations with the directory users of its display name.
+  The name grants no access, since people can edit it.
+- **Cost:** One more query per request. A namesake of a revoked, unlinked ID is blocked until their display names differ.
+- **Still open:** If the tokens had no `name`, or a new profile has made it unreadable, the ID's row holds nothing else. The stored data and the ID token are then
+  the same whether or not one person has both IDs, so the only safe rule would block everyone's sign-in. The administrator revokes both IDs.
+- **Tests:** In `tests/gateway/test_providers.py`, `test_revoked_api_id_of_release_0_3_0_blocks_the_sign_in_of_its_name`, and
+  `test_entra_api_id_of_release_0_3_0_is_linked_at_sign_in`, which has no name and is expected to fail

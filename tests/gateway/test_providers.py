@@ -16,10 +16,12 @@ import pytest
 from joserfc.jwk import RSAKey
 
 from fedanswer.cluster.ports import reserve_addresses
+from fedanswer.common.config import read_config
+from fedanswer.member.client.profile import Profile
 from fedanswer.member.gateway import oidc, signing_keys
 from fedanswer.member.gateway.config import OidcConfig
 from fedanswer.member.gateway.database import Database
-from fedanswer.member.gateway.people import People
+from fedanswer.member.gateway.people import People, list_other_ids
 from fedanswer.member.gateway.sessions import create_person
 from tests.gateway.provider import (
     API_AUDIENCE,
@@ -163,7 +165,38 @@ async def test_keys_are_refreshed_between_requests(create_party, mock_provider, 
     await asyncio.to_thread(wait_until, lambda: mock_provider.key_request_count > 2)
 
 
-@pytest.mark.parametrize("document", [[], None, {"error": "busy"}, {"keys": 1}], ids=str)
+MALFORMED_KEYS = [
+    {"error": "busy"},
+    {"kty": "RSA"},
+    {"kty": "RSA", "n": "!", "e": 3},
+    {"kty": "EC", "crv": "P-0", "x": "AA", "y": "AA"},
+    {"kty": []},
+    {"kty": None},
+]
+
+
+@pytest.mark.parametrize("entry", [*MALFORMED_KEYS, {"kty": "AKP"}], ids=str)
+async def test_unusable_key_beside_a_valid_one_is_ignored(create_party, mock_provider, entry):
+    key = SIGNING_KEY.as_dict(private=False, kid=SIGNING_KEY.thumbprint())
+    mock_provider.replaced_documents = {"/jwks_uri": {"keys": [entry, key]}}
+    assert await create_party().send_token("at+jwt") == "ann"
+
+
+@pytest.mark.parametrize("keys", [[], [{"kty": "AKP"}]], ids=str)
+async def test_key_set_without_a_known_key_withdraws_all(create_party, mock_provider, clock, keys):
+    party = create_party()
+    await party.send_token("at+jwt")
+    mock_provider.replaced_documents = {"/jwks_uri": {"keys": keys}}
+    clock.now_s += signing_keys.KEY_REFRESH_INTERVAL_S
+    with expect_error("unauthenticated"):
+        await party.send_token("at+jwt")
+
+
+@pytest.mark.parametrize(
+    "document",
+    [[], None, {"error": "busy"}, {"keys": 1}, *({"keys": [each]} for each in MALFORMED_KEYS)],
+    ids=str,
+)
 @pytest.mark.parametrize("path", ["/jwks_uri", "/.well-known/openid-configuration"])
 async def test_invalid_provider_document_is_an_outage(
     create_party, mock_provider, clock, path, document
@@ -255,10 +288,51 @@ async def test_entra_version_1_token_names_the_person_who_signed_in(create_party
     assert await party.send_token(**claims | {"oid": "other"}) == "api-sub"
 
 
+async def test_revoked_api_id_of_release_0_3_0_blocks_the_sign_in_of_its_name(
+    mock_provider, cluster, tmp_path
+):
+    def ask_question(subject, name):
+        query = client.get("/auth/sign-in").next_request.url.params
+        claims = {"tid": "tenant", "oid": subject, "sub": subject, "groups": ["fraud"]}
+        mock_provider.claims = claims | {"name": name, "nonce": query["nonce"]}
+        client.get("/auth/callback", params={"code": "code", "state": query["state"]})
+        return client.post("/api/v1/answers", json={"question": ACCOUNT})
+
+    profile, config = cluster.get_profile_path("bank-a"), cluster.get_silo_config_path("bank-a")
+    with closing(Database(tmp_path / "data", read_config(profile, Profile).private_seed)) as old:
+        await People(old).record_person(create_person("old-api-sub", "Ann Lee"))
+    with (
+        run_gateway(tmp_path, profile, mock_provider.issuer) as gateway,
+        httpx2.Client(base_url=gateway.url, headers={"Origin": gateway.url}, timeout=60) as client,
+    ):
+        assert ask_question("lee", "Ann Lee").json()["audit"]["investigator"] == "lee"
+        revocation = "--investigator", "old-api-sub", "--allow-unknown"
+        run_command("silo", "revoke", "--config", config, *revocation, check=True)
+        wait_until(lambda: client.get("/api/v1/answers/none").status_code == 403, timeout_s=30)
+        assert get_error(ask_question("lee", "Ann Lee")) == (403, "credential_revoked")
+        assert ask_question("leeds", "Ann Leeds").status_code == 200
+
+
+async def test_name_links_only_an_id_without_a_directory_id_to_one_with_it(create_party, tmp_path):
+    party = create_party()
+    with closing(Database(tmp_path, bytes(32))) as database:
+        for investigator in ("ann", "namesake", "api-sub", "other-api-sub"):
+            await People(database).record_person(create_person(investigator, "Ann Lee"))
+        assert await list_other_ids(database, "ann") == []  # As with any other provider.
+        await party.sign_in(tid="tenant", oid="object")
+        await party.sign_in(tid="tenant", oid="other", sub="namesake")
+        await party.send_token(tid="tenant", oid="other", sub="other-api-sub", scp="ask")
+        assert await list_other_ids(database, "ann") == ["api-sub"]
+        assert sorted(await list_other_ids(database, "namesake")) == ["api-sub", "other-api-sub"]
+        assert "ann" in await list_other_ids(database, "api-sub")  # Its watches stop too.
+        await party.send_token(tid="tenant", oid="object", sub="api-sub", scp="ask")
+        assert await list_other_ids(database, "namesake") == ["other-api-sub"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 async def test_entra_api_id_of_release_0_3_0_is_linked_at_sign_in(create_party, tmp_path):
     with closing(Database(tmp_path, bytes(32))) as database:
-        for investigator in ("api-sub", "ann"):  # That release stored only this of the API's ID.
+        for investigator in ("api-sub", "ann"):  # The API's tokens had no name.
             await People(database).record_person(create_person(investigator))
         await create_party().sign_in(tid="tenant", oid="object")
         assert "api-sub" in await database.select_column("SELECT investigator FROM person_ids")

@@ -17,6 +17,7 @@ from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.people import list_other_ids
 from fedanswer.member.gateway.sessions import Person
 from fedanswer.member.text.words import fold_text
 
@@ -166,11 +167,7 @@ class History:
 
     async def check_other_ids(self, person: Person) -> None:
         """Raise RefusalError if `person` is revoked under another of their IDs."""
-        for investigator in await self._database.select_column(
-            "SELECT DISTINCT other.investigator FROM person_ids AS own JOIN person_ids AS other "
-            "USING (directory_id) WHERE own.investigator = ?1 AND other.investigator != ?1",
-            person.investigator,
-        ):
+        for investigator in await list_other_ids(self._database, person.investigator):
             await self.check_revocation(investigator)
 
     async def index_cases(self, person: Person, owner: str) -> None:

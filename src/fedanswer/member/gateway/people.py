@@ -1,6 +1,7 @@
 """The people who have used this gateway, so that an owner can share with a colleague by name."""
 
 import sqlite3
+from functools import cache, partial
 
 from fedanswer.common.crypto.symmetric import decrypt_record, encrypt_record
 from fedanswer.common.logs import log_error
@@ -88,3 +89,29 @@ class People:
             "SELECT investigator FROM directory_ids WHERE directory_id = ?", directory_id
         )
         return next(iter(investigators), None)
+
+
+async def list_other_ids(database: Database, investigator: str) -> list[str]:
+    """Return the IDs whose revocation also blocks `investigator`. They grant no access.
+
+    Releases up to 0.3.0 stored no directory ID for an access token's `sub`. Until a token links
+    such an ID, it counts as that of any directory user who has its display name.
+    """
+    other_ids = await database.select_column(
+        "SELECT DISTINCT other.investigator FROM person_ids AS own JOIN person_ids AS other "
+        "USING (directory_id) WHERE own.investigator = ?1 AND other.investigator != ?1",
+        investigator,
+    )
+    rows = await database.execute_statement(
+        "WITH named AS NOT MATERIALIZED ("
+        "SELECT *, investigator IN (SELECT investigator FROM person_ids) AS is_linked FROM people "
+        "WHERE encrypted_name NOT NULL) "
+        "SELECT other.investigator, own.encrypted_name, other.encrypted_name "
+        "FROM named AS own JOIN named AS other ON own.is_linked != other.is_linked "
+        "WHERE own.investigator = ?",
+        investigator,
+    )
+    decrypt_name = cache(partial(decrypt_record, database.encryption_key, "name"))
+    return other_ids + [
+        other_id for other_id, own, other in rows if decrypt_name(own) == decrypt_name(other)
+    ]
