@@ -165,7 +165,6 @@ def test_shared_case_survives_a_new_profile(start_gateway, cluster, tmp_path):
         assert search_history(reader) == [second, first]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_request_id_survives_a_new_profile(start_gateway, cluster, tmp_path):
     config, profile = cluster.get_silo_config_path("bank-a"), tmp_path / "profile.toml"
     run_command("silo", "issue", "--config", config, "--any-investigator", "--output", profile)
@@ -173,6 +172,25 @@ def test_request_id_survives_a_new_profile(start_gateway, cluster, tmp_path):
         first = ask_question(client, request_id="request-1")
     with start_gateway("repeater", profile=profile) as [client]:
         assert ask_question(client, request_id="request-1") == first
+        second = ask_question(client, request_id="request-2")
+    profile.unlink()
+    run_command("silo", "issue", "--config", config, "--any-investigator", "--output", profile)
+    with start_gateway("repeater", "other-repeater", profile=profile) as [client, other]:
+        assert [ask_question(client, request_id=f"request-{n}") for n in (1, 2)] == [first, second]
+        assert ask_question(client, "Lena Marchetti", request_id="request-1") != first
+        assert ask_question(other, request_id="request-1") != first
+    assert b"request-1" not in read_files(tmp_path / "data")
+
+
+@pytest.mark.parametrize("column", ["answer_id", "encrypted_key"])
+def test_lost_request_key_stops_no_question(start_gateway, tmp_path, column):
+    with start_gateway("key-loser") as [client]:
+        ask_question(client, request_id="request-1")
+    with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection, connection:
+        value = "former" if column == "answer_id" else bytes(72)
+        connection.execute(f"UPDATE request_keys SET fingerprint = '', {column} = ?", [value])
+    with start_gateway("key-loser") as [client]:
+        assert len({ask_question(client, request_id="request-2") for _ in range(2)}) == 1
 
 
 def test_share_and_watch_of_a_former_service_affect_no_other_answer(start_gateway, tmp_path):

@@ -84,6 +84,12 @@ _MIGRATIONS = (
     -- Whether the answer has an omission that no later check makes up for.
     ALTER TABLE watch_updates ADD COLUMN has_lasting_gap INTEGER DEFAULT 0;
     """,
+    """
+    CREATE TABLE request_keys (
+        investigator TEXT, fingerprint TEXT, answer_id TEXT, encrypted_key BLOB,
+        PRIMARY KEY (investigator, fingerprint)
+    );
+    """,
 )
 
 
@@ -97,6 +103,7 @@ class Database:
     def __init__(self, data_directory: Path, private_seed: bytes) -> None:
         self.encryption_key = derive_key(private_seed, "gateway encryption")
         self._digest_key = derive_key(private_seed, "gateway digest")
+        self.fingerprint = self.compute_digest(b"")
         create_directory(data_directory, 0o700)
         path = data_directory / "history.sqlite"
         path.touch(PRIVATE_MODE)
@@ -148,7 +155,7 @@ class Database:
 
     def _discard_values_of_other_keys(self) -> None:
         """After a profile's renewal, case digests are recomputed and names are recorded again."""
-        fingerprint = self.compute_digest(b"")
+        fingerprint = self.fingerprint
         if self._connection.execute("SELECT * FROM key_fingerprint").fetchone() != (fingerprint,):
             self._connection.executescript(
                 "UPDATE history SET case_digest = NULL; UPDATE people SET encrypted_name = NULL;"

@@ -19,6 +19,7 @@ from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.lookups import list_lookups
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History
+from fedanswer.member.gateway.request_keys import RequestKeys
 from fedanswer.member.gateway.responses import LimitError, attribute_errors
 from fedanswer.member.gateway.sessions import Person
 from fedanswer.member.query.tokens import Question
@@ -114,7 +115,7 @@ def explain_limit(
 
 class Questions:
     def __init__(self, database: Database, history: History, client: AsyncClient) -> None:
-        self._database = database
+        self._request_keys = RequestKeys(database, client)
         self._history = history
         self._client = client
         self._request_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -129,10 +130,12 @@ class Questions:
         if not ask.request_id:
             return await self._send_question(person, ask, None)
         request = msgspec.json.encode([person.investigator, ask], order="deterministic")
-        digest = self._database.compute_digest(request)
-        async with self._request_locks.setdefault(digest, asyncio.Lock()):
-            answer = await self._history.find_answer(person, digest)
-            return answer or await self._send_question(person, ask, digest)
+        digests = await self._request_keys.compute_digests(person.investigator, request)
+        async with self._request_locks.setdefault(digests[0], asyncio.Lock()):
+            for digest in digests:
+                if answer := await self._history.find_answer(person, digest):
+                    return answer
+            return await self._send_question(person, ask, digests[0])
 
     async def wait_for_missed(self, person: Person, answer_id: str) -> Answer:
         """Return a second saved answer with the late replies, or the same one if there are none."""
@@ -150,5 +153,7 @@ class Questions:
             answer = await self._client.ask(investigator=person.investigator, **fields)
         except RefusalError as error:
             raise explain_limit(error, self._client, ask.exclude_silos) from None
+        if request_digest:
+            await self._request_keys.save_keys(answer)
         await self._history.add_answer(answer, request_digest)
         return answer
