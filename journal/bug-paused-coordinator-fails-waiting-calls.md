@@ -12,7 +12,8 @@
 
 **Cost:** Up to 7 reports a second for each waiting client. A response that is only late causes a second search, which is not charged.
 
-**Still open:** A pause in the last 0.4 s of the wait leaves the next attempt about 0.12 s for a quorum, and as long to save. A distant or busy service can need more: one run on a machine with a load of 46 on 32 cores refused 1 of 240.
-More time needs a shorter wait for silos, or a deadline beyond 3 s.
+**Second fix:** A pause in the last 0.4 s of the wait left the next attempt 0.12 s for a quorum, since half of its time was reserved for saving. That aggregator now waits for all silos for half of the time, but for a missing quorum until 20 ms before its end.
 
-**Tests:** `test_waiting_call_leaves_a_paused_coordinator_in_time` and the expected failure `test_failover_at_the_end_of_a_wait_has_time_for_a_quorum_of_200_ms`, in `tests/client/test_late_faults.py`.
+**Limit:** After a whole wait of 2.5 s, 0.25 s of the deadline remain for a round trip, a quorum and the save, against a p99 of 0.16 to 0.21 s on 120 separate machines. More would need a second search for every call that waits that long, or a deadline beyond 3 s.
+
+**Tests:** `test_waiting_call_leaves_a_paused_coordinator_in_time` and `test_failover_at_the_end_of_a_wait_has_time_for_a_quorum_of_200_ms`, in `tests/client/test_late_faults.py`, and `tests/aggregator/test_service.py`.

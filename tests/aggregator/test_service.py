@@ -81,3 +81,40 @@ async def test_question_that_arrives_while_its_quorum_reconnects_is_answered(mon
     harness.links[1] = harness.open_link("bank-1")
     harness.send_replies(await wait_for_batch(harness), 0, 1)
     assert await asking == ("all_replied", 2)
+
+
+@pytest.mark.parametrize(
+    ("timeout_s", "replied_count", "expected_deadlines_s"),
+    [(0.2, 2, [0.1]), (0.2, 1, [0.1, 0.2]), (0.4, 1, [0.4]), (2.7, 2, [2.5])],
+)
+async def test_late_failover_waits_for_a_quorum_longer_than_for_all_silos(
+    timeout_s, replied_count, expected_deadlines_s
+):
+    async def record_timeout(deadline_s):
+        deadlines_s.append(deadline_s)
+        return "maximum"
+
+    async def wait_for_own_quorum(index, deadline_s):
+        if not batch.collector.has_own_quorum(index):
+            await record_timeout(deadline_s)
+
+    harness, deadlines_s = Harness(), []
+    harness.send_replies(batch := harness.send_batch(), *range(replied_count))
+    batch.wait_for_replies = lambda deadline_s, wait_for_all: record_timeout(deadline_s)
+    batch.wait_for_own_quorum = wait_for_own_quorum
+    [query] = batch.queries
+    query.ask, query.deadline_s = Ask(query.ask.query, wait_for_all=True), min(timeout_s, 2.5)
+    assert await batch.wait_for_query(query, timeout_s) == "maximum"
+    assert deadlines_s == expected_deadlines_s
+
+
+async def test_stall_refusal_lists_silos_whose_new_links_have_yet_to_reply():
+    harness = Harness()
+    (batch := harness.send_batch()).sent_at_s -= 10
+    for link in harness.links[:2]:
+        harness.fan_out.handle_close(link)
+        harness.open_link(link.peer.name, boot_counter=2)
+    aggregator = create_aggregator(harness)
+    aggregator._scheduler.queue.fan_out_s = 0
+    Aggregator._update_stall(aggregator, batch.sent_at_s + 10)
+    assert aggregator._stall_refusal.message == "contributing_silo_count=0 is below quorum=2"

@@ -80,11 +80,12 @@ def test_late_failover_that_lacks_time_is_not_overloaded():
     assert [each[:2] for each in harness.refused] == [("alice", "unavailable")]
 
 
-def test_idle_aggregator_searches_a_late_failover():
+@pytest.mark.parametrize(("timeout_s", "waited_s"), [(0.13, 0), (0.2, 0.03)])
+def test_idle_aggregator_searches_a_late_failover(timeout_s, waited_s):
     queue = AdmissionQueue(1)
     queue.record_duration(0.06, 1)
-    queue.add_entry(entry := QueueEntry("bank", "alice", 1, 0, 0, deadline_s=0.13))
-    assert (queue.pop_expired(0), queue.pop_batch(0, 0, 120)) == ([], [entry])
+    queue.add_entry(entry := QueueEntry("bank", "alice", 1, 0, 0, deadline_s=timeout_s))
+    assert (queue.pop_expired(waited_s), queue.pop_batch(waited_s, 0, 120)) == ([], [entry])
 
 
 @pytest.mark.parametrize("waits_for_all", [False, True])
@@ -165,11 +166,6 @@ def test_calls_that_a_light_member_sheds_do_not_renew_its_throttle():
     assert len(harness.refused) == refusal_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bug-paused-coordinator-fails-waiting-calls.md",
-)
 def test_failover_at_the_end_of_a_wait_has_time_for_a_quorum_of_200_ms():
     harness, _ = start_waiting_call(2.5)
     advance_without_messages(harness, 2.9)

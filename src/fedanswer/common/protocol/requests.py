@@ -26,6 +26,7 @@ MAX_TURN_WAIT_S = 0.25
 MEMBERS_PER_TURN_STEP = 1500
 SUBJECTS_PER_COST_UNIT = 4  # A short question costs one unit.
 LATE_REPLY_RETENTION_S = 5.0
+SHORT_TIMEOUT_S = 0.35  # A request with less follows a late failover.
 DEFAULT_PURPOSE = "fraud investigation"
 
 CallId = Annotated[bytes, msgspec.Meta(min_length=CALL_ID_BYTES, max_length=CALL_ID_BYTES)]

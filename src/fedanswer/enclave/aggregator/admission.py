@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 from fedanswer.common.fair_queue import FairQueue
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
-from fedanswer.common.protocol.requests import TURN_S, get_turn_s
+from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S, TURN_S, get_turn_s
 
 TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
@@ -139,13 +139,14 @@ class AdmissionQueue(Generic[E]):
             return []
         self._scanned_at_s = now_s
         needed_s = TARGET_BATCH_DURATION_S / 4 + 1.5 * self._last_duration_s
-        # A late failover arrives with less than that. Spare capacity serves it for half its time.
-        short_s = 0 if self.is_saturated(now_s) else min(needed_s, TARGET_BATCH_DURATION_S)
+        # A late failover arrives with little more. Spare capacity serves it for half its time.
+        short_s = 0 if self.is_saturated(now_s) else SHORT_TIMEOUT_S
         expired = [
             entry
             for entry in self.entries
             for timeout_s in [entry.deadline_s - entry.received_at_s]
-            if entry.deadline_s < now_s + (timeout_s / 2 if timeout_s < short_s else needed_s)
+            if entry.deadline_s - now_s < needed_s
+            and (timeout_s >= short_s or entry.deadline_s - now_s < timeout_s / 2)
         ]
         if len(expired) == len(self.entries):  # Otherwise no batch would correct the estimate.
             self._last_duration_s /= 2

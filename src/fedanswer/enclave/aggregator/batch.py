@@ -8,7 +8,7 @@ from contextlib import suppress
 import numpy as np
 
 from fedanswer.common.network.links import Link
-from fedanswer.common.protocol.answer import DeadlineRule, Outcome
+from fedanswer.common.protocol.answer import EARLY_RULES, DeadlineRule, Outcome
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key
@@ -16,6 +16,7 @@ from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.plans import create_plan, encode_plan
 from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
+from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S
 from fedanswer.enclave.aggregator.deadline import Collector, SiloMonitor
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
@@ -74,6 +75,20 @@ class Batch:
         self._reply_size = dtype.itemsize
         outcomes_offset = dict(dtype.fields or {})["outcomes"][1]
         self._outcomes = slice(outcomes_offset, outcomes_offset + len(queries))
+
+    async def wait_for_query(self, query: AdmittedQuery, timeout_s: float) -> DeadlineRule:
+        """Wait until `query`, whose client allows `timeout_s`, is due. Return why it is."""
+        index = self.queries.index(query)
+        if query.ask.wait_for_all and timeout_s < SHORT_TIMEOUT_S:
+            # After a late failover, only a missing quorum may use the time that saving needs.
+            middle_s = min(query.received_at_s + timeout_s / 2, query.deadline_s)
+            await self.wait_for_replies(middle_s, wait_for_all=True)
+            await self.wait_for_own_quorum(index, query.deadline_s)
+            return "maximum"
+        rule = await self.wait_for_replies(query.deadline_s, query.ask.wait_for_all)
+        if rule in EARLY_RULES and not self.collector.has_own_quorum(index):
+            return await self.wait_for_own_quorum(index, query.deadline_s)
+        return rule
 
     async def wait_for_replies(self, deadline_s: float, wait_for_all: bool) -> DeadlineRule:
         with suppress(TimeoutError):

@@ -155,9 +155,9 @@ class FanOut:
             self._quorum_heard_at_s, self._has_new_frames = times_s[-quorum], False
         return self._quorum_heard_at_s > since_s and len(sessions) >= quorum
 
-    def count_heard_silos(self, since_s: float) -> int:
+    def list_heard_silos(self, since_s: float) -> list[str]:
         sessions = self.active_sessions
-        return sum(sessions[name].monitor.heard_at_s > since_s for name in self.connected_members)
+        return [n for n in self.connected_members if sessions[n].monitor.heard_at_s > since_s]
 
     def count_slow_silos(self, since_s: float, now_s: float) -> tuple[int, int]:
         """Return how many connected silos are silent since `since_s`, and how many others lag."""

@@ -199,10 +199,12 @@ class Aggregator:
         counts = fan_out.count_slow_silos(now_s - SILENT_LINK_S, now_s)
         self._silent_count, self._lagging_count = counts
         # A silo that pauses leaves the first count everywhere before it leaves the second anywhere.
-        self._heard_count = fan_out.count_heard_silos(now_s - STALL_TIMEOUT_S / 3)
+        self._heard_count = len(fan_out.list_heard_silos(now_s - STALL_TIMEOUT_S / 3))
         self._responsive_count = len(fan_out.list_reachable_silos(now_s - STALL_TIMEOUT_S / 2))
         if is_silent := self._is_stalled and not fan_out.has_heard_quorum(since_s):
             reachable = fan_out.list_reachable_silos(since_s)
+            if len(reachable) >= policy.quorum:  # A new link owes no acknowledgment yet.
+                reachable = fan_out.list_heard_silos(since_s)
             absent = [name for name in policy.member_names if name not in reachable]
             self._stall_refusal = create_quorum_refusal(policy, absent, is_retryable=True)
         self._scheduler.queue.set_stalled(is_silent, now_s)
@@ -326,11 +328,7 @@ class Aggregator:
         if batch is None:
             self._check_dependencies()
             return self._explain_expiry(query), 0
-        rule = await batch.wait_for_replies(query.deadline_s, ask.wait_for_all)
-        if rule in EARLY_RULES and not batch.collector.has_own_quorum(
-            index := batch.queries.index(query)
-        ):
-            rule = await batch.wait_for_own_quorum(index, query.deadline_s)
+        rule = await batch.wait_for_query(query, request.timeout_s)
         is_cut_short = (
             rule == "maximum"
             and not batch.collector.has_quorum

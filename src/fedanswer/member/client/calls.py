@@ -8,7 +8,7 @@ from enum import IntEnum, auto
 from itertools import islice
 
 from fedanswer.common.protocol.relay import HEARTBEAT_DELAY_S, AggregatorState
-from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, Refusal
+from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, SHORT_TIMEOUT_S, Refusal
 from fedanswer.member.client.link_latency import LatencyFilter
 from fedanswer.member.client.routes import (
     PING_DELAY_S,
@@ -30,6 +30,7 @@ TICK_INTERVAL_S = 0.05
 FIRST_TICK_S = 2 * TRANSIT_MARGIN_S  # No attempt is overdue sooner, and most are answered by then.
 MAX_SILO_WAIT_S = 2.5  # The upper bound of a policy's `max_deadline_ms`.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after MAX_SILO_WAIT_S.
+MIN_SAVE_S = 0.02
 MAX_PREPARING_CALLS = 16  # Their parsing blocks the event loop, and so all calls in flight.
 MAX_LOST_ATTEMPTS = 4  # Each may have been searched, and silos waive the charge of three repeats.
 BUSY_MARGIN_S = 0.6  # When every process is slow, a needless retry is likely and costs most.
@@ -124,10 +125,15 @@ class Attempt:
     overdue_since_s: float = math.inf
 
     def get_timeout_s(self, now_s: float) -> float:
-        """Return the aggregator's time, which leaves enough to save the answer and return it."""
+        """Return the aggregator's time, which leaves enough to save the answer and return it.
+
+        A late attempt of a wait for all silos reserves none: its aggregator divides the time.
+        """
         remaining_s = self.call.deadline_s - now_s
-        return_s = min(MIN_ATTEMPT_S, remaining_s) / 2 + self.transit_s
-        return max(remaining_s - return_s, 0)
+        timeout_s = remaining_s - min(MIN_ATTEMPT_S, remaining_s) / 2
+        if self.call.waits_for_all:
+            timeout_s = max(timeout_s, min(remaining_s, SHORT_TIMEOUT_S) - MIN_SAVE_S)
+        return max(timeout_s - self.transit_s, 0)
 
     def record_send(self, now_s: float) -> None:
         self.is_sent, self.sent_at_s, coordinator = True, now_s, self.route.coordinator
