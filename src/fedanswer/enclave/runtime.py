@@ -23,6 +23,7 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.connection_pool import ConnectionPool, get_descriptor_limit
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.host import (
+    CLIENT_NUMBER_BYTES,
     REQUEST_ID,
     EnclaveStatus,
     HostError,
@@ -33,7 +34,9 @@ from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES, answer_exchange
 from fedanswer.common.protocol.requests import REQUEST_CAPACITIES, SESSION_HEADER_BYTES
-from fedanswer.common.work_pacer import WorkPacer
+from fedanswer.common.work_pacer import WorkBudget
+from fedanswer.enclave.paced_link import PacedLink
+from fedanswer.enclave.request_pacer import RequestPacer
 
 EVIDENCE_CHECK_INTERVAL_S = 0.5
 LISTEN_BACKLOG = 4096
@@ -45,17 +48,19 @@ MAX_LINKS_PER_PEER = 16
 LARGE_BUFFER_BYTES = 16 * 1024
 MAX_LARGE_CONNECTIONS = 128
 MAX_BUFFER_BYTES = 2 * MAX_POLICY_MESSAGE_BYTES
-MAX_QUEUED_POLICY_BYTES = 8 * MAX_POLICY_MESSAGE_BYTES
 MAX_UNPACED_POLICY_BYTES = 256  # Such a request holds no policy.
+# A member's first frame can hold every revocation, whose verification is no reason for a long wait.
+MAX_FRAME_DELAY_S = 1.0
 _POLICY_KINDS = (HostKind.EXCHANGE_POLICIES, HostKind.CREATE_STORAGE_KEY)
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class HostRequest:
     """A request from the host. Its handler responds exactly once, or raises FedanswerError."""
 
     connection: "_InboundConnection"
     request_id: bytes
+    kind: int
     payload: bytes
     tag: bytes = b""
 
@@ -70,31 +75,23 @@ class HostRequest:
 HostHandlers = Mapping[int, Callable[[HostRequest], None]]
 
 
-class _PolicyQueue:
-    """Anyone can send a policy, so its handler runs only in a bounded share of the event loop."""
+class HostRequestPacer(RequestPacer[HostRequest]):
+    """Paces `handler`. The senders are the connections, and a coordinator's clients."""
 
-    def __init__(self) -> None:
-        self._pacer = WorkPacer()
-        self._tasks: set[asyncio.Task[None]] = set()
-        self._queued_bytes = 0
+    def __init__(self, handler: Callable[[HostRequest], bool | None]) -> None:
+        def handle_request(request: HostRequest) -> bool | None:
+            try:
+                return handler(request)
+            except FedanswerError as error:
+                request.send_error(error)
+                return False
 
-    def add_request(self, handler: Callable[[HostRequest], None], request: HostRequest) -> None:
-        if self._queued_bytes + len(request.payload) > MAX_QUEUED_POLICY_BYTES:
-            raise RefusalError("overloaded", f"Policies exceed {MAX_QUEUED_POLICY_BYTES=}")
-        self._queued_bytes += len(request.payload)
-        task = asyncio.create_task(self._run_handler(handler, request))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        refusal = RefusalError("overloaded", "Too many requests wait for their authentication")
+        super().__init__(handle_request, lambda request: request.send_error(refusal))
 
-    async def _run_handler(
-        self, handler: Callable[[HostRequest], None], request: HostRequest
-    ) -> None:
-        try:
-            await self._pacer.run_job(partial(handler, request))
-        except FedanswerError as error:
-            request.send_error(error)
-        finally:
-            self._queued_bytes -= len(request.payload)
+    def add_host_request(self, request: HostRequest) -> None:
+        sender = str(id(request.connection)), request.request_id[:CLIENT_NUMBER_BYTES].hex()
+        self.add_request(request, sender, len(request.payload))
 
 
 @dataclass(slots=True)
@@ -102,14 +99,17 @@ class _ListenerState:
     """What the connections of one listener share."""
 
     unauthenticated: ConnectionPool
+    policies: HostRequestPacer
     large: ConnectionPool = field(default_factory=partial(ConnectionPool, MAX_LARGE_CONNECTIONS))
     # The replays of each encrypted request in progress, by its tag.
     replays: dict[bytes, list[HostRequest]] = field(default_factory=dict)
     link_counts: Counter[bytes] = field(default_factory=Counter)  # By the peer's signing key.
-    policies: _PolicyQueue = field(default_factory=_PolicyQueue)
+    member_budgets: dict[bytes, WorkBudget] = field(default_factory=dict)  # By the same key.
+    # A new connection costs nothing, so the large frames of all handshakes share one budget.
+    handshake_budget: WorkBudget = field(default_factory=partial(WorkBudget, MAX_FRAME_DELAY_S))
 
 
-class _InboundConnection(Link):
+class _InboundConnection(PacedLink):
     """An accepted connection, which carries an attested session or the host's requests."""
 
     def __init__(
@@ -124,6 +124,15 @@ class _InboundConnection(Link):
         self._state = state
         self._pending_count = 0
         self._is_counted = False
+        self._budget: WorkBudget | None = WorkBudget(MAX_FRAME_DELAY_S)
+
+    def get_budget(self, kind: int, size: int) -> WorkBudget | None:
+        if not self._is_established:
+            if kind == HostKind.ENCRYPTED_REQUEST:  # Its handler paces those without a credential.
+                return None
+            if size > LARGE_BUFFER_BYTES and kind not in self._host_handlers:
+                return self._state.handshake_budget
+        return self._budget
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -172,6 +181,11 @@ class _InboundConnection(Link):
         self._leave_pools()
         self._state.link_counts[self.peer.signing_key] += 1
         self._is_counted = True
+        if self.peer.role == "member":
+            budgets, key = self._state.member_budgets, self.peer.signing_key
+            self._budget = budgets.setdefault(key, WorkBudget(MAX_FRAME_DELAY_S))
+        else:
+            self._budget = None  # The peer is approved code.
         if self._state.link_counts[self.peer.signing_key] > MAX_LINKS_PER_PEER:
             raise ProtocolError("too_many_links", "The peer exceeds MAX_LINKS_PER_PEER")
 
@@ -191,17 +205,18 @@ class _InboundConnection(Link):
     def _handle_host_request(self, kind: int, body: memoryview) -> None:
         if len(body) < REQUEST_ID.size:
             raise ProtocolError("malformed_message", "The request has no ID")
-        request = HostRequest(self, bytes(body[: REQUEST_ID.size]), bytes(body[REQUEST_ID.size :]))
+        request_id, payload = bytes(body[: REQUEST_ID.size]), bytes(body[REQUEST_ID.size :])
+        request = HostRequest(self, request_id, kind, payload)
         self._pending_count += 1
         if kind == HostKind.ENCRYPTED_REQUEST:
             if (tag := get_request_tag(request.payload)) in self._state.replays:
                 # An immediate refusal would overtake the answer.
-                self._state.replays[tag].append(HostRequest(self, request.request_id, b""))
+                self._state.replays[tag].append(HostRequest(self, request_id, kind, b""))
                 return
             request.tag, self._state.replays[tag] = tag, []
         try:
             if kind in _POLICY_KINDS and len(body) > MAX_UNPACED_POLICY_BYTES:
-                self._state.policies.add_request(self._host_handlers[kind], request)
+                self._state.policies.add_host_request(request)
             elif len(body) > MAX_REQUEST_BYTES:
                 message = f"size={len(body)} exceeds MAX_REQUEST_BYTES={MAX_REQUEST_BYTES}"
                 raise ProtocolError("message_too_large", message)
@@ -270,7 +285,8 @@ class Enclave:
 
         # The other half of the descriptors is for attested links and files.
         max_size = min(MAX_UNAUTHENTICATED_CONNECTIONS, get_descriptor_limit() // 2)
-        state = _ListenerState(ConnectionPool(max_size))
+        policies = HostRequestPacer(lambda request: handlers[request.kind](request))
+        state = _ListenerState(ConnectionPool(max_size), policies)
         self._pool_ticker = asyncio.create_task(state.unauthenticated.tick_forever())
         handlers: HostHandlers = {
             HostKind.STATUS: send_status,

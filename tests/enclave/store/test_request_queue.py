@@ -1,6 +1,8 @@
+import pytest
+
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.messages import NO_BOOT, Sender
-from fedanswer.common.replication.streams import FIRST_KEY
+from fedanswer.common.replication.streams import FIRST_KEY, Extent
 from fedanswer.enclave.store import request_queue
 from fedanswer.enclave.store.request_queue import RequestQueue
 
@@ -49,7 +51,7 @@ def test_one_members_limit_counts_replies_and_is_restored():
         reads = [messages.ListLedger(request_id) for request_id in range(20)]
         assert sum(add_request(queue, MEMBERS[0], read) for read in reads) == 8
         assert add_request(queue, MEMBERS[1], reads[0])
-        assert pop_senders(queue) == [MEMBERS[0]] * 8 + [MEMBERS[1]]
+        assert pop_senders(queue) == [MEMBERS[0], MEMBERS[1]] + [MEMBERS[0]] * 7
 
 
 def test_only_an_equal_request_that_is_still_queued_is_merged():
@@ -59,3 +61,20 @@ def test_only_an_equal_request_that_is_still_queued_is_merged():
     assert [request for *_, request in queue.pop_batch()] == [append, messages.ReadFence(0)]
     assert add_request(queue, MEMBERS[0], append)
     assert pop_senders(queue) == MEMBERS[:1]
+
+
+@pytest.mark.parametrize(
+    "create_request",
+    [
+        lambda index: messages.AppendLedger(index, 0, [(bytes(32), b"")] * 4096, NO_BOOT),
+        lambda index: messages.ReadLedger(index, [Extent(b"", 0, 4096)]),
+        lambda index: messages.ReadLedger(index, [Extent(b"", 0, 0)] * 4096),
+    ],
+)
+def test_requests_of_many_records_end_a_batch_and_members_take_turns(create_request):
+    queue = RequestQueue()
+    for index in range(3):
+        assert add_request(queue, MEMBERS[0], create_request(index))
+    assert add_request(queue, MEMBERS[1], messages.ReadFence(0))
+    batches = [pop_senders(queue) for _ in range(4)]
+    assert batches == [[MEMBERS[0]], [MEMBERS[1], MEMBERS[0]], [MEMBERS[0]], []]

@@ -24,8 +24,12 @@ from fedanswer.common.crypto.keys import PrivateKeys, encrypt_to_key
 from fedanswer.common.crypto.symmetric import KEY_BYTES, FrameCipher
 from fedanswer.common.errors import ProtocolError, VerificationError
 from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
-from fedanswer.common.protocol.policy import Policy, PolicyChain, SignedPolicy
-from fedanswer.common.protocol.policy_exchange import iterate_pages
+from fedanswer.common.protocol.policy import Policy, PolicyChain
+from fedanswer.common.protocol.policy_exchange import (
+    MAX_POLICY_MESSAGE_BYTES,
+    Policies,
+    iterate_pages,
+)
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 
 SESSION_LIFETIME_S = 1200.0
@@ -192,7 +196,10 @@ class Session:
 
     def _handle_control(self, kind: int, payload: bytes, now_s: float) -> None:
         if kind == SessionKind.POLICIES:
-            self._chain.extend(decode_message(payload, list[SignedPolicy]))
+            if len(payload) > MAX_POLICY_MESSAGE_BYTES:
+                message = f"size={len(payload)} exceeds {MAX_POLICY_MESSAGE_BYTES=}"
+                raise ProtocolError("message_too_large", message)
+            self._chain.extend(decode_message(payload, Policies))
         elif kind == SessionKind.POLICY_VERSION and self.peer:
             peer_version = decode_message(payload, int)
             self._send_newer_policies(peer_version)

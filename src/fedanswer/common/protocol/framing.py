@@ -13,6 +13,8 @@ FRAME_HEADER = struct.Struct(">IB")  # Body length, kind.
 MAX_FRAME_BYTES = 32 * 2**20
 MAX_QUEUED_BYTES = 4 * MAX_FRAME_BYTES
 
+Frame = tuple[int, memoryview]  # Kind, body.
+
 
 class FrameParser:
     """Splits a stream into frames, copying a frame's bytes at most once."""
@@ -22,7 +24,7 @@ class FrameParser:
         self._missing_bytes = 0
         self.incomplete_frame_bytes = 0  # The full size of the frame that is being received.
 
-    def parse_frames(self, chunk: bytes) -> Iterator[tuple[int, memoryview]]:
+    def parse_frames(self, chunk: bytes) -> Iterator[Frame]:
         """Yield the kind and body of each frame that `chunk` completes."""
         if self._chunks:
             self._chunks.append(chunk)
@@ -61,6 +63,11 @@ class FrameConnection(asyncio.Protocol):
 
     def handle_frame(self, kind: int, body: memoryview) -> None:
         raise NotImplementedError
+
+    def handle_frames(self, frames: Iterator[Frame]) -> None:
+        for kind, body in frames:
+            if self.is_open:
+                self.handle_frame(kind, body)
 
     @property
     def is_open(self) -> bool:
@@ -102,8 +109,6 @@ class FrameConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         try:
-            for kind, body in self._parser.parse_frames(data):
-                if self.is_open:
-                    self.handle_frame(kind, body)
+            self.handle_frames(self._parser.parse_frames(data))
         except Exception as error:
             self.close(error)

@@ -1,6 +1,7 @@
 """Exchange policies in pages, so that no message grows with the length of the chain."""
 
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from typing import Annotated
 
 import msgspec
 
@@ -10,12 +11,15 @@ from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 PAGE_BYTES = 2**20
 MAX_POLICY_MESSAGE_BYTES = 8 * 2**20  # A page that ends with the largest policy, as JSON.
 
+# Every policy has over 128 bytes.
+Policies = Annotated[list[SignedPolicy], msgspec.Meta(max_length=PAGE_BYTES // 128)]
+
 
 class PolicyPage(msgspec.Struct, frozen=True):
     """The sender's newest `version`, and the first of the policies that the receiver lacks."""
 
     version: int
-    policies: list[SignedPolicy]
+    policies: Policies
 
 
 def get_page(policies: Sequence[SignedPolicy], known_version: int) -> list[SignedPolicy]:

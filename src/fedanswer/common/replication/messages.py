@@ -24,7 +24,7 @@ STORE_MESSAGE_KIND = 128
 HEARTBEAT_KIND = 129  # From a store to an aggregator: (is_ready, has_free_space).
 HEARTBEAT_INTERVAL_S = 0.1
 MAX_BATCH_RECORDS = 4096
-MAX_REPLY_BYTES = 4 * 2**20
+MAX_REPLY_BYTES = MAX_MEMBER_REQUEST_BYTES = 4 * 2**20
 # A message to a link with a longer send queue is dropped; every request is retransmitted.
 MAX_SEND_QUEUE_BYTES = 24 * 2**20
 
@@ -212,6 +212,9 @@ def encode_store_message(message: Message) -> bytes:
 
 def decode_store_message(payload: Buffer, sender: Sender, slot_count: int) -> Message:
     """Return a well-formed message that `sender` may send, or raise ProtocolError."""
+    if sender.member and len(payload) > MAX_MEMBER_REQUEST_BYTES:
+        reason = f"size={len(payload)} exceeds {MAX_MEMBER_REQUEST_BYTES=}"
+        raise ProtocolError("message_too_large", reason)
     message = decode_message(payload, _Envelope).message
     if not isinstance(message, _MESSAGES_BY_ROLE[sender.role]):
         reason = f"role={sender.role} may not send {type(message).__name__}"

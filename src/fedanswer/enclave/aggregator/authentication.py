@@ -1,9 +1,9 @@
 """Sans-IO decryption and authentication of clients' expiring, single-use requests."""
 
 import heapq
+from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import lru_cache
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import decrypt_record
@@ -35,6 +35,7 @@ REQUEST_KEY_INTERVAL_S = 300.0
 class ClientSession:
     """A decrypted session header. `credential` is set once both of its signatures are verified."""
 
+    header: bytes
     envelope: Envelope
     grant: SessionGrant
     request_key: bytes
@@ -56,11 +57,11 @@ class Authenticator:
         self._request_keys = [PrivateKeys.generate()]  # The newest is first.
         self._rotated_at_s: float | None = None
         self._confirmed_time_s = 0.0
-        self._get_session = lru_cache(MAX_CACHED_SESSIONS)(self._decrypt_header)
+        self._sessions = OrderedDict[bytes, ClientSession]()  # The verified ones, by header.
         self._used_digests: set[bytes] = set()
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._forgotten_until_s = 0.0
-        chain.listeners.append(self._get_session.cache_clear)
+        chain.listeners.append(self._sessions.clear)
 
     def sign_request_key(self) -> Signed:
         return self._keys.sign_bytes("request key", self._request_keys[0].encryption_key)
@@ -71,15 +72,19 @@ class Authenticator:
         elif monotonic_s - self._rotated_at_s >= REQUEST_KEY_INTERVAL_S:
             self._rotated_at_s = monotonic_s
             self._request_keys = [PrivateKeys.generate(), self._request_keys[0]]
-            self._get_session.cache_clear()
+            self._sessions.clear()
 
     def record_confirmed_time(self, time_s: float) -> None:
         """Judge expiry no earlier than at `time_s`, which silos checked against their clocks."""
         self._confirmed_time_s = max(self._confirmed_time_s, time_s)
 
+    def has_verified_session(self, payload: bytes) -> bool:
+        return payload[:SESSION_HEADER_BYTES] in self._sessions
+
     def decrypt_request(self, payload: bytes) -> tuple[ClientSession, Request]:
         """Return the arguments of `authenticate`, which anyone could have written."""
-        session = self._get_session(payload[:SESSION_HEADER_BYTES])
+        header = payload[:SESSION_HEADER_BYTES]
+        session = self._sessions.get(header) or self._decrypt_header(header)
         key, ciphertext = session.grant.session_key, payload[SESSION_HEADER_BYTES:]
         encoded = remove_padding(decrypt_record(key, "request", ciphertext))
         return session, decode_message(encoded, Request)
@@ -90,6 +95,10 @@ class Authenticator:
             credential = session.credential = session.credential or self._verify_session(session)
         except (ProtocolError, VerificationError) as error:
             raise RefusalError("invalid_credential", error.message) from None
+        self._sessions[session.header] = session
+        self._sessions.move_to_end(session.header)
+        if len(self._sessions) > MAX_CACHED_SESSIONS:
+            self._sessions.popitem(last=False)
         self._consume_request(session, request, now_s)
         self.authorize(session, request, now_s)
         return credential
@@ -123,7 +132,7 @@ class Authenticator:
             padded = (keys := self._request_keys[-1]).decrypt("session header", header)
         envelope = decode_message(remove_padding(padded), Envelope)
         grant = decode_message(envelope.grant.body, SessionGrant)
-        return ClientSession(envelope, grant, keys.encryption_key)
+        return ClientSession(header, envelope, grant, keys.encryption_key)
 
     def _verify_session(self, session: ClientSession) -> Credential:
         signed = session.envelope.credential

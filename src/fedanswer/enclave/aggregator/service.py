@@ -50,7 +50,7 @@ from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.peers import PeerLinks
 from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute_cost
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
-from fedanswer.enclave.runtime import Enclave, HostRequest
+from fedanswer.enclave.runtime import Enclave, HostRequest, HostRequestPacer
 
 TICK_INTERVAL_S = 0.1
 SILENT_LINK_S = 2.5
@@ -108,6 +108,7 @@ class Aggregator:
             self._fan_out, queue, lambda: self._completer.get_delay_s() < MAX_SAVE_DELAY_S
         )
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
+        self._new_sessions = HostRequestPacer(self._start_request)
         # The arrival times of ordinary requests, and of those that wait for every silo.
         self._requests: list[dict[asyncio.Task[None], float]] = [{}, {}]
         self._is_stalled, self._stall_refusal = False, OVERLOADED
@@ -238,6 +239,13 @@ class Aggregator:
         request.send_response(encode_message(health))
 
     def _handle_request(self, host_request: HostRequest) -> None:
+        if self._authenticator.has_verified_session(host_request.payload):
+            self._start_request(host_request)
+        else:
+            self._new_sessions.add_host_request(host_request)
+
+    def _start_request(self, host_request: HostRequest) -> bool:
+        """Return whether a member has issued the request's credential."""
         session, request = self._authenticator.decrypt_request(host_request.payload)
         responder = AuthorizedResponder(
             host_request,
@@ -263,6 +271,7 @@ class Aggregator:
             task = asyncio.create_task(self._serve_request(responder, credential, request))
             tasks[task] = time.monotonic()
             task.add_done_callback(tasks.pop)
+        return session.credential is not None
 
     async def _serve_request(
         self, responder: Responder, credential: Credential, request: Request

@@ -1,10 +1,11 @@
 """Decides which messages form a store's next batch. Sans-IO.
 
 Every silo sees the same questions, so all of them write to their ledgers at the same moment. A
-batch therefore takes every message of the enclaves, but only a bounded part of the members'.
+batch therefore takes every message of the enclaves, but only a bounded part of the members', who
+take turns.
 """
 
-from collections import Counter, deque
+from collections import Counter, OrderedDict, deque
 from typing import Generic, TypeVar
 
 from fedanswer.common.replication import messages
@@ -17,6 +18,7 @@ MAX_QUEUED_BYTES_PER_MEMBER = 8 * 2**20
 MAX_MEMBER_REQUESTS_PER_BATCH = 128
 MAX_MEMBER_BYTES_PER_BATCH = 2 * 2**20
 MAX_MEMBER_REPLY_BYTES_PER_BATCH = 16 * 2**20
+MAX_MEMBER_RECORDS_PER_BATCH = 1024
 
 # Estimates of the replies' sizes.
 _MIN_REPLY_BYTES = 2**10
@@ -36,14 +38,12 @@ class RequestQueue(Generic[Origin]):
 
     def __init__(self) -> None:
         self._enclave_messages: list[tuple[Origin, Sender, Message]] = []
-        self._member_requests: deque[tuple[Origin, Sender, Message, int]] = deque()
+        self.member_request_count = 0
+        self._member_requests: OrderedDict[str, deque[tuple[Origin, Sender, Message, int]]]
+        self._member_requests = OrderedDict()
         self._requests_by_id: dict[tuple[Origin, int], Message] = {}  # Of `_member_requests`.
         self._bytes_by_role = Counter[str]()
         self._bytes_by_member = Counter[str]()
-
-    @property
-    def member_request_count(self) -> int:
-        return len(self._member_requests)
 
     def add_message(self, origin: Origin, sender: Sender, message: Message, size: int) -> bool:
         """Queue a `message` of `size` bytes, or return False if its sender's queue is full."""
@@ -58,7 +58,9 @@ class RequestQueue(Generic[Origin]):
             # Only one batch's replies exist at a time, so every silo can queue a read at once.
             self._bytes_by_role[sender.role] += size + _MIN_REPLY_BYTES
             self._bytes_by_member[sender.member] += size + _estimate_reply_bytes(message)
-            self._member_requests.append((origin, sender, message, size))
+            requests = self._member_requests.setdefault(sender.member, deque())
+            requests.append((origin, sender, message, size))
+            self.member_request_count += 1
             self._requests_by_id[origin, message.request_id] = message
         else:
             self._bytes_by_role[sender.role] += size + _estimate_reply_bytes(message)
@@ -66,24 +68,37 @@ class RequestQueue(Generic[Origin]):
         return True
 
     def pop_batch(self) -> list[tuple[Origin, Sender, Message]]:
-        """Return the enclaves' messages, followed by the members' oldest requests."""
+        """Return the enclaves' messages, followed by each member's oldest request in turn."""
         batch, self._enclave_messages = self._enclave_messages, []
         self._bytes_by_role["aggregator"] = self._bytes_by_role["store"] = 0
-        request_bytes = reply_bytes = 0
-        for _ in range(min(len(self._member_requests), MAX_MEMBER_REQUESTS_PER_BATCH)):
-            origin, sender, request, size = self._member_requests.popleft()
+        request_bytes = reply_bytes = record_count = 0
+        for _ in range(min(self.member_request_count, MAX_MEMBER_REQUESTS_PER_BATCH)):
+            member, requests = self._member_requests.popitem(last=False)
+            origin, sender, request, size = requests.popleft()
+            if requests:
+                self._member_requests[member] = requests
+            self.member_request_count -= 1
             batch.append((origin, sender, request))
             self._requests_by_id.pop((origin, request.request_id), None)
             self._bytes_by_role[sender.role] -= size + _MIN_REPLY_BYTES
             self._bytes_by_member[sender.member] -= size + _estimate_reply_bytes(request)
             request_bytes += size
             reply_bytes += _estimate_reply_bytes(request)
+            record_count += _count_records(request)
             if (
-                request_bytes >= MAX_MEMBER_BYTES_PER_BATCH
+                record_count >= MAX_MEMBER_RECORDS_PER_BATCH
+                or request_bytes >= MAX_MEMBER_BYTES_PER_BATCH
                 or reply_bytes >= MAX_MEMBER_REPLY_BYTES_PER_BATCH
             ):
                 break
         return batch
+
+
+def _count_records(request: Message) -> int:
+    """Return how many records `request` writes, or names for reading."""
+    if isinstance(request, messages.ReadLedger):
+        return sum(max(extent.end - extent.start, 1) for extent in request.extents)
+    return len(request.entries) if isinstance(request, messages.AppendLedger) else 0
 
 
 def _estimate_reply_bytes(request: Message) -> int:

@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Callable
 from functools import partial
+from itertools import count
 
 from aiohttp import WSMsgType, web
 
@@ -24,6 +25,10 @@ from fedanswer.common.protocol.relay import (
 from fedanswer.operator.coordinator.health import has_new_failure, is_misdirected
 from fedanswer.operator.coordinator.upstreams import UNREACHABLE, Upstreams
 
+# aiohttp does not yield to other connections while this one has a buffered message.
+MESSAGES_PER_TURN = 256
+
+_CLIENT_NUMBERS = count(1)
 _MISDIRECTED = encode_message(HostError("misdirected", "The client's report is out of date"))
 _FULL = encode_message(HostError("overloaded", "The connection has too many pending requests"))
 
@@ -40,6 +45,7 @@ class Relay:
         record_request: Callable[[int], None],
     ) -> None:
         self._websocket = websocket
+        self._client_number = next(_CLIENT_NUMBERS)
         self._upstreams = upstreams
         self._max_pending_requests = max_pending_requests
         self._vetoes = vetoes
@@ -97,12 +103,15 @@ class Relay:
             self._tasks.pop().cancel()
 
     async def _forward_requests(self) -> None:
+        message_numbers = count(1)
         with contextlib.suppress(ProtocolError):
             async for message in self._websocket:
                 if message.type != WSMsgType.BINARY:
                     return
                 self._handle_request(message.data)
                 self._record_request(message.data[0])
+                if not next(message_numbers) % MESSAGES_PER_TURN:
+                    await asyncio.sleep(0)
 
     def _handle_request(self, message: bytes) -> None:
         request = decode_message(memoryview(message)[RELAY_HEADER_BYTES:], RelayRequest)
@@ -131,7 +140,7 @@ class Relay:
                 if request.waits_for_all:
                     self._waiting_since_s[request_id] = time.monotonic()
                     self._has_waiting_request.set()
-                upstream.send_request(kind, payload, respond)
+                upstream.send_request(kind, payload, respond, self._client_number)
         elif kind == HostKind.STATUS:
             upstream.request_status(respond)
         elif kind == HostKind.EXCHANGE_POLICIES:

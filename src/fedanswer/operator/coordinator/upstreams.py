@@ -11,7 +11,13 @@ from random import Random
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
-from fedanswer.common.protocol.host import REQUEST_ID, Health, HostError, HostKind
+from fedanswer.common.protocol.host import (
+    CLIENT_NUMBER_BYTES,
+    REQUEST_ID,
+    Health,
+    HostError,
+    HostKind,
+)
 from fedanswer.common.protocol.host_client import HostConnection, call_enclave
 from fedanswer.common.protocol.relay import RELAY_HEADER_BYTES
 from fedanswer.operator.coordinator.health import (
@@ -57,10 +63,13 @@ class Upstream:
             self._history.pinged_at_s = now_s
             self.send_request(HostKind.PING, bytes(is_probe), self._handle_pong)
 
-    def send_request(self, kind: int, payload: Buffer, respond: Respond) -> None:
-        """Call `respond` exactly once."""
+    def send_request(
+        self, kind: int, payload: Buffer, respond: Respond, client_number: int = 0
+    ) -> None:
+        """Call `respond` exactly once. Requests without a credential take turns by client."""
         if self._connection.is_open and self._connection.queued_bytes < MAX_FRAME_BYTES:
-            request_id = REQUEST_ID.pack(next(self._request_ids))
+            prefix = (client_number % 256**CLIENT_NUMBER_BYTES).to_bytes(CLIENT_NUMBER_BYTES)
+            request_id = prefix + REQUEST_ID.pack(next(self._request_ids))[CLIENT_NUMBER_BYTES:]
             self._pending[request_id] = respond
             self._connection.send_frame(kind, request_id + payload)
         else:
