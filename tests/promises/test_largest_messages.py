@@ -110,6 +110,7 @@ async def test_burst_of_frames_does_not_precede_a_later_question(cluster):
     ) as replies:
         await assert_questions_are_served(cluster)
         assert 0 < len(replies) < len(payloads)
+        assert None not in replies  # The connection is slowed, and not closed.
 
 
 class MemberLinks:
