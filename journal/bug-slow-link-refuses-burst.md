@@ -13,6 +13,7 @@ A slow start was not built: calls that wait for a paused silo return nothing for
 
 **Cost:** In a burst, a real loss is found later by twice the backlog.
 
-**Still open:** Up to 64 concurrent questions are no burst, and keep their 2.8 s. Those whose responses the link cannot carry in that time are refused.
+**Second fix:** Up to 64 concurrent questions are no burst, and kept their 2.8 s: at 0.25 to 1 Mbit/s, 245 of 374 were refused, although they were charged. Any call now gets the part of the backlog that built up on the way back,
+unless the service is congested. All 374 were then answered, the slowest after 9.5 s. A delay on the way out still counts, since it may be a paused coordinator.
 
-**Tests:** `tests/client/test_slow_link.py`, with the expected failure `test_calls_below_the_size_of_a_burst_are_slowed_and_not_refused`.
+**Tests:** `tests/client/test_slow_link.py`.

@@ -4,8 +4,9 @@ from collections import Counter
 
 import pytest
 
+from fedanswer.common.protocol.relay import AggregatorState as State
 from fedanswer.common.protocol.relay import RelayResponse
-from fedanswer.member.client import calls
+from fedanswer.member.client import calls, window
 from tests.client.test_calls import Harness
 
 
@@ -81,10 +82,29 @@ def test_calls_end_once_a_backlogged_link_stops(harness):
     assert Counter(code for _, code, _ in harness.refused) == {"unavailable": 180}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-slow-link-refuses-burst.md"
-)
 def test_calls_below_the_size_of_a_burst_are_slowed_and_not_refused(harness):
     harness.add_calls(calls.MIN_BURST_SIZE)
-    deliver_responses(harness, 1)
-    assert harness.refused == []
+    assert (len(deliver_responses(harness, 1)), harness.refused) == (calls.MIN_BURST_SIZE, [])
+
+
+def test_call_that_joins_a_backlog_leaves_its_aggregator_time(harness):
+    harness.add_calls(calls.MIN_BURST_SIZE)
+    deliver_responses(harness, 1, max_count=60)
+    harness.add_calls(1)
+    assert harness.attempts[-1].get_timeout_s(harness.now_s) > 2.5
+
+
+@pytest.mark.parametrize("cause", ["congested_service", "slow_coordinator", "one_late_response"])
+def test_other_delays_extend_no_deadline_outside_a_burst(harness, cause):
+    link = harness.table.coordinators[0]
+    if cause == "congested_service":
+        harness.states = dict.fromkeys("abc", State.CONGESTED)
+    harness.add_calls(calls.MIN_BURST_SIZE)
+    interval_s = 2.5 if cause == "one_late_response" else 0.5
+    for _ in range(round(2.5 / interval_s)):
+        harness.now_s += interval_s
+        relayed_at_s = harness.now_s if cause == "slow_coordinator" else 0
+        response = RelayResponse(relayed_at_s, relayed_at_s, harness.create_response().report, b"")
+        harness.table.record_response(link, response, 0, harness.now_s)
+    harness.scheduler.handle_tick(window.DEADLINE_S)
+    assert len(harness.refused) == calls.MIN_BURST_SIZE

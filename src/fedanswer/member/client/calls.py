@@ -14,6 +14,7 @@ from fedanswer.member.client.routes import (
     PING_DELAY_S,
     SILENCE_S,
     TRANSIT_MARGIN_S,
+    Coordinator,
     Route,
     RouteTable,
 )
@@ -204,7 +205,7 @@ class CallScheduler:
     def record_verification(self, attempt: Attempt, now_s: float) -> None:
         """Call it before `attempt` is sent. Its verification may have queued on the link too."""
         backlog_s = self._get_backlog_s(attempt, now_s)
-        if attempt.call.allows_backlog:
+        if attempt.call.allows_backlog or not self._window.is_burst(now_s):
             attempt.call.deadline_s += min(now_s - attempt.sent_at_s, backlog_s)
 
     def handle_failure(
@@ -238,8 +239,16 @@ class CallScheduler:
 
     def _get_backlog_s(self, attempt: Attempt, now_s: float) -> float:
         """Return the time that `attempt` may spend behind other messages on the client's link."""
-        backlog_s = attempt.route.coordinator.get_backlog_s(now_s)
-        return backlog_s if self._allows_backlog(attempt.call, now_s) else 0
+        return self._get_link_backlog_s(attempt.call, attempt.route.coordinator, now_s)
+
+    def _get_link_backlog_s(self, call: Call, link: Coordinator, now_s: float) -> float:
+        """Outside a burst, an overload's delays must not pass for those of the link."""
+        if self._allows_backlog(call, now_s):
+            return link.get_backlog_s(now_s, includes_uplink=True)
+        backlog_s = link.get_backlog_s(now_s, includes_uplink=False)
+        is_queued = backlog_s > TRANSIT_MARGIN_S
+        is_queued = is_queued and self._table.get_best_state() < AggregatorState.CONGESTED
+        return backlog_s if is_queued else 0
 
     def _is_expired(self, call: Call, now_s: float) -> bool:
         attempts = (each for each in (call.attempt, *call.overdue_attempts) if each)
@@ -317,6 +326,7 @@ class CallScheduler:
             # A backlog or a past pause inflates the mean, which could leave the aggregator no time.
             uses_minimum = self._allows_backlog(call, now_s) or call.is_urgent(now_s)
             link = route.coordinator
+            uses_minimum |= self._get_link_backlog_s(call, link, now_s) > TRANSIT_MARGIN_S
             transit_s = link.min_transit_s if uses_minimum else link.transit_s
             call.attempt = Attempt(
                 call, route, turn_ends_at_s, now_s, transit_s, len(self._started)

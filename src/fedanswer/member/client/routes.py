@@ -37,16 +37,22 @@ class Coordinator:
     transit_s: float = 0.0  # The mean round trip, without the time that aggregators work.
     min_transit_s: float = math.inf
     queueing_s: float = 0.0  # The latest response's round trip beyond `min_transit_s`.
+    downlink_queueing_s: float = 0.0  # The part of it that built up on the way back.
     responded_at_s: float = -math.inf
+    return_offset_s: float = 0.0  # `responded_at_s` minus the time that the coordinator gave it.
     # These include the one-way delay, so that near and far clients' turns arrive together.
     clock_offsets_s: deque[float] = field(default_factory=lambda: deque(maxlen=16))
 
     def is_silent(self, now_s: float, timeout_s: float = SILENCE_S) -> bool:
         return now_s - max(self.pinged_at_s, self.heard_at_s) > timeout_s
 
-    def get_backlog_s(self, now_s: float) -> float:
-        """Return how long messages now queue on the link, behind this client's other messages."""
-        return self.queueing_s if now_s - self.responded_at_s < MAX_RESPONSE_GAP_S else 0.0
+    def get_backlog_s(self, now_s: float, includes_uplink: bool) -> float:
+        """Return how long messages now queue on the link, behind this client's other messages.
+
+        A delay on the uplink may as well be a pause of the coordinator.
+        """
+        backlog_s = self.queueing_s if includes_uplink else self.downlink_queueing_s
+        return backlog_s if now_s - self.responded_at_s < MAX_RESPONSE_GAP_S else 0.0
 
     def add_clock_offset(self, offset_s: float, min_offset_s: float) -> None:
         """Samples below `min_offset_s` are of requests that spanned a stop of the client clock."""
@@ -95,7 +101,11 @@ class RouteTable:
         coordinator.transit_s += weight * (transit_s - coordinator.transit_s)
         coordinator.min_transit_s = min(coordinator.min_transit_s, transit_s)
         coordinator.queueing_s = transit_s - coordinator.min_transit_s
-        coordinator.responded_at_s = now_s
+        offset_s = now_s - response.responded_at_s
+        downlink_s = coordinator.downlink_queueing_s + offset_s - coordinator.return_offset_s
+        downlink_s *= now_s - coordinator.responded_at_s < MAX_RESPONSE_GAP_S
+        coordinator.downlink_queueing_s = min(max(downlink_s, 0), coordinator.queueing_s)
+        coordinator.responded_at_s, coordinator.return_offset_s = now_s, offset_s
 
     def record_pong(self, coordinator: Coordinator, response: RelayResponse, now_s: float) -> None:
         self.record_response(coordinator, response, coordinator.pinged_at_s, now_s)
