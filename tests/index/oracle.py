@@ -9,6 +9,7 @@ from fedanswer.member.index.kernels.collector import (
     start_query,
     write_page,
 )
+from fedanswer.member.index.kernels.promotion import promote_complete_passage
 from fedanswer.member.index.kernels.query import bind_query, prepare_batch
 from fedanswer.member.index.kernels.scoring import (
     rescore_results,
@@ -34,4 +35,5 @@ def rank_passages(batch, query_count, segments, saturations, workspaces):
                         offer_passage(collector, segment, index, score)
             rescore_results(workspace, segments, saturations)
             is_searching = start_cue_search(workspace, batch)
+        promote_complete_passage(batch, segments, saturations, workspace)
         write_page(collector, batch)

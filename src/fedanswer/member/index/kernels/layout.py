@@ -166,6 +166,10 @@ WORKSPACE_DTYPE = define_struct(
     collector=define_struct(
         query_index="i8",
         capacity="i8",
+        # The passages with all terms that `promotion` has read, and the best of them.
+        complete_count="i8",
+        complete_score="i8",
+        complete_passage="i8",
         results=(
             define_struct(score="i8", passage="i8", document="i8"),
             MAX_PAGE * MAX_TOP_K + RESCORING_BLOCK,

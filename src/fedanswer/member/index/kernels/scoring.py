@@ -3,7 +3,7 @@
 import time
 
 from fedanswer.member.index.kernels.candidates import compute_impact
-from fedanswer.member.index.kernels.collector import raise_result, start_cue_search, write_page
+from fedanswer.member.index.kernels.collector import raise_result, start_cue_search
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, read_clock
@@ -62,7 +62,7 @@ def rescore_results(workspace: Struct, segments: Array, saturations: Array) -> N
 
 @subroutine
 def rank_passages(batch: Array, segments: Array, saturations: Array, workspace: Struct) -> bool:
-    """Select the page of the started query, or return False at the deadline."""
+    """Rank the passages of the started query, or return False at the deadline."""
     is_searching = workspace.collector.capacity > 0
     while is_searching:
         start_scan(workspace)
@@ -73,5 +73,4 @@ def rank_passages(batch: Array, segments: Array, saturations: Array, workspace: 
                 search_segment(workspace, segment, saturations)
         rescore_results(workspace, segments, saturations)
         is_searching = start_cue_search(workspace, batch)
-    write_page(workspace.collector, batch)
     return True

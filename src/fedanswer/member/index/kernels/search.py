@@ -1,11 +1,12 @@
 """The whole search of a batch, as one call that does not hold the GIL (journal/silo-cores.md)."""
 
-from fedanswer.member.index.kernels.collector import start_query
+from fedanswer.member.index.kernels.collector import start_query, write_page
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.findings import list_findings
 from fedanswer.member.index.kernels.intrinsics import get_fields
 from fedanswer.member.index.kernels.layout import ABSENT, Array, Struct
 from fedanswer.member.index.kernels.patterns import fill_pattern_features
+from fedanswer.member.index.kernels.promotion import promote_complete_passage
 from fedanswer.member.index.kernels.query import claim_query, prepare_batch
 from fedanswer.member.index.kernels.reply import fill_passages, prefetch_passages
 from fedanswer.member.index.kernels.scoring import rank_passages
@@ -48,6 +49,8 @@ def search_batch(
         start_query(workspace, batch, query_index)
         if not rank_passages(batch, segments, saturations, workspace):
             break
+        promote_complete_passage(batch, segments, saturations, workspace)
+        write_page(workspace.collector, batch)
         has_subjects = get_fields(batch).subject_counts[query_index] > 0
         if has_subjects and not search_subjects(batch, query_index, segments, workspace):
             return CORRUPT_SEGMENT

@@ -1,0 +1,152 @@
+"""Puts a passage with the whole pattern in one sentence on the first page, if BM25 has not.
+
+Short passages that repeat the rarest word can outscore a long one with the exact phrase, whose
+member would then not be listed. Only the enclave knows the order of the words.
+"""
+
+from fedanswer.member.index.kernels.candidates import (
+    compute_impact,
+    find_eligible_passages,
+    find_posting,
+)
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.forward import count_term
+from fedanswer.member.index.kernels.intrinsics import find_lowest_bit, get_columns, get_fields
+from fedanswer.member.index.kernels.layout import (
+    ABSENT,
+    FREQUENCY_BITS,
+    INDEX_MASK,
+    LENGTH_CLASS_COUNT,
+    MAX_RANKING_TERMS,
+    Array,
+    Struct,
+)
+from fedanswer.member.index.kernels.query import bind_query, load_query
+from fedanswer.member.index.kernels.scoring import score_passage
+
+# Past this many passages with all terms, the best is promoted even if no sentence has them all.
+MAX_COMPLETE_PASSAGES = 256
+_SENTENCE_BONUS = 1 << 32
+
+
+@subroutine
+def _has_terms(workspace: Struct, first: int, stop: int) -> bool:
+    """Return whether the sentences `first` to `stop` of the decoded passage have every term."""
+    query, offsets = workspace.query, workspace.passage.token_offsets
+    for column in range(query.term_count):
+        term = query.term_indexes[column]
+        if not count_term(workspace.passage, term, offsets[first], offsets[stop]):
+            return False
+    return True
+
+
+@subroutine
+def _select_complete_passages(query: Struct, segment: Struct, word: int, bits: int) -> int:
+    """Return those of the passages `bits` of `word` that are eligible and have every term."""
+    columns = get_columns(segment)
+    for column in range(query.term_count):
+        term = query.term_indexes[column]
+        if bits and term < segment.frequent_term_count:
+            bits &= columns.bitmaps[columns.bitmap_offsets[term] * segment.word_count + word]
+    for column in range(query.term_count):
+        term = query.term_indexes[column]
+        if bits and term >= segment.frequent_term_count:  # Then `bits` is one passage.
+            passage, offsets = 64 * word + find_lowest_bit(bits), columns.posting_offsets
+            position = find_posting(columns.postings, offsets[term], offsets[term + 1], passage)
+            bits *= columns.postings[position] >> FREQUENCY_BITS == passage
+    return int(bits and bits & find_eligible_passages(query, segment, word))
+
+
+@subroutine
+def _find_first_class(query: Struct, saturations: Array, max_score: int) -> int:
+    """Return the first length class in which a passage with all terms can have `max_score`."""
+    for length_class in range(LENGTH_CLASS_COUNT):
+        score = 0
+        for column in range(query.term_count):
+            score += compute_impact(query.weights[column], saturations[length_class, 1])
+        if score <= max_score:
+            return length_class
+    return LENGTH_CLASS_COUNT
+
+
+@subroutine
+def _offer_passages(
+    workspace: Struct, segment: Struct, saturations: Array, word: int, bits: int
+) -> None:
+    collector = workspace.collector
+    while bits:
+        index, bits = 64 * word + find_lowest_bit(bits), bits & bits - 1
+        score = score_passage(workspace, segment, index, workspace.query.weights, saturations)
+        for sentence in range(workspace.passage.sentence_count):
+            score |= _SENTENCE_BONUS * _has_terms(workspace, sentence, sentence + 1)
+        collector.complete_count += 1
+        if score > collector.complete_score:
+            collector.complete_score, collector.complete_passage = score, segment.location | index
+
+
+@subroutine
+def _search_segment(workspace: Struct, segment: Struct, saturations: Array, first: int) -> None:
+    """Offer the passages from `first` on that have every term."""
+    query, columns, rarest = workspace.query, get_columns(segment), 0
+    bind_query(query, segment)
+    for column in range(query.term_count):  # Terms are numbered by descending frequency.
+        if query.term_indexes[column] == ABSENT:
+            return
+        rarest = max(rarest, query.term_indexes[column])
+    is_frequent, start, stop = rarest < segment.frequent_term_count, first >> 6, segment.word_count
+    if not is_frequent:
+        start, stop = columns.posting_offsets[rarest], columns.posting_offsets[rarest + 1]
+        start = find_posting(columns.postings, start, stop, first) if start < stop else stop
+    for position in range(start, stop):
+        if workspace.collector.complete_count >= MAX_COMPLETE_PASSAGES:
+            return
+        passage = 64 * position if is_frequent else columns.postings[position] >> FREQUENCY_BITS
+        bits = -1 if is_frequent else 1 << (passage & 63)
+        bits = _select_complete_passages(query, segment, passage >> 6, bits)
+        _offer_passages(workspace, segment, saturations, passage >> 6, bits)
+
+
+@subroutine
+def _insert_result(collector: Struct, segment: Struct, top_k: int) -> None:
+    """Give `complete_passage` the rank of its document on the first page, or else the last."""
+    results, passage, rank = collector.results, collector.complete_passage, 0
+    document = segment.location | get_columns(segment).passage_documents[passage & INDEX_MASK]
+    while rank < collector.capacity - 1 and results[rank].document != document:
+        rank += 1
+    while rank >= top_k:
+        results[rank] = results[rank - 1]
+        rank -= 1
+    results[rank].passage, results[rank].document = passage, document
+
+
+@subroutine
+def promote_complete_passage(
+    batch: Array, segments: Array, saturations: Array, workspace: Struct
+) -> None:
+    """Change the finished ranking, unless its first page has a passage with all the words."""
+    query, collector, top_k = workspace.query, workspace.collector, get_fields(batch).top_k
+    if not collector.capacity or collector.results[0].passage == ABSENT:
+        return
+    load_query(query, batch, collector.query_index)
+    if query.term_count > MAX_RANKING_TERMS:
+        return
+    max_score = 0
+    for rank in range(top_k):
+        passage = collector.results[rank].passage
+        if passage != ABSENT:
+            segment = segments[passage >> 32]
+            bind_query(query, segment)
+            index = passage & INDEX_MASK
+            max_score = max(
+                max_score, score_passage(workspace, segment, index, query.weights, saturations)
+            )
+            if _has_terms(workspace, 0, workspace.passage.sentence_count):
+                return
+    length_class = _find_first_class(query, saturations, max_score)
+    collector.complete_count = collector.complete_score = 0
+    for segment in segments[: len(segments) * (length_class < LENGTH_CLASS_COUNT)]:
+        first = get_columns(segment).class_offsets[length_class]
+        _search_segment(workspace, segment, saturations, first)
+    is_limited = collector.complete_count >= MAX_COMPLETE_PASSAGES
+    if collector.complete_score & _SENTENCE_BONUS or is_limited:
+        _insert_result(collector, segments[collector.complete_passage >> 32], top_k)
