@@ -4,6 +4,8 @@ from datetime import date
 
 import pytest
 
+from fedanswer.common.errors import RefusalError
+from fedanswer.member.query.parsing import prepare_query
 from tests.answering.support import grade_record
 from tests.query.support import parse_text
 
@@ -108,3 +110,9 @@ def test_explicit_period_filters(question):
 def test_nul_character_is_no_date():
     query = parse_text("Mara Quill \0\0 phone 415 555 0134")
     assert [subject.label for subject in query.subjects] == ["Mara Quill", "415 555 0134"]
+
+
+def test_refusal_names_given_dates_that_exclude_those_of_the_question():
+    message = r"question's dates \(since 2026-03-01\) and the given dates \(until 2025-01-31\)"
+    with pytest.raises(RefusalError, match=message):
+        prepare_query("account 66120993415 since March 2026", until=date(2025, 1, 31))

@@ -77,11 +77,23 @@ def prepare_query(
     """
     query = parse_question(question) if isinstance(question, str) else _reduce_pattern(question)
     if since or until:
+        typed = replace(query, since=since, until=until)
+        validate_query(typed)
         since = max(filter(None, (since, query.since)), default=None)
         until = min(filter(None, (until, query.until)), default=None)
+        if since and until and since > until:
+            raise RefusalError(
+                "invalid_question",
+                f"The question's dates ({_format_dates(query)}) and the given dates "
+                f"({_format_dates(typed)}) have no day in common. Remove one of them.",
+            )
         query = replace(query, since=since, until=until)
-        validate_query(query)
     return query
+
+
+def _format_dates(query: Query) -> str:
+    bounds = {"since": query.since, "until": query.until}
+    return " ".join(f"{name} {day}" for name, day in bounds.items() if day)
 
 
 def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
