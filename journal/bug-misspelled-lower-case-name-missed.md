@@ -1,11 +1,16 @@
-# A misspelled name of ordinary lower-case words is missed (open)
+# A misspelled name of ordinary lower-case words was missed
 
 **Found by:** earlier model-written reviews.
 
-**How it showed:** `Blue Harbor Trading` misses `blue harbr trading`.
+**How it showed:** `Blue Harbor Trading` missed `blue harbr trading`.
 
-**Cause:** Nothing marks those words as a mention, so they are searched only as an exact phrase.
+**Cause:** Only `harbr` was a mention. The other words were searched as an exact phrase.
 
-**Fix:** None was attempted.
+**Fix:** An uncased, rare word is also a mention together with up to three familiar words on each side.
 
-**Test:** `test_misspelled_name_of_ordinary_lower_case_words_is_listed` in `tests/answering/test_known_issues.py`, which is expected to fail.
+**Rejected:** Widening the original mention would let it absorb words such as `scammed victim`, and so own another party's birth date. Correcting the question's words would
+make `Kwik Cash` list every record with `quick cash`.
+
+**Cost:** Passages with such words are two terms longer, which moves a few borderline pattern grades either way. A misspelling that is an English word is still another name.
+
+**Test:** `test_misspelled_name_of_ordinary_uncased_words_is_listed` in `tests/answering/test_spellings.py`, and the two tests after it.

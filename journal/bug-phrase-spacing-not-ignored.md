@@ -8,6 +8,6 @@
 
 **Fix:** `index/phrase_spacings.py` also looks up joined and divided words. A phrase of several sentences is checked on the passage.
 
-**Cost:** A silo reads each phrase in the interpreter, in about 0.5 ms. A record that respaces two separate places of one phrase is still missed.
+**Cost:** A silo reads each phrase in the interpreter, in about 0.5 ms. [A later fix](bug-phrase-respaced-twice.md) allows several changes.
 
 **Test:** `tests/answering/test_spellings.py`.

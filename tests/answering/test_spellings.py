@@ -148,3 +148,146 @@ def test_citation_names_a_subject_that_has_many_newer_records():
     (batch,) = search_silos([documents], ["account 6612099341 or account 7731004599"]).batches
     citations = compose_answers(batch)[0].citations
     assert [each.subjects for each in citations if each.excerpt == texts[0]] == [[0, 1]]
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        "Mail goes to Tampa, FL 38170.",
+        "Mail goes to Memphis, Tennessee 38170.",
+        "Mail goes to Tampa, FL 33602-8170.",
+        "She lives at 7 Elm St Memphis TN 38170 with her son.",
+        "She lives at 38170 Elm St, Tampa, FL.",
+        "ZIP code: 38170",
+    ],
+)
+def test_zip_code_is_not_the_end_of_an_account(record):
+    assert grade_record(record, "account ending in 8170") is None
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        "Paid from account 38170.",
+        "Paid from 38170 on Monday.",
+        "Lena Marchetti, ID 38170, called.",
+        "Wire TX 38170 was returned.",
+        "Paid Acme CO 38170.",
+        "Paid check 38170 Oak Street Bank.",
+        "Tampa, FL 33602, account 5501288170.",
+        "Tampa, FL 38170. The money went to 5501288170.",
+        "Tampa, FL 38170, acct x8170.",
+        "Sent to Tampa, FL 5501288170.",
+        "Sent to 7 Elm St, Tampa, FL 33602 from 38170.",
+    ],
+)
+def test_number_beside_an_address_keeps_its_ending(record):
+    assert grade_record(record, "account ending in 8170") == "match"
+
+
+def test_zip_code_is_found_whole():
+    assert grade_record("Mail goes to Tampa, FL 38170.", "reference number 38170") == "match"
+
+
+@pytest.mark.parametrize(
+    ("spaced", "joined"),
+    [
+        ("20260315 IOREDHAS 247385", "20260315IOREDHAS247385"),
+        ("20260315 ioredhas 247385", "20260315IOREDHAS247385"),
+        ("ZX44 HARBOR 7719", "ZX44HARBOR7719"),
+        ("SUMMER 449281", "SUMMER449281"),
+        ("7719448 KESTREL", "7719448KESTREL"),
+        ("aq71 dot", "AQ71DOT"),
+    ],
+)
+def test_code_with_a_long_group_of_letters_is_joined(spaced, joined):
+    record = f"The reference was {spaced}."
+    assert grade_record(record, f"reference {joined}") == "match"
+    assert grade_record(record, f"reference {joined.replace('4', '5').replace('1', '2')}") is None
+
+
+@pytest.mark.parametrize(
+    ("record", "expected_grade"),
+    [
+        ("IMAD 20260315IOREDHAS247385.", "match"),
+        ("IMAD 20260315 IOREDHAS 247385.", "match"),
+        ("IMAD 20260315 IOREDHAS 247386.", None),
+        ("Batch 20260315 was posted.", None),
+    ],
+)
+def test_spaced_fedwire_id_is_one_subject(record, expected_grade):
+    assert grade_record(record, "Who has seen IMAD 20260315 IOREDHAS 247385?") == expected_grade
+
+
+@pytest.mark.parametrize("asked", ["48392017", "55012881", "Okolanti"])
+def test_values_beside_a_word_are_found_alone(asked):
+    assert grade_record("Row: 48392017 OKOLANTI 55012881", asked) == "match"
+
+
+@pytest.mark.parametrize(
+    ("record", "name"),
+    [
+        ("paid blue harbr trading today", "Blue Harbor Trading"),
+        ("paid blue harbor tradig today", "Blue Harbor Trading"),
+        ("She paid goldn valley auto sales for a car.", "Golden Valley Auto Sales"),
+        ("She paid golden valley auto sals for a car.", "Golden Valley Auto Sales"),
+        ("She paid prime time tickes twice.", "Prime Time Tickets"),
+        ("She paid gren light marketing twice.", "Green Light Marketing LLC"),
+        ("SHE CAME TO THE BRANCH. " * 12 + "SHE PAID GLOBAL FRIEGHT SERVICES.", "Global Freight"),
+    ],
+)
+def test_misspelled_name_of_ordinary_uncased_words_is_listed(record, name):
+    assert grade_record(record, f"Who has seen a company named {name}?")
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        "paid red harbr trading today",
+        "paid blue harbr plumbing today",
+        "the blue harbr. trading resumed today",
+        "the harbr was blue and trading stopped",
+        "paid blue arbor trading today",
+        "paid blue lavozak trading today",
+    ],
+)
+def test_other_words_around_a_misspelling_are_no_name(record):
+    assert grade_record(record, "Who has seen a company named Blue Harbor Trading?") is None
+
+
+@pytest.mark.parametrize(
+    ("record", "expected_grade"),
+    [
+        ("caller tunde oyelaran dob 03/04/1961", None),
+        ("caller tunde oyelaran dob 02/17/1984", "match"),
+        ("caller tunde oyelaran scammed victim dob 03/04/1961", "possible"),
+    ],
+)
+def test_words_around_an_uncased_name_do_not_change_a_birth_dates_owner(record, expected_grade):
+    assert grade_record(record, "Tunde Oyelaran DOB 02/17/1984") == expected_grade
+
+
+LONG_PHRASE = "your {} has been placed on hold until the new {} fee reaches our clearing house"
+
+
+@pytest.mark.parametrize(
+    "spacings",
+    [
+        ("payroll advance setup", "pay roll advance set up"),
+        ("payroll advance setup", "payrolladvance set up"),
+        ("paycheck cashback signup bonus", "pay check cash back sign up bonus"),
+        ("home loan payoff overdue", "homeloan pay off over due"),
+        ("wire into the holding account", "wire in to the holdingaccount"),
+        (LONG_PHRASE.format("paycheck", "setup"), LONG_PHRASE.format("pay check", "set up")),
+    ],
+)
+def test_phrase_that_is_respaced_in_several_places_is_found(spacings):
+    for asked, written in (spacings, spacings[::-1]):
+        assert grade_record(f"Memo: {written}", f'memo "{asked}"') == "match"
+
+
+@pytest.mark.parametrize(
+    "record", ["pay roll advance", "tax roll advance set up", "pay roll advance. Set up later."]
+)
+def test_part_of_a_respaced_phrase_is_no_match(record):
+    assert grade_record(f"Memo: {record}", 'memo "payroll advance setup"') is None

@@ -2,21 +2,30 @@
 
 import re
 from collections.abc import Iterator
-from itertools import islice
+from itertools import chain, islice
+from typing import NamedTuple
 
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure import normalize_text, split_sentences
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.checks import TextCheck
 from fedanswer.member.text.chunks import list_word_terms
-from fedanswer.member.text.parts import Lookup, create_lookup
+from fedanswer.member.text.parts import Lookup, Phrase, create_lookup
 from fedanswer.member.text.words import split_words
 
-# A longer phrase or word is looked up only as it is spaced, which bounds the alternatives.
-MAX_RESPACED_WORDS, MAX_DIVIDED_LETTERS = 12, 24
-MAX_SPACINGS = 64
+MAX_DIVIDED_LETTERS, MAX_JOINED_WORDS = 24, 3
+MAX_SPACINGS = 500  # A word has about four. Their terms must fit in MAX_CONDITION_TERMS.
+# A candidate needs this many consecutive terms of a spacing. Its text then confirms the rest.
+_MIN_TERMS, _MAX_TERMS = 3, 6
 _MIN_PART_LETTERS = 3
 _PREFIXES = ("e", "x", "co", "re", "un", "de", "on", "in", "up", "my")
+
+
+class _Respacing(NamedTuple):
+    """The terms of the words from `start` on, joined or divided."""
+
+    start: int
+    terms: Phrase
 
 
 def create_phrase_lookup(value: str) -> Lookup:
@@ -24,25 +33,50 @@ def create_phrase_lookup(value: str) -> Lookup:
     text = normalize_text(value)
     phrases, check, argument = create_lookup(Part("phrase", text))
     sentences = [text[start:end] for start, end in split_sentences(text)]
+    longest = text
     if len(sentences) > 1:
-        options = [create_lookup(Part("phrase", sentence)).phrases for sentence in sentences]
-        phrases += max(options, key=lambda option: sum(map(len, option)))
+        options = {each: create_lookup(Part("phrase", each)).phrases for each in sentences}
+        longest = max(options, key=lambda each: sum(map(len, options[each])))
+        phrases += options[longest]
         check = TextCheck.PASSAGE_SPELLING
-    words = split_words(text)
-    spacings = _list_spacings(words) if phrases and len(words) <= MAX_RESPACED_WORDS else iter(())
-    for spacing in islice(spacings, MAX_SPACINGS):
-        phrases.append(tuple(term for word in spacing for term in list_word_terms(word)))
+    if phrases:
+        phrases.append(_hash_words(["".join(split_words(text))]))
+        phrases += islice(_list_spacings(split_words(longest)), MAX_SPACINGS)
     return Lookup(list(filter(None, dict.fromkeys(phrases))), check, argument)
 
 
-def _list_spacings(words: list[str]) -> Iterator[list[str]]:
-    """Yield `words` with all or two of them joined, and with one divided."""
-    yield ["".join(words)]
-    for index in range(len(words) - 1):
-        yield [*words[:index], "".join(words[index : index + 2]), *words[index + 2 :]]
-    for index, word in enumerate(words):
-        for parts in _divide_word(word) if len(word) <= MAX_DIVIDED_LETTERS else ():
-            yield [*words[:index], *parts, *words[index + 1 :]]
+def _hash_words(words: list[str]) -> Phrase:
+    return tuple(term for word in words for term in list_word_terms(word))
+
+
+def _list_spacings(words: list[str]) -> Iterator[Phrase]:
+    """Yield runs of terms, of which a text with `words` in any other spacing has at least one.
+
+    Each run has that spacing's last change, and so only unchanged words follow it.
+    """
+    own_terms = [_hash_words([word]) for word in words]
+    respacings = [list(_list_respacings(words, index)) for index in range(len(words))]
+
+    def extend_run(start: int, terms: Phrase) -> Iterator[Phrase]:
+        if len(terms) >= _MIN_TERMS or not start:
+            yield terms[:_MAX_TERMS]
+            return
+        for previous in [_Respacing(start - 1, own_terms[start - 1]), *respacings[start - 1]]:
+            yield from extend_run(previous.start, previous.terms + terms)
+
+    for index, options in enumerate(respacings):
+        following = tuple(islice(chain(*own_terms[index + 1 :]), _MAX_TERMS))
+        for start, terms in options:
+            yield from extend_run(start, terms + following)
+
+
+def _list_respacings(words: list[str], index: int) -> Iterator[_Respacing]:
+    """Yield word `index` joined with the words before it, and divided."""
+    for start in range(max(index + 1 - MAX_JOINED_WORDS, 0), index):
+        yield _Respacing(start, _hash_words(["".join(words[start : index + 1])]))
+    for parts in _divide_word(words[index]) if len(words[index]) <= MAX_DIVIDED_LETTERS else ():
+        if len(parts) > 1:
+            yield _Respacing(index, _hash_words(parts))
 
 
 def _divide_word(word: str, max_count: int = 3) -> Iterator[list[str]]:

@@ -4,6 +4,7 @@ import numpy as np
 
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.text import layout
+from fedanswer.member.text.address_numbers import erase_address_endings
 from fedanswer.member.text.scanning import Scan
 from fedanswer.member.text.values import read_hints
 
@@ -20,6 +21,7 @@ class ValueTable:
     def __init__(self) -> None:
         self._scans: list[Scan] = []
         self._scan_offsets: list[int] = []
+        self._scan_terms: list[bytes] = []
         self._addresses: list[tuple[int, ...]] = []
         self._terms: list[int] = []
         self._term_offsets: list[int] = []
@@ -28,11 +30,14 @@ class ValueTable:
         """Add every value that the text of `scan` may hold, overlapping ones included."""
         self._scans.append(scan)
         self._scan_offsets.append(offset)
+        address_starts = []
         for value in read_hints(scan, is_strict=False) if scan.hints else ():
             start = offset + value.start
             self.add_terms(start, value.terms)
             if value.kind == "address":
                 self._addresses.append((layout.ADDRESS, start, offset + value.end, -1, 0))
+                address_starts.append(value.start)
+        self._scan_terms.append(erase_address_endings(scan, address_starts))
 
     def add_terms(self, offset: int, terms: list[int]) -> None:
         """Index `terms`, consecutively, in the sentence at `offset`."""
@@ -50,7 +55,8 @@ class ValueTable:
         values[: len(rows), _START : _END + 1] += shifts[:, None]
         term_counts = rows[:, _TERM_END] - rows[:, _TERM_START]
         offsets = values[: len(rows), _START].repeat(term_counts)
-        terms = np.frombuffer(b"".join([scan.terms for scan in self._scans]), np.uint64)
+        terms = np.frombuffer(b"".join(self._scan_terms), np.uint64)
+        terms, offsets = terms[terms != 0], offsets[terms != 0]
         is_approximate = (values[:, _KIND] == layout.BIRTH_DATE) & (values[:, _NUMBER] < 0)
         values = values[~is_approximate]
         return (

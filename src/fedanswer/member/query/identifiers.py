@@ -54,6 +54,8 @@ _NAMED_STREET = re.compile(
     r"|(?:Avenue|Ave\.?|Boulevard|Avenida|Calle|Camino|Paseo|Rue|Via)"
     r"(?: (?:of|the|de|del|des|du|la|las|los)){0,2}(?: [A-Z]\w*){1,2})\b"
 )
+# A Fedwire message's date, source and sequence number, which the scanner reads as three values.
+_FEDWIRE_ID = re.compile(r"(?<![\w-])20\d\d[01]\d[0-3]\d [A-Z]{8} \d{6}(?![\w-])")
 _SORT_CODE = re.compile(r"(?i)(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b")
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value,
 # a signed count or a section of a statute.
@@ -74,9 +76,10 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
         yield question.create_span(*match.span(), "routing_number", match[1])
     for match in _PREFIX.finditer(text) if _PREFIX_MARKS.search(folded) else ():
         yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
-    cards = list(_find_truncated_cards(question))
-    values = [v for v in values if not any(s.start < v.end and v.start < s.end for s in cards)]
-    spans = cards + [span for value in values if (span := _convert_value(question, value))]
+    spans = list(_find_truncated_cards(question))
+    spans += [question.create_span(*m.span(), "identifier") for m in _FEDWIRE_ID.finditer(text)]
+    values = [v for v in values if not any(s.start < v.end and v.start < s.end for s in spans)]
+    spans += [span for value in values if (span := _convert_value(question, value))]
     spans.sort(key=lambda span: span.start)
     for first, second in pairwise(spans):
         gap = folded[first.end : second.start].strip(" ")

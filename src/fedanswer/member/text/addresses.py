@@ -50,8 +50,8 @@ _STATES = parse_groups(
     WA washington, WI wisconsin, WV westvirginia, WY wyoming"""
 )
 _STATE_CODES = frozenset(_STATES.values())
-_STATE_CODE = join_alternatives(_STATE_CODES)
-_STATE_NAME = "|".join(
+STATE_CODE = join_alternatives(_STATE_CODES)
+STATE_NAME = "|".join(
     re.sub("^(north|south|new|puerto|rhode|west)", r"\1\\ ", name)
     for name in sorted(_STATES.keys() - _STATE_CODES)
 )
@@ -84,7 +84,7 @@ _ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
         (?:(?:(?<=road|oute|hway)|(?<=\ rd|hwy|rte))\.?\ (?P<route>\d{{1,4}})\b(?![-/.,]\d))?
         (?:\.?\ (?P<suffix>{_DIRECTION})(?![-/']))?
       | (?:(?:p\.?\ ?o\.?|post\ office)[\ -]?(?:box|bx\.?|b\.?|drawer)
-          | (?-i:B)ox(?=\ \#?\d{{1,6}},?\ (?-i:(?:[A-Z][\w.'-]{{1,24}},?\ ){{1,3}}{_STATE_CODE})\b))
+          | (?-i:B)ox(?=\ \#?\d{{1,6}},?\ (?-i:(?:[A-Z][\w.'-]{{1,24}},?\ ){{1,3}}{STATE_CODE})\b))
         (?:\ no\.?|:)?\ ?(?:\#\ ?)?(?P<box>\d{{1,6}})\b)
     {_SECTION}
     (?:{_CONTINUATION}(?:(?:{_UNIT_TYPE}|room|rm|pmb)\b\.?\ ?\#?|\#\ ?)
@@ -92,10 +92,10 @@ _ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
     {_SECTION}
     (?:(?P<break>{_CONTINUATION}|;\ )(?P<label>city:\ ?)?
         (?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
-        (?P<state>(?:,\ |[,;]?\sstate:\ ?)(?:(?-i:[A-Z]{{2}})|{_STATE_NAME})\b(?!\ (?-i:[A-Z][a-z]))
+        (?P<state>(?:,\ |[,;]?\sstate:\ ?)(?:(?-i:[A-Z]{{2}})|{STATE_NAME})\b(?!\ (?-i:[A-Z][a-z]))
           | ,\ (?-i:[A-Z]{{2}})\b | (?(label)(?=[\n,;.]|$)|(?!))
-          | \ (?:(?-i:[A-Z]{{2}})(?=[.,;?]|$)|(?:(?-i:[A-Z]{{2}})|{_STATE_NAME})(?=\ [\d%*]{{5}}))
-          | (?-i:(?<=[a-z])\ {_STATE_CODE}(?=\ [a-z]|[)\n]))))?
+          | \ (?:(?-i:[A-Z]{{2}})(?=[.,;?]|$)|(?:(?-i:[A-Z]{{2}})|{STATE_NAME})(?=\ [\d%*]{{5}}))
+          | (?-i:(?<=[a-z])\ {STATE_CODE}(?=\ [a-z]|[)\n]))))?
     (?:(?:{_CONTINUATION}|;\ (?=zip|postal))
         (?:(?:zip|postal)(?:\ code)?:\ ?|(?P<town>(?:[a-z]{{2,20}},?\ ){{1,3}})(?<=\ [a-z]{{2}}\ ))?
         (?P<postal_code>\d{{5}})(?:-\d{{4}})?\b(?![-.,]?\d))?"""

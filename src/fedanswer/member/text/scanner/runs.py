@@ -32,11 +32,13 @@ from fedanswer.member.text.scanner.codes import (
     add_code_keys,
     add_partial_keys,
 )
-from fedanswer.member.text.scanner.output import add_key, add_value
+from fedanswer.member.text.scanner.output import add_key, add_value, append_code
 from fedanswer.member.text.scanner.ranges import add_range_keys, fill_token, get_length, is_numeric
+from fedanswer.member.text.scanner.tokens import match_code
 from fedanswer.member.text.scanner.words import find_word_entry, match_word
 
 MAX_EDGE_GROUPS = 2  # Of only letters, at each end of a code.
+_MAX_WORD_LENGTH = 16  # Of a group of only letters.
 _MIN_IBAN_DIGITS = 18  # Of the IBANs that are printed with long groups.
 
 
@@ -212,15 +214,49 @@ def _add_code_value(scan: Workspace, first: Token, last: Token) -> None:
     is_numbered = value.number >= 0 and end - start == 4 and has_reference_label(scan, first.start)
     if is_numbered or (value.kind == layout.ACCOUNT and end - start <= MAX_GROUP_LENGTH):
         add_key(scan, b"last_four:", end - 4, end)
+    _add_adjacent_word_keys(scan, first.start, last.end, value.number >= 0)
+
+
+def _may_be_group(scan: Workspace, start: int, end: int) -> bool:
+    """Return whether the word `text[start:end]` may be a part of an indexed code."""
+    is_frequent = find_word_entry(scan, start, end).flags & layout.FREQUENT_WORD != 0
+    is_prose = is_frequent and has_lower(scan.text, start, end)
+    return 0 < end - start <= _MAX_WORD_LENGTH and not is_prose
+
+
+def _add_joined_key(scan: Workspace, start: int, end: int) -> None:
+    offset = append_code(scan, start, end)
+    add_key(scan, b"", offset, scan.reading_size)
+    scan.reading_size = offset
+
+
+def _add_adjacent_word_keys(scan: Workspace, start: int, end: int, is_only_digits: bool) -> None:
+    """Join the code `text[start:end]` with a word that ends its run: "20260315 IOREDHAS 247385".
+
+    Unless another code follows that word, only one in capitals is joined with a number.
+    """
+    text, word_start = scan.text, start - 1
+    while is_letter(text[word_start - 1]) and text[start - 1] in b" ":
+        word_start -= 1
+    is_word = not is_word_character(text[word_start - 1])
+    is_word = is_word and _may_be_group(scan, word_start, start - 1)
+    if is_word and not (is_only_digits and has_lower(text, word_start, start)):
+        _add_joined_key(scan, word_start, end)
+    word_end = skip_letters(text, end + 1) if text[end] in b" " else end + 1
+    if is_word_character(text[word_end]) or not _may_be_group(scan, end + 1, word_end):
+        return
+    if not (is_only_digits and has_lower(text, end, word_end)):
+        _add_joined_key(scan, start, word_end)
+    code_end = match_code(text, word_end + 1) if text[word_end] in b" " else 0
+    if code_end:
+        _add_joined_key(scan, start, code_end)
 
 
 def _is_edge_group(scan: Workspace, index: int) -> bool:
     """Return whether the letters of token `index` may start or end an indexed code."""
     if not 0 <= index < scan.token_count:
         return False
-    start, end = scan.tokens[index].start, scan.tokens[index].end
-    is_frequent = find_word_entry(scan, start, end).flags & layout.FREQUENT_WORD != 0
-    return not (is_frequent and has_lower(scan.text, start, end))
+    return _may_be_group(scan, scan.tokens[index].start, scan.tokens[index].end)
 
 
 def _add_other_readings(scan: Workspace) -> None:

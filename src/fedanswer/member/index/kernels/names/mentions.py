@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
-from fedanswer.member.index.kernels.intrinsics import get_pointer
+from fedanswer.member.index.kernels.intrinsics import cast_address, get_pointer
 from fedanswer.member.index.kernels.names.alignment import INNER_WORD
 from fedanswer.member.index.kernels.names.people import IGNORED, has_person
 from fedanswer.member.index.kernels.names.words import get_flags, get_length, read_words
@@ -26,6 +26,10 @@ _OVERLAP_WORDS = 6  # Of the parts of a longer run.
 _LIST_WORDS = 8  # A longer run ends at its next divider.
 _MAX_GAP_WORDS = 4
 _MAX_GAP_BYTES = 16
+_MAX_CONTEXT_WORDS = 3  # On each side of a possible misspelling.
+_MIN_CONTEXT_LETTERS = 3
+_FAMILIAR = flag.ENGLISH | flag.FREQUENT_NAME
+_MAX_MISSPELLING_SHARE = 1e-6  # Of English text. A more frequent word is one such as "promo".
 _MAX_CODE_LETTERS = 4  # As in "A1 Towing".
 # Capitals mark no names in a text with more words in capitals than this, if they are its majority.
 _MAX_CAPITALS_WORDS = 40
@@ -122,6 +126,37 @@ def _find_last_word(text: Struct, first: int) -> int:
 
 
 @subroutine
+def _is_context_word(text: Struct, index: int, case: int) -> bool:
+    """Return whether word `index` is a familiar word with the flag `case`, and no stop word."""
+    flags = get_flags(text, index)
+    if not (flags & _FAMILIAR and flags & case) or flags & flag.VALUE_LABEL:
+        return False
+    is_stop_word = not cast_address(text.words[index].row, np.int64)[1]
+    return get_length(text, index) >= _MIN_CONTEXT_LETTERS and not is_stop_word
+
+
+@subroutine
+def _widen_mention(text: Struct, first: int, last: int) -> tuple[int, int]:
+    """Add the familiar words around an uncased, rare one, as in "blue harbr trading".
+
+    The index of words finds such a name only in its right spelling.
+    """
+    case = 0
+    for index in range(first, last + 1 if last - first < _MAX_CONTEXT_WORDS else 0):
+        word = text.words[index]
+        is_rare = cast_address(word.row, np.float32)[flag.WORD_SHARE] < _MAX_MISSPELLING_SHARE
+        is_unlisted = not word.flags & (_FAMILIAR | flag.HAS_DIGIT)
+        if is_rare and is_unlisted and word.length >= _MIN_CONTEXT_LETTERS:
+            case = word.flags & (flag.LOWER_CASE | flag.UPPER_CASE) or case
+    for _ in range(_MAX_CONTEXT_WORDS if case else 0):
+        if get_flags(text, first) & flag.ADJACENT and _is_context_word(text, first - 1, case):
+            first -= 1
+        if get_flags(text, last + 1) & flag.ADJACENT and _is_context_word(text, last + 1, case):
+            last += 1
+    return first, last
+
+
+@subroutine
 def _copy_mention(
     source: Array, span: tuple[int, int], sentence_starts: Array, mentions: Mentions, row: int
 ) -> None:
@@ -164,17 +199,21 @@ def find_mentions(
                 # The index of words finds a single ordinary word.
                 is_name = word.flags & (flag.IN_MENTION | flag.NEEDS_CAPITAL) == flag.IN_MENTION
                 if last > first or (is_name and word.length > 1):
-                    while sentence_starts[sentence] <= word.start:
-                        sentence += 1
-                    span = word.start, text.words[last].end
-                    starts = get_pointer(sentence_starts, sentence)
-                    _copy_mention(content, span, starts, mentions, count)
                     is_street = get_flags(text, first - 1) & flag.HAS_DIGIT != 0
                     is_street &= word.flags & flag.ADJACENT != 0
                     is_person = last > first and not is_street and has_person(text, first, last + 1)
-                    markers[count, 0] = word.start
-                    markers[count, 1] = PERSON_MARKER if is_person else MENTION_MARKER
-                    count += 1
+                    while sentence_starts[sentence] <= word.start:
+                        sentence += 1
+                    starts = get_pointer(sentence_starts, sentence)
+                    wide = _widen_mention(text, first, last)
+                    for is_wide in range(wide[1] - wide[0] > last - first, -1, -1):
+                        bounds = wide if is_wide else (first, last)
+                        span = text.words[bounds[0]].start, text.words[bounds[1]].end
+                        _copy_mention(content, span, starts, mentions, count)
+                        has_marker = is_person and not is_wide
+                        markers[count, 0] = word.start
+                        markers[count, 1] = PERSON_MARKER if has_marker else MENTION_MARKER
+                        count += 1
                 is_cut = last + 1 - first >= MAX_MENTION_WORDS - _MAX_GAP_WORDS
                 first = last + 1 - (_OVERLAP_WORDS if is_cut else 0)
             if is_partial:
