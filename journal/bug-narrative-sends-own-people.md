@@ -8,10 +8,8 @@ term `kite`.
 **Cause:** A main clause's subject took the cues of the clause before it. A surname that is a word was no name, so it had no role.
 
 **Fix:** Cues stop at an introductory clause's comma. Whoever is called and told to pay is a victim. `own_names.py` keeps a victim's surname
-out of the pattern and lists it. **Still open:** a victim without any cue, as in `The card was mailed to June Roe`, is sent. The same words
-introduce a mule, so no rule can separate them.
+out of the pattern and lists it. [Another entry](bug-served-customer-is-sent.md) covers a victim without such a cue.
 
 **Cost:** None measured.
 
 **Test:** `test_name_of_a_victim_is_listed_and_not_sent` and `test_suspect_is_sent_and_the_customer_is_not` in `tests/query/test_asides.py`.
-Expected to fail: `test_victim_who_is_described_like_a_party_is_not_sent` in `tests/disclosure/test_known_issues.py`.

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from itertools import takewhile
 
 from fedanswer.member.query.log_odds import compute_log_odds
-from fedanswer.member.query.own_names import withhold_own_surnames
+from fedanswer.member.query.roles import SERVICE_CUE
 from fedanswer.member.query.spans import NO_CUE, Confidence, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 
@@ -26,13 +26,15 @@ def decide_parties(question: Question, spans: list[Span]) -> None:
     for mentions, features in list_candidates(question, spans):
         log_odds = compute_log_odds("party", features) - min(map(_compute_penalty, mentions))
         role = Role(log_odds > MIN_LOG_ODDS) if features else mentions[0].cue.role
+        cues = mentions[0].cues
+        if SERVICE_CUE in cues and all(cue.role is not Role.PARTY for cue in cues):
+            role = Role.CUSTOMER
         for span in mentions:
             span.cue = max([cue for cue in span.cues if cue.role is not Role.PARTY], default=NO_CUE)
             if role is Role.PARTY:
                 is_full = span.tokens[1:] and span.confidence
                 least = Confidence.CERTAIN if is_full else Confidence.LIKELY
                 span.confidence, span.cue = max(span.confidence, least), Cue(3, role, "score")
-    withhold_own_surnames(question, spans)
 
 
 def _compute_penalty(span: Span) -> float:

@@ -7,6 +7,7 @@ from fedanswer.common.protocol.query import Part
 from fedanswer.member.query.dates import find_dates
 from fedanswer.member.query.identifiers import find_identifiers
 from fedanswer.member.query.names import MAX_REFERENCE_WORDS, find_names, find_phrases
+from fedanswer.member.query.own_names import withhold_own_surnames
 from fedanswer.member.query.parties import decide_parties
 from fedanswer.member.query.roles import assign_roles
 from fedanswer.member.query.scoring import grade_names
@@ -50,6 +51,7 @@ def propose_spans(question: Question, today: date | None) -> list[Span]:
     grade_names(question, spans, names)
     if question.is_narrative:
         decide_parties(question, spans)
+    withhold_own_surnames(question, spans)
     for span in spans:
         if span.owner and not span.is_name and span.cue.weight < STATED_WEIGHT:
             span.cue = span.owner.cue  # An attribute has its owner's role.

@@ -14,7 +14,7 @@ from fedanswer.member.query.periods import resolve_periods
 from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.purposes import find_purpose_names
 from fedanswer.member.query.selection import is_pattern_requested, select_spans
-from fedanswer.member.query.spans import Confidence, Reason, Role, Span
+from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
 from fedanswer.member.query.subjects import create_subjects, list_subjects
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.withholding import mark_redactions
@@ -105,6 +105,7 @@ def _report_omissions(
         # A party that is not searched as one is reported, even if the pattern has its words.
         evidence = (span.confidence, len(span.tokens) > 1) if span.is_name else (False,)
         is_proposed = any(evidence) and question.is_narrative
+        is_proposed |= question.is_narrative and span.is_name and _has_party_cue(span)
         is_proposed |= evidence[-1] and is_ranking_only and not span.value.islower()
         if (is_proposed and tokens) or not set(patterns.list_terms(tokens)).issubset(terms):
             _add_notice(question, span, Reason.SETTING)
@@ -112,6 +113,11 @@ def _report_omissions(
         if token.key == "since" and not token.is_consumed:
             for last in question.get_sentence(token)[token.index + 1 :][:MAX_DATE_WORDS][-1:]:
                 question.add_notice(token.start, last.end, Reason.UNREAD_DATE)
+
+
+def _has_party_cue(span: Span) -> bool:
+    is_stated = span.cue.weight >= STATED_WEIGHT or span.tokens[0].word.is_given_name
+    return span.cue.role is Role.PARTY and is_stated
 
 
 def _withhold_span(question: Question, span: Span, reason: Reason) -> None:

@@ -6,11 +6,12 @@ spread to attributes, list items and other mentions. `scoring` weighs a name's c
 
 import re
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import dropwhile, pairwise, takewhile
 
 from fedanswer.member.query.spans import NO_CUE, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import CUES, GENDERS, WORDS, get_cue
+from fedanswer.member.query.vocabulary import CUES, GENDERS, REFERENTS, WORDS, get_cue
 
 _CONTACT_REQUEST = re.compile(
     r"(?i)(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so|you (?:can|may)|feel free to) )"
@@ -32,6 +33,31 @@ _INSTRUCTION = re.compile(
     r"(?:buy|wire|send|withdraw|move|transfer|install|read|deposit)\b"
 )
 _CALL = re.compile(rf"(?: [A-Z][\w.'-]*){{1,4}}{_INSTRUCTION.pattern}")
+_ACCUSATION = re.compile(r",? is (?:the|our|a) (?:(?:main|prime|only) )?suspect(?=[.,;]| in\b|\Z)")
+_SERVICE_ITEM = (
+    r"(?:(?:the|an?|her|his|their) )?(?:(?:new|replacement|debit|credit|monthly|provisional) ){0,2}"
+    r"(?:card|pin|statements?|letter|notice|credit)"
+)
+_SERVICE = re.compile(
+    r"(?i)(?:(?:^|(?<=[.,;] )|(?<=\n)|\b(?:and|so) )"
+    rf"(?P<delivery>(?:(?!(?:the |a )?(?:letter|notice|credit\b(?! card))){_SERVICE_ITEM} "
+    r"(?:(?:was|were|is|are|ha[sd] been) (?:mailed|sent|reissued|delivered)|go|went)"
+    rf"|we (?:mailed|sent|(?:re)?issued) {_SERVICE_ITEM}) to)"
+    r"|\bwe (?:(?:have|then|also) )?(?:called|phoned|notified|reimbursed|spoke (?:to|with)"
+    r"|refunded(?: (?:\S+ ){1,2}to)?)) (?:M(?:rs?|s)\.? )?\Z"
+)
+# After one of these, a card's recipient may be who took over the account.
+_DIVERSION = re.compile(
+    r"(?i)\b(?:address|redirect|re-?rout|divert|intercept|take ?over|taken over|ato\b|instead"
+    r"|(?:never|not) (?:order|request|appl|receiv)|identity theft|fraudulent(?:ly)? (?:appl|open))"
+)
+_PERSON_REFERENTS = {word for word, kind in REFERENTS.items() if kind == "person"}
+_OFFENDERS_MESSAGE = re.compile(
+    r" (?:on|in|from) (?:\w+ ){1,2}(?:application|voicemail|text|e-?mail|invoice|pop-?up)\b"
+)
+
+# It decides only for a name that no other mention makes a party.
+SERVICE_CUE = Cue(3, Role.CUSTOMER, "service")
 
 
 def assign_roles(question: Question, spans: list[Span]) -> None:
@@ -65,9 +91,12 @@ def list_cues(question: Question, span: Span) -> Iterator[Cue]:
         before = [token for token in reversed(heading) if token.text != "1"]
     # A label that opens several lines is a transcript's speaker, and not the role of what they say.
     is_spoken = before and not before[1:] and f"\n{text}".count(f"\n{before[0].text}:") > 1
-    yield from () if is_spoken and "field" not in before[0].tags else _list_noun_cues(span, before)
+    if not is_spoken or "field" in before[0].tags:
+        yield from _list_noun_cues(text, span, before)
     if span.is_name:
-        yield _find_governor_cue(before)
+        yield SERVICE_CUE if _is_served(question, span) else _find_governor_cue(before)
+        if _ACCUSATION.match(text, span.end):
+            yield Cue(8, Role.PARTY, "subject")
         yield from _list_following_cues(span, before)
         yield _find_form_cue(span)
         if _ADVANCED_AGE.match(text, span.end):
@@ -76,6 +105,20 @@ def list_cues(question: Question, span: Span) -> Iterator[Cue]:
         if len(before) < 3 and not is_object and _INTRODUCTION.match(text, span.end):
             yield Cue(8, Role.STAFF, "contact")
         yield _find_instruction_cue(text, span, before)
+
+
+def _is_served(question: Question, span: Span) -> bool:
+    """Return whether the institution contacts `span`, or sends it what only a customer gets."""
+    if not question.is_narrative or not question.request_keys.isdisjoint(_PERSON_REFERENTS):
+        return False
+    text = question.text
+    match = span.is_person and _SERVICE.search(text, max(0, span.start - 80), span.start)
+    return bool(match and not (match["delivery"] and _has_diversion(text)))
+
+
+@lru_cache(maxsize=1)
+def _has_diversion(text: str) -> bool:
+    return _DIVERSION.search(text) is not None
 
 
 def _opens_main_clause(question: Question, span: Span) -> bool:
@@ -113,7 +156,7 @@ def _find_form_cue(span: Span) -> Cue:
     return Cue(5, Role.SETTING, "form") if "setting" in head.tags and not is_person else NO_CUE
 
 
-def _list_noun_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
+def _list_noun_cues(text: str, span: Span, before: list[Token]) -> Iterator[Cue]:
     """Yield the cues of the noun phrase that introduces `span`: "our customer's account is"."""
     links = WORDS["copula" if span.is_name else "link"]
     labels = [token.word for token in takewhile(lambda token: token.key in links, before)]
@@ -133,7 +176,8 @@ def _list_noun_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
     elif "and" in keys or span.kind == "phrase":
         return
     elif label in ("case", "ticket", "alert") or (label in WORDS["case"] and len(before) < 3):
-        yield Cue(4, Role.STAFF, "case")
+        is_offenders = label == "callback" and _OFFENDERS_MESSAGE.match(text, span.end)
+        yield NO_CUE if is_offenders else Cue(4, Role.STAFF, "case")
     yield from _list_head_cues(span, phrase) if phrase else ()
 
 
