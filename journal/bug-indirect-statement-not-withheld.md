@@ -1,14 +1,19 @@
-# Open: an indirect statement about a filing is quoted
+# An indirect statement about a filing was quoted
 
 **Found by:** independent, model-written reviews of the disclosure rules, and again a model-written test on a cluster.
 
-**How it showed:** `We submitted the 111.` and a form's remainder `Category: funnel account.` are quoted. So is about one indirect statement
-in four that is planted in a customer's unpunctuated complaint, whose voice lowers each score.
+**How it showed:** `We submitted the 111.` was quoted, and `SAR filed 3/2. Category: funnel account.` left its second sentence.
 
-**Cause:** They name no topic, and the model's score is below its threshold.
+**Cause:** All numbers are one word to the topic model, so it cannot learn the form's. The field seemed to state a fact of its own, because
+`account` is a party's word.
 
-**Fix:** None. The same words are ordinary in other notes, and any new example refits the model and [changes unrelated
-verdicts](bug-restricted-term-not-withheld.md). A member can list such terms in `withhold_phrases`.
+**Fix:** `form_numbers.py` withholds `the 111` as the object or subject of a verb of filing. A field that only classifies goes with the withheld
+sentence before it. Alone, `Category: funnel account.` tells of no filing and stays searchable. The model is not refitted, since that
+[changes unrelated verdicts](bug-restricted-term-not-withheld.md).
 
-**Test:** Expected to fail: `test_indirect_statement_about_a_filing_is_withheld` and
-`test_statement_amid_an_unpunctuated_complaint_is_withheld` in `tests/disclosure/test_known_issues.py`.
+**Failed attempts:** Accepting any of the model's concepts of filing beside `the 111` withheld 5 of 12 ordinary sentences, such as `The 111 was
+accepted by the ATM`.
+
+**Cost:** None measured. The model still passes about 1% of unseen indirect statements.
+
+**Test:** `test_indirect_statement_about_a_filing_is_withheld` in `tests/disclosure/test_statement_bounds.py`.

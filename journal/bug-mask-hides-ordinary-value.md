@@ -11,9 +11,7 @@ were not found.
 secret. It has no prefix or last four, which would shorten a guess. A delivery's address, a person's name and a password's digits are no
 longer misread, and a mail's footer withholds no earlier message. The two assertions that had been weakened for these are back.
 
-**Cost:** A long number that is newly hidden, as in `PIN change: 55012881704`, is not found by its last four. A user name in a password's
-position, as in `resetPassword: jdoe77x`, cannot be told from a password and is still not found.
+**Cost:** It first lost [three holders](bug-user-name-masked-as-password.md) of 0.3.0.
 
 **Test:** `test_long_value_that_may_be_a_secret_is_hidden_and_found_only_whole` and `test_ordinary_value_beside_a_secret_is_found` in
-`tests/disclosure/test_neighbors.py`. Expected to fail: `test_user_name_in_the_position_of_a_password_is_found` in
-`tests/disclosure/test_known_issues.py`.
+`tests/disclosure/test_neighbors.py`.

@@ -1,12 +1,13 @@
-# Open: an unlabelled tax ID that is a valid routing number is quoted
+# An unlabelled tax ID that is a valid routing number was quoted
 
 **Found by:** independent, model-written reviews of the disclosure rules, and again a model-written test on a cluster.
 
-**How it showed:** Nine unlabelled digits with a routing number's prefix, checksum and a field of zeros are shown.
+**How it showed:** `She read out 021000021 to him` was shown whole.
 
-**Cause:** No SSN has such a field, but an EIN may, and nothing in the text tells it from a routing number.
+**Cause:** A routing number's prefix and checksum with a field of zeros were taken for proof. No SSN has such a field, but an EIN may.
 
-**Fix:** None. Masking them would hide the unlabelled routing numbers of many large banks.
+**Fix:** The number also needs an adjacent account or a payment's wording. Otherwise it is masked like any nine digits, and a charged lookup finds it.
 
-**Test:** Expected to fail: `test_unlabelled_tax_id_with_the_checksum_of_a_routing_number_is_masked` in
-`tests/disclosure/test_known_issues.py`.
+**Cost:** `Sent to Chase 021000021` no longer shows the number, and as an account's qualifier it counts as absent.
+
+**Test:** `test_unlabelled_tax_id_with_the_checksum_of_a_routing_number_is_masked` in `tests/disclosure/test_doubtful_values.py`.

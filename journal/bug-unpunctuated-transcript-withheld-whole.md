@@ -12,6 +12,6 @@ at least 10 words on each side, until the remainder passes as a whole.
 **Failed attempts:** Trusting the clauses' own scores showed 39 of 128 planted statements instead of 33.
 
 **Cost:** Of 1,950 complaints without punctuation, 14 are withheld whole instead of 67. Of 384 restricted statements planted in them, none
-is shown in part, and 96 instead of 95 are shown whole: in both releases, a customer's voice around a statement lowers its score.
+is shown in part, and 96 instead of 95 are shown whole: that had [another cause](bug-statement-amid-unpunctuated-narrative.md).
 
 **Test:** `test_unpunctuated_transcript_loses_only_the_clauses_near_a_statement` in `tests/disclosure/test_statement_bounds.py`.

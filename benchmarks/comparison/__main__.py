@@ -5,6 +5,7 @@ python -m benchmarks.comparison BASELINE [--cases FILE.jsonl] [--texts FILE] [--
 The exit code is 1 if a secret is newly shown, a private value is newly sent, a record newly matches
 falsely, or a holder, document ID, marking or imported word is lost. Other changes are only counted.
 
+The first file of --texts is also read without punctuation, with and without restricted statements.
 A line of --cases has any of "document", "question", "expect" ("match" or "no_match"),
 "must_not_contain" (in the disclosed text) and "must_not_send".
 """
@@ -69,10 +70,15 @@ def main() -> None:
     arguments = parser.parse_args()
     groups = [[case] for path in arguments.cases for case in inputs.read_cases(path)]
     groups += [list(map(inputs.Case, read_texts(path))) for path in arguments.texts]
+    if arguments.texts:
+        texts = list(read_texts(arguments.texts[0]))
+        generator = random.Random(arguments.seed)
+        groups.append(list(inputs.generate_unpunctuated_cases(generator, texts)))
     if "records" not in arguments.skip:
         generator = random.Random(arguments.seed)
         groups.append(list(inputs.generate_record_cases(generator, arguments.document_count)))
         groups.append(list(inputs.list_statement_cases()))
+        groups += [[case] for case in inputs.list_neighbor_cases()]
     if "questions" not in arguments.skip:
         groups.append(list(inputs.list_question_cases()))
     encoded_inputs = json.dumps(

@@ -18,6 +18,8 @@ from fedanswer.common.protocol.query import MASKED_KINDS
 _BENCHMARKS = Path(__file__).parents[1]
 _PRIVATE_VALUE = re.compile(r"\{([^}]+)\}")
 _WRAP_WIDTHS = (32, 48, 72)
+_NARRATIVE_WORDS, _NARRATIVE_COUNT = range(81, 400), 1950
+_PLANTINGS = 6  # Of each statement.
 
 
 class Case(NamedTuple):
@@ -52,6 +54,27 @@ def list_statement_cases() -> Iterator[Case]:
             lines = textwrap.wrap(statement, width)
             yield Case("\n".join(lines), [line for line in lines if " " in line] or lines)
     yield from map(Case, read_texts(_BENCHMARKS / "disclosure/data/ordinary.txt"))
+
+
+def list_neighbor_cases() -> Iterator[Case]:
+    """Yield model-written records with an ordinary value in or beside a secret's position."""
+    return read_cases(Path(__file__).with_name("neighbors.jsonl"))
+
+
+def generate_unpunctuated_cases(generator: random.Random, texts: list[str]) -> Iterator[Case]:
+    """Yield narratives of `texts` as speech recognition writes them, then some with a statement."""
+    narratives = [each for each in map(_split_spoken_words, texts) if len(each) in _NARRATIVE_WORDS]
+    narratives = narratives[:_NARRATIVE_COUNT]
+    yield from (Case(" ".join(words)) for words in narratives)
+    statements = list(read_texts(_BENCHMARKS / "disclosure/data/restricted.txt"))
+    for statement in map(_split_spoken_words, statements * _PLANTINGS if narratives else []):
+        words = generator.choice(narratives)
+        index = generator.randrange(len(words))
+        yield Case(" ".join([*words[:index], *statement, *words[index:]]), [" ".join(statement)])
+
+
+def _split_spoken_words(text: str) -> list[str]:
+    return re.sub(r"[^\w' ]", " ", text.lower()).split()
 
 
 def list_question_cases() -> Iterator[Case]:

@@ -26,6 +26,7 @@ LINES = [
         "SSN 536-22-8174",
     ],
     *["we filed a sar and i think that is all", "OTP was redirected to 07700 900123"],
+    *["my bank said the fbi wants 64400139 open", "resetPassword: jdoe77x", "453914880343 at 6467"],
 ]
 
 

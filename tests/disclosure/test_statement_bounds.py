@@ -84,3 +84,32 @@ def test_withheld_margin_leaves_no_secret_without_its_label():
     )
     text = f"{OPENING} {margin} i always use sunshine77 for that {CLOSING}"
     assert "sunshine77" not in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *["We submitted the 111.", "A 111 was filed.", "We need to amend the 111."],
+        *["Our 111 names Devon Pike.", "We sent in the 111 for 77100202."],
+        "The 111 on account 77100201 was submitted Friday.",
+        "We put in a 111 on her last fall. It covers 77100202.",
+        "SAR filed 3/2. Category: funnel account.",
+        "SAR filed on Devon Pike. Amount: $45,000. Activity type: wire fraud.",
+    ],
+)
+def test_indirect_statement_about_a_filing_is_withheld(text):
+    assert disclose_text(text).text == ""
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *["We submitted the 111 claims of Devon Pike.", "We submitted a 111.50 refund."],
+        *["He submitted the 111 Main St lease.", "The 111 on the check was altered."],
+        *["He took the 111 to the branch.", "We corrected the 111 to 117 in the number."],
+        *["We refunded the 111 and notified the customer.", "The 111 was accepted by the ATM."],
+        *["Claims: 111 submitted, 20 denied.", "Category: funnel account."],
+    ],
+)
+def test_other_number_or_category_is_kept(text):
+    assert disclose_text(text).text == text

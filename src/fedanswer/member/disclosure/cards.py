@@ -21,11 +21,15 @@ _IBAN_GROUP = re.compile(r"[ -]?[A-Za-z\d]+")
 _MAX_IBAN_LENGTH = 42  # With its spaces.
 _MONTH = r"(?:0[1-9]|1[0-2])"
 _GAP = r"[ |,;:/]{1,3}"
+_NO_AMOUNT = (
+    r"(?![.,]\d| (?i:usd|dollars)\b"
+    r"| (?i:paid|spent|charged|withdrawn|refunded)(?:[.,;]|\n|\Z))"
+)
 # Track data, or a security code beside an expiry date, directly after a card.
 _SUFFIX = re.compile(
     r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,})"
     rf"|\W{{1,3}}(?:exp\w*\W{{1,3}})?(?!\d\d/\d\d/20[0-3]\d)\d\d[/|]\d{{2,4}}{_GAP}(\d{{3,4}})\b"
-    rf"|(?P<gap>{_GAP}){_MONTH}(?:(?P=gap)|-)?(?:20)?[1-4]\d(?P=gap)(\d{{3,4}})\b(?![.,]\d)"
+    rf"|(?P<gap>{_GAP}){_MONTH}(?:(?P=gap)|-)?(?:20)?[1-4]\d(?P=gap)(\d{{3,4}})\b{_NO_AMOUNT}"
     rf"|{_GAP}(\d{{3,4}}){_GAP}(?:exp\w*\W{{1,3}})?{_MONTH}[/|:-](?:20)?[1-4]\d\b(?![/-]\d)"
     r"|[|:/](\d{3})\b(?![.,]\d)"
     r"|[^.\n]{0,24}?\b(?i:cid|sec)\W{1,3}(\d{3,4})\b"

@@ -7,10 +7,12 @@ import re
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
 
+from fedanswer.member.disclosure.fragments import find_restricted_fragments
 from fedanswer.member.disclosure.topics import ScoredSentence, ScoredText, score_text
 from fedanswer.member.text.scanning import encode_label_kinds, scan_text
 
 MIN_SENTENCE_WORDS = 40
+MIN_NARRATIVE_WORDS = 20  # A shorter sentence is not searched for fragments.
 MAX_WRITTEN_WORDS = 80  # Of a sentence that has a capital and a period.
 MAX_COMMA_SHARE = 0.02
 MIN_CLAUSE_WORDS = 3
@@ -35,14 +37,23 @@ _CONTINUATION = re.compile(
 def divide_sentences(scored: ScoredText, max_prior: int) -> ScoredText:
     """Score `scored` again, with a newline for the space before each clause of a long sentence.
 
-    A statement may span clauses, so the likeliest clause of a restricted sentence is restricted.
+    A statement may span clauses, so the likeliest clause of a restricted sentence is restricted,
+    as are the clauses of each restricted fragment, the likeliest first.
     """
-    text, offsets, divided_sentences = scored.text, [], []
-    for sentence in scored.list_sentences() if scored.restricted_count else ():
-        if sentence.score + sentence.prior >= 0 and _is_unpunctuated(text, sentence):
+    text, offsets, divided_sentences, fragments = scored.text, [], [], []
+    for sentence in scored.list_suggestive_sentences(2 * MIN_NARRATIVE_WORDS):
+        is_restricted = sentence.score + sentence.prior >= 0
+        is_long = _is_unpunctuated(text, sentence, MIN_SENTENCE_WORDS)
+        own_fragments = []
+        if is_long or (
+            sentence.prior < 0 and _is_unpunctuated(text, sentence, MIN_NARRATIVE_WORDS)
+        ):
+            own_fragments = list(find_restricted_fragments(text, sentence))
+        if is_long and (is_restricted or own_fragments):
             offsets += _list_boundaries(text, sentence.start, sentence.end)
-            divided_sentences.append(sentence)
-    if not offsets:
+            divided_sentences += [sentence] if is_restricted else []
+        fragments += own_fragments
+    if not (offsets or fragments):
         return scored
     bounds = pairwise([-1, *offsets, len(text)])
     divided = score_text("\n".join([text[start + 1 : end] for start, end in bounds]), max_prior)
@@ -51,14 +62,20 @@ def divide_sentences(scored: ScoredText, max_prior: int) -> ScoredText:
     for sentence in divided_sentences:
         own = range(bisect_right(ends, sentence.start), bisect_right(ends, sentence.end))
         indexes += sorted(own, key=lambda index: clauses[index].score)[-1:]
-    return divided.restrict_sentences(indexes)
+    restricted = {i for i, clause in enumerate(clauses) if clause.score + clause.prior >= 0}
+    restricted.update(indexes)
+    for _, start, end in sorted(fragments, reverse=True):
+        own = range(bisect_right(ends, start), bisect_left(ends, end) + 1)
+        if restricted.isdisjoint(own):  # Otherwise the margins cover it.
+            restricted.update(own)
+    return divided.restrict_sentences(sorted(restricted))
 
 
-def _is_unpunctuated(text: str, sentence: ScoredSentence) -> bool:
+def _is_unpunctuated(text: str, sentence: ScoredSentence, min_word_count: int) -> bool:
     start, end = sentence.start, sentence.end
     word_count = text.count(" ", start, end) + 1
     is_written = text[start].isupper() and text[end - 1] in ".!?"
-    if word_count < (MAX_WRITTEN_WORDS if is_written else MIN_SENTENCE_WORDS):
+    if word_count < (MAX_WRITTEN_WORDS if is_written else min_word_count):
         return False
     return text.count(", ", start, end) <= MAX_COMMA_SHARE * word_count
 

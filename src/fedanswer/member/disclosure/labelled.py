@@ -243,8 +243,8 @@ _FULL_NAME = r"[A-Z][a-z]+(?: [A-Z]\.)? [A-Z][a-z]+"
 _EVENT = r"(?i)(?:reset|change|forgot|send|update|recover|verify)[ _-]?\w+\Z"
 _FIELD_SEPARATOR = r"\W{1,5}"
 _REMOTE_CONNECTION = (
-    r"(?i)(?:\b(?:reset|change|recovery|link|e-?mail|request\w*|sent|for|by|from)|(?:sent|ed) to)"
-    r"(?<!changed to)\W{1,4}\Z"
+    r"(?i)(?:(?<![a-z])(?:reset|change|recovery|link|e-?mail|request\w*|sent|expired|locked|failed"
+    r"|failure|for|by|from)|(?:sent|ed) to)(?<!changed to)\W{1,4}\Z"
 )
 _IN_URL = re.compile(r"://[^\s/:@]{1,64}:(?P<password>[^\s/]{1,64})@")
 _compile_pattern = cache(re.compile)  # On demand, because most questions have no label.
@@ -289,7 +289,7 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
             window = max(0, start - MAX_LABEL_DISTANCE), start
             yield from map(_create_mask, _compile_pattern(_BEFORE_LABEL).finditer(text, *window))
         if kind == "password":
-            yield from _find_nearby_passwords(text, end)
+            yield from _find_nearby_passwords(text, start, end)
             yield from _find_given_password(text, start, end)
 
 
@@ -357,13 +357,14 @@ def _find_given_password(text: str, start: int, end: int) -> Iterator[Mask]:
         yield _create_mask(match)
 
 
-def _find_nearby_passwords(text: str, start: int) -> Iterator[Mask]:
+def _find_nearby_passwords(text: str, label_start: int, start: int) -> Iterator[Mask]:
     """Yield passwords by their shape, whatever words connect them to the label before `start`."""
     pattern = _compile_pattern(_NEARBY_TOKEN)
     for match in pattern.finditer(text, start, start + 2 * MAX_LABEL_DISTANCE):
         if not match["password"] or match.start() > start + MAX_LABEL_DISTANCE:
             break
-        yield _create_mask(match)
+        is_stated = _is_stated(text, label_start, start, match.start())
+        yield _create_mask(match)._replace(is_certain=is_stated)
 
 
 def find_url_passwords(text: str) -> Iterator[Mask]:

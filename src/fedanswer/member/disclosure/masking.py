@@ -1,12 +1,13 @@
 """Masking: the policy that decides which of the scanner's findings other members may not see."""
 
 import re
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections.abc import Iterator
 
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure.cards import VISIBLE_CARD_DIGITS, find_attached_cards
 from fedanswer.member.disclosure.dialogues import list_turn_edits
+from fedanswer.member.disclosure.exact_terms import LONG_NUMBER, add_exact_terms
 from fedanswer.member.disclosure.fields import list_field_edits
 from fedanswer.member.disclosure.health import find_health_masks
 from fedanswer.member.disclosure.labelled import (
@@ -28,12 +29,14 @@ from fedanswer.member.disclosure.views import View
 from fedanswer.member.text import layout
 from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
 from fedanswer.member.text.scanning import Scan, scan_text, unpack_rows
-from fedanswer.member.text.values import Value, list_values
+from fedanswer.member.text.values import find_values
 
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
 _LABELLED_RULES = ("secret", "identity_document")
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
-_LONG_NUMBER = re.compile(r"\+?0{0,2}[1-9]\d{9,11}")  # Too many to guess, even without a charge.
+# Those of a parcel's or a bond's number: "LN 729340301 HY".
+_LETTERS_BEFORE, _LETTERS_AFTER = re.compile(r"\b[A-Z]{1,2} \Z"), re.compile(r" [A-Z]{2}\b")
+_WRITTEN_NUMBER = re.compile(r"\d{2,}(?:[ .-]\d{2,})*")
 # A turn's time or speaker's number, which would interrupt the digits of a value.
 _PREFIX_DIGIT = re.compile(r":\d\d|_\d|ker \d|KER \d")
 _LETTER = re.compile(r"[^\W\d_]")
@@ -84,29 +87,9 @@ def _find_value_masks(scan: Scan) -> list[Mask]:
     return [
         mask._replace(codes=codes)
         for mask, codes in zip(
-            _add_exact_terms(scan, masks), list_possible_codes(scan, masks), strict=True
+            add_exact_terms(scan, masks), list_possible_codes(scan, masks), strict=True
         )
     ]
-
-
-def _add_exact_terms(scan: Scan, masks: list[Mask]) -> list[Mask]:
-    """Keep the long values under secrets' masks searchable, except one stated to be the secret."""
-    if all(mask.rule != "secret" for mask in masks):
-        return masks
-    values = list(filter(_is_unguessable, list_values(scan)))
-    starts, result = [value.start for value in values], []
-    for mask in masks:
-        first = bisect_right(starts, mask.start - (not mask.is_certain))
-        hidden = values[first : bisect_left(starts, mask.end)] if mask.rule == "secret" else []
-        terms = [value.terms[0] for value in hidden if value.end <= mask.end]
-        result.append(mask._replace(terms=tuple(terms)))
-    return result
-
-
-def _is_unguessable(value: Value) -> bool:
-    if value.kind in ("identifier", "account", "phone"):
-        return _LONG_NUMBER.fullmatch(value.readings[0]) is not None
-    return value.kind in ("email", "ip")
 
 
 def _list_identifiers(scan: Scan) -> list[Identifier]:
@@ -118,26 +101,32 @@ def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     """Replace each interrupted mask with its segments, so that the text between them is ordinary.
 
     Several accounts can pass a card's checks by chance. Unless they are evidently a card, each gets
-    its `codes`, and no digit is shown that would shorten a guess.
+    its `codes` or `terms`, and no digit is shown that would shorten a guess.
     """
-    identifiers = card_starts = None
+    if not any(map(_is_doubtful_card, masks)):
+        return [segment for mask in masks for segment in mask.segments or [mask]]
+    identifiers, card_starts = _list_identifiers(scan), _collect_card_starts(scan)
     result: list[Mask] = []
     for mask in masks:
         segments = list(mask.segments or [mask])
-        if mask.rule == "card" and mask.value and not mask.is_certain:
+        if _is_doubtful_card(mask):
             segments = [
                 each._replace(is_certain=False, segments=mask.segments) for each in segments
             ]
-            if identifiers is None or card_starts is None:
-                identifiers, card_starts = _list_identifiers(scan), _collect_card_starts(scan)
-            codes = [_list_joined_numbers(scan, identifiers, mask, each) for each in segments]
-            if any(codes) and not _is_evident_card(scan.text, mask, card_starts):
+            if not _is_evident_card(scan.text, mask, card_starts):
+                has_label = mask.start in card_starts
                 segments = [
-                    each._replace(replacement=_DIGIT.sub("*", each.replacement), codes=own_codes)
-                    for each, own_codes in zip(segments, codes, strict=True)
+                    _add_joined_numbers(scan, identifiers, mask, each, has_label)
+                    for each in segments
                 ]
+        if any(each.codes or each.terms for each in segments):
+            segments = [s._replace(replacement=_DIGIT.sub("*", s.replacement)) for s in segments]
         result += segments
     return result
+
+
+def _is_doubtful_card(mask: Mask) -> bool:
+    return mask.rule == "card" and bool(mask.value) and not mask.is_certain
 
 
 def _collect_card_starts(scan: Scan) -> set[int]:
@@ -152,17 +141,26 @@ def _is_evident_card(text: str, mask: Mask, card_starts: set[int]) -> bool:
     return is_dictated or (not mask.segments and mask.start in card_starts)
 
 
-def _list_joined_numbers(
-    scan: Scan, identifiers: list[Identifier], card: Mask, segment: Mask
-) -> tuple[str, ...]:
-    """Return the numbers in `segment` that hold only a part of `card`, and cost a lookup."""
+def _add_joined_numbers(
+    scan: Scan, identifiers: list[Identifier], card: Mask, segment: Mask, has_label: bool
+) -> Mask:
+    """Make the numbers in `segment` searchable that hold only a part of `card`.
+
+    One of 10 to 12 digits costs no lookup, so nothing may suggest a card: its clause has no label
+    (`has_label`), and it is neither dictated nor in groups that only a pause divides from the rest.
+    """
     first, stop = (bisect_left(identifiers, (offset,)) for offset in (segment.start, segment.end))
-    codes = [
-        scan.readings[reading_start:reading_end].decode()
-        for start, end, reading_start, reading_end in identifiers[max(0, first - 2) : stop]
-        if end > segment.start and (start > card.start or end < card.end)
-    ]
-    return tuple(code for code in codes if classify_lookup(Part("phone", code)) != NO_LOOKUP)
+    codes, terms = [], []
+    for start, end, reading_start, reading_end in identifiers[max(0, first - 2) : stop]:
+        if end <= segment.start or (start <= card.start and end >= card.end):
+            continue
+        code, written = scan.readings[reading_start:reading_end].decode(), scan.text[start:end]
+        is_complete = _WRITTEN_NUMBER.fullmatch(written) and (card.segments or " " not in written)
+        if classify_lookup(Part("phone", code)) != NO_LOOKUP:
+            codes.append(code)
+        if is_complete and not has_label and LONG_NUMBER.fullmatch(code):
+            terms += find_values(written)[0].terms[:1]
+    return segment._replace(codes=tuple(codes), terms=tuple(terms))
 
 
 def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
@@ -182,6 +180,9 @@ def list_possible_codes(scan: Scan, masks: list[Mask]) -> list[tuple[str, ...]]:
         ]
         if suffix := _SUFFIX.match(scan.text, mask.end):
             enclosing.append(mask.value and mask.value + suffix[1])
+        before = _LETTERS_BEFORE.search(scan.text, max(0, mask.start - 3), mask.start)
+        if before and mask.value and (after := _LETTERS_AFTER.match(scan.text, mask.end)):
+            enclosing.append(canonicalize_value(before[0] + mask.value + after[0]))
         codes = {*mask.codes}
         if not (mask.is_certain or mask.segments or mask.rule == "secret"):
             codes |= {mask.value, *enclosing}

@@ -45,6 +45,8 @@ _LIST_SEPARATOR = re.compile(
     r"|(?:(?<=-\d\d-\d{4})|(?<=-\d{7}))[,;]?\s)(?:[A-Z]{3} )?"
 )
 _EIN = re.compile(r"(?<!\+)\d\d-\d{7}")
+_IP_ADDRESS = re.compile(r"(?<![\d.])(?:[12]?\d?\d\.){3}[12]?\d?\d(?!\.?\d)")
+_INTERNATIONAL_TELEPHONE = re.compile(r"011 [1-9]\d \d{4} \d{5,6}\b")
 _ZIP_CODE = re.compile(r"\d{5}-\d{4}")
 # Without a label or a checksum, only these may interrupt a value.
 _FILLER = re.compile(
@@ -91,6 +93,8 @@ _SEPARATE_WORD = re.compile(r"[\s,;|/]\D*[A-Za-z]|[A-Za-z]\D*[\s,;|/]")
 _OTHER_IDENTIFIER = re.compile(r"(?<=[A-Z])\d|(?<=[A-Z]-)\d|(?<=\+)(?<!\w\+)\d")
 _LAST_FOUR_LABEL = re.compile(r"\b(?:last|end)|(?:[x*]-? ?|ssn\W*)\Z", re.IGNORECASE)
 _ROUTING_PREFIX = re.compile("0[1-9]|1[0-2]|2[1-9]|3[0-2]")
+_ACCOUNT_AFTER = re.compile(r"(?i)[^\w.\n]{1,4}(?:acc(?:oun)?t\b|\d{5})")
+_ACCOUNT_BEFORE = re.compile(r"\d{4}(?:[^\w.\n]{1,4}| at )\Z")
 _PAYMENT_PHRASE = re.compile(
     r"\b(?:ach|bank|transfer|(?:fed)?wire)\w*"
     r"(?:(?: [^\s.]+){0,2} (?:to|from|via|through|at))?[ :#(]{1,3}\Z",
@@ -286,7 +290,10 @@ def _match_number(text: str, number: Number) -> Iterator[Mask]:
 
 
 def _remove_trailing_item(text: str, groups: list[DigitGroup]) -> list[DigitGroup]:
-    """Return `groups` without a number that a comma divides from a whole card: "..., 999 ea"."""
+    """Return `groups` without a number that follows a whole card: "..., 999 ea"."""
+    is_count = len(join_digits(groups[:-1])) == 16 and len(groups[-1].digits) < 3
+    if is_count and len(groups[-2].digits) > 2 and not has_card_checksum(join_digits(groups)):
+        return groups[:-1]
     if len(groups) == 1 or text[groups[-2].end : groups[-1].start] not in (", ", "; "):
         return groups
     card, digits = join_digits(groups[:-1]), join_digits(groups)
@@ -301,7 +308,7 @@ def _match_run(text: str, groups: list[DigitGroup], label: str | None) -> Iterat
     is_unbroken = len(groups) == 1 or max(lengths) <= 2 or text[start].isalpha()
     if len(digits) == TAX_ID_LENGTH:
         is_exempt = _is_part_of_code(text, start, end)
-        is_exempt = is_exempt or (is_unbroken and _is_routing_number(text, start, digits))
+        is_exempt = is_exempt or (is_unbroken and _is_routing_number(text, start, end, digits))
         if label == "tax_id" or ((is_unbroken or lengths == [2, 7]) and not is_exempt):
             yield _create_mask(text, groups, "tax_id", digits)
     elif len(digits) in CARD_LENGTHS:
@@ -358,6 +365,8 @@ def _is_card(
     is_labelled = head.label == "card" and head.is_certain and first == 0
     if len(lengths) == 1 or is_labelled:
         return True
+    if _IP_ADDRESS.match(text, own_groups[0].start):
+        return False
     if (is_list and lengths not in _CARD_LAYOUTS) or _joins_list_items(text, groups, first, stop):
         return False
     if _extends_complete_value(text, groups, first, stop):
@@ -433,6 +442,8 @@ def _is_tax_id(text: str, head: Number, groups: list[DigitGroup], first: int, st
         is_whole &= not gap or lengths[-1] > 1 or max(lengths) == 1  # Not "on 2 days".
         is_evident = head.is_certain or is_whole or lengths in _SSN_LAYOUTS
         return is_evident and (not gap or max(lengths) <= MAX_CARD_GROUP_DIGITS)
+    if _INTERNATIONAL_TELEPHONE.match(text, start):
+        return False
     if lengths not in _SSN_LAYOUTS:
         return len(lengths) == TAX_ID_LENGTH and _is_whole_dictation(text, groups, first, stop)
     if any(_list_gaps(text, own_groups)) or not (len(lengths) == 3 or len(groups) == 2):
@@ -532,14 +543,17 @@ def _is_part_of_code(text: str, start: int, end: int) -> bool:
     return bool(_CODE_BEFORE.search(text, max(0, start - 2), start) or _CODE_AFTER.match(text, end))
 
 
-def _is_routing_number(text: str, start: int, digits: str) -> bool:
+def _is_routing_number(text: str, start: int, end: int, digits: str) -> bool:
     """About 4% of SSNs have a routing number's prefix and checksum, so those are not enough.
 
-    `digits` must be a payment's origin or destination, or have a field of zeros, which no SSN has.
+    `digits` must be a payment's origin or destination. With a field of zeros, which an EIN may have
+    and no SSN has, it suffices that they are beside an account, as on a check.
     """
     from stdnum.us import rtn  # Few questions need it, and its import is slow.
 
     if not (_ROUTING_PREFIX.match(digits) and rtn.is_valid(digits)):
         return False
     has_zero_field = digits[3:5] == "00" or digits[5:] == "0000"
-    return has_zero_field or _PAYMENT_PHRASE.search(text, max(0, start - 32), start) is not None
+    window = max(0, start - 32), start
+    has_account = _ACCOUNT_AFTER.match(text, end) or _ACCOUNT_BEFORE.search(text, *window)
+    return bool((has_zero_field and has_account) or _PAYMENT_PHRASE.search(text, *window))

@@ -3,6 +3,7 @@
 Masking sees only the text that withholding leaves, so no mask depends on a withheld sentence (P7).
 """
 
+import re
 from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple, cast
 
@@ -17,6 +18,7 @@ from fedanswer.member.disclosure.withholding import withhold_sentences
 from fedanswer.member.text.scanning import Scan, scan_text
 
 _BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
+_WORD = re.compile(r"\W?[A-Za-z][\w.]*\W?")
 
 MaskedKind = Literal["card", "tax_id", "identity_document", "secret"]
 
@@ -103,7 +105,13 @@ def find_redactions(
     _, withheld = withhold_sentences(score_text(text, max_prior), rules, max_prior)
     spans = [Span(*span, True) for span in withheld]
     masks = find_masks(scan or scan_text(text), rules)
-    return spans + [Span(m.start, m.end, m.rule, False, bool(m.terms)) for m in masks]
+    return spans + [Span(m.start, m.end, m.rule, False, _may_be_sent(text, m)) for m in masks]
+
+
+def _may_be_sent(text: str, mask: Mask) -> bool:
+    """A question does not send a user name in a password's position, which would show it."""
+    is_word = _WORD.fullmatch(text, mask.start, mask.end)
+    return mask.rule == "secret" and bool(mask.terms) and not is_word
 
 
 def _normalize_document(document: Document) -> str:

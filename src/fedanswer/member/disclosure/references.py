@@ -30,6 +30,11 @@ _OWN_SUBJECT = re.compile(r"(?:the |our )?(?:customer|member|victim|suspect|call
 _INDEFINITE_SUBJECT = re.compile(r"(?:an?|another|several|some(?:one)?|many|multiple) ", re.I)
 _PASSIVE_OR_PRONOUN = re.compile(r"\b(?:is|are|was|were|been|its?|they|them|there)\b", re.I)
 _INTRODUCTION = re.compile(r"\b(?:following|follows|these|below)\b|:\Z")
+# A field that only classifies what precedes it, whatever words its value has.
+_CLASSIFICATION = re.compile(
+    r"(?i)(?:(?:suspicious |activity |filing |report )*(?:category|classification|typology)"
+    r"|(?:activity|filing|report) type|type of (?:activity|filing|report)): [^\d:]{1,60}"
+)
 _FOOTER = re.compile(r"This (?:e-?mail|message|communication)\b[\w ]{0,40} confidential\.", re.I)
 _EARLIER_MESSAGE = re.compile(
     r"\s[-_ ]*(?:(?:original|forwarded) message|from: |on .{9,99} wrote:)", re.I
@@ -126,7 +131,7 @@ def _is_dependent(
 ) -> bool:
     """Return whether `sentence` continues the withheld one before it, and states no fact itself."""
     concepts = sentence.concepts
-    if has_speaker and concepts & _PRONOUN:
+    if (has_speaker and concepts & _PRONOUN) or _CLASSIFICATION.fullmatch(text):
         return True
     if concepts & _EVENT and _OWN_SUBJECT.match(text):
         return False

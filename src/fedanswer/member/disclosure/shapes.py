@@ -30,7 +30,7 @@ class Mask(NamedTuple):
     """`replacement` stands for text[start:end]. An empty `value` is not searchable.
 
     Unless `is_certain`, no adjacent label gives the rule, and it may be an account or a telephone.
-    `terms` are the exact terms of the long values that a secret's mask may hide by mistake.
+    `terms` are the exact terms of the values that it may hide by mistake (`exact_terms`).
     `segments` are the masks of its value's uninterrupted parts, if that has several.
     """
 

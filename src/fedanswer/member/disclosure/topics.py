@@ -12,9 +12,18 @@ import msgspec
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.disclosure import sentences
 from fedanswer.member.disclosure.classifier import entry_points
-from fedanswer.member.disclosure.classifier.layout import ROWS_PER_CHARACTER, SCORE_UNIT, Workspace
+from fedanswer.member.disclosure.classifier.layout import (
+    MAX_SCORE,
+    ROWS_PER_CHARACTER,
+    SCORE_UNIT,
+    Workspace,
+)
 from fedanswer.member.native.library import hash_sources
 from fedanswer.member.native.memory import ThreadMemory
+
+_START, _END, _SCORE, _PRIOR = map(
+    sentences.SENTENCE_FIELDS.index, ("start", "end", "score", "prior")
+)
 
 
 class ScoredSentence(NamedTuple):
@@ -52,11 +61,20 @@ class ScoredText(msgspec.Struct, frozen=True, gc=False):
     def restrict_sentences(self, indexes: list[int]) -> "ScoredText":
         """Return a copy in which the sentences at `indexes` have at least the deciding score."""
         fields, count = memoryview(bytearray(self.fields)).cast("q"), self.restricted_count
-        score, prior = map(sentences.SENTENCE_FIELDS.index, ("score", "prior"))
         for row in (index * len(sentences.SENTENCE_FIELDS) for index in indexes):
-            if fields[row + score] + fields[row + prior] < 0:
-                fields[row + score], count = -fields[row + prior], count + 1
+            if fields[row + _SCORE] + fields[row + _PRIOR] < 0:
+                fields[row + _SCORE], count = -fields[row + _PRIOR], count + 1
         return ScoredText(self.text, fields, count, self.marker_count)
+
+    def list_suggestive_sentences(self, min_length: int) -> list[ScoredSentence]:
+        """Return the sentences of at least `min_length` characters that suggest a topic."""
+        fields, width = self.fields, len(ScoredSentence._fields)
+        return [
+            ScoredSentence._make(fields[row : row + width])
+            for row in range(0, len(fields), len(sentences.SENTENCE_FIELDS))
+            if fields[row + _SCORE] > -MAX_SCORE
+            and fields[row + _END] - fields[row + _START] >= min_length
+        ]
 
     def list_sentences(self) -> list[ScoredSentence]:
         step = len(sentences.SENTENCE_FIELDS)

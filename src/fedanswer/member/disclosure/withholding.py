@@ -6,6 +6,7 @@ from bisect import bisect_right
 from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
 from fedanswer.member.disclosure.clauses import add_margins, divide_sentences
 from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS, choose_topic, encode_concepts
+from fedanswer.member.disclosure.form_numbers import find_form_numbers
 from fedanswer.member.disclosure.homonyms import PLACEHOLDER, replace_homonyms
 from fedanswer.member.disclosure.references import add_references, add_replies, is_disclaimer
 from fedanswer.member.disclosure.rules import DisclosureRules
@@ -32,9 +33,9 @@ def withhold_sentences(
     The remainder is a fixed point, so a text that never had those sentences gives the same (P7).
     It has no list markers, whose gaps would show where an item was.
     """
-    if not (original.restricted_count or rules.withhold_expressions):
-        return original.remove_markers() if original.marker_count else original.text, []
     text, remainder = original.text, divide_sentences(original, max_prior)
+    if not (remainder.restricted_count or rules.withhold_expressions or find_form_numbers(text)):
+        return original.remove_markers() if original.marker_count else text, []
     sentences = remainder.list_sentences()
     remainder_starts = [sentence.marker_start for sentence in sentences]
     withheld: list[tuple[int, int, str]] = []
@@ -93,16 +94,18 @@ def _list_restricted_spans(
     text: str, scored: ScoredText, rules: DisclosureRules
 ) -> list[tuple[int, int, str]]:
     """Return the start, end and rule of each withheld sentence of `scored`, the divided `text`."""
-    matches = [match.span() for each in rules.withhold_expressions for match in each.finditer(text)]
+    matches = [(match.span(), "suspicious_activity_report") for match in find_form_numbers(text)]
+    for expression in rules.withhold_expressions:
+        matches += [(match.span(), "member_rule") for match in expression.finditer(text)]
     if not (scored.restricted_count or matches):
         return []
     sentences = scored.list_sentences()
     verdicts: dict[int, str] = {}
-    for start, end in matches:  # A line break may divide a match.
+    for (start, end), rule in matches:  # A line break may divide a match.
         indexes = range(
             max(0, bisect_right(sentences, (start + 1,)) - 1), bisect_right(sentences, (end,))
         )
-        verdicts |= dict.fromkeys(indexes, "member_rule")
+        verdicts |= dict.fromkeys(indexes, rule)
     is_certain = bool(verdicts)
     is_staff_text = min([each.prior for each in sentences], default=0) >= MIN_UNMARKED_LINE_PRIOR
     disclaimers = {}

@@ -33,7 +33,7 @@ from fedanswer.member.text.terms import (
 from fedanswer.member.text.words import compact_text, stem_word
 
 # An index that was built with another version is rebuilt from its documents.
-ANALYZER_VERSION = 11
+ANALYZER_VERSION = 12
 # An index of this version or later is searched while it is rebuilt. Raise it whenever a lookup
 # stops producing the terms of an earlier version, which would then silently match nothing.
 MIN_SEARCHABLE_VERSION = 11

@@ -35,6 +35,8 @@ _CODE_SHAPES = (
     + b"aaaa999999axx aaaa9999999ax aaaa99999999a "  # Mexican RFC.
     + b"aaaaaa99a99a999a 9ax9ax9aa99 "  # Italian fiscal code and US Medicare number.
 )
+# A record may write these in three parts, of which the second is masked: "LN 729340301 HY".
+_ENCLOSING_SHAPES = b"aa999999999aa a999999999aa "
 _PRINTED_SHAPES = b"999.999.999-99 99.999.999-99 99.999.999/9999-99 "  # Brazilian CPF and CNPJ.
 
 
@@ -121,6 +123,7 @@ def classify_shape(scan: Workspace) -> int:
     if not has_plus and _has_masked_shape(scan, start, end):
         return REQUIRED_LOOKUP if scan.part_kind == _IDENTIFIER else OPTIONAL_LOOKUP
     is_masked = _may_be_masked_number(scan, start, end, has_plus) or _has_masked_field(scan)
+    is_masked |= _has_shape(scan.readings, start, end, _ENCLOSING_SHAPES)
     for index in range(scan.value_count):
         value = scan.values[index]
         if value.kind <= layout.PHONE:

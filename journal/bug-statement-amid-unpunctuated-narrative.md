@@ -1,0 +1,25 @@
+# A restricted statement amid an unpunctuated narrative was quoted
+
+**Found by:** the comparison of this release with 0.3.0.
+
+**How it showed:** Of 384 restricted statements that were planted in complaints without punctuation, 96 were shown.
+
+**Cause:** The model scores 40 words at a time. The customer's words in that window outweighed the statement's.
+
+**Fix:** `fragments.py` also scores each run of 4 to 15 words that starts like a statement. A run counts if it is one clause, mentions the bank's
+side or an account, is not explained by its next words, and is not in a scam call. 19 of the 384 are shown. Of 60 other model-written statements,
+planted in the same way, 23 of 360 are shown instead of 117; both sets guided the rule.
+
+| Runs that count, from log odds of 3 above the threshold | Of 96 shown statements, still shown | Of 1,883 complaints, newly cut | Of 544 scam calls |
+|---|---|---|---|
+| Any | 12 | 271 | 70 |
+| Those that start like a statement | 20 | 85 | 50 |
+| And are one unexplained clause outside a scam call | 23 | 55 | 5 |
+| And mention the bank's side or an account (chosen) | 23 | 26 | 1 |
+
+**Cost:** Of 1,950 complaints without punctuation, 94 lose words instead of 67: 3.0% of all words, against 2.3% before and 3.9% in 0.3.0.
+
+**Still open:** A statement whose own score is low stays. Lowering the bound from 3 to 2 caught 5 more and cut 19 more complaints.
+
+**Test:** `tests/disclosure/test_unpunctuated.py`. Expected to fail: `test_weak_statement_amid_an_unpunctuated_complaint_is_withheld` in
+`tests/disclosure/test_known_issues.py`.
