@@ -93,7 +93,6 @@ def test_row_with_an_edited_comment_stays_blocked_at_another_position(collection
     assert list_blocked_ids(collection, edited) == [edited.id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the edited retracted row")
 def test_new_row_that_shares_only_its_first_text_column_is_imported(collection):
     collection.add_documents([row := Document(f"row-{HASH}", "Call logged\n\nA mule wired 900.")])
     collection.retract_documents([row.id])

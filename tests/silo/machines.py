@@ -82,9 +82,9 @@ class Machine:
     def record_imports(self):
         asyncio.run(self._journal.append_pending_entries())
 
-    def run_import(self, source, documents, batch_size=BATCH_DOCUMENT_COUNT):
+    def run_import(self, source, documents, batch_size=BATCH_DOCUMENT_COUNT, **options):
         """Yield after each commit. The import is acknowledged once the generator has ended."""
-        with open_session(self.imports, source) as session:
+        with open_session(self.imports, source, **options) as session:
             for start in range(0, len(documents), batch_size):
                 encoded = encode_message(documents[start : start + batch_size])
                 yield self.collection.import_batch(session.create_batch(encoded, list))

@@ -224,13 +224,33 @@ def test_files_in_any_order_and_command_reinstate_no_replaced_text(primary, name
     assert_recovery(primary, files, primary.list_missing_sources(), expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a correction")
 def test_copy_that_is_read_without_a_column_replaces_nothing(primary):
     import_files(primary, {"export": [replace(item, title="Devon Pike") for item in EXPORT]})
     primary.replace_disk()
     with suppress(FedanswerError):
         primary.import_documents("copy", EXPORT)
     assert not primary.imports.is_complete
+
+
+def test_copy_without_a_sparse_column_needs_the_original_options(primary):
+    export = [*EXPORT[:-1], replace(EXPORT[-1], title="Devon Pike")]
+    primary.import_documents("export", export, options_digest=b"name=Suspect")
+    primary.replace_disk()
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("copy", EXPORT, options_digest=b"none")
+    primary.import_documents(
+        "current", export[:-1] + create_rows("g", "New."), options_digest=b"name=Suspect"
+    )
+    assert_recovery(primary, {}, [], export[:-1] + create_rows("g", "New."))
+
+
+def test_correction_of_a_stored_document_needs_no_confirmed_ones(primary):
+    primary.import_documents("export", EXPORT)
+    backup = write_backup(primary)
+    import_files(primary, files := {"later": create_rows("z")})
+    primary.replace_disk(backup)
+    primary.import_documents("fix", CORRECTION)
+    assert_recovery(primary, files, ["later"], CURRENT_EXPORT + files["later"])
 
 
 def test_row_that_its_own_batch_replaced_is_no_correction(primary):

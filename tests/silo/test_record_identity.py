@@ -1,6 +1,6 @@
 """Across commands, distinct records do not replace each other, and retracted ones do not return."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +10,8 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers import ImportOptions, parse_column_map
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.identity import derive_id
+from fedanswer.member.index.importing import Importer
+from fedanswer.member.silo.admin import batching
 from fedanswer.member.silo.ledger import encode_entry
 from tests.importers import writers
 from tests.silo.machines import Machine, Stores, create_legacy_entry
@@ -137,13 +139,11 @@ def test_retraction_of_one_piece_of_a_message_covers_the_message(machine, import
     assert machine.read_documents() == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ID covers both columns")
 def test_retracted_row_does_not_return_without_a_column_of_equal_priority(machine, import_file):
     machine.retract_documents(list(import_file("a.csv", f"Description,Comments\n{FIRST},Open.")))
     assert import_file("b.csv", f"Description\n{FIRST}") == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An explicit ID has no id_column")
 def test_inferred_id_replaces_no_record_with_an_explicit_id(machine, import_file):
     import_file("a.csv", f"ID,Notes\n7,{FIRST}\n")
     with suppress(FedanswerError):
@@ -264,9 +264,16 @@ def test_new_reading_replaces_the_misread_copy_that_no_upgrade_saw(machine, impo
         assert len(stored) == 1 + (name == "a.mbox")
 
 
+def store_legacy_import(machine, source, *documents):
+    machine.collection.add_documents(documents, b"\1")
+    machine.stores.payloads.append(encode_entry(create_legacy_entry(b"\1", source, documents)))
+    machine.start_silo()
+    machine.record_imports()
+
+
 def store_row_of_earlier_release(machine):
     row_id = derive_id("row", "Call logged", None, None)
-    machine.import_documents("a.csv", [Document(row_id, f"Call logged\n\n{FIRST}")])
+    store_legacy_import(machine, "a.csv", Document(row_id, f"Call logged\n\n{FIRST}"))
 
 
 def test_edited_comment_replaces_a_row_of_an_earlier_release(machine, import_file):
@@ -275,7 +282,6 @@ def test_edited_comment_replaces_a_row_of_an_earlier_release(machine, import_fil
     assert list(stored.values()) == [f"Call logged\n\n{SECOND}"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its path was not stored")
 def test_row_of_another_file_replaces_no_row_of_an_earlier_release(machine, import_file):
     store_row_of_earlier_release(machine)
     assert len(import_file("b.csv", f"Notes,Comments\nCall logged,{SECOND}\n")) == 2
@@ -288,10 +294,7 @@ MESSAGES = [f"From \n{MAIL.replace(FIRST, text)}" for text in (FIRST, SECOND, "I
 
 def store_merged_messages(machine, outdated_source="a.mbox"):
     merged = replace(MERGED, outdated_source=outdated_source)
-    machine.collection.add_documents([merged], b"\1")
-    machine.stores.payloads.append(encode_entry(create_legacy_entry(b"\1", "a.mbox", [merged])))
-    machine.start_silo()
-    machine.record_imports()
+    store_legacy_import(machine, "a.mbox", merged)
 
 
 @pytest.mark.parametrize("lost_disk_index", [None, 0, 1])
@@ -342,3 +345,181 @@ def test_backup_with_merged_messages_quotes_no_retracted_one(
     assert (machine.imports.is_complete, machine.collection.outdated_count) == (True, 1)
     assert len(import_file("a.mbox", "\n".join(MESSAGES[:2]))) == 1
     assert machine.collection.outdated_count == 0
+
+
+OTHER = "Account 82200061 got a wire."
+PATTERN = "The caller was told to buy gift cards and to read out their codes."
+BOILERPLATE = "The monitoring system has raised this alert without any manual review."
+EQUAL, RANKED = "Description,Comments", "Notes,Comments"
+
+
+def format_table(header, *rows):
+    lines = (",".join(f'"{cell}"' for cell in ("2026-03-14", *row)) for row in rows)
+    return "\n".join([f"Date,{header}", *lines])
+
+
+@pytest.mark.parametrize("header", [EQUAL, RANKED])
+@pytest.mark.parametrize(
+    ("retracted", "edited"),
+    [
+        ((FIRST, "Open."), (FIRST, "Closed.")),
+        ((FIRST, "Open."), (FIRST, "")),
+        ((FIRST, "Open."), (FIRST, f"{PATTERN} See ticket 5512345.")),
+        ((FIRST, "Ticket 5512345."), (FIRST, "Ticket 5512399.")),
+        ((f"{FIRST}\n\n{SECOND}", "Open."), (f"{FIRST}\n\n{SECOND}", "Closed.")),
+        ((PATTERN, "Reviewed by Ann Lee."), (PATTERN, "Closed.")),
+        (("Devon Pike sent it.", "Open."), ("Devon Pike sent it.", "Closed.")),
+        (("Call logged", FIRST), ("Call reviewed", FIRST)),
+        (("Call logged", PATTERN), ("Call reviewed", PATTERN)),
+    ],
+)
+def test_retracted_row_does_not_return_with_another_column_edited(
+    machine, import_file, header, retracted, edited
+):
+    machine.retract_documents(list(import_file("a.csv", format_table(header, retracted))))
+    machine.replace_disk()
+    for name in ("a.csv", "b.csv"):
+        assert import_file(name, format_table(header, edited)) == {}
+
+
+@pytest.mark.parametrize(
+    ("retracted", "edited"),
+    [
+        (("Call logged", FIRST), ("Call logged", "Closed: 7110-0050 was the victim's.")),
+        (("Call logged", FIRST), ("Call logged", "")),
+        (("Call logged", PATTERN), ("Call logged", f"{PATTERN} Closed.")),
+        (("Call logged", "A call from Devon Pike."), ("Call logged", "Pike has called.")),
+        (("Devon Pike called", "Ticket 5512345."), ("Devon Pike called", "Closed.")),
+        ((PATTERN, "Ticket 5512345."), (PATTERN, "Ticket 5512399.")),
+        (("Gift card scam", "Under review."), ("Gift card scam", "Closed.")),
+    ],
+)
+def test_retracted_row_does_not_return_with_its_further_text_edited(
+    machine, import_file, retracted, edited
+):
+    ids = list(import_file("a.csv", format_table(RANKED, retracted)))
+    for _ in range(2):
+        machine.retract_documents(ids)
+        assert import_file("a.csv", format_table(RANKED, edited)) == {}
+
+
+@pytest.mark.parametrize(
+    ("header", "retracted", "new"),
+    [
+        (RANKED, ("Call logged", FIRST), ("Call logged", OTHER)),
+        (RANKED, ("Rule 17 Fired", FIRST), ("Rule 17 Fired", SECOND)),
+        (RANKED, ("Call logged", PATTERN), ("Call logged", OTHER)),
+        (RANKED, (FIRST, BOILERPLATE), (OTHER, BOILERPLATE)),
+        (EQUAL, ("Call logged", FIRST), ("Call logged", OTHER)),
+        (EQUAL, ("Wire fraud alert", "Bo called"), ("Wire fraud alert", "Al wrote")),
+        (EQUAL, (BOILERPLATE, FIRST), (BOILERPLATE, OTHER)),
+        (EQUAL, (BOILERPLATE, SECOND), (BOILERPLATE, OTHER)),
+        (EQUAL, (FIRST, BOILERPLATE), (SECOND, BOILERPLATE)),
+        (EQUAL, (FIRST, "Hotline 800-555-0100"), (SECOND, "Hotline 800-555-0100")),
+        (EQUAL, (PATTERN, "Reviewed by Ann Lee."), (SECOND, "Reviewed by Ann Lee.")),
+    ],
+)
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_new_row_that_shares_a_column_with_a_retracted_one_is_imported(
+    machine, import_file, header, retracted, new, is_alone
+):
+    ids = list(import_file("a.csv", format_table(header, retracted)))
+    machine.retract_documents(ids)
+    machine.retract_documents(ids)
+    content = format_table(header, new, *[retracted] * (not is_alone))
+    for _ in range(2):
+        assert list(import_file("a.csv", content).values()) == ["\n\n".join(new)]
+        machine.replace_disk()
+
+
+def test_boilerplate_of_an_export_blocks_none_of_its_rows(machine, import_file):
+    rows = [(BOILERPLATE, f"A call from {name}.") for name in ("Devon Pike", "Bo Lee", "Al Roe")]
+    machine.retract_documents(list(import_file("a.csv", format_table(EQUAL, rows[0]))))
+    assert len(import_file("a.csv", format_table(EQUAL, *rows))) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the edited retracted row")
+def test_new_row_that_shares_a_long_first_column_is_imported(machine, import_file):
+    first, later = (format_table(RANKED, (BOILERPLATE, text)) for text in (FIRST, OTHER))
+    machine.retract_documents(list(import_file("a.csv", first)))
+    assert import_file("a.csv", later)
+
+
+@pytest.mark.parametrize("row_count", [3, 70])
+def test_rows_with_one_label_survive_a_shifted_export(machine, import_file, row_count):
+    rows = [("Call logged", f"Account {71100000 + n} got a wire.") for n in range(row_count + 1)]
+    import_file("a.csv", format_table(RANKED, *rows[1:]))
+    for _ in range(2):
+        stored = import_file("a.csv", format_table(RANKED, *rows))
+        assert sorted(stored.values()) == list(map("\n\n".join, rows))
+        machine.replace_disk()
+
+
+@pytest.mark.parametrize("is_one_command", [False, True])
+@pytest.mark.parametrize(
+    ("text", "expected"), [(OTHER, [FIRST]), ("Closed 93300072.", [FIRST, OTHER])]
+)
+def test_marked_row_replaces_only_its_own_version(import_file, is_one_command, text, expected):
+    header = f"{RANKED},Restricted"
+    files = {
+        "a.csv": format_table(header, ("Call logged", FIRST, "no"), ("Call logged", OTHER, "no")),
+        "b.csv": format_table(header, ("Call logged", f"{text} Reported.", "yes")),
+    }
+    files = {"both.zip": writers.create_zip(files)} if is_one_command else files
+    stored = [import_file(*file) for file in files.items()][-1]
+    assert sorted(stored.values()) == [f"Call logged\n\n{each}" for each in expected]
+
+
+def test_json_objects_with_one_hash_are_both_kept(import_file):
+    content = "".join(f'{{"notes": "Call logged", "comments": "{t}"}}\n' for t in (FIRST, OTHER))
+    assert len(import_file("a.jsonl", content, "id=")) == 2
+
+
+def test_explicit_id_replaces_a_row_with_a_derived_one(import_file):
+    [row_id] = import_file("a.csv", format_table(RANKED, ("Call logged", FIRST)))
+    assert import_file("b.csv", f"ID,Notes\n{row_id},{OTHER}\n") == {row_id: OTHER}
+
+
+@pytest.mark.parametrize(
+    ("source", "text", "is_replaced"),
+    [
+        ("/in/notes-0314.csv", OTHER, True),
+        ("/in/notes-0315.csv", OTHER, True),
+        ("/in", OTHER, True),
+        ("/fixes.csv", "The victim owns 71100050.", True),
+        ("/fixes.csv", "The account got a check.", True),
+        ("/in/calls-0314.csv", OTHER, False),
+        ("/in/calls-0314.csv", SECOND, False),
+    ],
+)
+def test_inferred_id_replaces_only_its_own_record_of_an_earlier_release(
+    machine, source, text, is_replaced
+):
+    store_legacy_import(machine, "/in/notes-0314.csv", Document("7", FIRST))
+    with nullcontext() if is_replaced else expect_error("duplicate_id"):
+        machine.import_documents(source, [Document("7", text, id_column="noteid")])
+    assert machine.read_documents()["7"].text == (text if is_replaced else FIRST)
+
+
+def test_inferred_id_replaces_no_record_that_was_stored_during_its_analysis(machine, monkeypatch):
+    commit_plan = Importer._commit_plan
+
+    def import_and_commit(*arguments):
+        monkeypatch.undo()
+        machine.import_documents("a", [Document("7", FIRST, id_column="noteid")])
+        return commit_plan(*arguments)
+
+    monkeypatch.setattr(Importer, "_commit_plan", import_and_commit)
+    with expect_error("duplicate_id"):
+        machine.import_documents("b", [Document("7", SECOND, id_column="callid")])
+    assert machine.read_documents()["7"].text == FIRST
+
+
+def test_batches_have_the_boundaries_of_an_earlier_release(monkeypatch):
+    """A recovery recognizes a large batch of that release only as a whole."""
+    monkeypatch.setattr(batching, "TARGET_BATCH_BYTES", 200)
+    batch_counts = {
+        len(list(batching.create_batches([Document("7", FIRST, id_column=name)] * 20)))
+        for name in ("", "transcriptid")
+    }
+    assert len(batch_counts) == 1

@@ -104,13 +104,17 @@ def build_document(
         text = _parse_string("text", fields["shown_text"], MAX_DOCUMENT_LENGTH)
     if title and "shown_title" in fields:
         title = _parse_string("title", fields["shown_title"], MAX_DOCUMENT_LENGTH)
+    columns = [*cast(list[str], fields.get("text_columns") or [text])]
     if other_text:
+        columns.append(str(other_text))
         text = _parse_string("text", f"{text}\n\n{other_text}", MAX_DOCUMENT_LENGTH)
     document_type = _parse_type(fields.get("type"), options)
     is_restricted = bool(fields.get("is_restricted"))
     document = Document(
         document_id, text, document_type, title, created_at, is_restricted, id_column=id_column
     )
+    if id_prefix and len(columns) > 1:
+        document = replace(document, column_lengths=tuple(map(len, columns)))
     if id_prefix is None and DERIVED_ID_SUFFIX.search(document_id):
         return replace(document, has_own_id=True)
     return add_former_ids(document, former_ids) if former_ids else document
@@ -148,7 +152,11 @@ def register_document(source: Source, layout: Layout, document: Document) -> Doc
         table = f"{source.table_number}.{source.sheet_number}"
         row_id = source.id_registry.assign_row_id(table, document)
         # Its file tells an edited row from a distinct one.
-        origin = _compute_path_digest(source.path) if layout.other_text_indexes else ""
+        origin = (
+            _compute_path_digest(source.path)
+            if layout.other_text_indexes or document.column_lengths
+            else ""
+        )
         return replace(document, id=row_id, id_column=origin + document.id_column)
     if name := layout.inferred_id_name:
         return register_inferred_id(source, name, document)

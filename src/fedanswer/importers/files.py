@@ -93,7 +93,9 @@ def read_documents(
 
 
 def _get_input_form(document: Document) -> Document:
-    return remove_import_fields(replace(document, id_column="") if document.id_column else document)
+    if document.id_column:
+        document = replace(document, id_column="", column_lengths=())
+    return remove_import_fields(document)
 
 
 def read_files(

@@ -46,7 +46,7 @@ def convert_object(source: Source, record: Any) -> Document:
         source.report_unused_columns(unread_keys)
     if "" in layout.names:  # A key such as "#".
         source.report_unused_columns([*record][index] for index in layout.list_unnamed_indexes())
-    return register_document(source, layout, document) if layout.inferred_id_name else document
+    return register_document(source, layout, document)
 
 
 def _decode_canonical_row(line: str) -> Document | None:

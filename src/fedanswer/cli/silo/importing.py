@@ -22,11 +22,13 @@ from fedanswer.cli.silo.file_options import (
 )
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import open_output, print_json
+from fedanswer.common.errors import FedanswerError
 from fedanswer.importers import (
     RejectedRow,
     get_total_bytes,
     read_documents,
 )
+from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.spreadsheets import create_csv_writer
 
@@ -90,6 +92,24 @@ def _show_progress(total_bytes: int | None) -> Iterator[Callable[[int], object]]
         yield partial(progress.advance, progress.add_task("Importing", total=total_bytes))
 
 
+def _format_counts(counts: dict[str, int]) -> str:
+    return ", ".join(f"{count:,} {key.removesuffix('_count')}" for key, count in counts.items())
+
+
+def _predict_counts(
+    admin: SiloAdmin, run_import: Callable[..., ImportCounts]
+) -> ImportCounts | None:
+    """Return None, before any file is read, if the silo cannot be asked."""
+    try:
+        cause = "" if admin.get_status().boot_counter else "The silo waits for its ledger"
+    except (FedanswerError, OSError) as error:
+        cause = str(error)
+    if not cause:
+        return run_import(is_dry_run=True)
+    print(f"The records are not compared with the stored ones. {cause}", file=sys.stderr)
+    return None
+
+
 def import_files(
     config: ConfigPath,
     files: FilesArgument,
@@ -98,7 +118,7 @@ def import_files(
     default_type: TypeOption = None,
     date_order: DateOrderOption = None,
     encoding: EncodingOption = None,
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only validate the files.")] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Report, but store nothing.")] = False,
     report: Annotated[Path | None, typer.Option(help="A new CSV file of rejected rows.")] = None,
     process_count: Annotated[
         int | None, typer.Option(min=1, max=256, help="Default: import_process_count.")
@@ -114,27 +134,32 @@ def import_files(
     options = create_import_options(file_format, column, default_type, date_order, encoding)
     with _show_progress(get_total_bytes(files)) as report_progress, ExitStack() as resources:
         rejections = _RejectionReport(resources, report)
-        if dry_run:
+        run_import = partial(
+            admin.import_files,
+            files,
+            options,
+            report_rejection=rejections.add_row,
+            report_progress=report_progress,
+            process_count=process_count,
+            report_blocked=rejections.add_blocked_id,
+            report_withheld_parties=rejections.add_withheld_party_id,
+            report_notice=rejections.add_file_notice,
+        )
+        if not dry_run:
+            counts = run_import()._asdict()
+        elif prediction := _predict_counts(admin, run_import):
+            print(f"The import would give: {_format_counts(prediction._asdict())}", file=sys.stderr)
+            counts = {"valid_count": sum(prediction)}
+        else:
             counts = {"valid_count": 0}
             for row in read_documents(files, options, report_progress, rejections.add_file_notice):
                 if isinstance(row, RejectedRow):
                     rejections.add_row(row)
                 else:
                     counts["valid_count"] += 1
-        else:
-            counts = admin.import_files(
-                files,
-                options,
-                report_rejection=rejections.add_row,
-                report_progress=report_progress,
-                process_count=process_count,
-                report_blocked=rejections.add_blocked_id,
-                report_withheld_parties=rejections.add_withheld_party_id,
-                report_notice=rejections.add_file_notice,
-            )._asdict()
     counts["rejected_count"] = rejections.row_count
     if as_json:
         print_json(counts)
     else:
-        print(", ".join(f"{count:,} {key.removesuffix('_count')}" for key, count in counts.items()))
+        print(_format_counts(counts))
     raise typer.Exit(1 if rejections.row_count else 0)

@@ -1,46 +1,53 @@
 """The keys by which a retraction also blocks its record under another derived ID.
 
-Both kinds are rows of the retraction set. A hash key is the HASH of `PREFIX-HASH[-N]`. A text key
-has 8 bytes for a document's words, and 2 each for its date and its title, which are zero if it has
-none. Only the text gives that key, so an item of the ledger's retractions has it before the ID.
+All are rows of the retraction set. A hash key is the HASH of `PREFIX-HASH[-N]`. A text key has 8
+bytes for the words of a document or of a row's main column, and 2 each for its date and its title,
+which are zero if it has none. A row whose HASH covers only a label has no hash key. It has a label
+key for that HASH and one for its ID, and a key for each specific value of its further text.
+
+Only the text gives those keys, so an item of the ledger's retractions has them before the ID.
 """
 
 import re
 from base64 import b64decode, b64encode
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence, Set
 from datetime import UTC
 from itertools import compress
 from typing import NamedTuple
-from unicodedata import normalize
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, NO_PARTY, Document
+from fedanswer.member.index import row_text
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.retractions import NOT_RETRACTED, RetractionSet
+from fedanswer.member.index.row_text import normalize_words
 
 ReferenceFunction = Callable[[str], bytes]
 
+ROW_ID = re.compile(r"(row-[0-9a-f]{24})(?:-(\d+))?")
+MAX_VALUE_KEYS = 24
+
 # No importable ID has a control character.
-_ENCODED_TEXT_KEY = re.compile(r"\0([A-Za-z0-9+/]{16})")
-_ROW_PREFIX = "row-"
-_PUNCTUATION_TO_SPACE = bytes(c if c > 127 or chr(c).isalnum() else 32 for c in range(256))
+_ENCODED_KEY = re.compile(r"\0([A-Za-z0-9+/]{16})")
 _WORDS_BYTES, _FIELD_BYTES = 8, 2
 
 
 class ContentKeys(NamedTuple):
-    """The packed keys of the documents at `indexes` of a batch."""
+    """The packed keys of the documents at `indexes` of a batch.
 
+    `text_keys` are those of `text_indexes`. `rows` has the base ID of each row, by its index.
+    """
+
+    documents: Sequence[Document]
     indexes: Array
     hash_keys: Array
+    text_indexes: Array
     text_keys: Array
-
-
-def normalize_words(text: str) -> str:
-    """Return `text` without the case, ASCII punctuation and white space that a format changes."""
-    encoded = normalize("NFKC", text).casefold().encode()
-    return b" ".join(encoded.translate(_PUNCTUATION_TO_SPACE).split()).decode()
+    rows: dict[int, str]
 
 
 def list_hash_keys(document_ids: Iterable[str], get_reference: ReferenceFunction) -> list[bytes]:
@@ -60,18 +67,62 @@ def compute_text_key(document: Document, get_reference: ReferenceFunction) -> by
     return key
 
 
-def encode_item(text_key: bytes, document_id: str = "") -> str:
-    return f"\0{b64encode(text_key).decode()}{document_id}"
+def _compute_label_keys(names: Iterable[str], get_reference: ReferenceFunction) -> list[bytes]:
+    return [get_reference(f"\0label {name}") for name in names]
+
+
+def _compute_value_keys(
+    base_id: str, values: Iterable[str], get_reference: ReferenceFunction
+) -> list[bytes]:
+    return [get_reference(f"\0value {base_id} {value}") for value in values]
+
+
+def list_retraction_keys(document: Document, get_reference: ReferenceFunction) -> list[bytes]:
+    """Return the keys that only the text of the stored `document` gives."""
+    keys = [compute_text_key(document, get_reference)]
+    if not (match := ROW_ID.fullmatch(document.id)):
+        return keys
+    columns = row_text.list_main_columns(document)
+    keys += (compute_text_key(replace(document, text=text), get_reference) for text in columns)
+    further_text = row_text.get_further_text(document)
+    if row_text.has_label(document) and (values := row_text.list_values(further_text, True)):
+        keys += _compute_label_keys([f"hash {match[1]}", document.id], get_reference)
+        keys += _compute_value_keys(match[1], values[:MAX_VALUE_KEYS], get_reference)
+    return keys
+
+
+def find_labelled_ids(
+    document_ids: Iterable[str],
+    retractions: RetractionSet,
+    get_reference: ReferenceFunction,
+    new_keys: Set[bytes] = frozenset(),
+) -> set[str]:
+    """Return those of `document_ids` that have a label key, in `retractions` or `new_keys`."""
+    row_ids = list(filter(ROW_ID.fullmatch, document_ids))
+    label_keys = _compute_label_keys(row_ids, get_reference)
+    states = retractions.find_states(pack_references(label_keys)).tolist()
+    return {
+        name
+        for name, key, state in zip(row_ids, label_keys, states, strict=True)
+        if state != NOT_RETRACTED or key in new_keys
+    }
+
+
+def encode_item(keys: Iterable[bytes], document_id: str = "") -> str:
+    """The ledger never splits an item, so a label key is never without its value keys."""
+    return "".join(f"\0{b64encode(key).decode()}" for key in keys) + document_id
 
 
 def decode_items(items: Iterable[str]) -> tuple[list[str], list[bytes]]:
-    """Return the distinct document IDs and text keys of a retraction's `items`."""
-    document_ids, text_keys = [], []
+    """Return the distinct document IDs and keys of a retraction's `items`."""
+    document_ids, keys = [], []
     for item in items:
-        if match := _ENCODED_TEXT_KEY.match(item):
-            text_keys.append(b64decode(match[1]))
-        document_ids.append(item[match.end() :] if match else item)
-    return list(filter(None, dict.fromkeys(document_ids))), list(dict.fromkeys(text_keys))
+        offset = 0
+        while match := _ENCODED_KEY.match(item, offset):
+            keys.append(b64decode(match[1]))
+            offset = match.end()
+        document_ids.append(item[offset:])
+    return list(filter(None, dict.fromkeys(document_ids))), list(dict.fromkeys(keys))
 
 
 def list_unblocked_text_keys(
@@ -81,11 +132,11 @@ def list_unblocked_text_keys(
 
     A row's ID depends on its position, so its text may be another record's.
     """
-    documents = [item for item in documents if not item.id.startswith(_ROW_PREFIX)]
+    documents = [item for item in documents if not item.id.startswith("row-")]
     states = retractions.find_states(pack_references(get_reference(d.id) for d in documents))
     keys = [compute_text_key(item, get_reference) for item in compress(documents, states.tolist())]
     is_new = retractions.find_states(pack_references(keys)) == NOT_RETRACTED
-    return list(map(encode_item, compress(keys, is_new.tolist())))
+    return [encode_item([key]) for key in compress(keys, is_new.tolist())]
 
 
 def compute_content_keys(
@@ -94,24 +145,60 @@ def compute_content_keys(
     """Return the keys of the selected `documents` whose ID is derived."""
     selected = np.flatnonzero(is_selected).tolist()
     indexes = [index for index in selected if DERIVED_ID_SUFFIX.search(documents[index].id)]
+    columns = _find_main_columns(documents, indexes)
+    texts = [documents[index] for index in indexes]
+    texts += (replace(documents[index], text=text) for index, text in columns.items())
     return ContentKeys(
+        documents,
         np.array(indexes, np.int64),
         pack_references(list_hash_keys((documents[i].id for i in indexes), get_reference)),
-        pack_references(compute_text_key(documents[i], get_reference) for i in indexes),
+        np.array([*indexes, *columns], np.int64),
+        pack_references(compute_text_key(item, get_reference) for item in texts),
+        {i: match[1] for i in indexes if (match := ROW_ID.fullmatch(documents[i].id))},
     )
 
 
-def find_blocked_indexes(keys: ContentKeys, retractions: RetractionSet) -> Array:
+def _find_main_columns(documents: Sequence[Document], indexes: list[int]) -> dict[int, str]:
+    """Omit boilerplate: a column without an identifier that distinct rows of one file have."""
+    columns = {
+        i: row_text.find_main_column(documents[i]) for i in indexes if documents[i].column_lengths
+    }
+    texts: dict[tuple[str, str], set[str]] = defaultdict(set)
+    for row in documents if columns else ():
+        for column in row_text.split_columns(row):
+            texts[row.id_column, column].add(row.text)
+    return {
+        index: column
+        for index, column in columns.items()
+        if len(texts[documents[index].id_column, column]) == 1
+        or any(row_text.find_identifiers(column))
+    }
+
+
+def find_blocked_indexes(
+    keys: ContentKeys, retractions: RetractionSet, get_reference: ReferenceFunction
+) -> Array:
     """Return those of `keys.indexes` that have a retracted key.
 
     An absent date or title equals any other, because an import's options select those columns.
     """
     if not len(keys.indexes):
         return keys.indexes
-    is_blocked = retractions.find_blocked(keys.hash_keys)
+    blocked = keys.indexes[retractions.find_blocked(keys.hash_keys)].tolist()
     fields = keys.text_keys[:, 2:].copy().view("<u2")
     for index, suffixes in retractions.find_suffixes(keys.text_keys):
         retracted = suffixes.view("<u2").reshape(-1, 2)
         is_compatible = (retracted == fields[index]) | (retracted == 0) | (fields[index] == 0)
-        is_blocked[index] |= is_compatible.all(axis=1).any()
-    return np.asarray(keys.indexes[is_blocked])
+        if is_compatible.all(axis=1).any():
+            blocked.append(keys.text_indexes[index])
+    label_keys = _compute_label_keys((f"hash {n}" for n in keys.rows.values()), get_reference)
+    has_label_key = retractions.find_blocked(pack_references(label_keys)).tolist()
+    value_indexes, value_keys = [], []
+    for index, base_id in compress(keys.rows.items(), has_label_key):
+        if not row_text.get_further_text(row := keys.documents[index]):
+            blocked.append(index)  # Its further columns were dropped.
+        values = row_text.list_values(row.text, False)
+        value_indexes += [index] * len(values)
+        value_keys += _compute_value_keys(base_id, values, get_reference)
+    blocked += compress(value_indexes, retractions.find_blocked(pack_references(value_keys)))
+    return np.unique(np.array(blocked, np.int64))

@@ -16,6 +16,7 @@ from fedanswer.member.index.collisions import find_collisions, find_renamed_ids
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import AliasResolver
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
+from fedanswer.member.index.row_ids import ImportContext, separate_marked_rows
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.store import (
     DocumentStore,
@@ -43,11 +44,11 @@ class ImportRecorder(Protocol):
     def superseded_keys(self) -> Collection[int]:
         """The rows to skip, by either of `compute_row_keys`."""
 
+    @property
+    def context(self) -> ImportContext: ...
+
     def record_refusals(self, document_ids: list[str]) -> None:
         """Receive the IDs of the documents that would have replaced other records."""
-
-    def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
-        """During a recovery, return the confirmed versions of `document_ids`."""
 
     def select_versions(
         self, documents: list[Document], references: Array, digests: Array
@@ -77,23 +78,25 @@ class Importer:
         """Analyze `batch`, on `executor` if given, and commit it if `predecessor` succeeds."""
         originals, recorder, commit = decode_documents(batch.documents), batch.recorder, None
         select_versions = recorder.select_versions if recorder else select_all_versions
-        find_expected = recorder.find_expected_digests if recorder else lambda document_ids: {}
-        current = originals
+        context = recorder.context if recorder else ImportContext()
+        find_expected, current = context.find_expected, originals
         if recorder and (keys := recorder.superseded_keys):
             current = [d for d in originals if not any(k in keys for k in compute_row_keys(d))]
         renamed_ids = find_renamed_ids(self._store, current, find_expected)
         accepted = [item for item in current if item.id not in renamed_ids]
-        documents = self._aliases.resolve_aliases(accepted, find_expected)
+        aliases = AliasResolver(self._store) if batch.is_dry_run else self._aliases
+        documents = aliases.resolve_aliases(separate_marked_rows(accepted), find_expected)
         own_ids = {item.id for item in current if item.has_own_id}
         placeholder_ids = {item.id for item in documents[len(accepted) :]}
-        refused_ids: list[str] = []
         while commit is None:
             self._wait_for_merges()
             plan = self._store.plan_import(documents, select_versions, own_ids)
-            if any(collisions := find_collisions(self._store, plan, documents, find_expected)):
-                documents = collisions.apply_to_documents(documents)
-                refused_ids += collisions.refused_ids
-                continue
+            if any(collisions := find_collisions(self._store, plan, context)):
+                remaining = collisions.apply_to_documents(documents)
+                plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
+            if batch.is_dry_run:
+                commit = _predict_commit(plan, recorder)
+                break
             with self._store.stage_segments() as segments:
                 segments.extend(self._build_segments(plan, executor))
                 if predecessor:
@@ -102,9 +105,9 @@ class Importer:
         blocked_ids = compress(plan.document_ids, commit.is_retracted.tolist())
         batch.report_blocked([*sorted(renamed_ids), *blocked_ids])
         if recorder:
-            recorder.record_refusals(refused_ids)
+            recorder.record_refusals(collisions.refused_ids)
         counts = _count_without_placeholders(plan, commit, placeholder_ids)
-        repeated_count = len(accepted) - len(refused_ids) - sum(counts)
+        repeated_count = len(accepted) - len(collisions.refused_ids) - sum(counts)
         return counts._replace(
             updated_count=counts.updated_count + repeated_count,
             unchanged_count=counts.unchanged_count + len(originals) - len(current),
@@ -159,13 +162,26 @@ class Importer:
             )
 
 
+def _predict_commit(plan: ImportPlan, recorder: ImportRecorder | None) -> ImportCommit:
+    counts = _count_documents(plan, plan.is_changed, plan.is_retracted, np.True_)
+    commit = ImportCommit(counts, plan.is_changed, plan.is_retracted)
+    if recorder:
+        recorder.record_commit(plan, commit)
+    return commit
+
+
 def _count_without_placeholders(
     plan: ImportPlan, commit: ImportCommit, placeholder_ids: set[str]
 ) -> ImportCounts:
     if not placeholder_ids:
         return commit.counts
     is_counted = np.array([name not in placeholder_ids for name in plan.document_ids])
-    is_written, is_retracted = commit.is_written, commit.is_retracted
+    return _count_documents(plan, commit.is_written, commit.is_retracted, is_counted)
+
+
+def _count_documents(
+    plan: ImportPlan, is_written: Array, is_retracted: Array, is_counted: Array | np.bool_
+) -> ImportCounts:
     is_added, is_updated = is_written & ~plan.was_stored, is_written & plan.was_stored
     masks = is_added, is_updated, ~is_written & ~is_retracted, is_retracted
     return ImportCounts(*(int((mask & is_counted).sum()) for mask in masks))

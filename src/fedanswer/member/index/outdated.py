@@ -179,8 +179,10 @@ def list_linked_ids(store: DocumentStore, document_ids: Sequence[str]) -> list[s
     return [name for name in dict.fromkeys(linked_ids) if name not in stored]
 
 
-def read_stored_documents(store: DocumentStore, ids: list[str]) -> dict[str, Document]:
-    snapshot = store.snapshot
+def read_stored_documents(
+    store: DocumentStore, ids: list[str], snapshot: Snapshot | None = None
+) -> dict[str, Document]:
+    snapshot = snapshot or store.snapshot
     locations, _ = store.find_documents(snapshot, pack_references(map(store.get_reference, ids)))
     return {
         name: next(_read_documents(snapshot.views[index >> 32].segment, [index & INDEX_MASK]))

@@ -40,6 +40,7 @@ from fedanswer.member.index.retractions import (
     WAS_STORED,
     RetractionSet,
 )
+from fedanswer.member.index.row_text import normalize_words
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.index.types import (
@@ -78,10 +79,12 @@ class ImportPlan(NamedTuple):
     retraction_version: int
     documents: list[Document]
     document_ids: list[str]
+    own_ids: Set[str]
     references: Array
     encoded: list[bytes]
     digests: Array
     was_stored: Array
+    stored_digests: Array
     is_equal: Array  # To the stored version.
     selection: VersionSelection
     is_retracted: Array
@@ -167,25 +170,32 @@ class DocumentStore:
             yield from map(_decode_document, map(get_encoded_document, records))
 
     def plan_import(
-        self, documents: Sequence[Document], select_versions: SelectVersions, own_ids: Set[str]
+        self,
+        documents: Sequence[Document],
+        select_versions: SelectVersions,
+        own_ids: Set[str],
+        earlier: ImportPlan | None = None,
     ) -> ImportPlan:
         """Find the `documents` that need analysis. Of those with one ID, the last counts.
 
-        Content keys do not apply to `own_ids`.
+        Content keys do not apply to `own_ids`. The plan has the snapshot of an `earlier` one.
         """
         latest = {document.id: document for document in documents}
         replaced = [item for item in documents if item is not latest[item.id]]
         replaced_rows = (
             pack_references(self.get_reference(item.id) for item in replaced),
-            compute_digests(map(msgspec.msgpack.encode, replaced)),
+            compute_digests(map(msgspec.msgpack.encode, map(_remove_column_lengths, replaced))),
         )
-        documents = list(latest.values())
+        rows = list(latest.values())
+        documents = list(map(_remove_column_lengths, rows))
         encoded = list(map(msgspec.msgpack.Encoder().encode, documents))
         references = pack_references(map(self.get_reference, latest))
         digests = compute_digests(encoded)
         with self._lock:
             snapshot, version = self.snapshot, self.retraction_version
             is_retracted = self.retractions.find_blocked(references)
+        if earlier:
+            snapshot, version = earlier.snapshot, earlier.retraction_version
         locations, stored_digests = self.find_documents(snapshot, references)
         was_stored = locations != ABSENT
         is_equal = was_stored & (stored_digests == digests)
@@ -193,8 +203,10 @@ class DocumentStore:
         is_changed = ~is_retracted & ~is_equal & ~selection.is_skipped
         is_checked = is_changed & ~selection.is_expected
         is_checked &= np.fromiter((name not in own_ids for name in latest), np.bool_)
-        keys = content_keys.compute_content_keys(documents, is_checked, self.get_reference)
-        repeated_indexes = content_keys.find_blocked_indexes(keys, self.retractions)
+        keys = content_keys.compute_content_keys(rows, is_checked, self.get_reference)
+        repeated_indexes = content_keys.find_blocked_indexes(
+            keys, self.retractions, self.get_reference
+        )
         for index in repeated_indexes.tolist():
             stored = self.read_documents(snapshot, locations[[index]][was_stored[[index]]])
             if not any(_is_own_update(each, documents[index]) for each in stored):
@@ -204,10 +216,12 @@ class DocumentStore:
             version,
             documents,
             list(latest),
+            own_ids,
             references,
             encoded,
             digests,
             was_stored,
+            stored_digests,
             is_equal,
             selection,
             is_retracted,
@@ -222,14 +236,16 @@ class DocumentStore:
     ) -> ImportCommit | None:
         """Add the `segments` that hold the changed documents of `plan`, in order.
 
-        Return None and commit nothing if another import has changed a document that `plan` skipped,
-        or a retraction has blocked one of its content keys.
+        Return None and commit nothing if another import has changed a document that `plan` skipped
+        or may not replace, or a retraction has blocked one of its content keys.
         """
         with self._lock:
             snapshot, is_retracted = self.snapshot, plan.is_retracted
             if plan.retraction_version != self.retraction_version:
                 is_retracted = is_retracted | self.retractions.find_blocked(plan.references)
-                indexes = content_keys.find_blocked_indexes(plan.content_keys, self.retractions)
+                indexes = content_keys.find_blocked_indexes(
+                    plan.content_keys, self.retractions, self.get_reference
+                )
                 if not is_retracted[np.setdiff1d(indexes, plan.repeated_indexes)].all():
                     return None
             locations, digests = self.find_documents(snapshot, plan.references, older=plan.snapshot)
@@ -240,6 +256,10 @@ class DocumentStore:
                 plan.is_changed & ~is_retracted,
             )
             if (digests != plan.digests)[is_unchanged & ~plan.selection.is_skipped].any():
+                return None
+            is_raced = (locations != ABSENT) & (digests != plan.stored_digests)
+            is_raced &= is_written & (digests != plan.digests)
+            if any(item.id_column for item in compress(plan.documents, is_raced.tolist())):
                 return None
             replaced = locations[is_written & (locations != ABSENT)]
             commit = Commit(deletions=_group_locations(snapshot, replaced), import_token=token)
@@ -253,24 +273,28 @@ class DocumentStore:
         return ImportCommit(counts, is_written, is_retracted)
 
     def list_text_keys(self, document_ids: Sequence[str]) -> list[str]:
-        """Return an item with its text key for each stored one of `document_ids`."""
+        """Return an item with its content keys for each stored one of `document_ids`."""
         snapshot = self.snapshot
         references = pack_references(map(self.get_reference, document_ids))
         locations, _ = self.find_documents(snapshot, references)
         items = [
-            content_keys.encode_item(content_keys.compute_text_key(d, self.get_reference), d.id)
+            content_keys.encode_item(content_keys.list_retraction_keys(d, self.get_reference), d.id)
             for d in self.read_documents(snapshot, locations[locations != ABSENT])
         ]
         self.check_mappings(snapshot)
         return items
 
     def retract_documents(self, items: Sequence[str], tokens: Sequence[bytes] = ()) -> list[str]:
-        """Delete and block the IDs and text keys `items`. Return the IDs that were never stored.
+        """Delete and block the IDs and keys `items`. Return the IDs that were never stored.
 
         If a write fails, the retraction is still in effect until the store is closed.
         """
         ids, keys = content_keys.decode_items(items)
-        keys += dict.fromkeys(content_keys.list_hash_keys(ids, self.get_reference))
+        labelled = content_keys.find_labelled_ids(
+            ids, self.retractions, self.get_reference, {*keys}
+        )
+        hashed_ids = (name for name in ids if name not in labelled)
+        keys += dict.fromkeys(content_keys.list_hash_keys(hashed_ids, self.get_reference))
         references = pack_references([*map(self.get_reference, ids), *keys])
         with self._lock:
             locations, _ = self.find_documents(self.snapshot, references[: len(ids)])
@@ -288,6 +312,14 @@ class DocumentStore:
             finally:
                 self._delete_documents(locations)
         return list(compress(ids, (states == NEVER_STORED).tolist()))
+
+    def find_repeated(self, documents: Sequence[Document]) -> list[int]:
+        """Return the indexes of the `documents` that have a retracted content key."""
+        is_selected = np.ones(len(documents), np.bool_)
+        keys = content_keys.compute_content_keys(documents, is_selected, self.get_reference)
+        return [
+            *content_keys.find_blocked_indexes(keys, self.retractions, self.get_reference).tolist()
+        ]
 
     def find_retracted(self, document_ids: Sequence[str]) -> list[str]:
         """Return those of `document_ids` that are retracted."""
@@ -591,9 +623,15 @@ class DocumentStore:
         return Snapshot(views)
 
 
+def _remove_column_lengths(document: Document) -> Document:
+    if document.column_lengths:
+        return msgspec.structs.replace(document, column_lengths=())
+    return document
+
+
 def _is_own_update(stored: Document, document: Document) -> bool:
     """Return whether `document` updates a record that only shares a key with a retracted one."""
-    words = {content_keys.normalize_words(item.text) for item in (stored, document)}
+    words = {normalize_words(item.text) for item in (stored, document)}
     is_marked = document.is_restricted or (document.type == "sar" != stored.type)
     return len(words) == 1 or is_marked or bool(stored.outdated_source)
 

@@ -51,13 +51,14 @@ class ImportBatch(NamedTuple):
     """Documents that are committed together with `token`. Bytes are a MessagePack list.
 
     `report_blocked` receives the IDs that a retraction has blocked, after the commit. A `recorder`
-    supplies the token instead.
+    supplies the token instead. A batch that `is_dry_run` is counted and reported, but not stored.
     """
 
     documents: Sequence[Document] | bytes
     token: bytes | None = None
     report_blocked: Callable[[list[str]], object] = lambda document_ids: None
     recorder: "ImportRecorder | None" = None
+    is_dry_run: bool = False
 
 
 class ImportCounts(NamedTuple):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.index.building import compute_digests
+from fedanswer.member.index.content_keys import ROW_ID
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.store import VersionSelection
 from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
@@ -27,6 +28,7 @@ class Origin(NamedTuple):
 
     source: str | None
     import_token: bytes
+    options_digest: bytes = b""
 
 
 def _list_marked_digests(document: Document) -> Array:
@@ -55,7 +57,7 @@ class Recovery:
         self._added: dict[int, tuple[int, int]] = {}  # Digest and entry index, of other keys.
         keys, digests, entry_indexes = list_versions(chain)
         self._history = create_table(keys ^ digests, digests, entry_indexes)
-        self._origins = [Origin(entry.source, entry.import_token) for entry in chain]
+        self._origins = [Origin(e.source, e.import_token, e.options_digest) for e in chain]
         self._is_baseline = np.array([*(entry.source is None for entry in chain), False])
         last_indexes = {entry.source: index for index, entry in enumerate(chain)}
         self._imports_by_digest: dict[bytes, set[bytes]] = defaultdict(set)
@@ -87,21 +89,26 @@ class Recovery:
         digests: Array,
         origin: Origin,
         is_source_missing: bool,
+        confirmed_count: int,
     ) -> VersionSelection:
         """Skip each version that would replace the expected one, unless it is a correction.
 
         That is a version that the ledger has never had. The history of an earlier release's
         document is unknown, and a missing source may have been read with other options, so neither
-        has corrections. Nor is a copy of the expected version that only lacks its marking one.
+        has corrections. Nor is a copy of the expected version that only lacks its marking one,
+        or a row without an ID. `confirmed_count` is that of the import's earlier expected versions.
         """
         expected, entry_indexes = self.find_expected(keys)
         is_expected = (expected == digests) | (expected == ANY_VERSION)
         is_doubtful = find_sorted(self._history.keys, keys ^ digests)[0] | is_source_missing
         is_doubtful |= self._is_baseline.take(entry_indexes, mode="clip")
-        for index in np.flatnonzero(
-            ~is_doubtful & ~is_expected & (expected != NO_VERSION)
-        ).tolist():
-            is_doubtful[index] = expected[index] in _list_marked_digests(documents[index])
+        is_unknown = ~is_doubtful & ~is_expected & (expected != NO_VERSION)
+        confirmed_count += int(is_expected.sum())
+        if self._is_misread(keys[is_unknown], origin, confirmed_count):
+            is_doubtful |= is_unknown
+        for index in np.flatnonzero(is_unknown & ~is_doubtful).tolist():
+            is_unmarked = expected[index] in _list_marked_digests(document := documents[index])
+            is_doubtful[index] = is_unmarked or bool(ROW_ID.fullmatch(document.id))
         is_skipped = is_doubtful & ~is_expected & (expected != NO_VERSION)
         for index in np.flatnonzero(is_skipped).tolist():  # An import may replace its own rows.
             is_skipped[index] = self._origins[entry_indexes[index]] != origin
@@ -173,11 +180,22 @@ class Recovery:
                 origin = self._origins[index] if index >= 0 else Origin("", b"")
                 yield keys[group], digests[group], origin
 
+    def _is_misread(self, keys: Array, origin: Origin, confirmed_count: int) -> bool:
+        """Return whether unknown versions of `keys` may be the missing ones, read in another way.
+
+        A file that is read as before has the same options, and confirms more than it corrects.
+        """
+        positions = find_sorted(self._expected.keys, keys)[1]
+        positions = positions[self._is_missing[positions]]
+        indexes = np.unique(self._expected.entry_indexes[positions]).tolist()
+        digests = {self._origins[index].options_digest for index in indexes}
+        return len(positions) > confirmed_count or bool(digests - {b"", origin.options_digest})
+
     def _count_missing(self, positions: Array, sign: int) -> None:
         counts = dict(self.missing_counts)
         groups = np.unique(self._expected.entry_indexes[positions], return_counts=True)
         for index, count in zip(*(array.tolist() for array in groups), strict=True):
-            source, import_token = self._origins[index]
+            source, import_token, _ = self._origins[index]
             counts[source] = counts.get(source, 0) + sign * count
             self._import_counts[import_token] += sign * count
         self.missing_counts = {source: count for source, count in counts.items() if count}

@@ -13,9 +13,11 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.index.arrays import get_prefixes, pack_references
+from fedanswer.member.index.content_keys import ROW_ID
 from fedanswer.member.index.importing import decode_documents
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import is_link
+from fedanswer.member.index.row_ids import ImportContext
 from fedanswer.member.index.store import (
     ImportCommit,
     ImportPlan,
@@ -28,8 +30,10 @@ from fedanswer.member.silo.import_recovery import Origin, Recovery
 from fedanswer.member.silo.imports import TOKEN_BYTES, ImportTracker
 from fedanswer.member.silo.legacy_imports import (
     BatchReplay,
+    EarlierImports,
     compute_batch_digest,
     list_fingerprints,
+    remove_numbers,
 )
 
 MAX_NAMED_IDS = 3
@@ -42,18 +46,26 @@ _LOSS_REMEDY = (
 
 
 @contextmanager
-def open_session(tracker: ImportTracker, source: str) -> Iterator["ImportSession"]:
+def open_session(
+    tracker: ImportTracker, source: str, options_digest: bytes = b"", is_dry_run: bool = False
+) -> Iterator["ImportSession"]:
     """Yield a session, whose batches must all be committed unless the block raises."""
+    origin = Origin(source, secrets.token_bytes(TOKEN_BYTES), options_digest)
+    if is_dry_run:
+        yield ImportSession(
+            tracker, origin, tracker.get_recovery(source), copy(tracker.replay), True
+        )
+        return
     with tracker.replay_lock:
         if replay := copy(tracker.replay):
-            yield ImportSession(tracker, source, replay=replay)
+            yield ImportSession(tracker, origin, replay=replay)
             if replay.remaining:
                 tracker.replay = replay
             else:
                 tracker.record_baseline()
             return
     with tracker.use_recovery(source) as recovery:
-        yield ImportSession(tracker, source, recovery)
+        yield ImportSession(tracker, origin, recovery)
         tracker.add_repeated_source(source)
 
 
@@ -63,17 +75,24 @@ class ImportSession:
     def __init__(
         self,
         tracker: ImportTracker,
-        source: str,
+        origin: Origin,
         recovery: Recovery | None = None,
         replay: BatchReplay | None = None,
+        is_dry_run: bool = False,
     ) -> None:
         self.tracker, self.recovery, self.replay = tracker, recovery, replay
-        self.origin = Origin(source, secrets.token_bytes(TOKEN_BYTES))
+        self.origin, self.is_dry_run, source = origin, is_dry_run, str(origin.source)
         self.is_source_missing = self._is_source_named()
         self.skipped_ids: set[str] = set()
         self.refused_ids: list[str] = []
         self.superseded_keys = tracker.collection.read_superseded_keys(list_source_roots(source))
         self.has_progressed = False
+        self.confirmed_count = 0  # Of the expected versions in its committed batches.
+        self.context = ImportContext(
+            self._find_expected_digests,
+            EarlierImports(tracker.legacy_entries, source, str).has_document,
+            EarlierImports(tracker.legacy_entries, source, remove_numbers).has_document,
+        )
         self._import_digest = b""
         self._repeated_imports: set[bytes] = set()  # Missing ones with the same batches so far.
 
@@ -100,7 +119,7 @@ class ImportSession:
             if self.is_source_missing and self.tracker.legacy_digests:
                 digests = map(compute_batch_digest, list_fingerprints(decode_documents(encoded)))
                 recorder.is_repetition = not self.tracker.legacy_digests.isdisjoint(digests)
-        return ImportBatch(encoded, None, report_blocked, recorder)
+        return ImportBatch(encoded, None, report_blocked, recorder, self.is_dry_run)
 
     def check_result(self) -> None:
         """Raise unless all documents are stored, or the import only repeats a missing one."""
@@ -125,12 +144,21 @@ class ImportSession:
         if self.refused_ids:
             examples = ", ".join(map(repr, self.refused_ids[:MAX_REFUSED_IDS]))
             message = (
-                f"document_count={len(self.refused_ids)} (such as {examples}) were not imported, "
+                f"document_count={len(self.refused_ids)} (such as {examples}) are not imported, "
                 "because their inferred IDs are those of stored records with other text. The "
                 "others are imported. Set --column id=COLUMN to replace those records, or --column "
                 "id= to keep both under derived IDs."
             )
             raise FedanswerError("duplicate_id", message)
+
+    def _find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
+        if not self.recovery:
+            return {}
+        references = pack_references(map(self.tracker.collection.get_reference, document_ids))
+        with self.tracker.lock:
+            digests, _ = self.recovery.find_expected(get_prefixes(references))
+        pairs = zip(document_ids, digests.tolist(), strict=True)
+        return {name: digest for name, digest in pairs if digest != NO_VERSION}
 
     def _is_source_named(self) -> bool:
         return any(item.source == self.origin.source for item in self.tracker.get_missing_imports())
@@ -141,6 +169,7 @@ class _BatchRecorder:
 
     def __init__(self, session: ImportSession, import_digest: bytes) -> None:
         self.lock, self.superseded_keys = session.tracker.lock, session.superseded_keys
+        self.context = session.context
         self.is_repetition = False  # Of a batch that an earlier release recorded.
         self.selected_ids: set[str] = set()  # What a replay may write.
         self.reordered_ids: set[str] = set()  # Of those, the ones whose last row it does not write.
@@ -150,15 +179,6 @@ class _BatchRecorder:
 
     def record_refusals(self, document_ids: list[str]) -> None:
         self._session.refused_ids += document_ids
-
-    def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
-        if not (recovery := self._session.recovery):
-            return {}
-        references = pack_references(map(self._tracker.collection.get_reference, document_ids))
-        with self.lock:
-            digests, _ = recovery.find_expected(get_prefixes(references))
-        pairs = zip(document_ids, digests.tolist(), strict=True)
-        return {name: digest for name, digest in pairs if digest != NO_VERSION}
 
     def select_versions(
         self, documents: list[Document], references: Array, digests: Array
@@ -172,7 +192,12 @@ class _BatchRecorder:
         keys, rank = get_prefixes(references), self._tracker.get_legacy_rank(session.origin.source)
         with self.lock:
             selection = session.recovery.select_versions(
-                documents, keys, digests, session.origin, session.is_source_missing
+                documents,
+                keys,
+                digests,
+                session.origin,
+                session.is_source_missing,
+                session.confirmed_count,
             )
             if rank is not None:
                 selection.is_skipped[session.recovery.find_outranked(keys, rank)] = True
@@ -187,12 +212,19 @@ class _BatchRecorder:
         is_stored = ~is_skipped & ~commit.is_retracted
         if session.replay and session.is_source_missing:  # Unchanged batches were not recorded.
             is_skipped &= ~plan.is_equal
-        if session.skipped_ids:
-            session.skipped_ids.difference_update(compress(plan.document_ids, is_stored.tolist()))
+        if session.skipped_ids:  # The ID under which a row was skipped may be another row's.
+            stored_ids = compress(plan.document_ids, is_stored.tolist())
+            session.skipped_ids.difference_update(
+                name for name in stored_ids if session.replay or not ROW_ID.fullmatch(name)
+            )
         if not self.is_repetition:
             session.skipped_ids.update(compress(plan.document_ids, is_skipped.tolist()))
         if session.replay:
             session.skipped_ids |= self.reordered_ids
+            return
+        session.confirmed_count += int(plan.selection.is_expected.sum())
+        if session.is_dry_run:
+            session.has_progressed |= bool(commit.is_written.any())
             return
         recovered_count = self._tracker.record_batch(
             self._token,

@@ -32,7 +32,7 @@ from fedanswer.member.silo.import_history import (
     select_chain,
 )
 from fedanswer.member.silo.import_recovery import Origin, Recovery
-from fedanswer.member.silo.ledger import TARGET_ENTRY_BYTES, LedgerState, Versions
+from fedanswer.member.silo.ledger import TARGET_ENTRY_BYTES, Import, LedgerState, Versions
 from fedanswer.member.silo.legacy_imports import BatchReplay, describe_batches, list_lost_batches
 
 TOKEN_BYTES = 16
@@ -65,6 +65,7 @@ class ImportTracker:
         self._incomplete_at_s = 0.0
         self.replay: BatchReplay | None = None
         self.legacy_digests: set[bytes] = set()
+        self.legacy_entries: list[Import] = []
         self._unrecorded_keys = np.empty(0, np.uint64)  # Of versions that the ledger lacks.
         self._is_unrecorded = np.empty(0, np.bool_)
         self._legacy_sources: list[MissingImport] = []
@@ -80,7 +81,7 @@ class ImportTracker:
         lost_batches = list_lost_batches(legacy_entries, tokens)
         with self.lock:
             self._epoch = max([boot_counter, *(entry.sequence[0] + 1 for entry in entries)])
-            self._token_count = len(tokens)
+            self._token_count, self.legacy_entries = len(tokens), state.get_entries(Import)
             if chain and (token := _append_count(chain[-1].token, len(tokens))) in tokens:
                 self._head_token, self._stored_token = chain[-1].token, token
             elif chain:
@@ -169,13 +170,18 @@ class ImportTracker:
             self.replay = None
             self._finish_recovery()
 
-    @contextmanager
-    def use_recovery(self, source: str) -> Iterator[Recovery | None]:
-        """Yield the recovery, if it applies to `source`. It lasts until the block ends."""
+    def get_recovery(self, source: str) -> Recovery | None:
+        """Return the recovery, if it applies to `source`."""
         with self.lock:
             self._finish_recovery()
             is_applicable = not self.is_complete or source in self._unrepeated_sources
-            recovery = self.recovery if is_applicable else None
+            return self.recovery if is_applicable else None
+
+    @contextmanager
+    def use_recovery(self, source: str) -> Iterator[Recovery | None]:
+        """Yield the result of `get_recovery`, which lasts until the block ends."""
+        with self.lock:
+            recovery = self.get_recovery(source)
             self._recovery_user_count += bool(recovery)
         try:
             yield recovery
@@ -318,8 +324,8 @@ class ImportTracker:
         is_continued: bool = False,
     ) -> None:
         sequence = self._epoch, self.entry_count
-        self.pending_entries.append(
-            Versions(token, self._head_token, sequence, *origin, import_digest, pairs, is_continued)
-        )
+        fields = origin.source, origin.import_token, import_digest, pairs, is_continued
+        entry = Versions(token, self._head_token, sequence, *fields, origin.options_digest)
+        self.pending_entries.append(entry)
         self._head_token = token
         self.entry_count += 1

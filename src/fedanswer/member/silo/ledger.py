@@ -114,7 +114,7 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True)
     `pairs` has 8 bytes of each one's reference and 8 of its digest. An import has one entry for
     each batch. They share `import_token`, and `import_digest` covers its batches up to this one.
     `source` is None for the documents of an earlier release. An entry that `is_continued` counts
-    only together with its child.
+    only together with its child. `options_digest` is empty if the import's options are unknown.
     """
 
     token: bytes
@@ -125,6 +125,7 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True)
     import_digest: bytes
     pairs: bytes
     is_continued: bool = False
+    options_digest: bytes = b""
 
 
 BundledEntry = Import | Dismissal | LogAnchor | Versions

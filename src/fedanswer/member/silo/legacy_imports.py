@@ -1,14 +1,16 @@
 """The `Import` entries of releases before 0.4.0, which identify batches but no document's ID."""
 
-from collections.abc import Collection, Sequence
-from itertools import groupby
+import re
+from collections.abc import Callable, Collection, Sequence
+from functools import cached_property
+from itertools import chain, groupby
+from pathlib import Path
 
-from fedanswer.common.protocol.document import FINGERPRINT_BYTES, INPUT_FIELDS, Document
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
-from fedanswer.member.silo.admin.messages import MissingImport
+from fedanswer.member.silo.admin.batching import get_legacy_form
+from fedanswer.member.silo.admin.messages import MissingImport, list_source_roots
 from fedanswer.member.silo.ledger import Import
-
-_FINGERPRINTED_FIELDS = (*INPUT_FIELDS, "alias_ids", "flat_fingerprint")
 
 
 def compute_batch_digest(fingerprints: list[bytes]) -> bytes:
@@ -17,7 +19,7 @@ def compute_batch_digest(fingerprints: list[bytes]) -> bytes:
 
 def list_fingerprints(documents: Sequence[Document]) -> tuple[list[bytes], list[bytes]]:
     """Return the fingerprints that 0.3.0 gave `documents`, and those of the releases before it."""
-    copies = (Document(**{n: getattr(d, n) for n in _FINGERPRINTED_FIELDS}) for d in documents)
+    copies = map(get_legacy_form, documents)
     values = [compute_digest(encode_message(item))[:FINGERPRINT_BYTES] for item in copies]
     return values, [d.flat_fingerprint or value for d, value in zip(documents, values, strict=True)]
 
@@ -39,6 +41,42 @@ def describe_batches(entries: Sequence[Import]) -> list[MissingImport]:
     ]
 
 
+def _split_fingerprints(entry: Import) -> set[bytes]:
+    offsets = range(0, len(entry.fingerprints), FINGERPRINT_BYTES)
+    return {entry.fingerprints[i : i + FINGERPRINT_BYTES] for i in offsets}
+
+
+def remove_numbers(source: str) -> str:
+    """Return what the paths of a series of dated exports have in common."""
+    return re.sub(r"\d+", "0", source)
+
+
+class EarlierImports:
+    """Those of `entries` that are of `source`, or of a path that is in it, after `normalize`."""
+
+    def __init__(self, entries: list[Import], source: str, normalize: Callable[[str], str]) -> None:
+        self._entries, self._source, self._normalize = entries, source, normalize
+
+    def has_document(self, stored: Document) -> bool:
+        """Return whether one stored `stored`, or is too large to list what it stored."""
+        if (fingerprints := self._fingerprints) is None:
+            return True
+        return not fingerprints.isdisjoint(chain(*list_fingerprints([stored])))
+
+    @cached_property
+    def _fingerprints(self) -> set[bytes] | None:
+        roots = [self._normalize(str(root)) for root in list_source_roots(self._source)]
+        sources = {self._source}
+        for name in {entry.source for entry in self._entries}:
+            paths = (Path(self._normalize(str(path))) for path in list_source_roots(name))
+            if any(path.is_relative_to(root) for path in paths for root in roots):
+                sources.add(name)
+        entries = [entry for entry in self._entries if entry.source in sources]
+        if any(len(e.fingerprints) < FINGERPRINT_BYTES * e.document_count for e in entries):
+            return None
+        return set().union(*map(_split_fingerprints, entries))
+
+
 class BatchReplay:
     """Selects documents so that the `remaining` batches are written in their original order."""
 
@@ -56,11 +94,10 @@ class BatchReplay:
         selected: list[Document] = []
         while self.remaining:
             entry = self.remaining[0]
-            offsets = range(0, len(entry.fingerprints), FINGERPRINT_BYTES)
-            listed = {entry.fingerprints[i : i + FINGERPRINT_BYTES] for i in offsets}
+            listed = _split_fingerprints(entry)
             if entry.digest in digests:
                 selected += documents
-            elif len(offsets) == entry.document_count:
+            elif len(entry.fingerprints) == FINGERPRINT_BYTES * entry.document_count:
                 selected += [d for d, *v in zip(documents, *variants, strict=True) if listed & {*v}]
                 self._received |= listed.intersection([*variants[0], *variants[1]])
                 if self._received != listed:

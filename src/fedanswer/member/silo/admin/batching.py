@@ -12,6 +12,12 @@ from fedanswer.member.silo.admin.messages import (
 )
 
 TARGET_BATCH_BYTES = 16 * 2**20
+_LEGACY_FIELD_COUNT = Document.__struct_fields__.index("outdated_source")
+
+
+def get_legacy_form(document: Document) -> Document:
+    """Return `document` with only the fields that release 0.3.0 sent."""
+    return Document(*msgspec.structs.astuple(document)[:_LEGACY_FIELD_COUNT])
 
 
 def _pack_batch(encoded_documents: list[bytes]) -> DocumentBatch:
@@ -19,12 +25,12 @@ def _pack_batch(encoded_documents: list[bytes]) -> DocumentBatch:
 
 
 def create_batches(documents: Iterable[Document]) -> Iterator[DocumentBatch]:
-    """Yield batches whose boundaries depend only on `documents`, so that digests repeat."""
+    """Yield batches with the boundaries of every release, so that a recovery's digests repeat."""
     encoded_documents: list[bytes] = []
     size = 0
     for document in documents:
         encoded_documents.append(encode_message(document))
-        size += len(encoded_documents[-1])
+        size += len(encode_message(get_legacy_form(document)))
         if size >= TARGET_BATCH_BYTES or len(encoded_documents) == MAX_BATCH_DOCUMENTS:
             yield _pack_batch(encoded_documents)
             encoded_documents, size = [], 0

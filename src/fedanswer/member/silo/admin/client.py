@@ -23,7 +23,7 @@ from fedanswer.common.config import read_config
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.credentials import MAX_REVOCATIONS_PER_MEMBER, Revocation
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.encoding import compute_digest, decode_message, encode_message
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.policy import Measurement
 from fedanswer.common.protocol.signatures import Signed
@@ -49,6 +49,7 @@ DocumentLike = Document | Mapping[str, Any]
 DEFAULT_TIMEOUT_S = 60.0
 DEFAULT_SOURCE = "import_documents"
 MAX_CONCURRENT_CALLS = 32
+OPTIONS_DIGEST_BYTES = 8
 
 
 def _convert_strings(name: str, values: Iterable[str], item_type: Any) -> list[str]:
@@ -58,6 +59,12 @@ def _convert_strings(name: str, values: Iterable[str], item_type: Any) -> list[s
         return msgspec.msgpack.decode(encode_message(strings), type=list[item_type])
     except (msgspec.ValidationError, UnicodeError) as error:
         raise UsageError("invalid_argument", f"{name} is invalid: {error}") from None
+
+
+def _digest_options(options: "ImportOptions") -> bytes:
+    """Return a digest of the options that can change a record without rejecting its file."""
+    fields = sorted(options.column_map), options.default_type, options.date_order, options.encoding
+    return compute_digest(encode_message(fields))[:OPTIONS_DIGEST_BYTES]
 
 
 class SiloAdmin:
@@ -116,10 +123,12 @@ class SiloAdmin:
         document that is skipped because it is retracted, and `report_withheld_parties` the ID of
         each one whose parties all occur in withheld text.
         """
-        from fedanswer.importers.records import parse_records  # Other calls start faster so.
+        from fedanswer.importers.options import DEFAULT_OPTIONS  # Other calls start faster so.
+        from fedanswer.importers.records import parse_records
 
+        command = messages.StartImport(source, process_count, _digest_options(DEFAULT_OPTIONS))
         return self._send_documents(
-            parse_records(documents), source, process_count, report_blocked, report_withheld_parties
+            parse_records(documents), command, report_blocked, report_withheld_parties
         )
 
     def import_files(
@@ -133,14 +142,20 @@ class SiloAdmin:
         report_blocked: Callable[[str], object] = lambda document_id: None,
         report_withheld_parties: Callable[[str], object] = lambda document_id: None,
         report_notice: Callable[["RejectedRow"], object] = lambda notice: None,
+        is_dry_run: bool = False,
     ) -> ImportCounts:
-        """Import the valid rows of files and directories, as `import_documents` does."""
+        """Import the valid rows of files and directories, as `import_documents` does.
+
+        If `is_dry_run`, store nothing, but return, report and raise what the import would.
+        """
         from fedanswer.importers import ImportOptions
         from fedanswer.importers.files import list_files, read_files
 
+        options = options or ImportOptions()
+
         def select_documents() -> Iterator[Document]:
             files = list_files(paths)
-            rows = read_files(files, options or ImportOptions(), report_progress, report_notice)
+            rows = read_files(files, options, report_progress, report_notice)
             for row in rows:
                 if isinstance(row, Document):
                     yield row
@@ -148,8 +163,9 @@ class SiloAdmin:
                     report_rejection(row)
 
         source = ", ".join(str(Path(path).absolute()) for path in paths)
+        command = messages.StartImport(source, process_count, _digest_options(options), is_dry_run)
         return self._send_documents(
-            select_documents(), source, process_count, report_blocked, report_withheld_parties
+            select_documents(), command, report_blocked, report_withheld_parties
         )
 
     def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
@@ -249,12 +265,11 @@ class SiloAdmin:
     def _send_documents(
         self,
         documents: Iterable[Document],
-        source: str,
-        process_count: int | None,
+        command: messages.StartImport,
         report_blocked: Callable[[str], object],
         report_withheld_parties: Callable[[str], object],
     ) -> ImportCounts:
-        source = source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
+        source = command.source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
         totals = [ImportCounts()]
         results: SimpleQueue[messages.BatchResult] = SimpleQueue()
 
@@ -272,7 +287,7 @@ class SiloAdmin:
                     report_withheld_parties(document_id)
 
         with (
-            open_call(self.config, messages.StartImport(source, process_count), None) as call,
+            open_call(self.config, msgspec.structs.replace(command, source=source), None) as call,
             ThreadPoolExecutor(1, "import-results") as executor,
         ):
             receiver = executor.submit(receive_results)

@@ -73,11 +73,13 @@ class StartImport(Command, frozen=True):
     """None, once the ledger holds all batches.
 
     The client follows this with DocumentBatch frames, and None after the last. The silo sends
-    a BatchResult for each batch that it has committed.
+    a BatchResult for each batch that it has committed, or would commit if `is_dry_run`.
     """
 
     source: Annotated[str, msgspec.Meta(max_length=MAX_SOURCE_LENGTH)]
     process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None
+    options_digest: bytes = b""
+    is_dry_run: bool = False
 
 
 class AcceptLoss(Command, frozen=True):

@@ -201,7 +201,11 @@ class _RequestHandler:
     def _import_documents(self, command: messages.StartImport) -> None:
         self._run_on_loop(self._wait_for_recovery())
         self._connection.settimeout(IMPORT_IDLE_TIMEOUT_S)
-        with open_session(self._silo.imports, command.source) as session:
+        arguments = command.source, command.options_digest, command.is_dry_run
+        with open_session(self._silo.imports, *arguments) as session:
+            if command.is_dry_run:
+                self._predict_import(session)
+                return
             self._record_batches(command, session)
         self._run_on_loop(self._silo.record_imports())
         if self._input_error:
@@ -209,6 +213,14 @@ class _RequestHandler:
         if self._silo.gate.awaits_import and self._silo.collection.get_statistics().document_count:
             self._silo.trust.set_control(AWAIT_IMPORT, False)
             self._run_on_loop(self._reload_controls())
+        session.check_result()
+
+    def _predict_import(self, session: ImportSession) -> None:
+        for batch in self._receive_batches(session):
+            counts = self._silo.collection.import_batch(batch)
+            self._send_result(messages.BatchResult(counts, self._uncommitted.popleft()[1], []))
+        if self._input_error:
+            raise self._input_error
         session.check_result()
 
     def _record_batches(self, command: messages.StartImport, session: ImportSession) -> None:
