@@ -7,7 +7,11 @@ from itertools import zip_longest
 from fedanswer.importers.columns import format_cell
 from fedanswer.importers.content import convert_table
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.marking_columns import find_marking_columns, read_nested_marking
+from fedanswer.importers.marking_columns import (
+    find_marking_columns,
+    read_cell_marking,
+    read_nested_marking,
+)
 from fedanswer.importers.markings import UNMARKED, Marking
 from fedanswer.importers.numbers import restore_digits
 from fedanswer.importers.source import InputError, Rows, Source, check_text_length
@@ -31,7 +35,8 @@ def read_attached_table(
             check_text_length(length := length + sum(map(len, texts)) + len(texts))
             fields = columns.read_markings([cell for cell, _ in zip_longest(row, header)], None)
             marking = Marking("type" in fields, bool(fields.get("is_restricted")))
-            tables[marking.combine(read_nested_marking(list(row)))].append(texts)
+            others = map(read_cell_marking, map(str, header), row)
+            tables[marking.combine(read_nested_marking(list(row)), *others)].append(texts)
     for marking in list(tables) or [UNMARKED]:
         text = join_paragraphs([*titles, *convert_table(tables[marking])])
         yield marking.mark_document(build_document({"text": text}, source.options, "table"))

@@ -9,9 +9,10 @@ from typing import NamedTuple
 from fedanswer.importers.marking_columns import (
     MarkingColumns,
     find_marking_columns,
+    read_cell_marking,
     read_nested_marking,
 )
-from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.marking_words import UNMARKED, normalize_name
 from fedanswer.importers.numbers import format_number
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.parties import PARTY_FIELDS, format_party
@@ -68,6 +69,7 @@ class Layout(NamedTuple):
     inferred_id_name: str | None
     labels: dict[int, str]
     unused_names: list[str]
+    other_headings: dict[int, str]  # Of the columns that hold no field, by index.
 
     def list_text_indexes(self) -> list[int]:
         """Return the indexes of the columns that other members can search."""
@@ -113,8 +115,13 @@ class Layout(NamedTuple):
             fields["shown_title"] = _join_paragraphs([fields.get("title"), shown_party])
             fields["title"] = _join_paragraphs([fields.get("title"), party])
         fields |= self.markings.read_markings(cells, fields.get("type"))
-        if nested := [cell for cell in cells if isinstance(cell, dict | list)]:
-            is_sar, is_restricted = read_nested_marking(nested)
+        headings = self.other_headings
+        markings = [read_cell_marking(name, cells[index]) for index, name in headings.items()]
+        indexes = [index for index, cell in enumerate(cells) if isinstance(cell, dict | list)]
+        if indexes:
+            markings.append(read_nested_marking([{headings.get(i, ""): cells[i]} for i in indexes]))
+        if any(map(any, markings)):
+            is_sar, is_restricted = UNMARKED.combine(*markings)
             fields["is_restricted"] = is_restricted or fields.get("is_restricted")
             fields["type"] = "sar" if is_sar else fields.get("type")
         return fields
@@ -183,7 +190,11 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     unused_names = [
         str(header[i]) for i, name in enumerate(names) if name and i not in used_indexes
     ]
-    return Layout(names, indexes, other_text_indexes, markings, id_name, labels, unused_names)
+    field_indexes = {*chain(*indexes.values(), other_text_indexes, flag_indexes)}
+    headings = {i: str(cell or "") for i, cell in enumerate(header) if i not in field_indexes}
+    return Layout(
+        names, indexes, other_text_indexes, markings, id_name, labels, unused_names, headings
+    )
 
 
 def _find_labels(header: Sequence[object], used_indexes: set[int]) -> dict[int, str]:

@@ -54,7 +54,7 @@ MAX_MESSAGE_PARTS = 1000
 MAX_HEADER_LENGTH = 50_000
 
 _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
-_MARKING_HEADERS = ("Subject", "Sensitivity", "Keywords", "X-Classification")
+_MARKING_HEADER = re.compile(r"classification|keywords|labels$|marking|sensitivity", re.I)
 _SENSITIVITY_LABEL = re.compile("_Name=([^;]*)")  # Of Microsoft Purview.
 _UUENCODED_FILE = re.compile(r"^begin [0-7]{3,4} ([^\n]+)\n((?:[ -`]*\n)+?)end[ \t]*$", re.M)
 _BASE64_CHUNK = re.compile(rb"[^=]+=*")
@@ -215,7 +215,9 @@ class _MessageReader:
             self._read_body(message, attachments).strip(),
             self._read_outer_texts(message),
         )
-        headers = [str(message[name] or "") for name in _MARKING_HEADERS]
+        names: Iterable[str] = dict.fromkeys(filter(_MARKING_HEADER.search, message.keys()))
+        values = [str(message[name]) for name in names]
+        headers = [str(message["Subject"] or ""), *re.split("[,;]|SEC=", ",".join(values))]
         headers += _SENSITIVITY_LABEL.findall(str(message["msip_labels"] or ""))
         marking = marking.combine(
             read_legends(self._legends, "\n".join([body, *outer_texts])),

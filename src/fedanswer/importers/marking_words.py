@@ -14,10 +14,16 @@ SAR_VALUE = re.compile(
 )
 RESTRICTED_VALUE = re.compile(
     r"(?<![a-z])(?:(?:restricted|privileged)(?!.?(?:account|card|part[iy]|countr|user))"
-    r"|do.?not.?(?:share|disclose)|attorney.?client|work.?product)",
+    r"|do.?not.?(?:share|disclose)(?!\W+(?:your|(?:th\w+ |an?y? )?(?:code|otp|pin|pass))\b)"
+    r"|not.?(?:for.?sharing|to.?be.?shared)|legal.?(?:professional.?)?privilege"
+    r"|attorney.?client(?!.?trust)|work.?product)",
     re.I,
 )
-NEGATED_VALUE = re.compile(r"(?<![a-z])(?:no[nt]?|un|without).?(?:sar|restricted|privileged)", re.I)
+NEGATED_VALUE = re.compile(
+    r"(?<![a-z])(?:(?:no[nt]?|un|without|exclud(?:es|ing)).?(?:sar|restricted|privileged)"
+    r"|sars? excluded)",
+    re.I,
+)
 
 _SEPARATORS = re.compile(r"[\W_]+")
 _CASE_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})")

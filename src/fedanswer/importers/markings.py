@@ -5,15 +5,15 @@ In doubt, it is marked. A container's marking holds for everything inside it.
 
 import re
 from collections.abc import Iterable
-from itertools import pairwise
 from urllib.parse import unquote
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.marking_columns import (
     find_marking_columns,
-    is_flag_value,
+    names_other_subject,
     read_nested_marking,
 )
+from fedanswer.importers.marking_fields import extract_fields
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
     RESTRICTED_VALUE,
@@ -40,14 +40,18 @@ _QUALIFIERS = re.compile(
     r"(?<![a-z])(?:and|all|archived?|attorney|batch(?:es)?|bsa|aml|communications?|confidential"
     r"|classification|data|documents?|drafts?|exports?|filed|files?|filings?|final|form|fy|highly"
     r"|internal|legal|legally|memos?|narratives?|notes|only|privilege|q|records|reports?|strictly"
-    r"|sensitivity|use)(?![a-z])|[\W\d_]",
+    r"|sensitivity|use|information|distribution|external(?:ly)?|outside .*|classified(?: as)?"
+    r"|(?-i:Subject|SUBJECT) to|this (?:document|e-?mail|memo|message) is|prepared (?:at|in) .*"
+    r")(?![a-z])|[\W\d_]",
     re.I,
 )
 _DATED_QUALIFIERS = re.compile(f"{_PRINT_DETAILS.pattern}|{_QUALIFIERS.pattern}", re.I)
-_LEGEND_SEPARATOR = re.compile(r" [-\u2013\u2014] |[|\u2022]|//")
+_LEGEND_SEPARATOR = re.compile(r" [-\u2013\u2014/] |[|\u2022]|//")
 _CELL_SEPARATOR = re.compile(r"[\t;:]|  ")
-_STATUS_WORD = re.compile("[Rr]estricted")  # In a bank's text, this usually describes an account.
-_PRIVILEGE_WORD = re.compile("privilege|attorney|product", re.I)
+# In a bank's text, this usually describes an account.
+_STATUS_WORD = re.compile(r"[Rr]estricted|\b(?i:account|been|card|now|temporarily) RESTRICTED")
+_OWNED_LABEL = re.compile(r"(?:[A-Z&]\S* ){1,5}Restricted(?: (?:Page )?\d.*)?")
+_PRIVILEGE_WORD = re.compile("privilege|product|communication", re.I)
 # "May" before anything but a verb is the month.
 _DISCLAIMER = re.compile(
     r"\b(?:if|might|may,? (?:\w+,? )?(?:be|comprise|constitute|contain|have|hold|include))\b", re.I
@@ -56,7 +60,12 @@ _SPACED_LETTERS = re.compile(r"(?<!\S)(?:\S {1,3}){5,200}\S(?!\S)")
 _LEGEND_WORD = re.compile(
     "privileged|restricted|confidential|attorney.?client|workproduct|donot(?:share|disclose)", re.I
 )
-_LABELLED_FLAG = re.compile(r"(?:^|; )([^:;\n]{1,40}): ([^:;.\n]{1,7})(?=[;.]|$)", re.M)
+# The form's name may follow a letterhead, and a narrative's heading may name its subject.
+_SAR_HEADING = re.compile(
+    r"SAR narrative(?::| - | for )|(?:.{1,80}\n+){1,4}Suspicious Activity Report(?: \(SAR\))?$",
+    re.I | re.M,
+)
+_SAR_TYPE = re.compile(r"(?:type|form)\W+(?:sar|suspicious)", re.I)
 
 
 def read_name_marking(name: str) -> Marking:
@@ -85,9 +94,21 @@ def read_whole_marking(name: str) -> Marking:
 
 def read_title_marking(title: str) -> Marking:
     """Return the marking of a subject, header or footer."""
-    title = title.replace("=", " ")
+    marking, texts = extract_fields(title)
+    title = "|".join(texts).replace("=", " ")
     legends = map(read_whole_marking, _LEGEND_SEPARATOR.split(re.sub(r"[][():\t]", "|", title)))
-    return read_name_marking(_STATUS_WORD.sub("", title)).combine(*legends)
+    return marking.combine(read_name_marking(_STATUS_WORD.sub("", title)), *legends)
+
+
+def _read_margin_marking(text: str) -> Marking:
+    """A margin may name the owner before its label, as in `Alder Bank Restricted`."""
+    title = _DISCLAIMER.split(_join_spaced_letters(text), 1)[0]
+    labels = filter(_OWNED_LABEL.fullmatch, map(str.strip, _LEGEND_SEPARATOR.split(title)))
+    is_restricted = any(
+        find_marking_words(label).is_restricted and not names_other_subject(label)
+        for label in labels
+    )
+    return read_title_marking(title).combine(Marking(is_restricted=is_restricted))
 
 
 def is_restricting_legend(text: str) -> bool:
@@ -114,54 +135,42 @@ def _join_spaced_letters(text: str) -> str:
 def read_legends(margins: Iterable[str], body: str = "") -> Marking:
     """Return the marking of a document with `margins` (headers, footers, stamps) and `body`.
 
-    A line of `body` must be only a legend. Below the first line, `SAR` is a section's heading.
+    A line of `body` must be only a legend, or have a marking field. Below the first line, `SAR` is
+    a section's heading.
     """
-    titles = (_DISCLAIMER.split(_join_spaced_letters(text), 1)[0] for text in margins)
-    markings = list(map(read_title_marking, titles))
-    for index, line in enumerate(body.splitlines()):
-        if len(line) > MAX_LEGEND_LENGTH or (index and _STATUS_WORD.fullmatch(line.strip(" ."))):
-            continue
-        line = _join_spaced_letters(line)
-        if index == 0 or RESTRICTED_VALUE.search(line):
-            for marking in map(read_whole_marking, _LEGEND_SEPARATOR.split(line.replace("=", " "))):
-                markings.append(marking if index == 0 else marking._replace(is_sar=False))
-            markings.append(Marking(is_restricted=_has_privilege_cell(line)))
-    return UNMARKED.combine(*markings, _read_labelled_flags(body))
+    markings = list(map(_read_margin_marking, margins))
+    is_sar = bool(_SAR_HEADING.match(body))
+    for index, line in enumerate(dict.fromkeys(body.splitlines())):
+        marking, texts = extract_fields(line)
+        # `SAR filed: Yes` is a statement about a filing, which the disclosure rules withhold.
+        markings.append(marking._replace(is_sar=marking.is_sar and bool(_SAR_TYPE.search(line))))
+        markings += [_read_line_marking(text, is_first=index == 0) for text in texts]
+    return Marking(is_sar=is_sar).combine(*set(markings))
+
+
+def _read_line_marking(line: str, is_first: bool) -> Marking:
+    if len(line) > MAX_LEGEND_LENGTH or (not is_first and _STATUS_WORD.fullmatch(line.strip(" ."))):
+        return UNMARKED
+    line = _join_spaced_letters(line)
+    if not (is_first or RESTRICTED_VALUE.search(line)):
+        return UNMARKED
+    legends = map(read_whole_marking, _LEGEND_SEPARATOR.split(line.replace("=", " ")))
+    marking = Marking(is_restricted=_has_privilege_cell(line)).combine(*legends)
+    return marking if is_first else marking._replace(is_sar=False)
 
 
 def read_row_marking(cells: Iterable[object]) -> Marking:
     """Return the marking of a row above a table's header: a title, or labels and their flags."""
-    texts = [text for cell in cells if cell and (text := str(cell).strip())]
-    markings = []
-    for index, (label, value) in enumerate(pairwise(list(texts))):
-        columns = find_marking_columns([label])
-        is_flag = columns.sar_flags or columns.prohibitions or columns.permissions
-        if is_flag and not columns.shares and is_flag_value(value):
-            markings.append(columns.read_marking([value]))
-            texts[index] = texts[index + 1] = ""
-    return read_legends([" ".join(filter(None, texts))]).combine(*markings)
+    marking, texts = extract_fields("\t".join(filter(None, (str(c or "").strip() for c in cells))))
+    return read_legends(" ".join(text.split()) for text in texts).combine(marking)
 
 
 def _has_privilege_cell(line: str) -> bool:
-    """One word may be a column's name, and a legend before "yes" or "no" is a field's label."""
-    cells = [cell for cell in _CELL_SEPARATOR.split(line.rstrip(".")) if cell.strip()]
+    """One word may be a column's name, and `Attorney Client` may label a person."""
+    cells = _CELL_SEPARATOR.split(line.rstrip("."))
     return any(
         len(cell.split()) > 1 and _PRIVILEGE_WORD.search(cell) and is_restricting_legend(cell)
-        for cell, next_cell in zip(cells, [*cells[1:], ""], strict=False)
-        if not is_flag_value(next_cell)
-    )
-
-
-def _read_labelled_flags(text: str) -> Marking:
-    """Return the restriction of a form's field or a table's cell, such as `Privileged: Yes`."""
-    fields = {field for field in _LABELLED_FLAG.findall(text) if is_flag_value(field[1])}
-    return Marking(
-        is_restricted=any(
-            columns.read_marking([value]).is_restricted
-            for label, value in fields
-            if (columns := find_marking_columns([label])).prohibitions
-            or (columns.permissions and not columns.shares)
-        )
+        for cell in cells
     )
 
 

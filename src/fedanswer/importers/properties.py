@@ -7,9 +7,10 @@ from collections.abc import Iterable
 from lxml import etree  # type: ignore[import-untyped]
 
 from fedanswer.importers.marking_columns import read_nested_marking
-from fedanswer.importers.markings import UNMARKED, Marking
+from fedanswer.importers.markings import Marking
 
-_CUSTOM_PROPERTIES = "docProps/custom.xml"
+_PROPERTY_PATHS = frozenset(("docProps/custom.xml", "docProps/core.xml"))
+_PROPERTY_TAGS = ("{*}property", "{*}category", "{*}keywords")
 _PURVIEW_LABEL = re.compile(r"MSIP_Label_.*_Name")
 
 
@@ -21,10 +22,9 @@ def read_property_marking(properties: Iterable[tuple[str, str]]) -> Marking:
 
 
 def read_office_marking(archive: zipfile.ZipFile) -> Marking:
-    if _CUSTOM_PROPERTIES not in archive.namelist():
-        return UNMARKED
-    root = etree.fromstring(
-        archive.read(_CUSTOM_PROPERTIES), etree.XMLParser(resolve_entities=False)
+    parser = etree.XMLParser(resolve_entities=False)
+    return read_property_marking(
+        (item.get("name") or etree.QName(item).localname, "".join(item.itertext()))
+        for path in _PROPERTY_PATHS.intersection(archive.namelist())
+        for item in etree.fromstring(archive.read(path), parser).iterchildren(*_PROPERTY_TAGS)
     )
-    items = root.iterfind("{*}property")
-    return read_property_marking((item.get("name", ""), "".join(item.itertext())) for item in items)

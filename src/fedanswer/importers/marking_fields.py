@@ -1,0 +1,73 @@
+"""The fields and check boxes of a form that mark its record, read as columns are."""
+
+import re
+
+from fedanswer.importers.marking_columns import (
+    MAX_NAME_LENGTH,
+    find_marking_columns,
+    is_false_value,
+    is_flag_value,
+    read_cell_marking,
+)
+from fedanswer.importers.marking_words import UNMARKED, Marking
+
+_MENTION = re.compile(r"restrict|privileg|confidential|shar|disclos|sar|suspicious|attorney|work")
+_BOX = re.compile(r"([\u2612\u2611\u2713\u2714]\ufe0f?|\[[xX]\])|[\u2610\u25a1]|\[ ?\]")
+_FIELD_SEPARATOR = re.compile(r"([;|])")
+_LABEL_SEPARATOR = re.compile(r"((?:[:?=\t]| - |  )[:?=\s]*)")
+_REMARK = re.compile(r"(?: \(.*|\..*|,.*)$")
+_NUMBER_CHARACTERS = "0123456789-./) "  # Of a list's item, or the value of the previous field.
+_LETTER = re.compile(r"[^\W\d_]")
+
+
+def extract_fields(line: str) -> tuple[Marking, list[str]]:
+    """Return the marking of the fields in `line`, and the texts that are left of it.
+
+    A flag is removed with its label, so that `Privileged: No` is no legend.
+    """
+    if not _MENTION.search(line.lower()):
+        return UNMARKED, [line]
+    markings: list[Marking] = []
+    remainders = [
+        "".join(_remove_flags(field, markings) for field in _FIELD_SEPARATOR.split(text))
+        for text in dict.fromkeys(_resolve_boxes(line.replace("**", "")))
+    ]
+    return UNMARKED.combine(*markings), remainders
+
+
+def _remove_flags(field: str, markings: list[Marking]) -> str:
+    pieces = _LABEL_SEPARATOR.split(field)  # Texts at even indexes, and separators between them.
+    for index in range(0, len(pieces) - 2, 2):
+        label = pieces[index].strip().lstrip(_NUMBER_CHARACTERS)
+        value = _REMARK.sub("", pieces[index + 2]).strip()
+        if not _MENTION.search(f"{label} {value}".lower()):
+            continue
+        columns = find_marking_columns([label])
+        is_denied = is_false_value(value)
+        is_label = columns.prohibitions or columns.sar_flags or columns.permissions
+        if is_label and not columns.shares and is_flag_value(value):
+            markings.append(columns.read_marking([value]))
+            pieces[index : index + 3] = "", "", ""
+        elif is_denied and (is_label or columns.possible_prohibitions):
+            pieces[index : index + 3] = "", "", ""
+        elif label:
+            markings.append(read_cell_marking(label, value))
+    return "".join(pieces)
+
+
+def _resolve_boxes(line: str) -> list[str]:
+    """Return `line` as texts with only its checked options. `\u2612 A` gives `A` and `A: yes`."""
+    first, *rest = _BOX.split(line)
+    if not rest:
+        return [line]
+    is_checked, texts = list(map(bool, rest[::2])), [text.strip(" ;") for text in rest[1::2]]
+    if len(texts) == 1 and not _LETTER.search(texts[0]):
+        label = first.rstrip(":?= \t")
+        return [f"{label}: yes", label] if is_checked[0] else [f"{label}: no"]
+    if not _LETTER.search(texts[-1]):  # Each box follows its option.
+        label, separator, option = first.rpartition(":")
+        first, texts = label + separator, [option, *texts[:-1]]
+    options = [text.strip(" :") for text, is_set in zip(texts, is_checked, strict=True) if is_set]
+    if (label := first.strip()[-MAX_NAME_LENGTH:]).endswith((":", "?")):
+        return [f"{label} {option}" for option in options]
+    return [first, *options, *(f"{option}: yes" for option in options)]
