@@ -218,6 +218,24 @@ def test_earlier_start_does_not_fence_a_later_one_or_speak_for_it(cluster, tmp_p
     admin.set_block("alder", False)
 
 
+def test_copy_of_a_silo_that_went_on_exports_no_complete_log(cluster, tmp_path):
+    config = open_admin(cluster, "cedar").config
+    cluster.signal_node("cedar", signal.SIGSTOP)
+    try:
+        standby_file = copy_machine(config, tmp_path)
+    finally:
+        cluster.signal_node("cedar", signal.SIGCONT)
+    wait_until(lambda: get_outcome(cluster, "cedar") == "contributed")
+    cluster.stop_node("cedar")
+    try:
+        files = cluster.get_silo_config_path("cedar"), standby_file
+        results = [run_command("silo", "export-log", "--config", each) for each in files]
+    finally:
+        cluster.start_node("cedar")
+    assert [result.returncode for result in results] == [0, 1]
+    assert "unverified_release_log" in results[1].stderr
+
+
 def test_silo_without_stores_stops_releasing_until_they_return(cluster):
     admin = open_admin(cluster)
     cluster.signal_node("replica-0", signal.SIGSTOP)

@@ -10,7 +10,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.fence_check import is_latest_boot
+from fedanswer.member.silo.fence_check import is_latest_copy
 from fedanswer.member.silo.finding_references import resolve_finding_references
 from fedanswer.member.silo.ledger import LogAnchor
 from fedanswer.member.silo.ledger_files import create_codec, read_local_ledger
@@ -27,13 +27,14 @@ def _read_anchors(config: SiloConfig) -> tuple[list[LogAnchor], str]:
     if not is_complete:
         return anchors, "The local ledger is incomplete, so rows may be missing. Start the silo"
     try:
-        if is_latest_boot(config):
+        if is_latest_copy(config):
             return anchors, ""
     except FedanswerError as error:
         return anchors, f"The stores cannot confirm that no standby has released since: {error}"
     return (
         anchors,
-        "A later silo has started, so rows may be missing. Export the log on its machine",
+        "The silo has run since this copy was written, so rows may be missing. "
+        "Export the log on the machine where it ran last, or start it here",
     )
 
 
