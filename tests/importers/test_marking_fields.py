@@ -127,6 +127,7 @@ def test_line_of_a_form(read_file, name, write_file, lines, expected):
         ("Online Banking Restricted", UNMARKED),
         ("Alder Bank\tRestricted\t12 May 2026", RESTRICTED),
         ("Alder Bank Restricted 12 May 2026", RESTRICTED),
+        ("Alder Bank; Restricted: 3/2/2026.", RESTRICTED),  # A Word footer of three parts.
         ("Not Restricted", UNMARKED),
         ("Do not share your PIN or password with anyone.", UNMARKED),
         ("Your account has been RESTRICTED", UNMARKED),

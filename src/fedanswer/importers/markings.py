@@ -102,7 +102,7 @@ def read_title_marking(title: str) -> Marking:
 
 def _read_margin_marking(text: str) -> Marking:
     """A margin may name the owner before its label, as in `Alder Bank Restricted`."""
-    title = _DISCLAIMER.split(_join_spaced_letters(text), 1)[0]
+    title = _DISCLAIMER.split(_join_spaced_letters(text), 1)[0].replace(";", "|")
     labels = filter(_OWNED_LABEL.fullmatch, map(str.strip, _LEGEND_SEPARATOR.split(title)))
     is_restricted = any(
         find_marking_words(label).is_restricted and not names_other_subject(label)
