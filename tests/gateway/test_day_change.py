@@ -56,6 +56,7 @@ def test_limit_resets_at_midnight_and_holds_again(midnight_s, tmp_path, tmp_path
             if not (response := client.post("answers", json=body)).is_success:
                 assert get_error(response) == (429, "release_limit_exceeded")
                 return answer_count
+        pytest.fail("No question was refused")
 
     def wait_for_screening():
         wait_until(lambda: client.get(screening).json()["state"] != "running")

@@ -79,6 +79,10 @@ def test_heading_gives_its_role(headings, expected_role):
         ("account", "7731004599\n5501288170 (closed 2024)", ["7731004599", "5501288170"]),
         ("account", "7731004599; 5501288170", ["7731004599", "5501288170"]),
         ("account", "7731 0045 9921", ["7731 0045 9921"]),
+        ("account", "DE89370400440532013000", ["DE89370400440532013000"]),
+        ("account", "5501288170-01", ["5501288170-01"]),
+        ("account", "5501288170 USD", ["5501288170"]),
+        ("name", "MARY ANN  SMITH", ["MARY ANN SMITH"]),
         ("account", "5,501,288,170", ["5501288170"]),
         ("email", "a@mail.example,b@mail.example", ["a@mail.example", "b@mail.example"]),
         ("username", "darkfox", ["darkfox"]),
@@ -109,6 +113,21 @@ def test_every_value_of_a_cell_is_searched(heading, cell, expected):
         ("1968", None, "1968", None),
         ("07/1968", None, "1968", "ignored"),
         ("1966 to 1970", None, None, "ignored"),
+        *(
+            (cell, None, None, "ignored")
+            for cell in (
+                *("circa 1983", "1980s", "before 1990", "~1983", "1983?", "1983-85", "<1990"),
+                *("01 Jan 1983 to 31 Dec 1985", "01/15/1983 - 12/31/1985", "abt 02/17/1984"),
+            )
+        ),
+        *(
+            (cell, None, "1984-02-17", None)
+            for cell in (
+                *('"Friday, February 17, 1984"', "02/17/1984 (42)", "DOB 02/17/1984", "17-Feb-84"),
+                *("17FEB1984:00:00:00", "2/17/1984 12:00:00 AM", "1984-02-17 00:00:00+00"),
+            )
+        ),
+        *((cell, None, "1984", "ignored") for cell in ("July 1984", "1984-07", "XX/XX/1984")),
         ("Unknown", None, None, "ignored"),
         ("1900-01-01", None, None, "ignored"),
     ],
@@ -335,6 +354,23 @@ def test_html_table_is_refused_by_name(tmp_path):
         ("account", "021000021 7731004599", "7731004599"),
         ("Account/Loan Number", "7731004599", "7731004599"),
         ("IP", "203.0.113.0/24", "203.0.113.0/24"),
+        ("IP", "203.0.113.x", "203.0.113.0/24"),
+        ("IP", "203.0.113.1-203.0.113.20", "203.0.113.4/30"),
+        ("subject", "203.0.113.8 to 203.0.113.19", "203.0.113.8/29"),
+        ("name", f"Paolo Rossi POA {NAME}", NAME),
+        ("name", f"{NAME} Rep Payee", NAME),
+        ("name", f"{NAME} by Paolo Rossi", NAME),
+        ("name", f"Paolo Rossi, Guardian of {NAME}", NAME),
+        ("name", f"Paolo Rossi  {NAME}", NAME),
+        ("company", "Pike Holdings t/a Kestrel Motors", "Kestrel Motors"),
+        ("company", "PIKE HOLDINGS TRADING AS KESTREL", "KESTREL"),
+        ("company", "Kestrel Motors #1042", "Kestrel Motors"),
+        ("company", "Walmart #1042", "Walmart"),
+        ("company", "SQ *KESTREL MOTORS", "KESTREL MOTORS"),
+        *(
+            ("account", template.format("5501288170"), "5501288170")
+            for template in ("DDA{}", "CHK-{}", "{}-S10", "{} S0001", "021000021-{}")
+        ),
     ],
 )
 def test_subject_of_an_ordinary_format_is_searched(heading, cell, expected):
@@ -358,6 +394,9 @@ def test_subject_of_an_ordinary_format_is_searched(heading, cell, expected):
         ("email", "l***@mail.example", "partly masked"),
         ("IP", "203.0.113.*", "partly masked"),
         ("IP", "203.0.0.0/4", "cannot be searched"),
+        ("IP", "203.0.113.20-203.0.113.1", "cannot be searched"),
+        ("account", "XXXX1288170", "partly masked"),
+        ("Maiden Name", "Marchetti", "security answer"),
         ("SSN", "5678", "some digits"),
         ("subject", "DOB: 02/17/1984", "no identifier"),
         ("card", "4539148803436460", "rounded"),
@@ -386,6 +425,9 @@ def test_cell_that_is_not_searched_as_written_is_rejected(heading, cell, expecte
         "De La Cruz, Maria",
         "JO\u00c3O GON\u00c7ALVES",
         "Century 21",
+        *("Nordic Trading AS", "NORDIC TRADING AS", "Maersk A/S", "T/A Travel Center", "SIONE POA"),
+        *("First Guardian Security Inc", "Benefit Payee Services Inc", "Designs by Maria Lopez"),
+        *("Toys for Tots", "SMITH, IRA", "Store #12"),
     ],
 )
 def test_ordinary_name_is_searched_only_as_written(name):

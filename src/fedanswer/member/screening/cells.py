@@ -44,6 +44,19 @@ _DISPLAY_NAME = re.compile(r"[^<\d]*<[^<>@]+@[^<>]+>\s*")  # As a mail client co
 _COMPANY_PHRASE = re.compile(r"[A-Z][A-Za-z]*(?: (?:[A-Z][A-Za-z]*|[a-z]{2,3})){0,4}")
 _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
+# What a cell of exact dates has besides them: punctuation, a weekday, an age or a time of day.
+_DATE_FILLER = re.compile(
+    r"T?\d\d?(?::\d\d)+(?:\.\d+)? ?(?:[AP]M|Z|UTC|[-+]\d\d(?::?\d\d)?\b)?"
+    r"|[-+]\d\d:\d\d|[-+]0\d\d0\b|\((?:age )?\d{1,3}\)"
+    r"|(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?|born|dob|or|[\s,;:.|/'\"()]",
+    re.IGNORECASE,
+)
+# A year, whose month and day may be absent or unknown.
+_PARTIAL_DATE = re.compile(
+    r"(?:(?:[0-3]?\d|xx|\?\?|(?:jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec)[a-z]*)[-/., ]+){0,2}"
+    r"\d{4}(?:\.0|(?:[-/](?:0\d|1[0-2]|xx)(?:[-/](?:00|xx))?))?",
+    re.IGNORECASE,
+)
 
 
 def is_placeholder(cell: str) -> bool:
@@ -159,8 +172,12 @@ def _read_routing_number(cell: str) -> Reading:
 
 
 def _find_dates(cell: str) -> list[Sequence[str]]:
-    values = find_values(f"DOB: {normalize_text(cell)}")
-    return [each.readings for each in values if "date" in each.kind and "-" in each.readings[0]]
+    """Return the readings of each date, or none if other text may make it a bound or a guess."""
+    text = f"DOB: {normalize_text(cell)}"
+    dates = [each for each in find_values(text) if "date" in each.kind and "-" in each.readings[0]]
+    for date in reversed(dates):
+        text = f"{text[: date.start]} {text[date.end :]}"
+    return [] if _DATE_FILLER.sub("", text) else [date.readings for date in dates]
 
 
 def _is_birth_year(date: str) -> bool:
@@ -183,9 +200,9 @@ def _read_birth_dates(cell: str, date_order: DateOrder | None) -> Reading:
         dates = [each[:4] for each in dates]
         message = f"Only the year of {cell} is compared. It may be month/day or day/month"
         notice = Notice("rejected", f"{message}; set --date-order to mdy or dmy")
-    elif not dates and len(years := _YEAR.findall(cell)) == 1:
-        dates = years
-        if years != [cell]:
+    elif not dates and _PARTIAL_DATE.fullmatch(cell):
+        dates = _YEAR.findall(cell)
+        if dates != [cell]:
             notice = Notice("ignored", f'Only the year of the birth date "{cell}" is compared')
     if not (dates and all(map(_is_birth_year, dates))):
         return [], Notice("ignored", f'The name is searched without the birth date "{cell}"')

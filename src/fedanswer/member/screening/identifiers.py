@@ -1,10 +1,13 @@
 """Reads the identifiers in a cell, and accounts for the text that remains."""
 
 import re
+from contextlib import suppress
 
+from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import Part, PartKind
 from fedanswer.member.disclosure import find_redactions
 from fedanswer.member.disclosure.shapes import CARD_LENGTHS, has_card_checksum
+from fedanswer.member.query import parse_question
 from fedanswer.member.screening.names import has_proper_name
 from fedanswer.member.screening.results import Notice
 from fedanswer.member.text.lookups import has_masked_shape
@@ -27,6 +30,13 @@ _MASKED_CHARACTERS = re.compile(
     r"|^(?=.*\d)[\W\dxX]*[xX]{2}[\W\dxX]*$|^[^@]*(?:\d[ -]?XXXX|XXXX[ -]?\d)[^@]*$"
 )
 _IP_RANGE = re.compile(r"(?:\d+\.){3}\d+/\d+|[\da-f:]*:[\da-f:]*/\d+", re.IGNORECASE)
+_IPV4_RANGE = re.compile(r"(?:\d+\.){2}(?:\d+\.\d+ ?(?:-|to|through) ?[\d.]+|[\d.]*x[x.]*)", re.I)
+# A core system adds a product code or a routing number. An IBAN is longer after its two letters.
+_AFFIXED_ACCOUNT = re.compile(
+    r"(?![A-Z]{2}\d{13})(?:[A-Z]{1,4}[-#]?|\d{9}[-:])?(\d{7,})"
+    r"(?:-?[A-Z]{1,3}|[- ]?[A-Z]{1,3}\d{1,4})?",
+    re.IGNORECASE,
+)
 _ADJACENT_NUMBERS = re.compile(r"\d{7,}(?:[ /]+\d{7,})+")
 _URL_PATH = re.compile(r"\.[a-z]{2,}[/?]")
 _YEAR = re.compile(r"\b(?:19|20)\d\d\b")
@@ -41,12 +51,16 @@ def read_identifier_text(text: str, kind: PartKind) -> tuple[Reading, str]:
         text = text.replace(".", "")
     if kind == "identifier" and _IP_RANGE.fullmatch(text):
         return ([Part("ip_range", text)], None), ""
+    if kind == "identifier" and _IPV4_RANGE.fullmatch(text):
+        return _read_ip_range(text), ""
     values = find_values(text)
     if any(value.kind == "last_four" for value in values):
         notice = Notice("rejected", "The cell has only the last digits of a number")
         return (_check_parts(_convert_values(text, values, kind)[0])[0], notice), ""
     if _MASKED_CHARACTERS.search(text) and not _URL_PATH.search(text):
         return ([], Notice("rejected", "The value is partly masked, and matches only whole")), ""
+    if kind == "account" and (match := _AFFIXED_ACCOUNT.fullmatch(text)):
+        return ([Part(kind, each) for each in dict.fromkeys((text, match[1]))], None), ""
     parts, remainder = _select_identifiers(text, values, kind)
     if not parts:
         label = Part(kind, text).label
@@ -59,6 +73,15 @@ def check_remainder(text: str) -> Notice | None:
     if has_proper_name(text) or re.search(r"\d\d", _YEAR.sub("", text)):
         return Notice("rejected", "A name or a short number beside the value is not searched")
     return None
+
+
+def _read_ip_range(text: str) -> Reading:
+    """Return the networks that a question for `text` searches."""
+    with suppress(RefusalError):
+        parts = [part for each in parse_question(text).subjects for part in each.list_parts()]
+        if {part.kind for part in parts} == {"ip_range"}:
+            return parts, None
+    return [], Notice("rejected", "The IP range cannot be searched; write it in CIDR notation")
 
 
 def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple[list[Part], str]:

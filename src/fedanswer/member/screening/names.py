@@ -14,13 +14,23 @@ PARTY_SEPARATOR = re.compile(r"[;|]")
 
 _WORD = re.compile(r"[^\W\d_]+(?:['\u2019-][^\W\d_]+)*")
 _PLAIN_NAME = re.compile(r"[A-Za-z]+(?: [A-Z]\.?)?(?: [A-Za-z]+)?")
-_ALIAS_MARKER = re.compile(r"\(?\b(?:[af]ka|dba|DBA|(?i:[af][/.]k[/.]a|d[/.]b[/.]a))\b[.:]?")
+_ALIAS_MARKER = re.compile(
+    r"\(?\b(?:[af]ka|dba|DBA|(?i:[afn][/.]k[/.]a|d[/.]b[/.]a|(?<=[ (])[ot]/a"
+    r"|(?:trading|operating|doing business|(?:also|formerly) known) as(?-i:(?<!g AS))(?=:? \w)))"
+    r"\b[.:]?"  # In "Nordic Trading AS", it is a legal form.
+)
 # These end a name in an account's title or before a remark, and also occur within some names.
 _ANNOTATION = re.compile(
-    r"[\n\t:()\[\]]| -+ |\b(?:AKA|FKA|P\.?O\.?D|TOD|ITF|FBO|ATF|CUST|U[GT]MA|(?i:c/o|attn|dob"
-    r"|(?:jt)?wros|ttees?|trustees?|custodian(?: for)?|payable on death(?: to)?|in trust for"
-    r"|estate of|(?:(?:ir)?revocable |living )+trust))\b\.?"
+    r"[\n\t:()\[\]]| -+ | \*|\* |(?<=\w) IRA$"
+    r"|\b(?:AKA|FKA|P\.?O\.?[AD]|TOD|ITF|FBO|OBO|ATF|AIF|CUST|GDN|U[GT]MA|(?i:c/o|attn|dob|et al"
+    r"|(?:jt)?wros|jt ?ten|ttees?|payable on death(?: to)?|in trust for|on behalf of|estate of"
+    r"|trustees?|custodian(?: for)?|(?:guardian|conservator|execut(?:or|rix)|beneficiary"
+    r"|power of attorney|rep(?:\.|resentative)? payee)(?: for| of|(?=,|$))"
+    r"|(?:(?:ir)?revocable |living )+trust))\b\.?"
 )
+# These separate parties only if each side has a person's name.
+_WEAK_SEPARATOR = re.compile(r"  +| (?:by|for) ", re.IGNORECASE)
+_STORE_NUMBER = re.compile(r"(?<=\w) +# ?\d+$")
 _REMARK = re.compile(r"(?:(?P<aside>[(\[]| -+ )|[\n\t:])(?=(?P<text>[^\n]*)$)", re.MULTILINE)
 _CONJUNCTION = re.compile(r" and/or |(?<!\d)/|[&+]| (?:and|or|with) ", re.IGNORECASE)
 _NAME_SUFFIX = re.compile(r"(?:jr|sr|ii|iii|iv)\W*", re.IGNORECASE)
@@ -136,10 +146,14 @@ def _list_inner_names(text: str, has_defect: bool) -> list[str]:
     """Return the shorter readings of `text`."""
     names = []
     for segment in filter(_is_full_name, _ANNOTATION.split(text)):
-        for party in (segment, *_split_at_conjunctions(segment)):
+        pieces = _WEAK_SEPARATOR.split(segment.strip())
+        is_list = pieces[1:] and all(_is_full_name(p) and has_proper_name(p) for p in pieces)
+        for party in (segment, *_split_at_conjunctions(segment), *(pieces if is_list else ())):
             names += [party, *_split_at_commas(party)]
     unnumbered = [_OUTER_NUMBER.sub("", name) for name in names if _OUTER_NUMBER.search(name)]
     names += [name for name in unnumbered if _is_full_name(name) and _is_specific(name)]
+    chains = [_STORE_NUMBER.sub("", name) for name in (text, *names) if _STORE_NUMBER.search(name)]
+    names += [name for name in chains if _is_full_name(name) or not get_word(name).is_english]
     return [
         name
         for name in names

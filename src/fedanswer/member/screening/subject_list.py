@@ -42,6 +42,7 @@ from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP, clas
 MAX_ROWS = 200_000
 SAMPLED_CELL_COUNT = 5  # Of a column with an unknown heading.
 
+_MAIDEN_NAME_HEADING = re.compile(r"(?!.*m[ou](?:ther|m)).*maiden.*", re.IGNORECASE)
 _MISSING_HEADER = "The list needs a header that names a column such as account, name or birth date"
 
 
@@ -278,6 +279,9 @@ def _check_unsearched_cell(column: Column, cell: str) -> Notice | None:
         return None
     if NESTED_DATA.match(cell) and not is_private_heading(column.heading):
         return Notice("rejected", "Nested fields are not searched; give each a column of its own")
+    if _MAIDEN_NAME_HEADING.fullmatch(column.heading):
+        remedy = "Put the whole former name under alias, or name the column reference to omit it"
+        return Notice("rejected", f"It may be a security answer, and is not sent. {remedy}")
     if may_hide_subject(column.heading, cell) and _is_subject(cell):
         remedy = "Name it account, phone or name to search it, or reference to omit it"
         return Notice("rejected", f"The heading is unknown, so no row's cell is searched. {remedy}")
