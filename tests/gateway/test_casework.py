@@ -397,6 +397,19 @@ def test_screening_resumes_after_a_restart_with_its_options_and_no_second_charge
     assert not [text for text in (ACCOUNT, "wombat", "numbat") if text.encode() in files]
 
 
+@pytest.mark.parametrize(
+    ("account", "fields"),
+    [("6613077352", {"since": "2026-01-01"}), ("6613077353", {"exclude_silos": ["bank-c"]})],
+    ids=["date", "exclusion"],
+)
+def test_new_watch_inherits_no_restriction_of_its_answer(start_gateway, cluster, account, fields):
+    with start_gateway("unrestricted") as [client]:
+        watch_id = ask_question(client, account, **fields)
+        client.post("watches", json={"answer_id": watch_id, "until": TOMORROW}).raise_for_status()
+        texts = import_notes(cluster, "bank-c", account, [2001])
+        assert check_watch(client, watch_id) == texts
+
+
 def test_watch_asks_without_the_dates_and_exclusions_of_its_answer(start_gateway, cluster):
     account = "6613077351"
     with start_gateway("unfiltered") as [client]:

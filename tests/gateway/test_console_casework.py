@@ -21,6 +21,7 @@ from tests.gateway.console import (
 from tests.gateway.provider import create_bearer_header
 from tests.gateway.support import (
     ACCOUNT,
+    exhaust_limit,
     get_usage,
     import_text,
     open_silo,
@@ -321,3 +322,27 @@ def test_missed_subjects_are_counted_once(page, cluster, tmp_path):
     wait_for_all_silos(cluster)
     expect(page.get_by_role("row", name="Match bank-c")).to_have_count(2)
     expect(page.get_by_role("button", name="Download results")).to_be_visible()
+
+
+def test_repeat_that_reaches_a_limit_keeps_the_hits(page, cluster, tmp_path, investigator):
+    (tmp_path / "list.csv").write_text(f"account\n{ACCOUNT}\n")
+    with pause_nodes(cluster, "bank-c"):
+        upload_list(page, tmp_path / "list.csv")
+        expect(page.get_by_role("row", name="Match bank-b")).to_be_visible()
+    wait_for_all_silos(cluster)
+    exhaust_limit(cluster, investigator, "Odalys Brennerman")
+    click_button(page, "Repeat the missed subjects")
+    expect(page.get_by_role("alert")).to_contain_text("limit")
+    expect(page.get_by_role("row", name="Match bank-b")).to_be_visible()
+    expect(page.get_by_role("button", name="Download results")).to_be_visible()
+
+
+def test_reader_of_one_answer_is_told_that_the_case_is_partial(page, client, issuer, investigator):
+    owner = create_bearer_header(issuer, f"{investigator}-owner")
+    save_answers(client, owner, [ACCOUNT, "Lena Marchetti"], "FR-11")
+    path = f"/api/v1/answers/{client.get('/api/v1/answers', headers=owner).json()[0]['id']}"
+    client.post(f"{path}/shares", json={"reader": investigator}, headers=owner).raise_for_status()
+    page.reload()
+    page.get_by_role("link", name="Case FR-11").click()
+    expect(page.get_by_label("Case overview")).to_contain_text("1 answer")
+    expect(page.get_by_label("Case overview")).to_contain_text("only the answers that are shared")

@@ -3,6 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
+from fedanswer import Client, Part, Query, Subject
 from tests.gateway.console import (
     ONE_MATCH,
     ask_question,
@@ -19,9 +20,11 @@ from tests.gateway.support import (
     REVIEWED_ACCOUNT,
     exhaust_limit,
     get_usage,
+    import_text,
     pause_nodes,
     wait_for_all_silos,
 )
+from tests.support import expect_error
 
 ANSWERS = "**/api/v1/answers"
 
@@ -164,6 +167,21 @@ def test_lookup_refusal_names_the_number_and_its_remedy(page):
     expect(page.get_by_role("alert")).to_contain_text(
         "looks up 483920174. If a number is an account"
     )
+
+
+def test_remedy_of_a_lookup_refusal_finds_the_account(page, cluster, investigator):
+    import_text(cluster, "bank-b", "Refunds were redirected to account 4012888888881881.")
+    client = Client.from_profile(cluster.get_profile_path("bank-a"))
+    subjects = [Subject(identifiers=[Part("tax_id", f"512-44-778{n}")]) for n in range(4)]
+    with client, expect_error("lookup_limit_exceeded"):
+        for _ in range(200):
+            client.ask(Query(subjects=subjects), investigator=investigator, wait_for_all=True)
+    ask_question(page, "account 4012888888881881")
+    expect(page.get_by_role("alert")).to_contain_text("choose Edit search and set its Kind")
+    click_button(page, "Edit search")
+    page.get_by_label("Kind").select_option("account")
+    click_button(page, "Confirm and ask")
+    expect_heading(page, ONE_MATCH)
 
 
 def test_limit_that_leaves_no_quorum_gives_the_reset_time_and_no_retry(page, cluster, investigator):

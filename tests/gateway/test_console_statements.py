@@ -1,7 +1,9 @@
 """What the console sends is what it showed, and what it says of an answer is true."""
 
 import json
+import re
 import secrets
+from base64 import b64decode
 from datetime import UTC, datetime, time, timedelta
 
 import pytest
@@ -98,6 +100,15 @@ def test_date_of_the_text_does_not_outlast_it(page):
     expect_heading(page, ONE_MATCH)
 
 
+def test_date_of_a_paged_question_does_not_filter_the_next_question(page):
+    ask_question(page, f"account {REVIEWED_ACCOUNT} since January 2026")
+    click_button(page, "Ask for page 2")
+    expect_heading(page, "1 other member has matching records on page 2")
+    ask_question(page)
+    expect_heading(page)
+    expect(page.get_by_label("Summary")).not_to_contain_text("Dated records only")
+
+
 def test_date_field_replaces_a_later_date_of_the_text(page):
     page.get_by_label("Records from").fill("2026-01-01")
     ask_question(page, f"account {REVIEWED_ACCOUNT} since July 2026")
@@ -125,6 +136,17 @@ def test_later_page_does_not_deny_a_held_subject(page, cluster, client, issuer, 
     expect(page.get_by_role("article", name="bank-c")).to_contain_text(
         "on this page hold no subject"
     )
+
+
+def test_member_that_left_a_subject_out_is_not_said_to_lack_it(
+    page, cluster, client, issuer, investigator
+):
+    scheme = "landlord demanded a deposit by gift card for a lakeside cabin"
+    import_text(cluster, "bank-c", f"The {scheme}.")
+    subjects = [{"identifiers": [{"kind": "account", "value": "483920174"}]}]
+    query = {"subjects": subjects, "pattern": scheme, "searches_masked_values": False}
+    open_answer(page, client, issuer, investigator, question=query)
+    expect(page.get_by_role("article", name="bank-c")).to_contain_text("did not search all records")
 
 
 def test_question_after_a_lost_response_is_new_once_the_page_was_left(page, cluster):
@@ -263,6 +285,18 @@ def test_removed_tax_id_is_not_saved(page):
     open_editor(page, "Lena Marchetti, SSN 219-09-9999")
     page.get_by_role("button", name="Remove subject").last.click()
     assert "219-09-9999" not in json.dumps(confirm_search(page))
+
+
+def test_card_of_a_narrative_that_is_selected_and_removed_is_not_saved(page, download_file):
+    ask_question(page, f"{NARRATIVE} Our customer's card 4539148803436467 was used.")
+    click_button(page, re.compile("Search it too: .*6467"))
+    expect(page.get_by_label("Value")).to_have_count(2)
+    page.get_by_role("button", name="Remove subject").last.click()
+    confirm_search(page)
+    receipt = download_file("Export with receipt", "receipt-*.json")
+    content = receipt.read_bytes()
+    receipt.unlink()
+    assert b"4539148803436467" not in content + b64decode(json.loads(content)["saved"]["record"])
 
 
 def test_editor_drops_the_filter_of_a_watch(page, client, issuer, investigator):
