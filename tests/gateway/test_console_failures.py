@@ -170,18 +170,35 @@ def test_lookup_refusal_names_the_number_and_its_remedy(page):
 
 
 def test_remedy_of_a_lookup_refusal_finds_the_account(page, cluster, investigator):
-    import_text(cluster, "bank-b", "Refunds were redirected to account 4012888888881881.")
+    import_text(cluster, "bank-b", "Refunds were redirected to account 512447799.")
     client = Client.from_profile(cluster.get_profile_path("bank-a"))
     subjects = [Subject(identifiers=[Part("tax_id", f"512-44-778{n}")]) for n in range(4)]
     with client, expect_error("lookup_limit_exceeded"):
         for _ in range(200):
             client.ask(Query(subjects=subjects), investigator=investigator, wait_for_all=True)
-    ask_question(page, "account 4012888888881881")
+    ask_question(page, "512447799")
     expect(page.get_by_role("alert")).to_contain_text("choose Edit search and set its Kind")
     click_button(page, "Edit search")
     page.get_by_label("Kind").select_option("account")
     click_button(page, "Confirm and ask")
     expect_heading(page, ONE_MATCH)
+
+
+def test_refused_question_has_its_own_preview(page):
+    refusal = {"error": {"code": "overloaded", "message": "", "silos": []}}
+    page.route(ANSWERS, lambda route: route.fulfill(status=503, json=refusal))
+    page.get_by_label("Question").fill("Lena Marchetti")
+    expect(page.get_by_label("Preview")).to_contain_text("Lena Marchetti")
+    page.get_by_label("Question").evaluate(
+        """(field, text) => {
+          field.value = text;
+          field.dispatchEvent(new Event("input"));
+          field.form.requestSubmit();
+        }""",
+        f"account {ACCOUNT}",
+    )
+    expect(page.get_by_role("alert")).to_contain_text("busy")
+    expect(page.get_by_label("Preview")).to_contain_text(ACCOUNT)
 
 
 def test_limit_that_leaves_no_quorum_gives_the_reset_time_and_no_retry(page, cluster, investigator):

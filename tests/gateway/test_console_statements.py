@@ -162,6 +162,7 @@ def test_question_after_a_lost_response_is_new_once_the_page_was_left(page, clus
 
 
 def test_member_that_missed_a_page_is_not_searched_on_the_next(page, cluster):
+    page.route("**/wait-for-missed", lambda route: route.abort())  # It could add the member.
     with pause_nodes(cluster, "bank-c"):
         ask_question(page, f"account {REVIEWED_ACCOUNT}")
         expect(page.get_by_role("button", name="Ask again and wait for all")).to_be_visible()

@@ -3,7 +3,15 @@
 import { getPath, sendRequest } from "../api.js";
 import { focusElement, preserveScrollPosition } from "../dom.js";
 import { createDraft, describeParts } from "../query.js";
-import { clearRequests, getRequest, runRequest, setRequest, state, updateState } from "../state.js";
+import {
+  clearRequests,
+  getRequest,
+  isSuccess,
+  runRequest,
+  setRequest,
+  state,
+  updateState,
+} from "../state.js";
 import { loadHistory } from "./casework.js";
 import {
   createBody,
@@ -86,6 +94,8 @@ export async function submitForm(options = {}, maxRetryDelayMs = MAX_RESUBMIT_DE
     if (answer.missed_deadline.length) setTimeout(() => waitForMissed(answer));
     return { preview, answer };
   });
+  // The form stays, and its preview may be of earlier text. A refusal's remedy may be its editor.
+  if (!isSuccess(outcome) && state.form === form) schedulePreview();
   if (!outcome) return;
   if (outcome.error) return focusElement("#ask [aria-invalid], #ask-error");
   const { preview, answer } = outcome.value;
