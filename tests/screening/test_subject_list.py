@@ -248,6 +248,7 @@ def write_list(path, content):
     return path
 
 
+EMAIL = "lena@mail.example"
 SAR = "SAR filed on this customer"
 
 
@@ -274,6 +275,23 @@ SAR = "SAR filed on this customer"
         ("a.csv", "Card\n4539148803436467 12/27 731\n", ["4539148803436467"], True),
         ("a.csv", "Card\n4539148803436467 1227 731\n", ["4539148803436467"], True),
         ("a.csv", "Email\nsar.kim@mail.example\n", ["sar.kim@mail.example"], False),
+        *(
+            ("a.csv", f"Email,Ref\n{EMAIL}{password},1\n", [EMAIL], True)
+            for password in (":Tulip492", " / Tulip492", " Tulip492", "|sun;shine", ":P@ssw0rd")
+        ),
+        *(
+            ("a.csv", f"Email,Ref\n{EMAIL} / {other},1\n", [EMAIL, other], False)
+            for other in ("bo@mail.example", "(415) 555-0134", "203.0.113.7")
+        ),
+        ("a.csv", f"Email,Ref\n{EMAIL} / N/A,1\n{EMAIL} (work),2\n", [EMAIL], False),
+        ("a.csv", "Account,BSA Identifier\n0055012,31000123456789\n", ["0055012"], True),
+        ("a.csv", "Account,Subpoena Identifier\n0055012,GJ-2026-00417\n", ["0055012"], True),
+        (
+            "a.csv",
+            "SAR Account,Device Identifier\n0055012,ZX-4471\n",
+            ["0055012", "ZX-4471"],
+            False,
+        ),
         ("a.json", '[{"customer": {"name": "Ann Lee", "pin": "7316"}}]', [], True),
         ("a.json", '[{"account": {"number": "0055012", "code": "73165"}}]', [], True),
         ("a.json", f'[{{"name": "{NAME}", "more": {{"account": "0055012"}}}}]', [NAME], True),
@@ -428,6 +446,7 @@ def test_cell_that_is_not_searched_as_written_is_rejected(heading, cell, expecte
         *("Nordic Trading AS", "NORDIC TRADING AS", "Maersk A/S", "T/A Travel Center", "SIONE POA"),
         *("First Guardian Security Inc", "Benefit Payee Services Inc", "Designs by Maria Lopez"),
         *("Toys for Tots", "SMITH, IRA", "Store #12"),
+        *("Smith Jones Investigations", "National Fraud Center", "Jon Smith Insurance"),
     ],
 )
 def test_ordinary_name_is_searched_only_as_written(name):
@@ -519,6 +538,7 @@ def test_name_below_a_heading_of_notes_is_rejected():
         " (Suspected Mule)",
         " [DECEASED]",
         " - BRANCH VISIT",
+        *(" ELDER ABUSE VICTIM", " UNDER INVESTIGATION", " / Suspected Mule", ", suspect"),
         "; SUSPECTED MULE",
         "\nDO NOT CONTACT",
         " (WAS SEEN WITH MARIA)",

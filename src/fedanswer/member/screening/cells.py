@@ -42,6 +42,14 @@ _LIST_MARKER = re.compile(
 _DISPLAY_NAME = re.compile(r"[^<\d]*<[^<>@]+@[^<>]+>\s*")  # As a mail client copies an address.
 # Under such a heading, "Checks Cashed For Less" is no note.
 _COMPANY_PHRASE = re.compile(r"[A-Z][A-Za-z]*(?: (?:[A-Z][A-Za-z]*|[a-z]{2,3})){0,4}")
+# Phishing kits and leaked lists write a password after its e-mail address.
+_LOGIN = re.compile(
+    r"(?<![\w.+/-])(?P<email>[\w.+-]+@[\w-]+(?:\.[\w-]+)+)"
+    r"(?: *[:/|\t] *| +(?=\S*\d)(?=\S*[a-zA-Z])(?=\S+$))(?P<rest>\S.*)",
+    re.MULTILINE,
+)
+# Another address, or a phone number with its punctuation, is no password.
+_CONTACT = re.compile(r"[\w.+-]+@[\w-]+\.\w|https?://|\+\d{7}|[+(]?\d+(?:[-.() ]+\d+){2}")
 _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 # What a cell of exact dates has besides them: punctuation, a weekday, an age or a time of day.
@@ -78,6 +86,9 @@ def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
     if NESTED_DATA.search(cell):
         return [], Notice("rejected", "The cell has nested fields; give each a column of its own")
     text, private_notice = _remove_private_text(cell)
+    if "@" in text and text != (text := _LOGIN.sub(_remove_password, text)):
+        message = "The text after an e-mail address may be its password, and is not sent"
+        private_notice = Notice("rejected", message)
     text = _LIST_MARKER.sub("", text)
     parts, notice = _read_text(text, role) if text else ([], None)
     return parts, private_notice or notice
@@ -105,6 +116,13 @@ def _remove_private_text(cell: str) -> tuple[str, Notice | None]:
         "rejected", "A restricted statement, a secret or a health condition is not sent"
     )
     return "" if is_masked or list_private_offsets(head) else head, notice
+
+
+def _remove_password(login: re.Match[str]) -> str:
+    rest = login["rest"]
+    if _CONTACT.match(rest) or is_placeholder(rest):
+        return login[0].removesuffix(rest) + _LOGIN.sub(_remove_password, rest)
+    return login["email"]
 
 
 def _read_text(text: str, role: Role) -> Reading:

@@ -7,6 +7,7 @@ from itertools import chain, repeat
 from typing import Literal, cast, get_args
 
 from fedanswer.importers.tables import MAX_HEADER_ROW
+from fedanswer.member.disclosure import find_redactions, normalize_text
 from fedanswer.member.screening.names import has_proper_name, is_prose
 from fedanswer.member.text.grids import CellKind, classify_cell, is_bare_label
 from fedanswer.member.text.labels import get_heading_kind
@@ -55,6 +56,8 @@ def find_role(heading: str) -> Role | None:
     """Return how the cells under `heading` are searched, or None if they are not."""
     if _SUBJECT_HEADING.fullmatch(heading):
         return "subject"
+    if _is_restricted_key(heading):
+        return None
     role = _find_last_role(heading)
     for match in _PREPOSITION.finditer(heading) if role else ():
         start = heading[: match.start()]
@@ -77,11 +80,20 @@ def is_private_heading(heading: str) -> bool:
 
 def may_hide_subject(heading: str, cell: str) -> bool:
     """Return whether `cell` may be a subject whose `heading` is unknown, and no row's own key."""
+    if _is_restricted_key(heading):
+        return True
     if get_heading_kind(heading) or (_PREPOSITION.search(heading) and is_private_heading(heading)):
         return False
     key = re.search(r"(?:#|ID|Id|\b(?i:id|no|number))\W*$", heading.replace("_", " "))
     is_long_value = re.search(r"\w@\w", cell) or re.fullmatch(r"\W*(?:\d\W*){7,}", cell)
     return not key or bool(key.start() and is_long_value)
+
+
+def _is_restricted_key(heading: str) -> bool:
+    """`BSA Identifier` numbers a restricted filing, whereas `SAR Account` is its subject."""
+    is_key = re.search(r"identifiers?[\W\d_]*$", heading, re.IGNORECASE)
+    spans = find_redactions(normalize_text(f"{heading}: 1234567")) if is_key else []
+    return any(span.is_withheld for span in spans)
 
 
 def _find_last_role(heading: str) -> Role | None:

@@ -41,6 +41,7 @@ _UNREAD_CHARACTER = re.compile(r"[<>{}=~\x00-\x08\x0e-\x1f]|\w\*{2}|\*{2}\w")
 _LONG_NUMBER = re.compile(r"\d{5}|(?:\d[ ./-]?){7}")
 _OUTER_NUMBER = re.compile(r"^\W*\d[\d/.-]* +| +#?\d[\d/.-]*\W*$")  # A row's or a branch's.
 _COMPANY_NUMBER = re.compile(r"\b\d{5,8}\b")  # "1234567 Ontario Inc."
+_ALLEGATIONS = frozenset(["victim", "suspect", "suspected", "investigation", "scam", "scammer"])
 _NAME_CONNECTORS = frozenset(["of", "the", "and", "for", "a"])
 
 
@@ -128,7 +129,21 @@ def _find_remark(text: str) -> int | None:
     for match in _REMARK.finditer(text):
         if _is_full_name(text[: match.start()]) and _is_remark(match["text"], bool(match["aside"])):
             return match.start()
-    return None
+    return _find_allegation(text)
+
+
+def _find_allegation(text: str) -> int | None:
+    """Return the offset of the words that follow a person's name, as in `ANN LEE FRAUD VICTIM`."""
+    matches = list(_WORD.finditer(text))
+    words = [get_word(match[0]) for match in matches]
+    if is_company(text) or any("business" in word.tags for word in words):
+        return None
+    count = len(words)
+    while count > 2 and words[count - 1].is_plain and words[count - 1].is_english:
+        count -= 1
+    name = text[: matches[count - 1].end()] if count < len(words) else ""
+    is_alleged = any("offense" in word.tags or word.key in _ALLEGATIONS for word in words[count:])
+    return len(name) if is_alleged and _is_full_name(name) and has_proper_name(name) else None
 
 
 def _find_defect(text: str) -> str | None:
