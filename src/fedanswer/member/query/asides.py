@@ -19,6 +19,9 @@ _SEARCH_WORDS = parse_words(
 )
 _OWN_WORDS = parse_words("she her he him his customer victim member client")
 _OWN_VALUE = re.compile(r"(?i)\byour(?: [a-z]+){1,3}[ :#]+\d")
+_ANSWER = re.compile(
+    r"\?\s(?:A|Answer|Customer|Member|Victim|Caller): (?i:yes|no|I)\b"
+)  # An interview.
 _SPEECH = re.compile(
     r"(?i)\b(?:ask(?:ed|s|ing)|said|says|wrote|read|texted|demanded)"
     r"(?: (?:her|him|them|us|me))?(?:[:,]| if| whether| to)? [\"']?\Z"
@@ -35,7 +38,7 @@ def is_aside(text: str, tokens: list[Token], is_addressed: bool) -> bool:
     is_quoted = text.count('"', 1, request[-1].start) % 2 and not text.startswith('"')
     if is_quoted and text.startswith(('?"', '."'), request[-1].end):
         return True
-    if _SPEECH.search(text, max(0, start - 32), start):
+    if _SPEECH.search(text, max(0, start - 32), start) or _ANSWER.match(text, request[-1].end):
         return True
     if is_addressed or not any(token.word.word_class == "number" for token in request):
         return False

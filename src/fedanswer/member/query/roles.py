@@ -13,6 +13,8 @@ from fedanswer.member.query.spans import NO_CUE, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import CUES, GENDERS, REFERENTS, WORDS, get_cue
 
+MAX_PHRASE_LENGTH = 80
+
 _CONTACT_REQUEST = re.compile(
     r"(?i)(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so|you (?:can|may)|feel free to) )"
     r"(?:call|(?<=[a-z] )ring|contact|reply|respond|questions|send results)"
@@ -25,6 +27,8 @@ _REFUSALS = {f"{word} {verb}" for verb in ("search", "run", "send") for word in 
 _LIST_GAP = re.compile(r"""(?i)[\s,;/&)"-]*(?:\.?\n\d\d?[.)] |\., )?(?:(?:and|or) )?"?""")
 _ADVANCED_AGE = re.compile(r"(?:,| is an?)? \(?(?:aged? )?(?:7[5-9]|[89]\d)(?:[,)]|.year)")
 _INTRODUCTION = re.compile(r"(?i)(?: (?:from|at)(?! the| a )(?: \w+){1,4})? here(?:[.,]| from)")
+_LOGIN_WORDS = {"online", "banking", "user"}
+_OWN_ROLES = (Role.CUSTOMER, Role.VICTIM)
 _SEARCH_VERBS = {"check", "search", "screen", "run", "find", "seen"}
 _SUBORDINATORS = {"after", "before", "when", "while", "once", "having", "by"}
 _CONTACT_VERBS = {"called", "phoned", "texted", "emailed", "messaged", "contacted"}
@@ -50,6 +54,26 @@ _SERVICE = re.compile(
 _DIVERSION = re.compile(
     r"(?i)\b(?:address|redirect|re-?rout|divert|intercept|take ?over|taken over|ato\b|instead"
     r"|(?:never|not) (?:order|request|appl|receiv)|identity theft|fraudulent(?:ly)? (?:appl|open))"
+)
+_CUSTOMER = r"for (?:the|our) (?:customer|member|client|victim)\b"
+_FOR_CUSTOMER = re.compile(f" {_CUSTOMER}")
+_OPENING = re.compile(r"(?i)\bwe (?:opened|issued|created|set up)(?: \w+){1,4} #?\Z")
+_CUSTOMERS_VALUE = re.compile(
+    rf"(?i)(?:^|[.;] |\n)(?:(?:the )?(?:best |new |contact )*(?:number|phone|e-?mail|address)"
+    rf" {_CUSTOMER}(?::| is)|the (?:wire|funds|money|payment)"
+    r" (?:came|w(?:as|ere) (?:debited|withdrawn|sent|taken))"
+    r" from (?:checking|savings)(?: account)?) #?\Z"
+)
+# The value is that of the sentence's subject, or of the pronoun.
+_REACHED = re.compile(
+    r"(?i)(?:\b(?P<subject>\w+) (?:can be (?:reached|contacted)|lives|resides)"
+    r"|\breach (?P<object>her|him)) (?:at|on) \Z"
+)
+_MALE, _FEMALE = GENDERS["he"], GENDERS["she"]
+_GENDERED_NOUNS = {"man": _MALE, "guy": _MALE, "male": _MALE, "woman": _FEMALE, "female": _FEMALE}
+_DECEPTION = re.compile(
+    r"(?i)\b(?:he (?:\w+ )?(?:told|warned|convinced) (?P<female>her) (?:that )?her"
+    r"|she (?:\w+ )?(?:told|warned|convinced) him (?:that )?his) (?:money|account|card|computer)"
 )
 _PERSON_REFERENTS = {word for word, kind in REFERENTS.items() if kind == "person"}
 _OFFENDERS_MESSAGE = re.compile(
@@ -82,7 +106,8 @@ def list_cues(question: Question, span: Span) -> Iterator[Cue]:
     is_contact &= not (question.is_pasted or text.count('"', 0, span.start) % 2)
     if is_contact and _CONTACT_REQUEST.search(text[: span.start][-64:]):
         yield Cue(8, Role.STAFF, "contact")
-    if before[1:] and f"{before[1].key} {before[0].key}" in _REFUSALS:
+    is_report = any(token.key in ("did", "have", "had", "could") for token in before[2:3])
+    if before[1:] and f"{before[1].key} {before[0].key}" in _REFUSALS and not is_report:
         yield Cue(8, Role.BYSTANDER, "refused")
     if span.tokens[0].is_signature:
         yield Cue(8, Role.STAFF, "signature")
@@ -105,6 +130,14 @@ def list_cues(question: Question, span: Span) -> Iterator[Cue]:
         if len(before) < 3 and not is_object and _INTRODUCTION.match(text, span.end):
             yield Cue(8, Role.STAFF, "contact")
         yield _find_instruction_cue(text, span, before)
+    elif question.is_narrative and _is_customers_value(text, span):
+        yield Cue(5, Role.CUSTOMER, "own")
+
+
+def _is_customers_value(text: str, span: Span) -> bool:
+    window = max(0, span.start - MAX_PHRASE_LENGTH), span.start
+    is_opened = _OPENING.search(text, *window) and _FOR_CUSTOMER.match(text, span.end)
+    return bool(is_opened or _CUSTOMERS_VALUE.search(text, *window))
 
 
 def _is_served(question: Question, span: Span) -> bool:
@@ -112,7 +145,9 @@ def _is_served(question: Question, span: Span) -> bool:
     if not question.is_narrative or not question.request_keys.isdisjoint(_PERSON_REFERENTS):
         return False
     text = question.text
-    match = span.is_person and _SERVICE.search(text, max(0, span.start - 80), span.start)
+    match = span.is_person and _SERVICE.search(
+        text, max(0, span.start - MAX_PHRASE_LENGTH), span.start
+    )
     return bool(match and not (match["delivery"] and _has_diversion(text)))
 
 
@@ -205,7 +240,7 @@ def _modify_cue(cue: Cue, modifiers: list[str]) -> Cue:
         if key in ("our", "my", "branch") and (cue.weight < 5 or cue.role >= Role.CUSTOMER):
             is_staff = cue.role in (Role.BYSTANDER, Role.STAFF)
             return Cue(8, Role.STAFF if is_staff else max(cue.role, Role.CUSTOMER), "own")
-        if key == "not" and cue.role is Role.PARTY:  # "X is not a suspect"
+        if key == "not" and cue.role is Role.PARTY and "do" not in modifiers:  # "not a suspect"
             return Cue(7, Role.BYSTANDER, "noun")
         if key == "a" and cue.role is Role.CUSTOMER:  # "X, a customer of ours"
             return cue._replace(weight=cue.weight + 1)
@@ -313,8 +348,11 @@ def _is_attribute(previous: Span, gap: str, keys: list[str]) -> bool:
 def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
     """Give "her account 123" the role of "her", and another identifier to its sentence's party."""
     keys, first = span.list_keys_before(6), span.tokens[0]
-    pronoun = next((key for key in keys if key not in WORDS["link"]), "")
+    pronoun = next((k for k in keys if k not in WORDS["link"] and k not in _LOGIN_WORDS), "")
     names = [name for name in names if name.cue.role is not Role.SETTING]
+    if match := _REACHED.search(question.text, max(0, span.start - MAX_PHRASE_LENGTH), span.start):
+        pronoun = (match["subject"] or match["object"]).lower()
+        span.add_cues(*(name.cue for name in names if pronoun in name.keys))
     if pronoun in GENDERS and "gave" not in keys:
         span.add_cues(_resolve_pronouns(question, span, names).get(GENDERS[pronoun], NO_CUE))
         if "home" in keys[:3]:  # Where a suspect visits.
@@ -330,7 +368,11 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
     people = {name.tokens[0]: name.cue for name in names if not name.is_organization}
     referents: dict[str, Cue] = {}
     topic, latest, is_open = NO_CUE, NO_CUE, True
-    for token in question.get_tokens(span.start - 2000, span.start):
+    tokens = question.get_tokens(span.start - 2000, span.start)
+    customer = next((cue for cue in people.values() if cue.role in _OWN_ROLES), None)
+    if customer and (gender := _find_offenders_gender(question.text, tokens)):
+        return dict.fromkeys((_MALE, _FEMALE), customer) | {gender: Cue(3, Role.PARTY, "noun")}
+    for token in tokens:
         is_open |= not token.index
         cue = people.get(token) or get_cue("noun", token.word.noun)
         if (gender := GENDERS.get(token.key)) and latest.weight:
@@ -339,6 +381,21 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
         elif cue.role in (Role.PARTY, Role.CUSTOMER, Role.VICTIM):
             topic, latest, is_open = cue if is_open else topic, cue, False
     return referents
+
+
+def _find_offenders_gender(text: str, tokens: list[Token]) -> str | None:
+    """Return the gender that is not the customer's, if `tokens` have both and show which."""
+    if len({GENDERS[token.key] for token in tokens if token.key in GENDERS}) < 2:
+        return None
+    if match := _DECEPTION.search(text, tokens[0].start, tokens[-1].end):
+        return _MALE if match["female"] else _FEMALE
+    # "A man" in an apposition may be the customer.
+    genders = {
+        _GENDERED_NOUNS[noun.key]
+        for preposition, _, noun in zip(tokens, tokens[1:], tokens[2:], strict=False)
+        if noun.key in _GENDERED_NOUNS and preposition.key in ("from", "by", "met")
+    }
+    return genders.pop() if len(genders) == 1 else None
 
 
 def _share_cues(names: list[Span]) -> None:

@@ -29,6 +29,10 @@ _REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
 _SPECIFIC_KINDS = ("organization", "person", "customer", "value")
 _OWNERS = {"customer", "victim", "member"}
 _SUBORDINATORS = {"who", "which", "after", "when", "because"}
+# "Any idea why he wanted her SSN X?" and "Has anyone seen this, she is X" do not ask for X.
+_DIGRESSION = re.compile(
+    r"\b(?:(?:why|how) (?:s?he|they|the)|(?:this|similar|before) (?:s?he|(?:her|his) name) is)\b"
+)
 _LIST_SEPARATOR = re.compile(r"(?i)\W*(?:\b(?:or|and|aka|vs)\b\W*)+|\s*[,;/|\n][\W\d]*")
 _AFFILIATE = re.compile(r",? (?:or|and) (?:its|his|her) \w+,? ")  # "X or its owner Y"
 _ROLE_NOUNS = r"th(?:e|is|at) \w+(?: (?:or|and)(?: th(?:e|is|at))? \w+)?"
@@ -80,6 +84,9 @@ def _is_described(span: Span) -> bool:
     """Return whether `span` only describes the request's object: "the man who took her SSN X"."""
     keys = [token.key for token in span.before if token.is_request]
     is_owned = any(t.key == "her" or (t.key in _OWNERS and "'" in t.text) for t in span.before[:4])
+    is_own = (span.owner or span).cue.role >= Role.CUSTOMER
+    if is_own and _DIGRESSION.search(" ".join(reversed(keys))):
+        return True
     return is_owned and not _SUBORDINATORS.isdisjoint(keys[:-1])
 
 

@@ -21,6 +21,7 @@ MIN_MASKED_LENGTH = 5
 CERTAIN_LOG_ODDS = 3
 MIN_DESCRIPTION_WORDS, MAX_DESCRIPTION_WORDS = 3, 64
 MAX_TOPIC_NAME_WORDS = 3
+MIN_RECORD_BARS = 3
 
 _TAX_LABELS = get_label_words("tax_id")
 _MASKED_LABELS = get_label_words("card", "tax_id", "identity_document")
@@ -139,6 +140,8 @@ def _list_masked_values(question: Question, values: list[Span], mask: Redaction)
     index = bisect(values, end - 1, key=lambda span: span.start)
     wholes = [span for span in values[max(0, index - 8) : index] if start < span.end]
     wholes = [s for s in wholes if s.kind in _WHOLE_KINDS and s.confidence == Confidence.CERTAIN]
+    if rule != "card" and any(span.value.count("|") >= MIN_RECORD_BARS for span in wholes):
+        return []  # It is the cardholder's, in "card|expiry|code|SSN".
     if rule == "card" and is_issued_card(canonicalize_value(question.text[start:end])):
         # A record has a valid card under its own digits, whatever letters or fields adjoin it.
         wholes = [span for span in wholes if not _CARD_FIELD.search(span.value)]
