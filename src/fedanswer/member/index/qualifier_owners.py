@@ -78,7 +78,7 @@ class QualifierOwners:
         )
 
     def _test_routing_number(self, start: int, end: int, owner: int) -> bool:
-        if owner == ABSENT:
+        if owner == ABSENT or len(set(self._text[start:end])) == 1:  # "000000000" is a placeholder.
             return False
         first, second = sorted([[start, end], self._values[owner, 1:3].tolist()])
         return second[0] - first[1] <= MAX_GAP_BYTES and is_plain_routing_number(

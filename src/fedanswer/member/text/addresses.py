@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
+from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.checks import CITY_LETTER_BITS, EMPTY_ADDRESS_FIELD, MAX_CITY_LETTERS
 from fedanswer.member.text.lexicon import (
     DIRECTIONS,
@@ -56,6 +57,7 @@ STATE_NAME = "|".join(
     for name in sorted(_STATES.keys() - _STATE_CODES)
 )
 _AMBIGUOUS_STATES = ("MD", "PA", "MA", "MS", "DC", "ID", "OK")  # They are also degrees or words.
+_NO_CITY = re.compile(r"(?i)unknown|unk|null|none|n\.?a\.?|tbd|not \w+|.+ (?:county|parish)")
 _IDAHO_ZIP_PREFIX = "83"  # Before any other number, "ID" is its label.
 _DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(DIRECTIONS)})\b"
 _NAME_WORD = (
@@ -191,6 +193,7 @@ def _read_fields(match: re.Match[str]) -> tuple[dict[str, str], int]:
     is_label &= bool(fields["postal_code"]) or not (name.startswith(",") or fields["label"])
     is_ambiguous = state in _AMBIGUOUS_STATES or len(compact_text(name)) > 2
     is_prose = is_ambiguous and fields["break"] == ". " and not fields["postal_code"]
+    is_prose |= bool(state and fields["city"]) and _is_other_text(fields, state)
     if state and (is_label or is_prose or (state not in _STATE_CODES and name[0] != ",")):
         end = match.start("break") if fields["city"] else match.start("town")
         fields |= {"city": "", "postal_code": ""}
@@ -200,11 +203,27 @@ def _read_fields(match: re.Match[str]) -> tuple[dict[str, str], int]:
         if _NUMBERED_SENTENCE.match(match.string, start):
             fields["postal_code"], end = "", start + 1
     fields["state"] = state if state in _STATE_CODES and fields["city"] else ""
+    if _NO_CITY.fullmatch(fields["city"]):
+        fields["city"] = ""
     # The "E." of "418 Larkspur Ave. E. Okafor" is an initial.
     is_initial = match.string.startswith(". ", match.end("street")) and len(fields["suffix"]) == 1
     if is_initial and not fields["city"] and _NAME_AFTER_INITIAL.match(match.string, end):
         fields["suffix"], end = "", match.end("street")
     return fields, end
+
+
+def _is_other_text(fields: dict[str, str], state: str) -> bool:
+    """Return whether the city and `state` of `fields` are like "DL State: OH" or "Ann Lee, MD"."""
+    if fields["label"] or fields["postal_code"]:
+        return False
+    words = [get_frequencies(word) for word in split_words(fields["city"])]
+    if fields["state"].lower().startswith(" state:"):
+        return all(word.is_word for word in words) or len(fields["city"]) <= 3
+    if state not in _AMBIGUOUS_STATES:
+        return False
+    if not fields["state"].startswith(","):
+        return all(word.is_in_dictionary for word in words)
+    return len(words) > 1 and bool(words[0].given_name and not words[-1].is_word)
 
 
 def _parse_address(match: re.Match[str]) -> Address:

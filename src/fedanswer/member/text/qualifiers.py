@@ -26,6 +26,7 @@ _OWN_DESCRIPTION = re.compile(
     r"|\b(?:member|customer|client) (?:number|no|id|since)\b"
 )
 _LISTED_DATE = re.compile(r"(?i)(?: and | or | & | ?/ ?)\d|[^.\n]*\brespectively")
+_LATER_PARTY_FIELD = re.compile(r"(?i)(?:\A|[\n|;.] ?)(?:full )?name: [^:]+[\n|;] ?[\w ]+: \Z")
 _RELATION = re.compile(r"(?i)(\w+) of \Z")
 # Words that introduce another party or another bank.
 _PARTY_WORDS = parse_words(
@@ -59,7 +60,7 @@ def _list_words(text: str) -> list[str]:
     return _WORD.findall(text.lower())
 
 
-def _list_party_words(text: str) -> frozenset[str]:
+def list_party_words(text: str) -> frozenset[str]:
     words = _list_words(text)
     return _PARTY_WORDS.intersection(words + [word.removesuffix("s") for word in words])
 
@@ -92,10 +93,13 @@ def is_plain_birth_date(before: str, name: str, gap: str, after: str) -> bool:
     role = " ".join([_get_last_clause(before), *name.split()[:_MAX_NAME_WORDS]])
     gap = _OWN_DESCRIPTION.sub("", gap)
     relation = _RELATION.search(before)  # "the mother of Lena Marchetti, born 1951"
-    if _LISTED_DATE.match(after) or (relation and _list_party_words(relation[1])):
+    if _LISTED_DATE.match(after) or (relation and list_party_words(relation[1])):
         return False
-    if not _list_party_words(name + gap) <= _list_party_words(role):
+    if not list_party_words(name + gap) <= list_party_words(role):
         return False
+    # In "Name: Ann Lee; Payee: Lena Marchetti; DOB:", an unowned field may be the first name's.
+    if _LATER_PARTY_FIELD.search(before) and list_party_words(role) and not list_party_words(gap):
+        return not _CLAUSE_BREAK.search(gap) and _has_only_attributes(gap, (), True)
     if _POSSESSED_LABEL.search(gap):
         return True
     *earlier, clause = _CLAUSE_BREAK.split(gap.rstrip())
@@ -114,8 +118,8 @@ def is_plain_birth_date(before: str, name: str, gap: str, after: str) -> bool:
 
 def is_plain_leading_date(before: str, gap: str) -> bool:
     """Return whether a date between `before` and `gap` is that of the name in the next field."""
-    roles = _list_party_words(_get_last_clause(before))
-    return roles <= _list_party_words(gap) or _list_words(gap) in (["name"], ["full", "name"])
+    roles = list_party_words(_get_last_clause(before))
+    return roles <= list_party_words(gap) or _list_words(gap) in (["name"], ["full", "name"])
 
 
 def is_plain_routing_number(before: str, gap: str) -> bool:
@@ -124,12 +128,12 @@ def is_plain_routing_number(before: str, gap: str) -> bool:
     `before` precedes the first of them, and `gap` separates them.
     """
     role = _get_last_clause(before)
-    if not _list_party_words(gap) <= _list_party_words(role):
+    if not list_party_words(gap) <= list_party_words(role):
         return False
     first, *later = _CLAUSE_BREAK.split(gap.rstrip())
     # A whole field between them says nothing about either.
     labels = [clause for clause in later[:-1] if ":" not in clause] + later[-1:]
-    known_words = _list_party_words(role)
+    known_words = list_party_words(role)
     return _has_only_attributes(first, known_words, True) and all(
         _has_only_attributes(label, known_words, False) for label in labels
     )

@@ -30,7 +30,7 @@ from fedanswer.member.text.scanner.words import find_word_entry, match_word
 # A two-digit year is the latest such year that is not after these.
 LATEST_YEAR = 2049
 LATEST_BIRTH_YEAR = 2024
-_PLACEHOLDER_BIRTH_DATE = 1900_01_01  # Core banking systems store it for an unknown date.
+_PLACEHOLDER_BIRTH_DATE = 1900_01_01  # Systems store it, or 1899-12-30, for an unknown date.
 _HYPHEN = ord("-")
 
 
@@ -192,7 +192,7 @@ def _add_date(scan: Workspace, kind: int, start: int, end: int, date: int, other
         date, other_date = other_date, 0
     if date == 0:
         return 0
-    kind = layout.DATE if date == _PLACEHOLDER_BIRTH_DATE else kind
+    kind = layout.DATE if date <= _PLACEHOLDER_BIRTH_DATE else kind
     value = add_value(scan, kind, start, end, scan.reading_size)
     value.number, value.other_number = date, other_date
     _add_reading(scan, kind, date)
