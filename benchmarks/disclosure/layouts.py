@@ -61,6 +61,18 @@ TURN_LAYOUTS = [
     ("[03/02/2026, 10:01:05] Maria Ortiz: ", "[03/02/2026, 10:01:09] Ann Lee: "),
     ("2026-03-02 10:01:05 - Maria Ortiz (Agent): ", "2026-03-02 10:01:09 - Ann Lee (Customer): "),
     ("\n1\n00:00:01,000 --> 00:00:03,000\nAgent: ", "\n2\n00:00:03,500 --> 00:00:05,000\nCaller: "),
+    ("\n1\n00:00:12,340 --> 00:00:14,100\n", "\n2\n00:00:15,340 --> 00:00:16,100\n"),
+    ("0:0:12.340 --> 0:0:14.100\nLopez, Maria\n", "0:0:15.340 --> 0:0:16.100\nLee, Ann\n"),
+    ("Lopez, Maria   0:12\n", "Lee, Ann   0:15\n"),
+    ("( 12s ) Maria: ", "( 1m 5s ) Visitor: "),
+    ("(10:01:02 AM) Maria: ", "(10:01:09 AM) Visitor 48211: "),
+    ("10:01:02 From Maria Lopez to Everyone:\n\t", "10:01:09 From Ann Lee to Everyone:\n\t"),
+    ("<maria> ", "<ann> "),
+    ("[10:01] <maria> ", "[10:02] <ann> "),
+    ("+14155550100: ", "+12125550188: "),
+    ("3/2/26, 10:01 AM - Support: ", "3/2/26, 10:02 AM - +1 212-555-0188: "),
+    ("[00:12] ", "[00:15] "),
+    ("maria@bank.example: ", "ann@mail.example: "),
 ]
 PROMPTS = [
     "What is your {label}?",

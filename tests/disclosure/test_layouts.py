@@ -132,3 +132,58 @@ def test_unrelated_line_changes_no_other_line():
 )
 def test_each_secret_of_a_reply_or_field_is_masked(text, secrets):
     assert [each for each in secrets if each in disclose_text(text).text] == []
+
+
+@pytest.mark.parametrize(
+    ("template", "secret"),
+    [
+        ("Agent: Your PIN?\nCaller: ****.\nAgent: That didn't work.\nCaller: Oh, try {}.", "7316"),
+        ("Agent: Password?\nCaller: ****.\nAgent: No, try again.\nCaller: Try {}.", "sunshine"),
+        ("Agent: What is your password?\nCaller: {}.", "T as in Tom, U, L, I, P, 492"),
+        ("Agent: Your driver's license number?\nCaller: {}.", "A as in apple 1234567"),
+        *[(each, "Tulip492") for each in ("Her p/w is {}.", "user/pass jdoe77 / {}", "u/p: jd:{}")],
+        ("CDL {}", "K4820917"),
+    ],
+)
+def test_repeated_spelled_or_abbreviated_secret_is_masked(template, secret):
+    assert disclose_text(template.format(secret)).text == template.format("****")
+
+
+def test_spelled_license_is_found():
+    text = "Agent: Your driver's license number?\nCaller: A as in apple 1234567."
+    assert is_match("identity_document", "A1234567", text)
+
+
+@pytest.mark.parametrize(
+    ("template", "rest", "expected_rest"),
+    [("5A08{}{}", "5F2403", "5F2403"), ("5713{}{}", "D27122010000012300000F", "D****F")],
+)
+def test_card_of_a_chip_field_is_masked(template, rest, expected_rest):
+    text = template.format("4539148803436467", rest)
+    assert disclose_text(text).text == template.format("************6467", expected_rest)
+    assert is_match("card", "4539148803436467", text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Agent: Password?\nCaller: ****.\nAgent: What went wrong?\nCaller: Devon Pike took it.",
+        "Agent: PIN?\nCaller: ****.\nAgent: That is wrong. Who called?\nCaller: Devon Pike.",
+        "[10:01] Password reset requested\n[10:02] Devon Pike called\n[10:03] account 48392017",
+        "<maria> I have reset your password.\n<ann> Devon Pike took the money.",
+        "(10:01:02 AM) Maria: Your PIN is safe. Who called?\n(10:01:09 AM) Visitor 4: Devon Pike",
+        "1\n00:00:12,340 --> 00:00:14,100\nHe has my PIN.\n2\n00:00:15,340 --> 0:0:16\nYes",
+        "+14155550100: Never share your password.\n+12125550188: Devon Pike has it.",
+        *["Rent is $400 p/w from account 48392017.", "P/W Enterprises paid Devon Pike."],
+        "5A0812345678901234565F24",
+    ],
+)
+def test_ordinary_line_of_a_chat_or_log_stays_readable(text):
+    assert disclose_text(text).text == text
+
+
+def test_value_in_the_prefix_of_a_line_is_masked_beside_a_reply():
+    text = (
+        "<maria> Your PIN?\n<ann> 7316\n[10:01] SSN 536228174: verified\n(4539 1488 0343 6467) ok"
+    )
+    assert not {"7316", "5362", "1488"} & {each[:4] for each in disclose_text(text).text.split()}

@@ -11,6 +11,8 @@ MAX_CODE_LENGTH = 130
 _CARD = re.compile(
     r"\d(?<!\d\d)(?:\d{12,18}|\d{3}([ -])(?:\d{4}\1\d{4}\1\d{4}|\d{6}\1\d{4,5}))(?!\d)"
 )
+# The tag and length of a chip's card number (5A) or track 2 (57), in hexadecimal.
+_CHIP_FIELD = re.compile(r"5(?:[Aa]08|71[0-3](?=\d{15,16}[Dd]\d{7}))(\d{16}|\d{15}(?=[DdFf]))")
 _ATTACHED_BEFORE = re.compile(r"[A-Za-z][-:]?\Z|\b[A-Za-z]{2}\d\d[ -]?\Z")
 _ATTACHED_AFTER = re.compile(r"[-:]?[A-Za-z]|\^")
 _LABEL = re.compile(r"(?i)\b(?:card\w*|pan|visa|amex|track ?\d)\b[^\d.\n]{0,24}\Z")
@@ -43,6 +45,10 @@ def find_card_suffix(text: str, end: int) -> Iterator[Mask]:
 
 
 def find_attached_cards(text: str) -> Iterator[Mask]:
+    for match in _CHIP_FIELD.finditer(text):
+        if is_issued_card(match[1]):
+            yield _create_mask(match, 1, match[1])
+            yield from find_card_suffix(text, match.end())
     for match in _CARD.finditer(text):
         (start, end), digits = match.span(), re.sub(r"\D", "", match[0])
         window = max(0, start - 40), start
@@ -53,9 +59,13 @@ def find_attached_cards(text: str) -> Iterator[Mask]:
         if not (is_track or is_labelled or is_issued_card(digits)):
             continue
         if is_track or not (_is_in_hash(text, start, end) or _is_in_iban(text, start, end)):
-            hidden = re.sub(r"\d", "*", match[0][:-VISIBLE_CARD_DIGITS])
-            yield Mask(start, end, "card", hidden + digits[-VISIBLE_CARD_DIGITS:], digits)
+            yield _create_mask(match, 0, digits)
             yield from find_card_suffix(text, end)
+
+
+def _create_mask(match: re.Match[str], group: int, digits: str) -> Mask:
+    hidden = re.sub(r"\d", "*", match[group][:-VISIBLE_CARD_DIGITS])
+    return Mask(*match.span(group), "card", hidden + digits[-VISIBLE_CARD_DIGITS:], digits)
 
 
 def _is_in_hash(text: str, start: int, end: int) -> bool:

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from fedanswer.member.disclosure.turns import Turn, find_turns
+from fedanswer.member.disclosure.turns import Turn, find_loose_turns, find_turns
 from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
 
@@ -18,6 +18,7 @@ MAX_STALLING_TURNS = 4
 REPLY_MARK = " ? "  # After an inserted label, whose scope is the whole reply.
 
 _SENSITIVE_LABELS = encode_label_kinds("pin", "password", "security_answer", "identity_document")
+_NUMBER_LABELS = encode_label_kinds("card", "tax_id")
 _SENTENCE = re.compile(r"\S(?:[^.?!\n]|\.(?=\S))*[.?!]?")
 _REQUEST = re.compile(
     r"(?i)\b(?:whats?|confirm|verify|tell|give|provide|read|enter|type|state|say|spell|repeat"
@@ -39,7 +40,16 @@ _LAST_ITEM = re.compile(r".{0,200}(?:,| and) ")
 _STALLING = re.compile(
     r"(?i)(?:\W|(?:uh|um|oh|ok(?:ay)?|sure|yes|yeah|of course|(?:hold|hang) on|wait|sorry"
     r"|(?:one|just a|give me a) (?:moment|sec(?:ond)?|minute)|let me \w+(?: it)?(?: up)?"
-    r"|take your time|no problem|go ahead|thanks|thank you|pardon|excuse me|what(?=\?))\b)*"
+    r"|take your time|no problem|go ahead|thanks|thank you|pardon|excuse me|what(?=\?)"
+    r"|(?:maybe |then )?try|how about|I mean)\b)*"
+)
+_REJECTION = re.compile(
+    r"(?i)(?:\W|(?:(?:I'm )?sorry|hm+|no|uh|um|please|(?:can|could) you|let's)\b)*"
+    r"(?:(?:that|it|this)(?: one)?(?:'s| is| was| did| does)"
+    r"(?:(?: not|n't) (?:work|match|right|correct"
+    r"|it|go through|working|matching)| incorrect| wrong| invalid)|(?:try|say)(?: it| that)? again"
+    r"|repeat (?:it|that)|one more time)\b"
+    r"(?:(?!\b(?:wh(?:at|o|en|ere|ich)|account|name|phone|address|e-?mail|birth)\b)[^\n]){0,60}\s*"
 )
 
 
@@ -52,20 +62,39 @@ class _Request(NamedTuple):
 
 
 def list_turn_edits(scan: Scan) -> Iterator[Edit]:
-    turns = find_turns(scan.text)
-    for turn in turns:
-        if not turn.is_plain:
-            separator = "\n" if scan.text[turn.start] in '"{' else ""
-            prefix = "Agent: " if turn.is_staff else "Caller: "
-            yield Edit(turn.start, turn.end, separator + prefix)
+    text, evident_turns = scan.text, find_turns(scan.text)
     labels = sorted({label[1:] for label in scan.list_labels(_SENSITIVE_LABELS)})
-    ends = [turn.start for turn in turns[1:]] + [len(scan.text)]
+    is_dictated = bool(scan.label_kinds & _NUMBER_LABELS) or " --> " in text
+    turns = find_loose_turns(text, evident_turns) if labels or is_dictated else []
+    ends = [turn.start for turn in turns[1:]] + [len(text)]
+    label_edits: list[Edit] = []
+    requested: list[_Request] = []
+    asker, retry_stop = "", 0
     for index, (turn, reply) in enumerate(pairwise(turns) if labels else ()):
-        requested = _list_requested_labels(scan.text, labels, turn.end, reply.start)
-        if requested and turn.speaker != reply.speaker:
-            stop = index + 2 + MAX_STALLING_TURNS
-            replies = zip(turns[index + 1 : stop], ends[index + 1 : stop], strict=True)
-            yield from _label_reply(scan.text, requested, turn.speaker, list(replies))
+        if own := _list_requested_labels(text, labels, turn.end, reply.start):
+            requested, asker = own, turn.speaker
+        elif not (index < retry_stop and _is_retry(text, turn, reply.start, asker)):
+            continue
+        retry_stop = index + 2 + MAX_STALLING_TURNS
+        if turn.speaker != reply.speaker:
+            replies = list(
+                zip(turns[index + 1 : retry_stop], ends[index + 1 : retry_stop], strict=True)
+            )
+            label_edits += _label_reply(text, requested, turn.speaker, replies)
+    yield from label_edits
+    # Loose prefixes are those of a log, unless a reply follows a request or they may divide a card.
+    for turn in turns if label_edits or is_dictated else evident_turns:
+        if not turn.is_plain:
+            separator = "\n" if text[turn.start] in '"{' else ""
+            yield Edit(
+                turn.start, turn.end, separator + ("Agent: " if turn.is_staff else "Caller: ")
+            )
+
+
+def _is_retry(text: str, turn: Turn, end: int, asker: str) -> bool:
+    """Return whether the `turn` that ends at `end` only rejects the reply to `asker`."""
+    is_asker = turn.speaker == asker or asker.isdigit()
+    return is_asker and _REJECTION.fullmatch(text, turn.end, end) is not None
 
 
 def _list_requested_labels(

@@ -26,6 +26,7 @@ _ELEMENT_BEFORE = re.compile(r"<(?:\w+:)?(?P<key>[A-Za-z][\w.-]*)(?P<gap> [^<>]*
 _NAMED_BEFORE = re.compile(
     rf"(?i)\b(?:name|key|id|field|label|type)\W{{2,5}}{_KEY}(?P<gap>\\*[\"']\W{{1,5}}value\W{{0,2}})\Z"
 )
+_SLASHED_LABEL = re.compile(r"(?i)(?<![\w/.])(?:p/w|(?P<user>u/p|user ?/ ?pass))(?![\w/])")
 _CONTINUATION = re.compile(r" (?:[a-z]+ |[-=]>)")  # `"Falcon22" changed to "Summer23"`
 _USER = re.compile(r"(?i)user|login|e-?mail")
 _CLAUSE = re.compile(r" ?[A-Z][a-z]+ [A-Z][a-z]+ [a-z]")
@@ -35,6 +36,8 @@ _TOKEN_VALUE = re.compile(r"(?m) ?(?P<value>[^\s\"]{1,256}?)(?=[ &;,]+[\w.-]+=|$
 
 
 def list_field_edits(text: str) -> Iterator[Edit]:
+    for match in _SLASHED_LABEL.finditer(text) if "/" in text else ():
+        yield Edit(*match.span(), "login" if match["user"] else "password")
     for separator in _SEPARATOR.finditer(text):
         window = max(0, separator.start() - MAX_KEY_LENGTH), separator.start()
         last_words = text[window[0] : window[1]].rsplit(maxsplit=1)

@@ -68,7 +68,7 @@ _SYMBOL_NAME = (
 _SPELLING = (
     r"(?:,? (?:(?:followed by|with|and|plus|then|and then) (?:an? |the numbers? )?)?"
     rf"(?:{_SYMBOL_NAME}|{'|'.join(NUMBER_WORDS)}"
-    r"|\d{1,4}(?![-/:]\d)|[b-hj-z]|[ai](?=,))(?![\w'])){0,24}"
+    r"|\d{1,4}(?![-/:]\d)|[b-hj-z]|[ai](?=,| as in )|as in \w+)(?![\w'])){0,48}"
 )
 _TOKEN = rf"(?P<token>\S{{0,256}}[^\s.,;)]{_SPELLING})"
 # Plain words up to the end of the sentence: "correct horse battery".
@@ -85,7 +85,7 @@ _PARAPHRASE = (
 )
 _DOCUMENT_NUMBER = (
     r"(?!(?:1-)?8(?:00|33|44|55|66|77|88)\W{1,2}\d{3}-\d{4}\b)"  # "Medicare: 800-555-0134"
-    r"(?P<code>(?-i:[A-Z]{1,6}[ -]?|[a-z]{0,2})\d[\dA-Z]{0,19}"
+    r"(?P<code>(?:(?:[a-z] as in [a-z]+,? ){1,3}|(?-i:[A-Z]{1,6}[ -]?|[a-z]{0,2}))\d[\dA-Z]{0,19}"
     r"(?:(?:[-.]|(?<!\d{7})(?<!\d{3}\W\d\d\W\d{4}) "
     r"|[- ](?-i:[A-Z]{2})(?=\d\d?\b))\d[\dA-Z]{0,9}(?![/:\dA-Z])){0,5})"
 )
@@ -241,6 +241,7 @@ _PARTY_ITEM = (
 _PERSON_NOUNS = parse_words("caller employee fraudster man one person scammer suspect user woman")
 _FULL_NAME = r"[A-Z][a-z]+(?: [A-Z]\.)? [A-Z][a-z]+"
 _EVENT = r"(?i)(?:reset|change|forgot|send|update|recover|verify)[ _-]?\w+\Z"
+_CODE_WORD = r"(?i) as in [a-z]+"
 _FIELD_SEPARATOR = r"\W{1,5}"
 _REMOTE_CONNECTION = (
     r"(?i)(?:(?<![a-z])(?:reset|change|recovery|link|e-?mail|request\w*|sent|expired|locked|failed"
@@ -276,7 +277,7 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
                     yield mask._replace(is_certain=is_stated)
                 continue
             first, last = match.span(match.lastgroup)
-            value = canonicalize_value(text[first:last])
+            value = canonicalize_value(_compile_pattern(_CODE_WORD).sub("", text[first:last]))
             if match.lastgroup == "dictation":
                 last, value = _read_dictation(text, first)
             is_long = len(value) >= MIN_DOCUMENT_CODE_LENGTH and rule == "identity_document"

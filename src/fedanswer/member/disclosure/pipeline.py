@@ -13,7 +13,9 @@ from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.disclosure.sentences import Spans, list_spans, split_sentences
 from fedanswer.member.disclosure.shapes import Mask
+from fedanswer.member.disclosure.split_names import list_name_insertions
 from fedanswer.member.disclosure.topics import score_text
+from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.disclosure.withholding import withhold_sentences
 from fedanswer.member.text.scanning import Scan, scan_text
 
@@ -137,22 +139,27 @@ def _disclose_normalized(texts: list[str], rules: DisclosureRules) -> list[Discl
         redactions = [
             Redaction(rule, original.text[start:end], True) for start, end, rule in withheld
         ]
-        if own_masks:
-            results.append(_apply_masks(scan, own_masks, redactions))
+        insertions = list(list_name_insertions(text, own_masks))
+        if own_masks or insertions:
+            results.append(_apply_masks(text, own_masks, insertions, redactions))
         else:
             spans = list_spans(original.fields) if text is original.text else split_sentences(text)
             results.append(Disclosed(text, [], redactions, spans, scan))
     return results
 
 
-def _apply_masks(scan: Scan, masks: list[Mask], redactions: list[Redaction]) -> Disclosed:
-    """Mask the text of `scan`, which is what remains of a text after `redactions`."""
-    text = scan.text
+def _apply_masks(
+    text: str, masks: list[Mask], insertions: list[Edit], redactions: list[Redaction]
+) -> Disclosed:
+    """Mask `text`, which is what remains of a text after `redactions`."""
     pieces, values, end, length = [], [], 0, 0
-    for mask in masks:
+    changes: list[Mask | Edit] = [*insertions, *masks]
+    for mask in sorted(changes, key=lambda change: change.start):
         pieces += [text[end : mask.start], mask.replacement]
         start = length + mask.start - end
         end, length = mask.end, start + len(mask.replacement)
+        if isinstance(mask, Edit):
+            continue
         redactions.append(Redaction(mask.rule, text[mask.start : end], False))
         if mask.value or mask.codes or mask.terms:
             kind = cast(MaskedKind, mask.rule)

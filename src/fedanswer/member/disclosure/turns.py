@@ -37,6 +37,28 @@ _PREFIX = re.compile(
     rf"(?: \((?P<role>[A-Za-z][\w ]{{0,24}})\))?(?:,? (?:[-|] )?(?P<late_time>{_TIME}))?"
     r"(?P<separator>:\s|:(?=[A-Za-z])| ?(?:[>|\u2014]|>>) | - |(?<=\b[QA])[.)] |\n|(?<=[\]>)]) ?)"
 )
+# Any other prefix: a caption's times, a time and whatever precedes a colon, or a nickname.
+_ANY_TIME = (
+    rf"(?:[\[(] ?(?:(?:\d{{1,3}}[hms] ?){{1,3}}"
+    rf"|(?:[A-Za-z]{{3,9}},? (?:\d{{1,4}},? ){{0,2}})?{_INSTANT})"
+    rf" ?[\])]|{_TIME})"
+)
+_CAPTION_TIME = r"\d+:\d+[\d:.,]* --> \d+:\d+[^\n]{0,80}"
+_SPEAKER_LINE = r"[A-Z][\w'-]*,?(?: [A-Z][\w'.-]*){1,3}(?: \([\w ]{1,24}\))?"
+_LOOSE_PREFIX = re.compile(
+    rf"(?m)^(?:(?P<number>\d{{1,5}}\n)?{_CAPTION_TIME}\n"
+    rf"(?:(?P<line>{_SPEAKER_LINE})\n(?!(?(number)\d+\n)\d+:\d))?"
+    rf"|(?P<timed_line>{_SPEAKER_LINE}),? (?:- )?{_ANY_TIME}:?\n"
+    rf"|(?:{_ANY_TIME}:? (?:[-|] )?)?(?:<(?P<nickname>[@+]?[\w.-]{{1,24}})> "
+    rf"|(?P<name>[^\n:?!]{{1,60}}?)(?: {_ANY_TIME})?:\s)"
+    rf"|{_ANY_TIME}:?\s(?:[-|] )?)"
+)
+_NUMBERED_SPEAKER = re.compile(
+    r"(?:From .{1,40} [Tt]o .+|\+?1?[ (]{0,2}\d{3}\W{0,2}\d{3}\W?\d{4}|\+\d[\d -]{8,16}"
+    r"|[\w.+-]+@[\w.-]+|(?P<name>[^\d(]{1,40}?)(?: ?#?\d{1,8}| \([\w ]{1,24}\))?)"
+)
+_NEXT_CAPTION = re.compile(rf"(?:\d{{1,5}}\n)?(?:{_TIME}|{_CAPTION_TIME})")
+_NUMBER_LINE = re.compile(r"\d+\n")
 _BOUNDARY = re.compile(r"\n|\. |\? |! |\[(?<= \[)(?=\d)")
 _JSON_PREFIX = re.compile(
     r"""(?i)(?:"[^"{}]{0,40}\},? ?\s?)?\{[^{}]{0,80}?"""
@@ -88,6 +110,30 @@ def find_turns(text: str) -> list[Turn]:
     return turns
 
 
+def find_loose_turns(text: str, turns: list[Turn]) -> list[Turn]:
+    """Return `turns`, and the lines that have any other prefix, which may also be a log's."""
+    candidates = list(turns)
+    for match in _LOOSE_PREFIX.finditer(text):
+        if match["name"]:
+            speaker = _NUMBERED_SPEAKER.fullmatch(match["name"])
+            if not speaker or (speaker["name"] and not is_speaker(speaker["name"])):
+                continue
+        name = match["line"] or match["timed_line"] or match["nickname"] or match["name"]
+        # Without a name, each turn may be another speaker's.
+        candidates.append(Turn(*match.span(), name or str(match.start()), False, False))
+    result: list[Turn] = []
+    for turn in sorted(candidates, key=lambda turn: (turn.start, -turn.end)):
+        if (
+            result
+            and turn.start == result[-1].end
+            and (number := _NUMBER_LINE.match(text, turn.start))
+        ):
+            turn = turn._replace(start=number.end())  # It is the reply, and no caption's number.
+        if not result or turn.start >= result[-1].end:
+            result.append(turn)
+    return result
+
+
 def _create_turn(match: re.Match[str]) -> Turn | None:
     name = match["name"]
     words = _WORD.findall(f"{name} {match['role'] or ''}".lower())
@@ -95,5 +141,8 @@ def _create_turn(match: re.Match[str]) -> Turn | None:
     is_marked = match["time"] or match["late_time"] or match["separator"].startswith(":")
     if not (has_role or (is_marked and is_speaker(name))):
         return None
+    is_line = not has_role and match["time"] and not match["separator"].strip()
+    if is_line and _NEXT_CAPTION.match(match.string, match.end()):
+        return None  # The name is all that is said.
     is_staff = not _STAFF_ROLES.isdisjoint(words)
     return Turn(*match.span(), name, is_staff, match[0] == f"{name}: " and name[-1].isalpha())
