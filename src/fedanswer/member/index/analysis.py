@@ -141,6 +141,7 @@ def analyze_documents(
     kernels.mark_values(chunks, values[:, 1].copy(), values[:, 2].copy())
     is_negated = np.empty(len(chunks.flags), np.bool_)
     kernels.mark_negations(chunks.flags, offsets, is_negated)
+    kernels.mark_denied_questions(chunks.flags, offsets, document_offsets, is_negated)
 
     divided_offsets = np.empty_like(chunks.starts)
     offsets = divided_offsets[: kernels.divide_sentences(chunks, offsets, divided_offsets)]

@@ -180,6 +180,28 @@ def mark_negations(flags: Array, sentence_offsets: Array, is_negated: Array) -> 
                 label_start, clause_start, scope_end = clause_start, index + 1, 0
 
 
+@kernel
+def mark_denied_questions(
+    flags: Array, sentence_offsets: Array, document_offsets: Array, is_negated: Array
+) -> None:
+    """Mark the last clause of a question that the next sentence denies: "Check washing? No."."""
+    document = 0
+    for sentence in range(1, len(sentence_offsets) - 1):
+        start, stop = sentence_offsets[sentence], sentence_offsets[sentence + 1]
+        while document_offsets[document] < start:
+            document += 1
+        if start == stop or start == document_offsets[document]:
+            continue
+        is_alone = flags[start] & flag.CLAUSE_END != 0 or start + 1 == stop
+        is_reply = flags[start] & flag.NEGATIVE_REPLY and not flags[start] & flag.COLON
+        if is_alone and is_reply and flags[start - 1] & flag.COLON:
+            first = max(sentence_offsets[sentence - 1], start - NEGATION_SCOPE_CHUNKS)
+            for index in range(start - 1, first - 1, -1):
+                if index < start - 1 and flags[index] & flag.CLAUSE_END:
+                    break
+                is_negated[index] = True
+
+
 @subroutine
 def _continues_list(flags: Array, comma: int, stop: int) -> bool:
     """Return whether only short items stand between chunk `comma` and an "or"."""

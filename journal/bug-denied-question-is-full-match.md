@@ -1,0 +1,13 @@
+# A checklist's "No" did not deny its question
+
+**Found by:** an independent, model-written test of the clients.
+
+**How it showed:** `Check washing? No.` was a full match for `check washing`, unlike `Check washing: No`.
+
+**Cause:** The question mark ends the sentence, and negations were marked within one sentence.
+
+**Fix:** A lone negative reply also negates the last clause of the question before it, in the same document.
+
+**Cost:** Another speaker's reply is not read, because `Did you send the wire? Customer: No.` usually describes the fraud itself.
+
+**Test:** `test_record_that_denies_a_pattern_is_no_full_match` in `tests/answering/test_spellings.py`.
