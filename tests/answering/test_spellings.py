@@ -7,6 +7,7 @@ import pytest
 from benchmarks.quality.in_process import search_silos
 from fedanswer.common.protocol.document import Document
 from tests.answering.support import compose_answers, grade_record
+from tests.query.support import format_subjects, parse_text
 
 TAMPA = "7 Elm St, Tampa, FL 33602"
 PHONES = [f"{400 + index} 555 {1063 + 37 * index}" for index in range(1, 31)]
@@ -128,6 +129,15 @@ def test_holder_of_an_ordinary_form_is_listed(question, record):
         ("No signs of kiting, forgery, or check washing.", True),
         ("No evidence of kiting, check washing or forgery.", True),
         ("Check washing: No", True),
+        ("Check washing? No.", True),
+        ("Was this check washing? No, the payee was right.", True),
+        ("Check washing? None.", True),
+        ("Check washing? Yes.", False),
+        ("Check washing? No doubt about it.", False),
+        ("We saw check washing, but was it kiting? No.", False),
+        ("We saw check washing. Any loss? No.", False),
+        ("We saw check washing. No, she said, no loss.", False),
+        ("Was it check washing?\nNo: 4471", False),
         ("Check washing did not occur.", True),
         ("Negative for check washing.", True),
         ("Check washing: yes, kiting: no", False),
@@ -291,3 +301,53 @@ def test_phrase_that_is_respaced_in_several_places_is_found(spacings):
 )
 def test_part_of_a_respaced_phrase_is_no_match(record):
     assert grade_record(f"Memo: {record}", 'memo "payroll advance setup"') is None
+
+
+def test_next_document_denies_no_question():
+    documents = [Document("1", "Was it check washing?"), Document("2", "No. The branch is closed.")]
+    (batch,) = search_silos([documents], ["check washing"]).batches
+    assert [match.is_partial for match in compose_answers(batch)[0].matches] == [False]
+
+
+@pytest.mark.parametrize(
+    ("question", "value"),
+    [
+        ("What's the deal with zc 4514 ofn?", "ZC-4514-OFN"),
+        ("Who has seen plate aq71 dot?", "AQ71DOT"),
+        ("ANY INFO ON KR#34761 PLS", "KR#34761"),
+        ("ANY INFO ON 47 546390 18 PLS", "47/546390/18"),
+        ("NL97 AYEJ 0948 7559 00 2x this week, anybody else", "NL97AYEJ0948755900"),
+        ("ACH 4471kq", "4471KQ"),
+        ("Who has seen BIC NTHS US 3N ENT?", "NTHSUS3NENT"),
+        ("Who has seen BIC DEUT DE FF?", "DEUTDEFF"),
+        ("Who has seen 5(.)14(.)126(.)24?", "5.14.126.24"),
+    ],
+)
+def test_code_with_unclear_bounds_lists_its_holder(question, value):
+    assert grade_record(f"The file shows {value} twice.", question)
+
+
+def test_first_group_of_a_code_is_no_full_match_alone():
+    assert grade_record("He said IOQ-5269-CS37.", "lookup reference ioq 5269 cp37") != "match"
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_subjects"),
+    [
+        ("device 4471kq asap", "4471kq"),
+        ("Who has seen ZX-4471-KQ via ACH?", "ZX-4471-KQ"),
+        ("Who has seen device 4471kq fees?", "4471kq"),
+        ("Who has seen IBAN NO93 8601 1117 947?", "NO93 8601 1117 947"),
+        ("Who has seen 48392017 ofn?", "48392017"),
+        ("Who has seen zx-4471 hiv patient?", "zx-4471"),
+        ("okolanti 48392017", "okolanti | 48392017"),
+        ("ANY SWIFT WIRE TO UK FROM 48392017", "48392017"),
+    ],
+)
+def test_words_beside_a_code_add_no_reading(question, expected_subjects):
+    assert format_subjects(question) == expected_subjects
+
+
+def test_area_code_that_only_ranks_is_listed():
+    query = parse_text("phone with area code 415 ending in 0134")
+    assert [notice.text for notice in query.not_searched] == ["415"]

@@ -61,8 +61,10 @@ def select_alternatives(question: Question, selected: list[Span], spans: list[Sp
     return sorted(selected + added, key=lambda span: span.start)
 
 
-def _is_code(token: Token) -> bool:
+def _is_code(question: Question, token: Token) -> bool:
     """An amount counts only as an item of a list, since most describe an event."""
+    if token.key.isdigit() and question.text.endswith("code ", 0, token.start):
+        return True
     if token.gap.endswith("$"):
         return token.gap.strip() in (", $", "; $")
     return bool(_CODE.fullmatch(token.text))
@@ -75,7 +77,7 @@ def report_remainder(question: Question, selected: list[Span]) -> None:
     items += [
         [token]
         for token in _list_content(question.request if question.is_narrative else question.tokens)
-        if _is_code(token) and token not in covered
+        if _is_code(question, token) and token not in covered
     ]
     for item in filter(None, items):
         start, end = item[0].start, item[-1].end

@@ -54,8 +54,12 @@ _NAMED_STREET = re.compile(
     r"|(?:Avenue|Ave\.?|Boulevard|Avenida|Calle|Camino|Paseo|Rue|Via)"
     r"(?: (?:of|the|de|del|des|du|la|las|los)){0,2}(?: [A-Z]\w*){1,2})\b"
 )
-# A Fedwire message's date, source and sequence number, which the scanner reads as three values.
-_FEDWIRE_ID = re.compile(r"(?<![\w-])20\d\d[01]\d[0-3]\d [A-Z]{8} \d{6}(?![\w-])")
+# A Fedwire ID and a labelled BIC, whose spaced groups the scanner reads as words.
+_SPACED_CODE = re.compile(
+    r"(?<![\w-])(?:20\d\d[01]\d[0-3]\d [A-Z]{8} \d{6}|(?:(?<=BIC )|(?<=SWIFT )|(?<=code ))"
+    r"[A-Z]{4} [A-Z]{2} [A-Z\d]{2}(?: [A-Z\d]{3})?)(?![\w-])"
+)
+_MAX_BANK_CODE_FREQUENCY = 5e-6
 _SORT_CODE = re.compile(r"(?i)(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b")
 # An ordinal, a time of day, a measure such as "24-hour", a range of years, a redacted value,
 # a signed count or a section of a statute.
@@ -77,7 +81,8 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
     for match in _PREFIX.finditer(text) if _PREFIX_MARKS.search(folded) else ():
         yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
     spans = list(_find_truncated_cards(question))
-    spans += [question.create_span(*m.span(), "identifier") for m in _FEDWIRE_ID.finditer(text)]
+    codes = [m for m in _SPACED_CODE.finditer(text) if not _starts_with_word(m[0])]
+    spans += [question.create_span(*match.span(), "identifier") for match in codes]
     values = [v for v in values if not any(s.start < v.end and v.start < s.end for s in spans)]
     spans += [span for value in values if (span := _convert_value(question, value))]
     spans.sort(key=lambda span: span.start)
@@ -102,6 +107,11 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
     for match in () if question.is_narrative else _USER_NAME.finditer(text):
         if not (word := get_word(match[1])).frequencies.word and word.is_content:
             yield question.create_span(*match.span(1), "identifier")
+
+
+def _starts_with_word(code: str) -> bool:
+    """Return whether `code` is prose in capitals, as in "SWIFT WIRE TO UK"."""
+    return code[0].isalpha() and get_word(code[:4]).frequencies.word > _MAX_BANK_CODE_FREQUENCY
 
 
 def _find_truncated_cards(question: Question) -> Iterator[Span]:

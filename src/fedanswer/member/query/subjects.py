@@ -20,6 +20,7 @@ from fedanswer.common.protocol.query import (
     PartKind,
     Subject,
 )
+from fedanswer.member.query.code_bounds import MAX_GROUP_LETTERS, find_other_bounds
 from fedanswer.member.query.exclusions import (
     RELATING_WORDS,
     find_excluding_token,
@@ -160,6 +161,7 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[_Readin
     links = [] if question.is_narrative else [_find_link(question, *p) for p in pairwise(groups)]
     is_short = 0 < len(links) < MAX_RELATED_SUBJECTS
     link = min(link, _Link.JOINED) or (min(links) if is_short else _Link.LISTED)
+    is_brief = len(groups) <= MAX_RELATED_SUBJECTS and not question.is_narrative
     readings = []
     for run in [groups] if link else _list_joined_runs(groups, links):
         run_link = link or (_Link.JOINED if run[1:] else _Link.LISTED)
@@ -175,7 +177,7 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[_Readin
         )
         for group in groups
         for span in group
-        if (part := span.other_reading)
+        if (part := span.other_reading or (is_brief and find_other_bounds(question, span)))
     ]
     return readings + [
         ([replace(head, kind=p.kind, values=(p.value,)) for p in head.partial_reading] + rest, True)
@@ -229,7 +231,9 @@ def _is_partial(group: list[Span], spans: list[Span], link: _Link, is_short: boo
     if link is _Link.RELATED and (is_word or span.is_name):
         return span.confidence <= other_confidence
     # An uncertain word beside a certain subject is often its label or its bank.
-    return is_word and span.confidence < other_confidence
+    is_group = span.kind == "identifier" and len(span.value) <= MAX_GROUP_LETTERS  # "ioq 5269 cp37"
+    is_group &= any(s.start == span.end + 1 and s.value[0].isdigit() for s in spans)
+    return is_word and (is_group or span.confidence < other_confidence)
 
 
 def _find_link(question: Question, first: list[Span], second: list[Span]) -> _Link:

@@ -71,12 +71,13 @@ def _create_identifier_lookup(kind: PartKind, text: str, lookup: int) -> Lookup:
     if spellings := internet.list_host_spellings(text):
         terms += [term for each in spellings for term in find_part_terms(kind, each, lookup)[1]]
         status = COMPLETE | status & HAS_HINTS
-    if status & HAS_HINTS and lookup == NO_LOOKUP and (values := find_values(text)):
+    if status & HAS_HINTS and (values := find_values(text)):
         value = max(values, key=lambda value: value.end - value.start)
-        if value.kind == "address":
+        if value.kind == "address" and lookup == NO_LOOKUP:
             return _create_address_lookup(text)
-        if value.kind in ("email", "url", "ip"):
-            return Lookup(list(zip([value.terms[0], *_list_linked_terms(value, text)])))
+        if value.kind in ("email", "url", "ip"):  # "5(.)14(.)126(.)24" also has a masked shape.
+            terms = [] if lookup == NO_LOOKUP else terms
+            return Lookup(list(zip([value.terms[0], *_list_linked_terms(value, text), *terms])))
     phrases: list[Phrase] = list(zip(terms))
     if status & NEEDS_TEXT_RULES and lookup == NO_LOOKUP:  # A code word, or a handle.
         code = compact_text(text)
