@@ -44,6 +44,20 @@ def format_number(sheet):
     sheet["B3"].number_format = sheet["C4"].number_format = '"$"#,##0.00'
 
 
+def add_links(sheet):
+    sheet["A2"].hyperlink = f"https://pay.example/{B}"
+    sheet["A3"].hyperlink = f"mailto:{C}@bank.example"
+
+
+def write_sheets(*tables):
+    def add_sheet(sheet):
+        other = sheet.parent.create_sheet()
+        for row in tables[1]:
+            other.append(row)
+
+    return writers.edit_workbook(tables[0], add_sheet)
+
+
 SEPARATORS = [
     "From \n",
     "From \r\n",
@@ -116,6 +130,14 @@ STORED_FILES = {
         [["ID", "Title", "Notes"], [1, None, A], [2, int(B), "Fee"], [3, None, int(C)]],
         format_number,
     ),
+    "links.xlsx": lambda: writers.edit_workbook([["Notes"], [f"Page of {A}"], ["Bo"]], add_links),
+    "cr.mbox": lambda: write_mbox(ENVELOPE).replace("\n", "\r"),
+    "unnamed-job.json": lambda: json.dumps(
+        {"results": {"transcripts": [{"transcript": f"{A} {B} {C}"}], "items": []}}
+    ),
+    "copied-sheet.xlsx": lambda: write_sheets(
+        [["ID", "Notes"], [1, A], [2, "Draft"], [2, B]], [["ID", "Notes"], [1, A], [3, C]]
+    ),
     "stamp.pdf": lambda: writers.add_stamp(writers.draw_pdf([(72, 700, f"{A} {B}")]), f"See {C}"),
     "choice.pdf": write_choice_form,
     "cue.vtt": lambda: (
@@ -137,6 +159,20 @@ REJECTED_FILES = {
     "outranked.csv": (
         lambda: f"Notes\nPaid to account {B}.\n\nID,Notes\n1,{A}\n",
         "ambiguous_layout",
+    ),
+    "arrays.json": (
+        lambda: json.dumps({"notes": [{"id": 1, "text": A}], "calls": [{"id": 1, "text": B}]}),
+        "duplicate_id",
+    ),
+    "sheets.xlsx": (
+        lambda: write_sheets([["ID", "Notes"], [1, A]], [["ID", "Notes"], [1, B]]),
+        "duplicate_id",
+    ),
+    "tables.csv": (lambda: f"ID,Notes\n1,{A}\n\nID,Transcript\n1,{B}\n", "duplicate_id"),
+    "null.csv": (lambda: f"id,notes\nNULL,{A}\nNULL,{B}\n", "duplicate_id"),
+    "dash.jsonl": (
+        lambda: "\n".join(json.dumps({"id": "-", "text": token}) for token in (A, B)),
+        "duplicate_id",
     ),
     "wrapped-case-id.csv": (lambda: f'"Case\nID",Notes\n7,{A}\n7,{B}\n', "duplicate_id"),
     "jobs.json": (
@@ -173,6 +209,31 @@ def test_unread_part_is_rejected_and_the_rest_is_stored(read_file, name):
 def test_every_message_of_an_mbox_is_a_document(read_file, separator):
     documents, rejections = read_file("a.mbox", write_mbox(separator))
     assert ([list_stored_tokens([each]) for each in documents], rejections) == ([[A], [B], [C]], [])
+
+
+@pytest.mark.parametrize("added_count", [1, 3])
+def test_merged_messages_keep_their_former_id_in_a_grown_mailbox(read_file, added_count):
+    """Release 0.3.0 stored the first two messages under `merged_id`, which may be retracted."""
+    merged_id = "mail-196823e774b46c5a8d3f683d"
+    texts = [f"Account {A} got a wire.", "The caller ordered checks."]
+    texts += [f"Later message {index}." for index in range(added_count)]
+    messages = (f"From \nFrom: ann@bank.example\nSubject: Wire\n\n{text}\n" for text in texts)
+    documents, _ = read_file("a.mbox", "\n".join(messages))
+    is_blocked = [merged_id in each.former_ids for each in documents]
+    assert is_blocked == [True, True] + [False] * added_count
+
+
+def test_mapped_id_column_replaces_the_record_of_another_sheet(read_file):
+    content = write_sheets([["ID", "Notes"], [1, A]], [["ID", "Notes"], [1, B]])
+    documents, rejections = read_file("a.xlsx", content, ["id=ID"])
+    assert (list_stored_tokens(documents), rejections) == ([B], [])
+
+
+def test_link_of_a_cell_is_no_part_of_its_id(read_file):
+    rows = [["Notes"], ["Page"], ["Bo"]]
+    linked, _ = read_file("a.xlsx", writers.edit_workbook(rows, add_links))
+    plain, _ = read_file("b.xlsx", writers.write_xlsx(rows))
+    assert [each.id for each in linked] == [each.id for each in plain]
 
 
 def test_sentence_that_starts_with_from_separates_no_messages(read_file):

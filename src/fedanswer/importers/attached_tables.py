@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from itertools import zip_longest
 
 from fedanswer.importers.columns import format_cell
-from fedanswer.importers.content import convert_table
+from fedanswer.importers.content import convert_table, get_link
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.marking_columns import (
     find_marking_columns,
@@ -14,7 +14,7 @@ from fedanswer.importers.marking_columns import (
 )
 from fedanswer.importers.markings import UNMARKED, Marking
 from fedanswer.importers.numbers import restore_digits
-from fedanswer.importers.source import InputError, Rows, Source, check_text_length
+from fedanswer.importers.source import InputError, Reading, Rows, Source, check_text_length
 from fedanswer.member.text.grids import join_paragraphs
 
 
@@ -32,11 +32,13 @@ def read_attached_table(
         if isinstance(row, InputError):
             yield source.reject_row(number, row)
         elif any(texts := [format_cell(restore_digits(cell)) for cell in row]):
+            if source.reading == Reading.CURRENT:
+                texts = [text + get_link(cell) for text, cell in zip(texts, row, strict=True)]
             check_text_length(length := length + sum(map(len, texts)) + len(texts))
             fields = columns.read_markings([cell for cell, _ in zip_longest(row, header)], None)
             marking = Marking("type" in fields, bool(fields.get("is_restricted")))
             others = map(read_cell_marking, map(str, header), row)
             tables[marking.combine(read_nested_marking(list(row)), *others)].append(texts)
     for marking in list(tables) or [UNMARKED]:
-        text = join_paragraphs([*titles, *convert_table(tables[marking])])
+        text = join_paragraphs([*titles, *convert_table(tables[marking], source.reading)])
         yield marking.mark_document(build_document({"text": text}, source.options, "table"))

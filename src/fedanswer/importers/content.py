@@ -13,11 +13,19 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.identity import compute_fingerprint, derive_id
 from fedanswer.importers.markings import UNMARKED, Marking, is_restricting_legend, read_legends
-from fedanswer.importers.source import InputError, Rows, Source, check_cell_count, check_text_length
+from fedanswer.importers.source import (
+    InputError,
+    Reading,
+    Rows,
+    Source,
+    check_cell_count,
+    check_text_length,
+)
 from fedanswer.member.text.grids import CellKind, classify_cell, format_table, join_paragraphs
 
 _MAX_PREFIX_LENGTH = 200
 _MAX_DIVIDED_WORDS = 1000
+_PUNCTUATED_END = re.compile(r"[^\W_][.,]")
 _WORD = re.compile(r"[^\W_]+")
 
 
@@ -35,7 +43,7 @@ class Content:
     legends: list[str] = field(default_factory=list)
     additions: list[str] = field(default_factory=list)
     has_fields: bool = False
-    may_differ: bool = False  # From the legacy reading.
+    may_differ: bool = False  # From an earlier Reading, in its words.
     marking: Marking = UNMARKED  # Of the file's properties.
     _length: int = 0
 
@@ -60,7 +68,7 @@ class Content:
 
 
 def convert_table(
-    rows: Sequence[Sequence[str | None]], has_nested_table: bool = False
+    rows: Sequence[Sequence[str | None]], reading: Reading, has_nested_table: bool = False
 ) -> list[str]:
     """Return the paragraphs of `format_table`, within the limits of a document."""
     check_cell_count(len(rows) * max(map(len, rows), default=0))
@@ -69,14 +77,16 @@ def convert_table(
     if has_nested_table and CellKind.LABEL not in map(classify_cell, cells):
         return cells  # The table only lays out a page.
     paragraphs, length = [], 0
-    for paragraph in format_table(rows):
+    for paragraph in format_table(rows, is_legacy=reading < Reading.CURRENT):
         check_text_length(length := length + len(paragraph))
         paragraphs.append(paragraph)
     return paragraphs
 
 
-def is_joined_number(left: str, right: str) -> bool:
+def is_joined_number(left: str, right: str, reading: Reading) -> bool:
     """Return whether two texts that are drawn apart would form one value. `1st` is one word."""
+    if reading == Reading.CURRENT and _PUNCTUATED_END.search(left[-2:]) and right[:1].isalnum():
+        return True
     ends = left[-1:] + right[:1]
     is_ordinal = right.rstrip() in ("st", "nd", "rd", "th")
     return len(ends) == 2 and ends.isalnum() and not ends.isalpha() and not is_ordinal
@@ -92,37 +102,65 @@ def format_link(text: str, target: str) -> str:
     return "" if address.strip("/") in text else f" ({target.strip()})"
 
 
+class LinkedText(str):
+    """A spreadsheet's cell with the `link` of `format_link`, which is no part of a derived ID."""
+
+    link = ""
+
+
+def get_link(cell: object) -> str:
+    return cell.link if isinstance(cell, LinkedText) else ""
+
+
 def get_id_prefix(path: str) -> str:
     """Return the file's stem, which alone is no ID: many directories have a `notes.txt`."""
     return "".join(filter(str.isprintable, PurePath(path).stem))[:_MAX_PREFIX_LENGTH]
 
 
 def convert_content(
-    source: Source, read_content: Callable[[bool], Content], read_flat_text: Callable[[], str]
+    source: Source, read_content: Callable[[Reading], Content], read_flat_text: Callable[[], str]
 ) -> Rows:
-    """Yield a rejection for each unread part, and then the document.
-
-    `read_content` takes the value of `Source.is_legacy`.
-    """
-    content = read_content(source.is_legacy)
+    """Yield a rejection for each unread part, and then the document."""
+    content = read_content(source.reading)
     for page_number, error in content.unread_parts:
         yield source.reject_row(page_number, error)
-    text, prefix = content.format_text(), get_id_prefix(source.path)
-    full_text = text if source.is_legacy else append_texts(text, content.additions)
+    text = content.format_text()
+    is_legacy = source.reading == Reading.RELEASE_0_3
+    full_text = text if is_legacy else append_texts(text, content.additions)
     if full_text or not content.unread_parts:
         marking = read_legends([*content.margins, *content.legends], full_text)
         flat_text = "" if source.is_attachment else read_flat_text()
-        document = _build_file_document(source, text or full_text, flat_text)
-        if content.has_fields and flat_text and not document.alias_ids:
-            # Every filled copy has the flat ID as an alias, so its retraction would block all.
-            form_id = derive_id(prefix, text, "blank form", None)
-            document = replace(document, id=form_id, alias_ids=(document.id,))
-        if content.may_differ and not source.is_attachment:
-            with suppress(InputError):
-                legacy = _build_file_document(source, read_content(True).format_text(), flat_text)
-                document = add_alias_ids(document, [legacy.id])
+        document = _identify_content(source, content, flat_text)
+        if not source.is_attachment and (content.may_differ or document.alias_ids or not flat_text):
+            document = add_alias_ids(
+                document, _list_earlier_ids(source, read_content, flat_text, document.id)
+            )
         check_text_length(len(full_text))
         yield marking.combine(content.marking).mark_document(replace(document, text=full_text))
+
+
+def _identify_content(source: Source, content: Content, flat_text: str) -> Document:
+    text = content.format_text()
+    document = _build_file_document(source, text or append_texts("", content.additions), flat_text)
+    if content.has_fields and flat_text and not document.alias_ids:
+        # Every filled copy has the flat ID as an alias, so its retraction would block all.
+        form_id = derive_id(get_id_prefix(source.path), text, "blank form", None)
+        return replace(document, id=form_id, alias_ids=(document.id,))
+    return document
+
+
+def _list_earlier_ids(
+    source: Source, read_content: Callable[[Reading], Content], flat_text: str, current_id: str
+) -> list[str]:
+    ids = []
+    with suppress(InputError):
+        text = read_content(Reading.RELEASE_0_3).format_text()
+        ids.append(_build_file_document(source, text, flat_text).id)
+    with suppress(InputError):
+        if current_id not in ids:
+            content = read_content(Reading.PRERELEASE_0_4)
+            ids.append(_identify_content(source, content, flat_text).id)
+    return ids
 
 
 def _build_file_document(source: Source, text: str, flat_text: str) -> Document:

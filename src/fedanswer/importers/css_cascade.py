@@ -17,7 +17,8 @@ MAX_RULE_DEPTH = 8
 SCREEN_SIZES = {"width": 1280, "height": 800}  # In CSS pixels.
 
 _PROPERTIES = """display visibility opacity font-size color background height max-height width
-background-image overflow left top text-indent margin-left padding-left vertical-align"""
+background-image overflow left top text-indent margin-left padding-left vertical-align
+margin-right padding-right filter animation text-decoration grid-template-columns"""
 _PROPERTY_NAMES = frozenset(_PROPERTIES.split())
 _PIXELS_BY_UNIT = {"": 1, "px": 1, "pt": 4 / 3, "em": 16, "rem": 16, "in": 96, "cm": 37.8}
 _LENGTH = re.compile(r"(-?(?:\d+\.?\d*|\.\d+))([a-z]*)")
@@ -120,14 +121,18 @@ def _parse_declarations(source: Any) -> Declarations:
         if item.type != "declaration":
             continue
         name, value = item.lower_name, tinycss2.serialize(item.value).strip().lower()
+        own = declarations.important if item.important else declarations.normal
         if name == "font" and (size := _FONT_SIZE.search(value)):
             name, value = "font-size", size[0]
         elif name in ("margin", "padding") and (sides := value.split()):
-            name, value = f"{name}-left", sides[3 if len(sides) > 3 else min(len(sides) - 1, 1)]
+            own[f"{name}-right"] = right = sides[min(len(sides) - 1, 1)]
+            name, value = f"{name}-left", sides[3] if len(sides) > 3 else right
+        elif name in ("animation-name", "text-decoration-line"):
+            name = name.rpartition("-")[0]
         elif name == "background-color":
             name = "background"
         if name in _PROPERTY_NAMES or name.startswith("--"):
-            (declarations.important if item.important else declarations.normal)[name] = value
+            own[name] = value
     return declarations
 
 

@@ -18,6 +18,7 @@ from fedanswer.common.protocol.document import (
     MAX_DOCUMENT_ID_LENGTH,
     MAX_DOCUMENT_LENGTH,
     NO_PARTY,
+    PLACEHOLDER_ID_NAME,
     SHARED_ID_NAMES,
     Document,
     DocumentType,
@@ -34,6 +35,8 @@ from fedanswer.importers.source import InputError, Source
 
 _MAX_PERMUTED_COLUMNS = 3
 _NULL_DATES = ("NULL", "null", "(null)", "\\N", "N/A", "NaT", "None")
+_PLACEHOLDERS = "Null (NULL) <null> n/a NA NaN nan none #N/A TBD - -- \u2013 \u2014 ?"
+PLACEHOLDER_IDS = frozenset([*_NULL_DATES, *_PLACEHOLDERS.split()])
 _TYPE_BY_NAME: dict[str, DocumentType] = {
     "casenote": "case_note",
     "note": "case_note",
@@ -158,9 +161,30 @@ def register_document(source: Source, layout: Layout, document: Document) -> Doc
             else ""
         )
         return replace(document, id=row_id, id_column=origin + document.id_column)
+    if document.id in PLACEHOLDER_IDS:
+        if _is_distinct(source, ("placeholder", document.id), "", document):
+            cause = "id is a placeholder that an earlier row has; fill it in, or set --column id="
+            raise InputError("duplicate_id", cause)
+        return replace(document, id_column=PLACEHOLDER_ID_NAME)
     if name := layout.inferred_id_name:
         return register_inferred_id(source, name, document)
+    if source.section and "id" not in dict(source.options.column_map):
+        key = ("section", source.table_number, document.id)
+        if _is_distinct(source, key, source.section, document):
+            raise InputError(
+                "duplicate_id",
+                "another table of the file has this id; set --column id=COLUMN to keep the last "
+                "row of each ID, or --column id= to derive IDs",
+            )
     return document
+
+
+def _is_distinct(source: Source, key: object, section: str, document: Document) -> bool:
+    """Return whether the first record of `key` has other content, and is outside `section`."""
+    content = str(hash((document.text, document.title, document.created_at)))
+    _, first = source.id_registry.add_occurrence(key, f"{content} {section}")
+    first_content, _, first_section = str(first).partition(" ")
+    return first_content != content and not (section and section == first_section)
 
 
 @lru_cache(maxsize=1)

@@ -19,20 +19,27 @@ from fedanswer.importers.content import (
     is_joined_number,
 )
 from fedanswer.importers.flat_text import flatten_html
+from fedanswer.importers.html_structure import FieldLabels, get_layout_tag, list_grid_cells
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
 from fedanswer.importers.identity import derive_id
 from fedanswer.importers.legacy_html_styles import LegacyStyleSheet
+from fedanswer.importers.properties import read_property_marking
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
     MAX_MARKUP_BYTES,
     InputError,
+    Reading,
     Rows,
     Source,
     check_cell_count,
     check_markup_size,
 )
 from fedanswer.member.text.grids import (
+    CellKind,
+    classify_cell,
     is_bare_label,
+    is_header,
+    is_sensitive_label,
     join_paragraphs,
 )
 
@@ -46,6 +53,7 @@ summary text title ul"""
 _BLOCK_TAGS = frozenset(_BLOCKS.split())
 _SKIPPED_TAGS = ("script", "style", "template", "datalist", "noembed")
 _SKIPPED_INPUTS = ("hidden", "password", "submit", "reset", "button", "image", "file")
+_EDIT_TAGS = ("del", "ins", "s", "strike")
 _EMBEDDING_TAGS = ("iframe", "frame", "object", "embed")
 # Start and end tags, but for those of elements that are void or close themselves.
 _NESTING_TAG = re.compile(
@@ -93,8 +101,17 @@ def parse_html(markup: str | bytes) -> LexborHTMLParser:
     return tree
 
 
-def read_html(tree: LexborHTMLParser, is_legacy: bool) -> Content:
-    return _TreeReader(tree, is_legacy).read_content()
+def read_html(tree: LexborHTMLParser, reading: Reading) -> Content:
+    content = _TreeReader(tree, reading).read_content()
+    if reading == Reading.CURRENT:
+        properties = (node.attributes for node in tree.css("meta[name][content]"))
+        content.marking = read_property_marking(
+            ((each["name"] or "").rpartition(".")[2], each["content"] or "") for each in properties
+        )
+        if tree.css_first("template[shadowrootmode]"):
+            cause = "the content of a shadow root is not read; print the page to PDF"
+            content.add_unread_part("unsupported_format", cause)
+    return content
 
 
 @dataclass
@@ -104,6 +121,8 @@ class _Flow:
     paragraphs: list[str] = field(default_factory=list)
     pieces: list[str] = field(default_factory=list)
     is_at_boundary: bool = False  # Of an element that a browser draws apart.
+    # The only row of the last table if it is a header, and the slice of `paragraphs` that has it.
+    header: tuple[list[str | None], slice] | None = None
 
     def mark_boundary(self) -> None:
         self.is_at_boundary = True
@@ -121,6 +140,7 @@ class _Table:
     rows: list[list[str | None]] = field(default_factory=list)
     spans: dict[int, tuple[str | None, int]] = field(default_factory=dict)
     has_nested_table: bool = False
+    is_styled: bool = False  # Its elements are no table tags.
 
     def fill_spans(self) -> None:
         row = self.rows[-1]
@@ -138,14 +158,18 @@ class _Table:
 class _TreeReader:
     """Visits the nodes in order. `_pending` replaces recursion, which deep pages would exhaust."""
 
-    def __init__(self, tree: LexborHTMLParser, is_legacy: bool) -> None:
-        self._content, self._is_legacy = Content(may_differ=True), is_legacy
+    def __init__(self, tree: LexborHTMLParser, reading: Reading) -> None:
+        self._content, self._reading = Content(may_differ=True), reading
+        self._is_legacy = is_legacy = reading == Reading.RELEASE_0_3
         tag_count = tree.raw_html.count(b"<")
         self._styles = (
-            LegacyStyleSheet(tree, tag_count) if is_legacy else StyleSheet(tree, tag_count)
+            LegacyStyleSheet(tree, tag_count) if is_legacy else StyleSheet(tree, tag_count, reading)
         )
         self._flows = [_Flow(self._content.paragraphs)]
         self._tables: list[_Table] = []
+        self._is_current = reading == Reading.CURRENT
+        self._labels = FieldLabels(tree)
+        self._grid_columns: dict[int, int] = {}  # Of the items of CSS grids, by node.
         self._pending: list[Callable[[], None]] = [self._flows[0].end_paragraph]
         if tree.root:
             self._pending.append(partial(self._visit_node, tree.root, TextStyle(), False))
@@ -172,7 +196,7 @@ class _TreeReader:
         self._content.count_text(text.strip())
         flow = self._flows[-1]
         previous = "".join(flow.pieces[-3:]) if flow.is_at_boundary else ""  # Some are empty.
-        if is_joined_number(previous, text):
+        if is_joined_number(previous, text, self._reading):
             text = f" {text}"
         flow.is_at_boundary &= not text
         flow.pieces.append(text)
@@ -180,17 +204,26 @@ class _TreeReader:
     def _open_element(self, node: LexborNode, style: TextStyle) -> bool:
         """Start `node`, schedule its end, and return whether its children are to be read."""
         flow, tag, attributes = self._flows[-1], node.tag, node.attributes
-        if style.is_separate or (tag in ("sup", "sub") and not self._is_legacy):
+        is_edited = self._is_current and tag in _EDIT_TAGS
+        if style.is_separate or is_edited or (tag in ("sup", "sub") and not self._is_legacy):
             flow.mark_boundary()
             self._pending.append(flow.mark_boundary)
+        if self._is_current:
+            if self._labels.is_moved(node):
+                return False
+            tag = self._open_styled_part(node, style)
+            flow = self._flows[-1]
+            if tag != node.tag:
+                flow.end_paragraph()
+                self._pending.append(flow.end_paragraph)
         if tag in ("table", "dl"):
             flow.end_paragraph()
-            if self._tables:
+            if self._tables and tag == node.tag:
                 self._tables[-1].has_nested_table = True
-            self._tables.append(_Table([[]]))
+            self._tables.append(_Table([[]], is_styled=tag != node.tag))
             self._pending.append(self._close_table)
         elif tag in ("tr", "td", "th", "dt", "dd") and self._tables:
-            self._open_table_part(node, self._tables[-1])
+            self._open_table_part(node, tag, self._tables[-1])
         elif tag in _BLOCK_TAGS or (tag == "dialog" and not self._is_legacy):
             flow.end_paragraph()
             self._pending.append(flow.end_paragraph)
@@ -203,7 +236,7 @@ class _TreeReader:
             self._pending.append(partial(self._add_text, link))
         elif tag in ("input", "select", "textarea"):
             self._content.has_fields |= attributes.get("type") not in (*_SKIPPED_INPUTS, "search")
-            self._add_field(_read_field(node))
+            self._add_field(node)
             return False
         elif tag == "img":
             self._add_text(f" {attributes.get('alt') or ''} ")
@@ -219,8 +252,23 @@ class _TreeReader:
                 flow.pieces = [label.rstrip(":"), ": "]
         return True
 
-    def _add_field(self, value: str) -> None:
-        pieces = self._flows[-1].pieces
+    def _open_styled_part(self, node: LexborNode, style: TextStyle) -> str:
+        """Return the tag whose layout `node` has, and start its cell if it is a grid's item."""
+        if (column := self._grid_columns.get(node.mem_id)) is not None:
+            for tag in ("tr", "td") if column == 0 else ("td",):
+                self._open_table_part(node, tag, self._tables[-1])
+        if cells := list_grid_cells(node, style):
+            self._grid_columns |= {c.mem_id: i % style.column_count for i, c in enumerate(cells)}
+            return "table"
+        is_in_table = bool(self._tables) and self._tables[-1].is_styled
+        return get_layout_tag(node, style, is_in_table)
+
+    def _add_field(self, node: LexborNode) -> None:
+        pieces, value = self._flows[-1].pieces, _read_field(node)
+        label, is_moved = self._labels.get_label(node) if self._is_current else ("", False)
+        if label and value.strip() and (is_moved or self._lacks_label(label)):
+            is_separated = "".join(pieces[-4:]).rstrip()[-1:] in ("", ";")
+            pieces += [label] if is_separated else ["; ", label]
         if value.strip():
             while pieces and not pieces[-1].strip():
                 pieces.pop()
@@ -228,13 +276,22 @@ class _TreeReader:
                 pieces[-1] = f"{pieces[-1].rstrip(': ')}: "
             self._add_text(f"{value.strip()}; ")
 
-    def _open_table_part(self, node: LexborNode, table: _Table) -> None:
-        if node.tag in ("tr", "dt"):
+    def _lacks_label(self, hint: str) -> bool:
+        """Return whether the next field needs its `hint`, which must not displace a shown label."""
+        flow = self._flows[-1]
+        text = "".join(flow.pieces[-8:]).strip() or "".join(flow.paragraphs[-1:])
+        text = text.rpartition(";")[2].strip("* \n")
+        if is_sensitive_label(hint):
+            return not is_sensitive_label(text)
+        return classify_cell(text) != CellKind.LABEL and len(self._flows) == 1
+
+    def _open_table_part(self, node: LexborNode, tag: str, table: _Table) -> None:
+        if tag in ("tr", "dt"):
             table.rows.append([])
             table.fill_spans()
-        elif node.tag == "dd" and len(table.rows[-1]) > 1:
+        elif tag == "dd" and len(table.rows[-1]) > 1:
             table.rows.append(table.rows[-1][:1])
-        if node.tag != "tr":
+        if tag != "tr":
             self._flows.append(_Flow())
             self._pending.append(partial(self._close_cell, node, table))
 
@@ -247,8 +304,27 @@ class _TreeReader:
 
     def _close_table(self) -> None:
         table = self._tables.pop()
+        flow, rows = self._flows[-1], [row for row in table.rows if any(row)]
+        if flow.header and rows and self._is_current:  # A grid scrolls below a table of headings.
+            header, indexes = flow.header
+            is_body = abs(len(header) - len(rows[0])) <= 1 and not _is_header_row(rows[0])
+            if is_body and indexes.stop == len(flow.paragraphs):
+                del flow.paragraphs[indexes]
+                table.rows = rows = [header, *rows]
+        if table.is_styled:
+            flow.end_paragraph()
+            if not any(map(_is_header_row, rows[:2])):  # It only lays out the page.
+                flow.paragraphs += (cell for row in rows for cell in row if cell)
+                return
         self._content.add_table_legends(table.rows)
-        self._flows[-1].paragraphs += convert_table(table.rows, table.has_nested_table)
+        start = len(flow.paragraphs)
+        flow.paragraphs += convert_table(table.rows, self._reading, table.has_nested_table)
+        is_header_only = len(rows) == 1 and _is_header_row(rows[0])
+        flow.header = (rows[0], slice(start, len(flow.paragraphs))) if is_header_only else None
+
+
+def _is_header_row(row: list[str | None]) -> bool:
+    return is_header([cell or "" for cell in row])
 
 
 def _read_field(node: LexborNode) -> str:

@@ -9,14 +9,21 @@ from tinycss2.color3 import parse_color  # type: ignore[import-untyped]
 
 from fedanswer.importers.colors import BLACK, WHITE, Color, has_contrast
 from fedanswer.importers.css_cascade import Cascade, parse_length
+from fedanswer.importers.source import Reading
 
 MIN_OFF_SCREEN_PIXELS = 100
+MIN_BLUR_PIXELS = 2
+MIN_GAP_PIXELS = 2
 MAX_VARIABLE_DEPTH = 4
 MAX_VALUE_LENGTH = 1000
 
 _ZERO = re.compile(r"(?:0+\.?0*|\.0+)[a-z%]*")
 _RELATIVE_SIZE = re.compile(r"[\d.]+(?:em|%)|inherit|smaller|larger")
 _VARIABLE = re.compile(r"var\( ?(--[\w-]+) ?(?:,([^()]*(?:\([^()]*\))?))?\)")
+_BLUR = re.compile(r"blur\(([^)]*)")
+_REPEAT = re.compile(r"repeat\( ?(\d{1,2}) ?,[^()]*(?:\([^()]*\))? ?\)")
+_TRACK = re.compile(r"\w+\([^()]*\)|[^\s()\[\]]+(?![^\[]*\])")
+_GAP_PROPERTIES = ("margin-left", "margin-right", "padding-left", "padding-right")
 _INHERITED_COLORS = ("", "inherit", "currentcolor", "unset")
 _INLINE_DISPLAYS = ("", "inline", "contents", "inherit", "initial", "unset")
 
@@ -25,7 +32,7 @@ class TextStyle(NamedTuple):
     """The inherited properties. A color is None if it is unknown, as over an image.
 
     A browser draws an element that `is_separate` apart from the adjacent text, as it does each
-    child of one that `has_items`.
+    child of one that `has_items`. `display` and the `column_count` of a grid are not inherited.
     """
 
     color: Color | None = BLACK
@@ -35,6 +42,8 @@ class TextStyle(NamedTuple):
     variables: ChainMap[str, str] | None = None
     has_items: bool = False
     is_separate: bool = False
+    display: str = ""
+    column_count: int = 0
 
     @property
     def is_visible(self) -> bool:
@@ -44,8 +53,8 @@ class TextStyle(NamedTuple):
 
 
 class StyleSheet:
-    def __init__(self, tree: LexborHTMLParser, tag_count: int) -> None:
-        self._cascade = Cascade(tree, tag_count)
+    def __init__(self, tree: LexborHTMLParser, tag_count: int, reading: Reading) -> None:
+        self._cascade, self._is_current = Cascade(tree, tag_count), reading == Reading.CURRENT
 
     def compute_style(self, node: LexborNode, parent: TextStyle) -> TextStyle | None:
         """Return the style of `node`, or None if neither it nor its descendants are displayed."""
@@ -53,7 +62,7 @@ class StyleSheet:
         if node.tag == "dialog" and "open" not in attributes and "display" not in properties:
             return None
         if not attributes and not properties:
-            return parent._replace(has_items=False, is_separate=parent.has_items)
+            return TextStyle(*parent[:5], is_separate=parent.has_items)
         variables = ChainMap[str, str]() if parent.variables is None else parent.variables
         if own := {name: value for name, value in properties.items() if name.startswith("--")}:
             variables = variables.new_child(own)
@@ -69,10 +78,13 @@ class StyleSheet:
         is_collapsed = any(_ZERO.fullmatch(get(name)) for name in ("height", "max-height", "width"))
         # A list item's negative indent only takes back its margin.
         indent = sum(parse_length(get(n)) for n in ("text-indent", "margin-left", "padding-left"))
+        is_animated = self._is_current and get("animation") not in ("", "none")
+        blur = _BLUR.search(get("filter")) if self._is_current else None
         if (
             "hidden" in attributes
             or get("display") == "none"
-            or _ZERO.fullmatch(get("opacity"))
+            or (_ZERO.fullmatch(get("opacity")) and not is_animated)
+            or (blur and parse_length(blur[1]) >= MIN_BLUR_PIXELS)
             or (is_collapsed and get("overflow") == "hidden")
             or min(parse_length(get("left")), parse_length(get("top"))) <= -MIN_OFF_SCREEN_PIXELS
             or max(indent, parse_length(get("text-indent"))) <= -MIN_OFF_SCREEN_PIXELS
@@ -85,9 +97,13 @@ class StyleSheet:
         if "(" in get("background-image") or "background" in attributes:
             background = None
         color, size = get("color") or attributes.get("color") or "", get("font-size")
+        own_color = parent.color if color in _INHERITED_COLORS else _parse_color(color, background)
+        has_gap = "line-through" in get("text-decoration") or any(
+            parse_length(get(name)) >= MIN_GAP_PIXELS for name in _GAP_PROPERTIES
+        )
         return TextStyle(
-            parent.color if color in _INHERITED_COLORS else _parse_color(color, background),
-            background,
+            own_color,
+            own_color if fill == "currentcolor" and self._is_current else background,
             not _ZERO.fullmatch(size)
             and (parent.has_size or bool(size and not _RELATIVE_SIZE.fullmatch(size))),
             get("visibility") not in ("hidden", "collapse")
@@ -96,8 +112,17 @@ class StyleSheet:
             get("display").endswith(("flex", "grid")),
             parent.has_items
             or get("display") not in _INLINE_DISPLAYS
-            or get("vertical-align") == "super",
+            or get("vertical-align") == "super"
+            or (has_gap and self._is_current),
+            get("display"),
+            _count_columns(get("grid-template-columns")) if get("display").endswith("grid") else 0,
         )
+
+
+def _count_columns(tracks: str) -> int:
+    """Return 0 if the number of columns depends on the window's width."""
+    tracks = _REPEAT.sub(lambda match: " auto " * int(match[1]), tracks[:MAX_VALUE_LENGTH])
+    return 0 if "repeat" in tracks else len(_TRACK.findall(tracks))
 
 
 def _parse_background(text: str, backdrop: Color | None) -> Color | None:

@@ -17,6 +17,14 @@ _COLLECTION_KEYS = ("records", "items", "data", "results", "rows", "entries", "d
 _TITLE_KEYS = ("title", "reportname", "subject", "header", "footer", "legend", "notice", "report")
 
 
+class Record(NamedTuple):
+    """`marking` is that of the envelopes around `value`, and `section` names its array."""
+
+    value: Any
+    marking: Marking = UNMARKED
+    section: str = ""
+
+
 class _Collection(NamedTuple):
     """`path` has the keys that lead to `records`, and `layouts` are those of its first ones."""
 
@@ -29,11 +37,13 @@ class _Collection(NamedTuple):
         return any("id" in layout.indexes for layout in self.layouts)
 
 
-def list_records(content: Any, source: Source) -> list[tuple[Any, Marking]]:
-    """Return each record of a JSON file's `content`, with the marking of its envelopes."""
+def list_records(content: Any, source: Source) -> list[Record]:
+    """Return each record of a JSON file's `content`."""
     if not isinstance(content, dict):
-        return [(each, UNMARKED) for each in (content if isinstance(content, list) else [content])]
+        return [Record(each) for each in (content if isinstance(content, list) else [content])]
+    results = content.get("results")
     is_job = "Transcript" in content or "jobName" in content
+    is_job |= isinstance(results, dict) and "transcripts" in results and "items" in results
     collections = [] if is_job else list(_find_collections(content, (), source))
     if any(each.has_ids for each in collections):  # The others are warnings and the like.
         collections = [each for each in collections if each.has_ids]
@@ -51,11 +61,13 @@ def list_records(content: Any, source: Source) -> list[tuple[Any, Marking]]:
             and ("id" not in layout.indexes or normalize_name(each.path[-1]) in _COLLECTION_KEYS)
         ]
     if not collections:
-        return [(content, UNMARKED)]
+        return [Record(content)]
     records = list(_mark_records(content, (), {each.path for each in collections}, source))
     if has_text and "id" in layout.indexes:
         parents = {each.path[0] for each in collections}
-        records.insert(0, ({k: v for k, v in content.items() if k not in parents}, UNMARKED))
+        records.insert(
+            0, Record({k: v for k, v in content.items() if k not in parents}, section="()")
+        )
     return records
 
 
@@ -78,10 +90,10 @@ def _find_collections(
 
 def _mark_records(
     value: Any, path: tuple[str, ...], paths: set[tuple[str, ...]], source: Source
-) -> Iterator[tuple[Any, Marking]]:
+) -> Iterator[Record]:
     """Yield the records of the arrays at `paths`, and name the other arrays and objects."""
     if path in paths:
-        yield from ((record, UNMARKED) for record in value)
+        yield from (Record(record, section=repr(path)) for record in value)
         return
     parents = {each[len(path)] for each in paths if each[: len(path)] == path}
     properties = {key: item for key, item in value.items() if key not in parents}
@@ -90,8 +102,8 @@ def _mark_records(
     own_marking = read_nested_marking(properties).combine(_read_titles(properties))
     for key in filter(parents.__contains__, value):
         marking = own_marking.combine(read_name_marking(key))
-        for record, inner_marking in _mark_records(value[key], (*path, key), paths, source):
-            yield record, marking.combine(inner_marking)
+        for record in _mark_records(value[key], (*path, key), paths, source):
+            yield record._replace(marking=marking.combine(record.marking))
 
 
 def _read_titles(properties: dict[str, Any]) -> Marking:

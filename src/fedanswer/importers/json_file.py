@@ -52,7 +52,8 @@ def read_rows(source: Source) -> Rows:
         content = decode_json(source.read_text(MAX_JSON_FILE_LENGTH))
     except InputError as error:
         raise InputError(error.code, f"{error}; for JSON Lines, set --format jsonl") from None
-    for number, (record, marking) in enumerate(list_records(content, source), 1):
+    for number, (record, marking, section) in enumerate(list_records(content, source), 1):
+        source.section = section
         try:
             yield marking.mark_document(_convert_record(record, source))
         except InputError as error:

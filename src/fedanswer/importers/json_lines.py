@@ -7,6 +7,7 @@ import msgspec
 
 from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, Document
 from fedanswer.importers.fields import (
+    PLACEHOLDER_IDS,
     check_document_id,
     get_layout,
     parse_document,
@@ -59,7 +60,8 @@ def _decode_canonical_row(line: str) -> Document | None:
     is_utc = row.created_at is None or row.created_at.tzinfo is UTC
     has_blank_title = row.title is not None and not row.title.strip()
     has_blank_field = row.id.isspace() or row.text.isspace() or has_blank_title
-    if not is_utc or has_blank_field or DERIVED_ID_SUFFIX.search(row.id):
+    has_special_id = row.id in PLACEHOLDER_IDS or DERIVED_ID_SUFFIX.search(row.id)
+    if not is_utc or has_blank_field or has_special_id:
         return None
     return Document(row.id, row.text, row.type, row.title, row.created_at, row.is_restricted)
 

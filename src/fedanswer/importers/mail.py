@@ -31,6 +31,7 @@ from fedanswer.importers.flat_text import flatten_message, list_fragment_ids, li
 from fedanswer.importers.html_file import parse_html, read_html
 from fedanswer.importers.identity import add_former_ids, derive_id
 from fedanswer.importers.markings import (
+    UNMARKED,
     Marking,
     get_marking,
     read_legends,
@@ -42,6 +43,7 @@ from fedanswer.importers.options import ImportOptions
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
     InputError,
+    Reading,
     RejectedRow,
     Rows,
     Source,
@@ -52,6 +54,7 @@ from fedanswer.importers.source import (
 MAX_MESSAGE_LINES = 2_000_000
 MAX_MESSAGE_PARTS = 1000
 MAX_HEADER_LENGTH = 50_000
+MAX_MERGED_MESSAGES = 500
 
 _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
 _MARKING_HEADER = re.compile(r"classification|keywords|labels$|marking|sensitivity", re.I)
@@ -59,6 +62,7 @@ _SENSITIVITY_LABEL = re.compile("_Name=([^;]*)")  # Of Microsoft Purview.
 _UUENCODED_FILE = re.compile(r"^begin [0-7]{3,4} ([^\n]+)\n((?:[ -`]*\n)+?)end[ \t]*$", re.M)
 _BASE64_CHUNK = re.compile(rb"[^=]+=*")
 _FOOTER_LINE = re.compile(rb"\n(?![A-Za-z0-9+/=]*[ \t\r]*$)", re.M)
+_BLANK_LINE = re.compile(rb"\n\r?\n")
 _IDENTIFIER = re.compile(r"\d{4}|@")
 _PADDED_BREAK = re.compile(rb"=[ \t]+\r?\n")
 _TRANSFER_ENCODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable", "x-uuencode")
@@ -68,12 +72,15 @@ def read_rows(source: Source) -> Rows:
     numbers = count(1)
     for group in _read_messages(source):
         merged_ids = _list_merged_ids(source, group)
-        for message, number in zip(group, numbers, strict=False):
+        prefix_ids = _list_prefix_ids(source, group)
+        for index, (message, number) in enumerate(zip(group, numbers, strict=False)):
             try:
                 for row in _convert_message(source, number, message.content):
                     if merged_ids and isinstance(row, Document):
                         add_ids = _add_merged_ids if message is group[0] else add_former_ids
                         row = add_ids(row, merged_ids)
+                    if prefix_ids and isinstance(row, Document):
+                        row = add_former_ids(row, prefix_ids[max(index - 1, 0) :])
                     yield row
             except InputError as error:
                 yield source.reject_row(number, error)
@@ -88,8 +95,8 @@ def _read_messages(source: Source) -> Iterable[list[Message]]:
     return group_messages(source.stream)
 
 
-def _copy_as_legacy(source: Source) -> Source:
-    return dataclasses.replace(source, is_legacy=True, report_notice=lambda notice: None)
+def _copy_as_legacy(source: Source, reading: Reading = Reading.RELEASE_0_3) -> Source:
+    return dataclasses.replace(source, reading=reading, report_notice=lambda notice: None)
 
 
 def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
@@ -100,6 +107,39 @@ def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
             rows = _convert_message(_copy_as_legacy(source), 0, content)
             return [row.id for row in rows if isinstance(row, Document)]
     return []
+
+
+def _list_prefix_ids(source: Source, group: list[Message]) -> list[str]:
+    """Return the IDs that release 0.3.0 gave to the first 2, 3 and so on of `group`'s messages.
+
+    It may have been retracted before the mailbox grew.
+    """
+
+    def read_text(content: bytes) -> str:
+        reader = _MessageReader(_copy_as_legacy(source), 0)
+        reader.read_message(_parse_message(content), source.marking, is_forwarded=False)
+        return " ".join(" ".join(reader.all_texts).split())
+
+    ids: list[str] = []
+    with suppress(InputError), report_damage("e-mail"):
+        if len(group) > 2 and not (first := _parse_message(group[0].content)).is_multipart():
+            header = _BLANK_LINE.split(group[0].content, 1)[0] + b"\n\n"
+            text, header_length, date = (
+                read_text(group[0].content),
+                len(read_text(header)),
+                first["Date"],
+            )
+            fields = {
+                "title": str(first["Subject"] or ""),
+                "created_at": date and (date.datetime or date),
+            }
+            for message in group[1:MAX_MERGED_MESSAGES]:
+                text += (
+                    " "
+                    + read_text(header + message.missed_separator + message.content)[header_length:]
+                )
+                ids.append(build_document(fields | {"text": text}, source.options, "mail").id)
+    return ids
 
 
 def _add_merged_ids(document: Document, ids: Iterable[str]) -> Document:
@@ -138,7 +178,7 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         reader.read_message(message, source.marking, is_forwarded=False)
         title, date = str(message["Subject"] or ""), message["Date"]
     yield from reader.rejections
-    documents, full_texts, legacy_ids = [], [], []
+    documents, full_texts = [], []
     for marking, texts in sorted(reader.texts.items()):
         if text := "\n\n".join(filter(None, map(str.strip, texts))) or title:
             fields = {"text": text, "title": title, "created_at": date and (date.datetime or date)}
@@ -169,12 +209,11 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
         former_ids.append(
             derive_id("mail", " ".join(reader.all_texts), flat.title, flat.created_at)
         )
-    if not source.is_legacy and any(
-        p.get_content_type() != "text/plain" for p in message.walk() if not p.is_multipart()
-    ):
-        with suppress(InputError):
-            rows = _convert_message(_copy_as_legacy(source), number, content)
-            legacy_ids = [row.id for row in rows if isinstance(row, Document)]
+    earlier_ids: list[list[str]] = []
+    if source.reading == Reading.CURRENT and reader.has_layout:
+        is_single = len(documents) == 1 and flat_text and not is_fragmented
+        identified = [assign_flat_id(documents[0], flat)] if is_single else documents
+        earlier_ids = _list_earlier_ids(source, number, content, [each.id for each in identified])
     for index, (document, text) in enumerate(zip(documents, full_texts, strict=True)):
         own_id = document.id  # Release 0.3.0 used it if it missed the next message's separator.
         if document.created_at and date.datetime and date.datetime.day != document.created_at.day:
@@ -185,11 +224,23 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
             document = replace(document, alias_ids=alias_ids, linked_ids=linked_ids)
         elif flat_text:
             document = assign_flat_id(document, flat)
-        own_legacy_ids = legacy_ids[index : index + 1] if len(legacy_ids) == len(documents) else ()
-        document = add_alias_ids(document, [*original_ids, *own_legacy_ids])
-        yield add_former_ids(
-            replace(document, text=text), [*former_ids, own_id, *legacy_ids * (not own_legacy_ids)]
-        )
+        paired_ids = [ids[index] for ids in earlier_ids if len(ids) == len(documents)]
+        other_ids = [each for ids in earlier_ids if len(ids) != len(documents) for each in ids]
+        document = add_alias_ids(document, [*original_ids, *paired_ids])
+        yield add_former_ids(replace(document, text=text), [*former_ids, own_id, *other_ids])
+
+
+def _list_earlier_ids(
+    source: Source, number: int, content: bytes, current_ids: list[str]
+) -> list[list[str]]:
+    """Return the IDs of a message's documents for each earlier Reading that may differ."""
+    results: list[list[str]] = []
+    for reading in (Reading.RELEASE_0_3, Reading.PRERELEASE_0_4):
+        with suppress(InputError):
+            if current_ids not in results:
+                rows = _convert_message(_copy_as_legacy(source, reading), number, content)
+                results.append([row.id for row in rows if isinstance(row, Document)])
+    return results
 
 
 class _MessageReader:
@@ -203,14 +254,16 @@ class _MessageReader:
         self.texts: dict[Marking, list[str]] = defaultdict(list)
         self.additions: dict[Marking, list[str]] = defaultdict(list)
         self.all_texts: list[str] = []
+        self.has_layout = False  # An HTML body or an attachment was read.
         self._legends: list[str] = []  # Of the body that was read last.
+        self._body_marking = UNMARKED
         self.rejections: list[RejectedRow] = []
 
     def read_message(self, message: Any, marking: Marking, is_forwarded: bool) -> None:
         if message.get_content_subtype() in ("encrypted", "pkcs7-mime", "x-pkcs7-mime"):
             raise InputError("encrypted_file", "the message is encrypted")
         attachments: list[tuple[int, Any]] = []
-        self._legends = []
+        self._legends, self._body_marking = [], UNMARKED
         body, outer_texts = (
             self._read_body(message, attachments).strip(),
             self._read_outer_texts(message),
@@ -221,6 +274,7 @@ class _MessageReader:
         headers += _SENSITIVITY_LABEL.findall(str(message["msip_labels"] or ""))
         marking = marking.combine(
             read_legends(self._legends, "\n".join([body, *outer_texts])),
+            self._body_marking,
             *map(read_title_marking, headers),
         )
         self.additions[marking] += outer_texts
@@ -289,10 +343,11 @@ class _MessageReader:
         if part.get_content_subtype() == "plain":
             return str(payload.decode(encoding or "utf-8")).replace("\r\n", "\n")
         tree = parse_html(payload.decode(encoding) if encoding else payload)
-        content = read_html(tree, self._source.is_legacy)
+        content, self.has_layout = read_html(tree, self._source.reading), True
         for _, error in content.unread_parts:
             self._reject_part(self._part_count, error.code, error.message)
         self._legends += content.legends
+        self._body_marking = self._body_marking.combine(content.marking)
         return content.format_text()
 
     def _get_encoding(self, part: Any) -> str | None:
@@ -302,7 +357,7 @@ class _MessageReader:
 
     def _read_attachment(self, part_number: int, part: Any, marking: Marking) -> None:
         name, content_type = part.get_filename() or "", part.get_content_type()
-        marking = marking.combine(read_name_marking(name))
+        marking, self.has_layout = marking.combine(read_name_marking(name)), True
         if part.is_multipart():
             for message in part.get_payload():
                 self.read_message(

@@ -1,10 +1,11 @@
 """Split an mbox file into its messages."""
 
+import io
 import re
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import islice, takewhile
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO, NamedTuple, cast
 
 MAX_MESSAGE_BYTES = 64 * 2**20
 KNOWN_HEADER = re.compile(rb"(?:From|To|Date|Subject|Received|[A-Z]\w*-[\w-]+):", re.IGNORECASE)
@@ -14,6 +15,7 @@ _MAX_GROUP_BYTES = 8 * 2**20
 _TIME_AND_YEAR = re.compile(rb"\d:\d\d.*\d{4}|\d{4}.*\d:\d\d")
 _CTIME_ENVELOPE = re.compile(rb"From \S+ .*\d:\d\d.*\d{4}")
 _HEADER_LINE = re.compile(rb"[!-9;-~]+:|[ \t]")
+_CR_LINE = re.compile(rb"[^\r\n]*\r[^\r\n]")
 _MAX_ENVELOPE_LENGTH = 1000
 
 
@@ -38,9 +40,17 @@ def group_messages(stream: BinaryIO) -> Iterator[list[Message]]:
         yield group
 
 
+def _read_lines(stream: BinaryIO) -> Iterator[bytes]:
+    """The first line shows whether lines end with CR alone, which then becomes LF."""
+    if not _CR_LINE.match(cast(io.BufferedReader, stream).peek(_MAX_ENVELOPE_LENGTH)):
+        return iter(lambda: stream.readline(MAX_MESSAGE_BYTES), b"")
+    text = io.TextIOWrapper(stream, "latin-1")
+    return iter(lambda: text.readline(MAX_MESSAGE_BYTES).encode("latin-1"), b"")
+
+
 def _split_messages(stream: BinaryIO) -> Iterator[Message]:
     """Yield each message without its separator, truncated just past MAX_MESSAGE_BYTES."""
-    lines = iter(lambda: stream.readline(MAX_MESSAGE_BYTES), b"")
+    lines = _read_lines(stream)
     following: deque[bytes] = deque()
     message, is_first = bytearray(), True
     missed_separator = b""

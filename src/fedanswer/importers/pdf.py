@@ -16,7 +16,8 @@ from fedanswer.importers.marking_columns import is_flag_value
 from fedanswer.importers.marking_words import split_name
 from fedanswer.importers.markings import is_restricting_legend
 from fedanswer.importers.pdf_layout import MARGIN_SHARE, read_paragraphs, remove_margins
-from fedanswer.importers.pdf_lines import Line, find_lines
+from fedanswer.importers.pdf_lines import Line
+from fedanswer.importers.pdf_tables import find_page_lines
 from fedanswer.importers.pdf_words import (
     PDFIUM_LOCK,
     Box,
@@ -27,7 +28,7 @@ from fedanswer.importers.pdf_words import (
     rotate_box,
 )
 from fedanswer.importers.properties import read_property_marking
-from fedanswer.importers.source import InputError, Rows, Source, report_damage
+from fedanswer.importers.source import InputError, Reading, Rows, Source, report_damage
 from fedanswer.member.text.grids import CellKind, classify_cell, format_record, is_header
 
 MAX_PAGES = 2000
@@ -51,11 +52,11 @@ def read_rows(source: Source) -> Rows:
     )
 
 
-def _read_content(reader: Any, data: bytes, is_legacy: bool) -> Content:
+def _read_content(reader: Any, data: bytes, reading: Reading) -> Content:
     content = Content()
     with report_damage("PDF"):
         with PDFIUM_LOCK, closing(pypdfium2.PdfDocument(data)) as document:
-            _read_pages(reader, document, content, is_legacy)
+            _read_pages(reader, document, content, reading)
         _report_embedded_content(reader, content)
         properties = (reader.metadata or {}).items()
         content.marking = read_property_marking((k[1:], _convert_text(v)) for k, v in properties)
@@ -73,7 +74,7 @@ def _report_embedded_content(reader: Any, content: Content) -> None:
         content.add_unread_part("unsupported_format", cause)
 
 
-def _read_pages(reader: Any, document: Any, content: Content, is_legacy: bool) -> None:
+def _read_pages(reader: Any, document: Any, content: Content, reading: Reading) -> None:
     pages: list[list[Line]] = []
     notes: list[str] = []
     for number, page in enumerate(reader.pages, 1):
@@ -82,7 +83,7 @@ def _read_pages(reader: Any, document: Any, content: Content, is_legacy: bool) -
         redactions = [box for item in annotations for box in _list_redactions(item)]
         try:
             with closing(document[number - 1]) as rendered_page:
-                text = read_page_text(rendered_page, redactions, is_legacy)
+                text = read_page_text(rendered_page, redactions, reading)
             content.may_differ |= text.may_differ
             for annotation in annotations:
                 is_hidden = (_get_entry(annotation, "/F") or 0) & _HIDDEN_ANNOTATION_FLAGS
@@ -94,7 +95,7 @@ def _read_pages(reader: Any, document: Any, content: Content, is_legacy: bool) -
                     cause = "an attached file is not read; save and import it as a file"
                     content.add_unread_part("unsupported_format", cause, number)
             content.margins += text.stamps
-            pages.append(find_lines(text.words, text.box, number))
+            pages.append(find_page_lines(text, number, reading))
             content.legends += [*text.faint_texts, *_list_edge_legends(pages[-1])]
         except InputError as error:
             content.unread_parts.append((number, error))
@@ -104,11 +105,11 @@ def _read_pages(reader: Any, document: Any, content: Content, is_legacy: bool) -
             cause = "the page has a scan or a large image without a text layer; run OCR on it"
             content.add_unread_part("no_text_layer", cause, number)
     first_header, margins, footnotes = remove_margins(pages)
-    items = [*first_header, *read_paragraphs([line for each in pages for line in each])]
+    items = [*first_header, *read_paragraphs([line for each in pages for line in each], reading)]
     for number in sorted({item for item in items if isinstance(item, int)}):
         cause = "a row is not read, because its cells do not line up with its table's columns"
         content.add_unread_part("ambiguous_layout", cause, number)
-    items += read_paragraphs(footnotes)
+    items += read_paragraphs(footnotes, reading)
     content.paragraphs = [item for item in items if isinstance(item, str)]
     content.paragraphs += dict.fromkeys(notes)
     content.margins += margins

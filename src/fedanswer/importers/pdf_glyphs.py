@@ -21,7 +21,7 @@ class Glyphs(NamedTuple):
     """The characters that are not white space, in drawing order.
 
     `boxes` are one em high on the baseline, and rotated by `angles`, in degrees clockwise.
-    `addresses` are those of the text objects.
+    `addresses` are those of the text objects. `follows_space` is true after a space that is drawn.
     """
 
     characters: str
@@ -30,6 +30,7 @@ class Glyphs(NamedTuple):
     angles: Indexes
     addresses: Indexes
     word_indexes: Indexes
+    follows_space: NDArray[np.bool_]
 
 
 def rotate_boxes(boxes: Boxes, angles: Indexes | int) -> Boxes:
@@ -92,10 +93,12 @@ def read_glyphs(text_page: Any) -> Glyphs:
     boxes, angles = _read_boxes(handle, indexes, addresses)
     ink_boxes = _read_outputs(pdfium.FPDFText_GetCharBox, ctypes.c_double, handle, indexes)
     is_drawn = _read_results(pdfium.FPDFText_IsGenerated, ctypes.c_int, handle, spaces) != 1
-    starts_word = np.diff(np.searchsorted(spaces[is_drawn], indexes), prepend=-1) > 0
+    follows_space = np.diff(np.searchsorted(spaces[is_drawn], indexes), prepend=-1) > 0
+    starts_word = follows_space.copy()
     starts_word[1:] |= ~_continues_word(boxes, angles)
     word_indexes = np.cumsum(starts_word) - 1
-    return Glyphs(characters, boxes, ink_boxes[[0, 2, 1, 3]], angles, addresses, word_indexes)
+    ink_boxes = ink_boxes[[0, 2, 1, 3]]
+    return Glyphs(characters, boxes, ink_boxes, angles, addresses, word_indexes, follows_space)
 
 
 def _read_boxes(handle: int, indexes: Indexes, addresses: Indexes) -> tuple[Boxes, Indexes]:

@@ -10,10 +10,13 @@ from itertools import groupby, pairwise
 from statistics import median
 
 from fedanswer.importers.pdf_lines import MAX_LINE_PITCH, Line, is_code, is_prose, join_wrapped_text
+from fedanswer.importers.pdf_tables import merge_header_lines
 from fedanswer.importers.pdf_words import Word, join_words
+from fedanswer.importers.source import Reading
 from fedanswer.member.text.grids import CellKind, classify_cell, format_table, is_header
 
 MAX_ROW_PITCH = 4.5
+MAX_CAPTION_LINES = 2  # Between two sections of a table.
 MARGIN_SHARE = 0.075  # Of a page's height. Repeated headers and footers may reach twice as far.
 
 _PAGE_NUMBER = re.compile(r"[-\u2013 ]*(?:page )?\d{1,3}(?: ?(?:of|/) ?\d{1,4})?[-\u2013 ]*", re.I)
@@ -34,10 +37,12 @@ def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[str], list[
         count = 0
         for index, (line, inner) in enumerate(pairwise(lines)):
             distance = min(line.position, 1 - line.position)
-            is_repeated = counts[get_key(line)] > 1 and not is_header([c.text for c in line.cells])
+            is_repeated = counts[get_key(line)] > 1 and not _is_header_line(line)
             is_running = is_repeated or _PAGE_REFERENCE.search(line.text)
             is_likely = is_running or _PAGE_NUMBER.fullmatch(line.text)
             if distance > MARGIN_SHARE * (2 if is_likely else 1):
+                break
+            if line.ruled_cells and not is_running:
                 break
             is_apart = inner.measure_pitch(line) > MAX_LINE_PITCH
             if len(line.cells) > 1 and len(inner.cells) > 1 and not is_running:
@@ -73,18 +78,65 @@ def _list_texts(lines: list[Line]) -> list[str]:
     return [line.text for line in lines if not _PAGE_NUMBER.fullmatch(line.text)]
 
 
-def read_paragraphs(lines: list[Line]) -> Iterator[str | int]:
+def read_paragraphs(lines: list[Line], reading: Reading) -> Iterator[str | int]:
     """Yield the paragraphs of `lines`, and the number of each page that has an unclear row."""
-    index = 0
+    index, is_legacy = 0, reading < Reading.CURRENT
+    lines = lines if is_legacy else merge_header_lines(lines)
+    header, table_end, table_columns = None, 0, Columns()  # Of the last table without rules.
     while index < len(lines):
         start = index
-        if len(lines[index].cells) > 1:
+        if (index := _find_ruled_table(lines, start)) > start:
+            yield from format_table([line.ruled_cells for line in lines[start:index]])
+        elif len(lines[index].cells) > 1:
             index, columns = _find_block(lines, start)
-            yield from _read_block(lines[start:index], columns)
+            block = lines[start:index]
+            is_near = start - table_end <= MAX_CAPTION_LINES and not is_legacy
+            is_near &= len(columns) == len(table_columns)
+            if header and is_near and _continues_table(block[0], header, table_columns):
+                block = [header, *block]
+            header = block[0] if _is_header_line(block[0]) else None
+            table_end, table_columns = index, columns
+            yield from _read_block(block, columns, is_legacy)
         else:
+            index += 1
             while index < len(lines) and len(lines[index].cells) == 1:
+                if lines[index].ruled_cells:
+                    break
                 index += 1
             yield from _join_lines([(line, line.cells[0]) for line in lines[start:index]])
+
+
+def _find_ruled_table(lines: list[Line], start: int) -> int:
+    """Return the end of the ruled table at `start`, or `start` if it has rows without rules."""
+    if not (first := lines[start]).ruled_cells:
+        return start
+    for index in range(start + 1, len(lines)):
+        line, previous = lines[index], lines[index - 1]
+        is_continued = line.page_number != previous.page_number or (
+            index == start + 1 and _is_header_line(first)
+        )
+        if not line.ruled_cells:
+            is_row = len(line.cells) == len(previous.cells) > 1 and not _is_header_line(line)
+            return start if is_row and line.measure_pitch(previous) <= MAX_ROW_PITCH else index
+        if not line.row_index and not (is_continued and _is_same_width(first, line)):
+            is_row = is_continued and not _is_header_line(line)
+            return start if is_row else index
+    return len(lines)
+
+
+def _continues_table(line: Line, header: Line, columns: Columns) -> bool:
+    """Return whether `line`, which follows a caption, is a row in the `columns` below `header`."""
+    overlaps = [_list_overlaps(cell, columns) for cell in line.cells]
+    is_row = not _is_header_line(line) and classify_cell(line.cells[0].text) < CellKind.HEADING
+    return is_row and overlaps == [[index] for index in range(len(header.cells))]
+
+
+def _is_same_width(first: Line, second: Line) -> bool:
+    return len(first.ruled_cells) == len(second.ruled_cells)
+
+
+def _is_header_line(line: Line) -> bool:
+    return is_header([cell.text for cell in line.cells])
 
 
 def _join_lines(items: list[tuple[Line, Word]]) -> list[str]:
@@ -114,12 +166,14 @@ def _is_aligned(cell: Word, columns: Columns) -> bool:
 def _find_block(lines: list[Line], start: int) -> tuple[int, Columns]:
     """Return the end of the lines that share the columns of `lines[start]`, and those columns."""
     columns = [(cell.left, cell.right) for cell in lines[start].cells]
-    has_header = is_header([cell.text for cell in lines[start].cells])
+    has_header = _is_header_line(lines[start])
     for index in range(start + 1, len(lines)):
         line, cells = lines[index], lines[index].cells
         pitch = line.measure_pitch(lines[index - 1])
         overlaps = [_list_overlaps(cell, columns) for cell in cells]
         is_spanning = any(len(indexes) > 1 for indexes in overlaps)
+        if line.ruled_cells and not line.row_index and (_is_header_line(line) or not has_header):
+            return index, columns
         if pitch > MAX_ROW_PITCH and len(cells) != len(columns):
             return index, columns
         if len(cells) == 1:
@@ -176,15 +230,15 @@ def _assign_cells(line: Line, columns: Columns) -> dict[int, Word]:
     return {index: join_words(words) for index, words in groups.items()}
 
 
-def _read_block(lines: list[Line], columns: Columns) -> Iterator[str | int]:
+def _read_block(lines: list[Line], columns: Columns, is_legacy: bool) -> Iterator[str | int]:
     rows = [(line, _assign_cells(line, columns)) for line in lines]
     yield from (line.page_number for line, cells in rows if not cells)
     rows = [row for row in rows if row[1]]
     texts = [[cells[i].text for _, cells in rows if i in cells] for i in range(len(columns))]
-    has_header = is_header([cell.text for cell in lines[0].cells])
+    has_header = _is_header_line(lines[0])
     is_one_line = len(lines) == 1 and lines[0].first == lines[0].last
     if has_header or is_one_line or not rows or not all(map(_is_prose_column, texts)):
-        yield from format_table(_join_wrapped_rows(rows, len(columns), has_header))
+        yield from format_table(_join_wrapped_rows(rows, len(columns), has_header), is_legacy)
         return
     items = []
     for _, group in groupby(rows, lambda row: row[0].page_number):

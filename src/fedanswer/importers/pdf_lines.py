@@ -5,7 +5,7 @@ cell. Everything else is decided by position, because a form's values may be dra
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import reduce
 from itertools import pairwise, starmap
@@ -19,14 +19,15 @@ MIN_COLUMN_GAP = 0.75  # A space of a monospaced font is 0.6.
 MAX_LINE_PITCH = 1.6
 MIN_PROSE_WORDS = 4
 
-_LIST_MARKER = re.compile(r"[^\w\s#]|\(?\w{1,2}[.)]")
+LIST_MARKER = re.compile(r"[^\w\s#]|\(?\w{1,2}[.)]")
 
 
 @dataclass
 class Line:
     """One line of text, or one row of a table, whose lines are at heights `first` to `last`.
 
-    `position` is 0 at the bottom of the page, and 1 at its top.
+    `position` is 0 at the bottom of the page, and 1 at its top. A row of a ruled table also has
+    its cells as `ruled_cells`, in which None continues a merged cell, and its `row_index`.
     """
 
     words: list[Word]
@@ -36,6 +37,8 @@ class Line:
     height: float
     page_number: int = 0
     position: float = 0
+    ruled_cells: Sequence[str | None] = ()
+    row_index: int = 0
 
     @property
     def text(self) -> str:
@@ -75,13 +78,16 @@ class _Stack:
         return left.right <= right.left and min(map(abs, offsets)) < self.runs[0].height / 3
 
 
-def find_lines(words: list[Word], page_box: Box, page_number: int) -> list[Line]:
+def find_lines(
+    words: list[Word], page_box: Box, page_number: int, ruled_rows: Sequence[Line] = ()
+) -> list[Line]:
     """Return the lines of `words`, which are in drawing order, or raise if texts overlap."""
     keyed_lines = [
         (line.first if height is None else height, line)
         for height, rows in _separate_columns(_group_rows(_group_stacks(words)))
         for line in _build_lines(rows)
     ]
+    keyed_lines += [(line.first, line) for line in ruled_rows]
     lines = [line for _, line in sorted(keyed_lines, key=lambda item: -item[0])]
     for line in lines:
         line.page_number = page_number
@@ -127,10 +133,10 @@ def _build_lines(rows: list[list[_Stack]]) -> list[Line]:
             lines.append(Line([], cells, max(middles), min(middles), height))
         else:
             other_words += row_words
-    for group in map(_order_words, _group_by_baseline(other_words)):
+    for group in map(_order_words, group_by_baseline(other_words)):
         middle, height = median(w.middle for w in group), median(w.height for w in group)
         lines.append(
-            Line(group, list(map(join_words, _split_at_gaps(group))), middle, middle, height)
+            Line(group, list(map(join_words, split_at_gaps(group))), middle, middle, height)
         )
     lines.sort(key=lambda line: -line.first)
     if sum(starmap(_are_interleaved, pairwise(lines))) > 2:
@@ -157,9 +163,9 @@ def _split_runs(words: list[Word]) -> Iterator[list[Word]]:
     start = 0
     for index, (previous, word) in enumerate(pairwise(words), 1):
         if abs(previous.middle - word.middle) > word.height / 3 or word.left < previous.left:
-            yield from _split_at_gaps(words[start:index])
+            yield from split_at_gaps(words[start:index])
             start = index
-    yield from _split_at_gaps(words[start:]) if words else ()
+    yield from split_at_gaps(words[start:]) if words else ()
 
 
 def _group_rows(stacks: list[_Stack]) -> list[list[_Stack]]:
@@ -197,7 +203,7 @@ def _is_wrapped_row(row: list[_Stack]) -> bool:
     return not (has_label_column or has_header or has_code_column or has_inner_colon)
 
 
-def _group_by_baseline(words: list[Word]) -> list[list[Word]]:
+def group_by_baseline(words: list[Word]) -> list[list[Word]]:
     groups: list[list[Word]] = []
     for word in sorted(words, key=lambda word: -word.middle):
         first = groups[-1][0] if groups else None
@@ -224,16 +230,18 @@ def _order_words(words: list[Word]) -> list[Word]:
     return ordered
 
 
-def _split_at_gaps(words: list[Word]) -> list[list[Word]]:
+def split_at_gaps(words: list[Word]) -> list[list[Word]]:
     gaps = [(b.left - a.right) / max(a.height, b.height, 1) for a, b in pairwise(words)]
     is_justified = len(gaps) > 2 and max(gaps) < 1.2 * min(gaps)
+    is_justified &= not any(word.starts_cell for word in words[1:])
     if is_justified and is_prose(" ".join(word.text for word in words)):
         return [words]
     cells = [words[:1]]
     for gap, (previous, word) in zip(gaps, pairwise(words), strict=True):
-        is_item = previous is words[0] and gap < 3 and _LIST_MARKER.fullmatch(previous.text)
+        is_item = previous is words[0] and gap < 3 and LIST_MARKER.fullmatch(previous.text)
         is_sentence_gap = gap < 1.3 and previous.text.endswith(".") and len(cells[-1]) > 2
-        if gap < MIN_COLUMN_GAP or is_sentence_gap or (is_item and previous.text != "No."):
+        is_close = gap < MIN_COLUMN_GAP or is_sentence_gap or (is_item and previous.text != "No.")
+        if is_close and not word.starts_cell:
             cells[-1].append(word)
         else:
             cells.append([word])

@@ -18,7 +18,8 @@ from numpy.typing import NDArray
 from fedanswer.importers.colors import MIN_CONTRAST
 from fedanswer.importers.markings import MAX_LEGEND_LENGTH
 from fedanswer.importers.pdf_glyphs import Boxes, Glyphs, Indexes, read_glyphs, rotate_boxes
-from fedanswer.importers.source import InputError
+from fedanswer.importers.pdf_rules import Rules, find_rules
+from fedanswer.importers.source import InputError, Reading
 
 PDFIUM_LOCK = threading.Lock()  # PDFium is not thread-safe, even across documents.
 MAX_PAGE_PIXELS = 8_000_000
@@ -37,7 +38,10 @@ Flags = NDArray[np.bool_]
 
 
 class Word(NamedTuple):
-    """`angle` is the direction of writing, in degrees clockwise."""
+    """`angle` is the direction of writing, in degrees clockwise.
+
+    A word that `starts_cell` is in another cell than the one to its left, however close.
+    """
 
     text: str
     left: float
@@ -45,6 +49,9 @@ class Word(NamedTuple):
     right: float
     top: float
     angle: int = 0
+    follows_space: bool = True
+    starts_object: bool = False
+    starts_cell: bool = False
 
     @property
     def height(self) -> float:
@@ -56,7 +63,7 @@ class Word(NamedTuple):
 
 
 class PageText(NamedTuple):
-    """`words` and `box` are rotated by `angle`, so that the words read from left to right.
+    """`words`, `box` and `rules` are rotated by `angle`, so that the words read from left to right.
 
     `stamps` are the texts that run in other directions. `faint_texts` are short and mostly
     concealed, as a light watermark is.
@@ -69,6 +76,7 @@ class PageText(NamedTuple):
     has_unread_image: bool
     faint_texts: list[str]
     may_differ: bool  # From the legacy reading.
+    rules: Rules
 
 
 def rotate_box(box: Box, angle: int) -> Box:
@@ -118,7 +126,7 @@ class _Rendering:
         self._layers = _assign_layers(glyphs) * (not is_legacy)
         layers = dict(zip(glyphs.addresses.tolist(), self._layers.tolist(), strict=True))
         texts: dict[int, list[Any]] = defaultdict(list)
-        cover = None
+        cover, self._has_path = None, False
         for order, item in enumerate(page.get_objects(max_depth=64)):
             if item.type == pdfium.FPDF_PAGEOBJ_TEXT:
                 self._orders[address := ctypes.addressof(item.raw.contents)] = order
@@ -128,8 +136,8 @@ class _Rendering:
                 cover = None
             elif item.type == pdfium.FPDF_PAGEOBJ_IMAGE:
                 self.images.append(_get_bounds(item))
-            elif item.type == pdfium.FPDF_PAGEOBJ_PATH and _is_opaque_box(item):
-                cover = item
+            elif item.type == pdfium.FPDF_PAGEOBJ_PATH:
+                cover, self._has_path = item if _is_opaque_box(item) else cover, True
         self._text_offsets: dict[int, Indexes] = {}  # Of the pixels that each layer changes.
         pixels = self._pixels
         for layer in sorted(texts, reverse=True):
@@ -137,6 +145,18 @@ class _Rendering:
                 pdfium.FPDFTextObj_SetTextRenderMode(item, pdfium.FPDF_TEXTRENDERMODE_INVISIBLE)
             previous, pixels = pixels, self._render_page(page)
             self._text_offsets[layer] = _find_contrasts(previous, pixels)
+        self._backdrop = pixels
+
+    def find_rules(self, angle: int) -> Rules:
+        """Return the straight edges of the page's paths, rotated by `angle`."""
+        if not self._has_path or angle % 90:
+            return Rules([], [])
+        pixels = self._backdrop.copy()
+        for a, b, c, d in self._locate_boxes(np.array(self.images).reshape(-1, 4).T).T:
+            pixels[a:b, c:d] = 255
+        height, width = (count / self._scale for count in pixels.shape)
+        box = rotate_box((self._left, self._top - height, self._left + width, self._top), angle)
+        return find_rules(np.rot90(pixels, angle // 90), box[0], box[3], self._scale)
 
     def _render_page(self, page: Any) -> Pixels:
         bitmap = page.render(self._scale, grayscale=True)
@@ -243,14 +263,16 @@ def _join_glyphs(glyphs: Glyphs, is_selected: Flags) -> dict[int, Word]:
         *np.minimum.reduceat(boxes[:2], starts, axis=1).tolist(),
         *np.maximum.reduceat(boxes[2:], starts, axis=1).tolist(),
         glyphs.angles[is_selected][starts].tolist(),
+        glyphs.follows_space[is_selected][starts].tolist(),
+        (np.diff(glyphs.addresses, prepend=0) != 0)[is_selected][starts].tolist(),
     )
     return dict(zip(word_indexes.tolist(), words, strict=True))
 
 
-def read_page_text(page: Any, redactions: list[Box], is_legacy: bool = False) -> PageText:
+def read_page_text(page: Any, redactions: list[Box], reading: Reading) -> PageText:
     """Return the visible text of `page` outside `redactions`. The caller holds PDFIUM_LOCK."""
     glyphs = read_glyphs(page.get_textpage())
-    rendering = _Rendering(page, glyphs, is_legacy)
+    rendering = _Rendering(page, glyphs, reading == Reading.RELEASE_0_3)
     image_area = sum((box[2] - box[0]) * (box[3] - box[1]) for box in rendering.images)
     has_large_image = image_area > MAX_LOGO_SHARE * rendering.area
     is_kept, is_on_image = ~rendering.find_covered(glyphs), np.zeros_like(glyphs.angles, np.bool_)
@@ -307,6 +329,7 @@ def read_page_text(page: Any, redactions: list[Box], is_legacy: bool = False) ->
         has_unread_image or (not visible and rendering.has_drawing()),
         _list_faint_texts(glyphs, is_kept, is_shown),
         rendering.may_differ,
+        rendering.find_rules(angle) if reading == Reading.CURRENT else Rules([], []),
     )
 
 
@@ -330,7 +353,7 @@ def _list_faint_texts(glyphs: Glyphs, is_kept: Flags, is_shown: Flags) -> list[s
 
 
 def join_words(words: list[Word], separator: str = " ") -> Word:
-    texts, lefts, bottoms, rights, tops, angles = zip(*words, strict=True)
+    texts, lefts, bottoms, rights, tops, angles, *_ = zip(*words, strict=True)
     return Word(separator.join(texts), min(lefts), min(bottoms), max(rights), max(tops), angles[0])
 
 

@@ -5,6 +5,7 @@ import json
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from enum import IntEnum
 from functools import cached_property
 from typing import BinaryIO, TextIO, cast
 
@@ -32,6 +33,14 @@ MAX_REPORTED_COLUMNS = 1000  # Of one file.
 
 class InputError(FedanswerError):
     """A row or a file cannot be imported. The message never contains a value from the input."""
+
+
+class Reading(IntEnum):
+    """A version of the readers. Earlier ones only compute the IDs that their texts had."""
+
+    RELEASE_0_3 = 0
+    PRERELEASE_0_4 = 1
+    CURRENT = 2
 
 
 class RejectedRow(msgspec.Struct, frozen=True):
@@ -89,11 +98,12 @@ class Source:
     marking: Marking = UNMARKED
     depth: int = 0
     is_attachment: bool = False
-    is_legacy: bool = False  # Text is read as release 0.3.0 did, to compute the ID that it gave.
+    reading: Reading = Reading.CURRENT
     skipped_formats: Collection[str] = ()
     report_notice: ReportNotice = lambda notice: None
     reread_content: Callable[[], BinaryIO] = io.BytesIO
     table_number: int = 0  # Distinguishes two readings of one path.
+    section: str = ""  # Names the table or array, in a file that has several.
     reported_columns: set[str] = field(default_factory=set)
 
     @cached_property

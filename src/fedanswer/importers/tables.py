@@ -3,9 +3,12 @@
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, islice, zip_longest
 
+from msgspec.structs import replace
+
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.attached_tables import read_attached_table
 from fedanswer.importers.columns import Layout, check_layout, find_layout
+from fedanswer.importers.content import LinkedText, get_link
 from fedanswer.importers.fields import build_document, is_blank, register_document
 from fedanswer.importers.headers import (
     MAX_HEADER_ROW,
@@ -23,7 +26,7 @@ from fedanswer.importers.markings import (
     read_footer_marking,
     read_row_marking,
 )
-from fedanswer.importers.source import InputError, Rows, Source, mark_rows
+from fedanswer.importers.source import InputError, Rows, Source, check_text_length, mark_rows
 
 __all__ = ["MAX_HEADER_ROW", "Cells"]
 
@@ -51,7 +54,10 @@ def read_table(
     titles = [" ".join(str(cell) for cell in cells if cell) for cells in preamble]
     layout = find_layout(header, source.options.column_map)
     check_header(header)
-    legend_numbers = {legend: n for n, _, legend in _find_legends(source, layout, reread_rows)}
+    tracker = HeaderTracker(layout, source.options.column_map)
+    legend_numbers = {legend: n for n, _, legend in _find_legends(tracker, reread_rows)}
+    if tracker.layout is not layout:  # The table has further headers.
+        source.section = source.section or "table"
     legend_numbers.pop(UNMARKED, None)
     title_marking = UNMARKED.combine(*map(read_row_marking, preamble))
     marking = title_marking.combine(*legend_numbers)
@@ -118,9 +124,8 @@ def _read_legend(layout: Layout, row: Cells) -> Marking:
 
 
 def _find_legends(
-    source: Source, layout: Layout, rows: Iterable[NumberedRow]
+    tracker: HeaderTracker, rows: Iterable[NumberedRow]
 ) -> Iterator[tuple[int, Cells | InputError, Marking]]:
-    tracker = HeaderTracker(layout, source.options.column_map)
     for number, row in rows:
         if isinstance(row, InputError) or tracker.advance_to_row(row):
             yield number, row, UNMARKED
@@ -132,7 +137,8 @@ def _remove_legends(
     source: Source, layout: Layout, rows: Iterable[NumberedRow], marking: Marking
 ) -> Iterator[NumberedRow]:
     """Empty each row that is a legend, and stop at one that the table's `marking` lacks."""
-    for number, row, legend in _find_legends(source, layout, rows):
+    tracker = HeaderTracker(layout, source.options.column_map)
+    for number, row, legend in _find_legends(tracker, rows):
         if legend == UNMARKED:
             yield number, row
         elif marking.combine(legend) != marking:
@@ -168,9 +174,11 @@ def _read_records(
 ) -> Rows:
     """Skip empty rows and repetitions of the header. A further header replaces it."""
     column_map, remaining_rows = source.options.column_map, iter(rows)
+    section = source.section
     while header:
         layout = check_layout(find_layout(header, column_map), column_map)
         source.report_unused_columns(layout.unused_names)
+        source.section = section and f"{section} {hash(tuple(layout.names))}"
         names, header = _trim_cells(header), ()
         unnamed_indexes, tracker = layout.list_unnamed_indexes(), HeaderTracker(layout, column_map)
         for row_number, row in remaining_rows:
@@ -217,4 +225,9 @@ def _convert_row(source: Source, layout: Layout, cells: list[object]) -> Documen
     fields = layout.select_fields(cells + [None] * (column_count - len(cells)), unread_keys)
     source.report_unused_columns(unread_keys)
     document = build_document(fields, source.options, None if "id" in fields else "row")
-    return register_document(source, layout, document)
+    document = register_document(source, layout, document)
+    if LinkedText in map(type, cells):
+        links = "".join(get_link(cells[index]) for index in layout.list_text_indexes())
+        check_text_length(len(text := document.text + links))
+        return replace(document, text=text)
+    return document

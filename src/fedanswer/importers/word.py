@@ -23,6 +23,7 @@ from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import (
     MAX_MARKUP_BYTES,
     InputError,
+    Reading,
     Rows,
     Source,
     check_cell_count,
@@ -60,9 +61,9 @@ def read_rows(source: Source) -> Rows:
         source.budget.charge_bytes(size)
         check_markup_size(markup := b"".join(map(archive.read, parts)))
 
-    def read_content(is_legacy: bool) -> Content:
+    def read_content(reading: Reading) -> Content:
         with report_damage("docx"), zipfile.ZipFile(stream) as archive:
-            content = _PackageReader(archive, is_legacy).read_content()
+            content = _PackageReader(archive, reading).read_content()
             content.marking = read_office_marking(archive)
         content.may_differ = b"superscript" in markup or b"textFill" in markup
         return content
@@ -84,8 +85,9 @@ def _find_children(parent: Any, *names: str) -> Iterator[Any]:
 
 
 class _PackageReader:
-    def __init__(self, archive: zipfile.ZipFile, is_legacy: bool) -> None:
-        self._archive, self._content, self._is_legacy = archive, Content(), is_legacy
+    def __init__(self, archive: zipfile.ZipFile, reading: Reading) -> None:
+        self._archive, self._content, self._reading = archive, Content(), reading
+        self._is_legacy = reading == Reading.RELEASE_0_3
         self._links: dict[str, str] = {}
         self._text_boxes: list[str] = []
         [self._main_path] = self._list_parts("", "officeDocument")
@@ -134,17 +136,19 @@ class _PackageReader:
             if text and all("\t" in line.strip() for line in text.split("\n")):
                 tabbed_rows += [re.split("\t+", line.strip()) for line in text.split("\n")]
             elif text or is_table:
-                paragraphs += convert_table(tabbed_rows)
+                paragraphs += convert_table(tabbed_rows, self._reading)
                 paragraphs += self._read_table(block) if is_table else [text]
                 tabbed_rows = []
-        return paragraphs + convert_table(tabbed_rows)
+        return paragraphs + convert_table(tabbed_rows, self._reading)
 
     def _read_paragraph(self, paragraph: Any) -> str:
         instructions: list[str] = []
         text = "".join(self._read_inline(paragraph, instructions))
         if _BOUNDARY in text:
             pieces = ["", *filter(None, text.split(_BOUNDARY))]
-            text = "".join(" " * is_joined_number(a, b) + b for a, b in pairwise(pieces))
+            text = "".join(
+                " " * is_joined_number(a, b, self._reading) + b for a, b in pairwise(pieces)
+            )
         text = text.strip()
         if entries := [
             entry
@@ -183,7 +187,7 @@ class _PackageReader:
                 row += [text, *[None] * (column_count - 1)]
             rows.append(row)
         self._content.add_table_legends(rows)
-        return convert_table(rows, table.find(f".//{W}tbl") is not None)
+        return convert_table(rows, self._reading, table.find(f".//{W}tbl") is not None)
 
     def _read_inline(self, element: Any, instructions: list[str]) -> Iterator[str]:
         """Yield the visible text of `element`, and add its field codes to `instructions`."""
@@ -196,6 +200,10 @@ class _PackageReader:
             yield element.text or ""
         elif name in _CHARACTERS:
             yield _CHARACTERS[name]
+        elif name == "checkBox" and self._reading == Reading.CURRENT:
+            state = get_value(element, "checked")
+            state = get_value(element, "default") if state is None else state
+            yield " [ ] " if state in (None, "0", "false", "off") else " [x] "
         elif name == "instrText":
             instructions.append(element.text or "")
         elif name == "txbxContent":

@@ -20,9 +20,10 @@ from openpyxl.packaging.relationship import get_dependents, get_rels_path
 from openpyxl.utils import column_index_from_string, get_column_letter, range_boundaries
 from openpyxl.utils.datetime import WINDOWS_EPOCH, from_excel
 from openpyxl.utils.escape import unescape
-from openpyxl.xml.constants import ARC_WORKBOOK, DRAWING_NS, SHEET_MAIN_NS
+from openpyxl.xml.constants import ARC_WORKBOOK, DRAWING_NS, REL_NS, SHEET_MAIN_NS
 
 from fedanswer.importers.columns import find_layout
+from fedanswer.importers.content import LinkedText, format_link
 from fedanswer.importers.dates import SPREADSHEET_SERIAL
 from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, find_header
 from fedanswer.importers.marking_columns import ImpliedValue
@@ -45,7 +46,8 @@ _CELL_TAG, _FORMULA_TAG, _VALUE_TAG, _INLINE_TAG = (
 )
 _FORMULA_CAUSE = "a formula has no saved result; open and save the file in a spreadsheet program"
 _MARGINS_TAG, _EXTENSIONS_TAG = f"{SHEET_MAIN_NS} headerFooter", f"{SHEET_MAIN_NS} extLst"
-_MERGE_TAG = f"{SHEET_MAIN_NS} mergeCell"
+_MERGE_TAG, _LINK_TAG = f"{SHEET_MAIN_NS} mergeCell", f"{SHEET_MAIN_NS} hyperlink"
+_LINK_FORMULA = re.compile(r'^HYPERLINK\("([^"]+)" ?[,)]', re.IGNORECASE)
 _MARGIN_CODE = re.compile(r'&(?:"[^"]*"|K.{6}|\d+|[A-Z])|_x000[AD]_')
 
 
@@ -54,6 +56,7 @@ class SheetView(NamedTuple):
 
     `formula_indexes` has the columns of each row whose formulas were saved without a result.
     `merged_ranges` has the column index and last row of each merge of rows, by its first row.
+    `links` has the column index and the target of each hyperlink, by row.
     """
 
     hidden_row_numbers: set[int]
@@ -61,6 +64,7 @@ class SheetView(NamedTuple):
     margin_texts: list[str]
     formula_indexes: dict[int, list[int]]
     merged_ranges: dict[int, list[tuple[int, int]]]
+    links: dict[int, list[tuple[int, str]]]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -70,6 +74,7 @@ def read_rows(source: Source) -> Rows:
     with open_worksheets(source) as worksheets:
         for number, worksheet in enumerate(worksheets, 1):
             sheet_source = replace(source, sheet_number=number)
+            sheet_source.section = f"sheet {number}" if len(worksheets) > 1 else ""
             try:
                 yield from _read_worksheet(sheet_source, worksheet)
             except InputError as error:
@@ -118,6 +123,10 @@ def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[
                     last_number,
                     cast(ImpliedValue, first) if is_implied else ImpliedValue(first),
                 )
+        for index, target in view.links.get(number, ()) if view else ():
+            if index < len(cells) and type(text := cells[index]) is str:
+                cells[index] = linked = LinkedText(text.strip())
+                linked.link = format_link(text, target)
         if any(cells):
             if worksheet.sheet_state != "visible":
                 raise InputError("hidden_sheet", "the sheet is hidden; unhide it to import it")
@@ -132,15 +141,19 @@ def _trim_row(row: Sequence[Any]) -> Sequence[Any]:
     return row[: max(compress(count(1), map(is_not, values, repeat(None))), default=0)]
 
 
+def _list_relationships(worksheet: Any) -> Iterable[Any]:
+    archive = worksheet.parent._archive
+    path = get_rels_path(worksheet._worksheet_path)  # type: ignore[no-untyped-call]
+    return get_dependents(archive, path) if path in archive.namelist() else ()
+
+
 def _read_text_boxes(worksheet: Any) -> list[str]:
     """Return the paragraphs of the shapes that are drawn on `worksheet`."""
     archive = worksheet.parent._archive
-    path = get_rels_path(worksheet._worksheet_path)  # type: ignore[no-untyped-call]
-    relationships = get_dependents(archive, path) if path in archive.namelist() else ()
     parser = etree.XMLParser(resolve_entities=False)
     return [
         text
-        for item in relationships
+        for item in _list_relationships(worksheet)
         if item.Type.endswith("/drawing")
         for paragraph in etree.fromstring(archive.read(item.target), parser).iter(
             f"{{{DRAWING_NS}}}p"
@@ -155,7 +168,9 @@ def _read_text_boxes(worksheet: Any) -> list[str]:
 
 def read_sheet_view(worksheet: Any) -> SheetView:
     """Parse the worksheet again, because openpyxl discards these elements when it streams."""
-    view = SheetView(set(), [], [], {}, {})
+    view = SheetView(set(), [], [], {}, {}, {})
+    targets = {item.Id: item.Target for item in _list_relationships(worksheet)}
+    formula: list[str] = []
     row_number = column_number = 0
     cell_type, has_formula, texts = "", False, list[str]()
     # A library that cannot calculate saves no result, or 0 and a request to calculate.
@@ -164,6 +179,11 @@ def read_sheet_view(worksheet: Any) -> SheetView:
     def handle_end(tag: str) -> None:
         if tag in (_VALUE_TAG, _INLINE_TAG):
             parser.CharacterDataHandler = None
+        elif tag == _FORMULA_TAG:
+            parser.CharacterDataHandler = None
+            for target in _LINK_FORMULA.findall("".join(formula)):
+                view.links.setdefault(row_number, []).append((column_number - 1, target))
+            formula.clear()
         elif tag == _CELL_TAG:
             has_result = (texts != ["0"] or not is_uncalculated) if texts else cell_type == "str"
             if has_formula and not has_result:
@@ -178,7 +198,10 @@ def read_sheet_view(worksheet: Any) -> SheetView:
         elif tag in (_VALUE_TAG, _INLINE_TAG):
             parser.CharacterDataHandler = texts.append
         elif tag == _FORMULA_TAG:
-            has_formula = True
+            has_formula, parser.CharacterDataHandler = True, formula.append
+        elif tag == _LINK_TAG and (target := targets.get(attributes.get(f"{REL_NS} id"))):
+            column, number, _, _ = range_boundaries(attributes["ref"])
+            view.links.setdefault(number or 1, []).append(((column or 1) - 1, target))
         elif tag == _ROW_TAG:
             column_number = 0
             row_number = int(float(attributes.get("r", row_number + 1)))

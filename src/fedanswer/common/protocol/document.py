@@ -12,7 +12,8 @@ FINGERPRINT_BYTES = 8
 DERIVED_ID_SUFFIX = re.compile(r"-([0-9a-f]{24})(?:-\d+)?\Z")
 INPUT_FIELDS = ("id", "text", "type", "title", "created_at", "is_restricted")
 # The values of these ID columns may recur with other records.
-SHARED_ID_NAMES = ("caseid", "casenumber", "caseno", "jobname")
+PLACEHOLDER_ID_NAME = "placeholder"  # The `id_column` of an ID such as NULL.
+SHARED_ID_NAMES = ("caseid", "casenumber", "caseno", "jobname", PLACEHOLDER_ID_NAME)
 # Ends the `id_column` of a row that has party columns, all empty. No other party's row repeats it.
 NO_PARTY = " no party"
 

@@ -35,7 +35,13 @@ _KNOWN_WORDS = frozenset(_HEADING_WORDS.split()).union(
 _LABEL_KINDS = _PHRASES["labels"].keys() - {"reference", "address", "code", "id"}
 _SENSITIVE_KINDS = ("tax_id", "pin", "identity_document", "password", "security_answer")
 # Under such a heading, the cell to the left says what a value is.
-_GENERIC_HEADING = re.compile(r"(?:value|number|no|answer|details?|id|data|entry)?\W*", re.I)
+GENERIC_HEADING = re.compile(r"(?:value|number|no|answer|details?|id|data|entry)?\W*", re.I)
+_VALUE_HEADING = re.compile(
+    r"(?:(?:old|new|previous|prior|original|current|updated|changed|before|after|from|to|value"
+    r"|number|no|id|document)[\W_]*){1,3}",
+    re.I,
+)
+_MIN_BOXED_DIGITS = 4
 
 
 class CellKind(IntEnum):
@@ -86,7 +92,7 @@ def is_bare_label(text: str) -> bool:
     )
 
 
-def _is_sensitive_label(text: str) -> bool:
+def is_sensitive_label(text: str) -> bool:
     return is_bare_label(text) and get_heading_kind(text) in _SENSITIVE_KINDS
 
 
@@ -116,9 +122,14 @@ def format_record(fields: Iterable[tuple[str, str]]) -> str:
     return text if not text or text.endswith((".", "?")) else f"{text}."
 
 
-def format_table(rows: Sequence[Sequence[str | None]]) -> Iterator[str]:
-    """Yield the paragraphs of a table. None continues a cell that is merged from the left."""
+def format_table(rows: Sequence[Sequence[str | None]], is_legacy: bool = False) -> Iterator[str]:
+    """Yield the paragraphs of a table. None continues a cell that is merged from the left.
+
+    `is_legacy` gives the text from which earlier releases derived IDs.
+    """
     rows = list(filter(any, rows))
+    if not is_legacy:
+        rows = _join_character_boxes(rows)
     if all(len(row) == 1 for row in rows):
         yield from _format_column([row[0] or "" for row in rows])
         return
@@ -126,18 +137,45 @@ def format_table(rows: Sequence[Sequence[str | None]]) -> Iterator[str]:
     first_index = next((i for i, row in enumerate(rows) if sum(map(bool, row)) > 1), 0)
     if not is_header([cell or "" for cell in rows[first_index]]):
         first_index = 0
+    elif first_index and not is_legacy and _is_group_heading(rows[first_index - 1]):
+        first_index -= 1
     yield from (cell for title in rows[:first_index] for cell in title if cell)
-    for is_caption, group in groupby(
-        rows[first_index:], lambda row: sum(cell is not None for cell in row) == 1
-    ):
+    runs = groupby(rows[first_index:], lambda row: sum(cell is not None for cell in row) == 1)
+    groups = [(is_caption, list(group)) for is_caption, group in runs]
+    for index, (is_caption, group) in enumerate(groups, 2):
         if is_caption:
             yield from (cell for row in group for cell in row if cell)
             continue
-        for section in _split_sections(_merge_header_rows(list(group))):
+        for section in _split_sections(_merge_header_rows(group)):
             if len(header) == len(section[0]) and _is_continuation(section):
                 section = [header, *section]
             header = section[0] if is_header(section[0]) else ()
-            yield from filter(None, map(format_record, _label_section(section)))
+            if header and len(section) == 1 and index < len(groups) and not is_legacy:
+                section = [header, [""] * len(header)]  # A caption divides it from its rows.
+            yield from filter(None, map(format_record, _label_section(section, is_legacy)))
+
+
+def _join_character_boxes(rows: Sequence[Sequence[str | None]]) -> Sequence[Sequence[str | None]]:
+    """Join the cells of a form that has one box for each character of a number."""
+    if any(is_header([cell or "" for cell in row]) for row in rows[:2]):
+        return rows
+    results = []
+    for row in rows:
+        cells: list[str | None] = []
+        for is_box, group in groupby(row, lambda cell: len(cell or "") == 1):
+            run = list(group)
+            text = "".join(filter(None, run))
+            is_labeled = is_bare_label(cells[-1] or "") if cells else len(rows) == 1
+            if is_box and is_labeled and sum(map(str.isdigit, text)) >= _MIN_BOXED_DIGITS:
+                run = [text]
+            cells += run
+        results.append(cells)
+    return results
+
+
+def _is_group_heading(row: Sequence[str | None]) -> bool:
+    """Return whether the only text of `row` is a label above some of the columns."""
+    return None in row and "" in row and is_bare_label(next(filter(None, row)))
 
 
 def _format_column(cells: list[str]) -> list[str]:
@@ -189,14 +227,14 @@ def _measure_labels(cells: Row) -> float:
     return sum(kinds) / max(len(kinds), 1)
 
 
-def _label_section(rows: list[Row]) -> Iterator[Iterable[tuple[str, str]]]:
+def _label_section(rows: list[Row], is_legacy: bool) -> Iterator[Iterable[tuple[str, str]]]:
     """Yield each record's fields. The labels are in the first row, or to the left of the values."""
     columns: list[Row] = list(zip(*rows, strict=True))
     top, left = _measure_labels(rows[0][1:]), _measure_labels(columns[0][1:])
     inner = max((_measure_labels(column[1:]) for column in columns[1:-1]), default=0)
     has_top_label = CellKind.LABEL in map(classify_cell, rows[0][1:])
-    if len(columns) == 2 and any(map(_is_sensitive_label, (rows[0][1], *columns[0][1:]))):
-        has_header = len(rows) > 1 and _is_sensitive_label(rows[0][1])
+    if len(columns) == 2 and any(map(is_sensitive_label, (rows[0][1], *columns[0][1:]))):
+        has_header = len(rows) > 1 and is_sensitive_label(rows[0][1])
     else:
         has_header = len(rows) > 1 and (
             (top >= max(left, 0) and (len(columns) > 2 or left < 1))
@@ -212,7 +250,9 @@ def _label_section(rows: list[Row]) -> Iterator[Iterable[tuple[str, str]]]:
     if has_header and (is_header(rows[0]) or not is_paired):
         unused = [label for label, *values in columns if not any(values)]
         yield [("", label) for label in unused if not _has_known_words(label)]
-        yield from (_label_cells(row, rows[0]) for row in rows[1:] if row != rows[0])
+        for row in rows[1:]:
+            if row != rows[0]:
+                yield _label_cells(row, rows[0] if is_legacy else _name_values(row, rows[0]))
     elif len(columns) == 2 and left >= 0 and _measure_labels(columns[0]) > 0:
         yield from _split_records([field for row in rows for field in _label_pair(*row)])
     elif (
@@ -243,6 +283,19 @@ def _split_records(fields: list[tuple[str, str]]) -> Iterator[list[tuple[str, st
     yield fields[start:]
 
 
+def _name_values(row: Row, header: Row) -> Row:
+    """Add a cell that names a field, as in a change log, to the headings of its later values."""
+    names, field_index = list(header), None
+    for index, (heading, cell) in enumerate(zip(header, row, strict=True)):
+        if is_bare_label(cell):
+            field_index = index
+        elif field_index is not None and _VALUE_HEADING.fullmatch(heading):
+            is_adjacent = not any(row[field_index + 1 : index])
+            if not (is_adjacent and GENERIC_HEADING.fullmatch(heading)):
+                names[index] = f"{heading} {row[field_index]}"
+    return names
+
+
 def _label_cells(row: Row, header: Row) -> list[tuple[str, str]]:
     """Label each cell by `header`, and by a label to its left, as under `Type` and `Number`."""
     fields: list[tuple[str, str]] = []
@@ -254,11 +307,11 @@ def _label_cells(row: Row, header: Row) -> list[tuple[str, str]]:
         if not value:
             continue
         follows_label &= not is_bare_label(value)
-        if follows_label and _GENERIC_HEADING.fullmatch(label):
+        if follows_label and GENERIC_HEADING.fullmatch(label):
             is_unknown = not _has_known_words(previous_label)
             fields[-1] = (f"{previous_label}: {previous}" if is_unknown else previous, value)
         elif (follows_label and classify_cell(label) < CellKind.HEADING) or (
-            len(header) == 2 and _is_sensitive_label(previous)
+            len(header) == 2 and is_sensitive_label(previous)
         ):  # Either could be its label.
             fields.append((f"{label} {previous}", value))
         else:

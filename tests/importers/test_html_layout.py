@@ -1,0 +1,166 @@
+"""Each value of a page follows its label, whichever attributes and styles relate the two."""
+
+import pytest
+
+from fedanswer.member.disclosure import disclose_document
+from tests.importers.test_markup import write_docx_xml
+from tests.importers.writers import create_mail
+
+ACCOUNT = "5501288170"
+FIELDS = {"Account": ACCOUNT, "Passport": "K4820917", "PIN": "7316"}
+LINK = "<p><a href='https://cases.example/7'>Case</a></p>"
+
+
+def write_rows(table, row, cell):
+    rows = ("".join(f"<div {cell}>{t}</div>" for t in each) for each in (FIELDS, FIELDS.values()))
+    return f"<div {table}>{''.join(f'<div {row}>{each}</div>' for each in rows)}</div>"
+
+
+def write_fields(template):
+    return "".join(template.format(name, value) for name, value in FIELDS.items())
+
+
+def write_cells(texts):
+    return "".join(f"<td>{text}" for text in texts)
+
+
+PAGES = {
+    "floating labels": write_fields(
+        "<div><input id={0} value={1}><label for={0}>{0}</label></div>"
+    ),
+    "labels after": write_fields("<input id={0} value={1}> <label for={0}>{0} *</label>"),
+    "placeholders": write_fields("<input placeholder={} value={}>"),
+    "aria-label": write_fields("<p>Step <input aria-label={} value={}>"),
+    "aria-labelledby": write_fields(
+        "<i hidden id={0}>{0}</i><input aria-labelledby={0} value={1}>"
+    ),
+    "separate header": f"<table>{write_cells(FIELDS)}</table><div><table>"
+    + write_cells(FIELDS.values()),
+    "roles": write_rows("role=grid", "role=row", "role=gridcell"),
+    "display": write_rows(*(f"style=display:table{name}" for name in ("", "-row", "-cell"))),
+    "grid": "<div style='display:grid;grid-template-columns:repeat(2, minmax(0, 1fr)) 9em'>"
+    + "".join(f"<b>{text}</b>" for text in (*FIELDS, *FIELDS.values())),
+    "change log": "<table><tr><th>Account<th>Field<th>Old Value<th>New Value"
+    f"<tr>{write_cells([ACCOUNT, 'PIN', '9942', '7316'])}",
+    "ID type": "<table><tr><th>Account<th>ID Type<th>Issuer<th>Number"
+    f"<tr>{write_cells([ACCOUNT, 'Passport', 'Italy', 'K4820917'])}",
+    "group heading": "<table><tr><td><td colspan=2>Passport<tr><td>Account<td>Number<td>Country"
+    f"<tr>{write_cells([ACCOUNT, 'K4820917', 'Italy'])}",
+    "section row": f"<table><tr>{write_cells(FIELDS)}<tr><td colspan=3>{ACCOUNT} of Bo"
+    f"<tr>{write_cells(['77310045', 'K4820917', '7316'])}",
+    "boxes": f"<p>Account<table>{write_cells(ACCOUNT)}</table><table><td>PIN{write_cells('7316')}",
+    "badges": f"<style>b{{margin:0 9px}}</style>Accounts <b>{ACCOUNT}</b><b>77310045</b>",
+    "correction": f"Account <del>77310045</del><ins>{ACCOUNT}</ins> was closed.",
+    "footnote": f"It went to account {ACCOUNT}.<sup>1</sup> It was returned.",
+    "blur": f"Account {ACCOUNT} belongs to <span style='filter:blur(8px)'>K4820917</span>.",
+    "currentColor": f"Account {ACCOUNT} of <span style='background:currentColor'>K4820917</span>.",
+    "fade-in": f"<style>b{{opacity:0;animation:show 1s forwards}}</style>Account <b>{ACCOUNT}</b>",
+}
+
+
+@pytest.mark.parametrize("name", PAGES)
+@pytest.mark.parametrize("suffix", ["html", "eml"])
+def test_secrets_are_masked_and_the_account_is_whole(read_file, name, suffix):
+    content = PAGES[name] if suffix == "html" else bytes(create_mail("", PAGES[name]))
+    [document], rejections = read_file(f"a.{suffix}", content)
+    shown = disclose_document(document).text
+    assert ACCOUNT in [word.strip(".;") for word in shown.split()]
+    assert ("4820917" in shown, "7316" in shown, rejections) == (False, False, [])
+
+
+@pytest.mark.parametrize(
+    ("markup", "expected"),
+    [
+        ("<label for=a>PIN</label><input id=a placeholder=PIN value=7316>", "PIN: 7316;"),
+        ("Mother's maiden name <input placeholder=Name value=Ruiz>", "Mother's maiden name: Ruiz;"),
+        ("<input placeholder='Type here' value=Paid>", "Paid;"),
+        ("<input type=checkbox id=a checked><label for=a>Closed</label>", "[x]; Closed"),
+        ("<div style=display:table>One</div><div style=display:table>Two</div>", "One\n\nTwo"),
+        (
+            "<div style=display:table><p style=display:table-cell>Menu"
+            "<p style=display:table-cell>Paid",
+            "Menu\n\nPaid",
+        ),
+        (
+            "<div style='display:grid;grid-template-columns:1fr 1fr'><p>PIN<p>7316<p>SSN<p>none",
+            "PIN: 7316.\n\nSSN: none.",
+        ),
+        ("Account <b>5501</b><i>288170</i>", f"Account {ACCOUNT}"),
+        ("<span style=margin-left:9px>Re</span>turned", "Returned"),
+        ("Paid 1.<b>50</b> on the 1<sup>st</sup>.", "Paid 1.50 on the 1st."),
+        ("<p style='filter:blur(0)'>Paid<p style='opacity:0;animation:none'>Hidden", "Paid"),
+        (
+            f"<table><tr>{write_cells(['Name', 'Date'])}<tr>{write_cells(['Bo', '5'])}</table>"
+            f"<table>{write_cells(['Eastgate', '77310045'])}",
+            "Name: Bo; Date: 5.\n\nEastgate; 77310045.",
+        ),
+        (f"<table><td>Rating{write_cells('12345')}", "Rating; 1; 2; 3; 4; 5."),
+    ],
+)
+def test_ordinary_markup_keeps_its_text(read_file, markup, expected):
+    assert read_file("a.html", markup)[0][0].text == expected
+
+
+def test_shadow_root_is_named(read_file):
+    markup = "<p>Paid.</p><div><template shadowrootmode=open>CANARY</template></div>"
+    [_], [rejection] = read_file("a.html", markup)
+    assert rejection.code == "unsupported_format"
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_ids"),
+    [
+        ("a.html", {"a-f46a57b3e226e69ff6f6877c", "a-1604487d171d64823b378574"}),
+        ("a.eml", {"mail-b9088d91aa05588fc43d0662", "mail-eba072def51d89ead4b1ebcb"}),
+    ],
+)
+def test_ids_of_earlier_readings_are_aliases(read_file, name, expected_ids):
+    """`expected_ids` are those of 0.3.0 and of the first builds of 0.4.0."""
+    markup = f"{LINK}<p>77310045<sup>1</sup></p>{PAGES['roles']}"
+    content = (
+        markup if name == "a.html" else bytes(create_mail(attachments={"b.html": markup.encode()}))
+    )
+    [document], _ = read_file(name, content)
+    assert expected_ids <= set(document.alias_ids)
+
+
+@pytest.mark.parametrize(
+    ("meta", "is_restricted"),
+    [
+        ('name="classification" content="Restricted"', True),
+        ('name="DC.Sensitivity" content="Privileged"', True),
+        ('name="restricted" content="yes"', True),
+        ('name="classification" content="Internal"', False),
+        ('name="description" content="Restricted accounts of May"', False),
+        ('name="viewport" content="width=device-width"', False),
+        ('name="robots" content', False),
+    ],
+)
+@pytest.mark.parametrize("suffix", ["html", "eml"])
+def test_meta_element_marks_its_page(read_file, meta, is_restricted, suffix):
+    markup = f"<meta {meta}><p>Paid."
+    content = markup if suffix == "html" else bytes(create_mail("", markup))
+    assert read_file(f"a.{suffix}", content)[0][0].is_restricted == is_restricted
+
+
+@pytest.mark.parametrize(
+    ("state", "is_restricted"),
+    [
+        ("<w:checked/>", True),
+        ('<w:default w:val="1"/>', True),
+        ('<w:default w:val="0"/><w:checked w:val="true"/>', True),
+        ('<w:default w:val="1"/><w:checked w:val="0"/>', False),
+        ('<w:default w:val="0"/>', False),
+    ],
+)
+@pytest.mark.parametrize("template", ["{box}{label}", "{label}{box}"])
+@pytest.mark.parametrize("label", ["Restricted", "Confidential"])
+def test_word_check_box_marks_its_form(read_file, state, is_restricted, template, label):
+    box = (
+        f'<w:r><w:fldChar w:fldCharType="begin"><w:ffData><w:checkBox>{state}</w:checkBox>'
+        "</w:ffData></w:fldChar></w:r><w:r><w:instrText>FORMCHECKBOX</w:instrText></w:r>"
+        '<w:r><w:fldChar w:fldCharType="end"/></w:r>'
+    )
+    runs = template.format(box=box, label=f"<w:r><w:t>{label}</w:t></w:r>")
+    [document], _ = read_file("a.docx", write_docx_xml(f"<w:p>{runs}</w:p>"))
+    assert document.is_restricted == is_restricted

@@ -1,0 +1,131 @@
+"""A PDF's table is read as its cells were, however close they are, and prose stays prose."""
+
+import io
+
+import pytest
+from reportlab import platypus
+
+from fedanswer.member.disclosure import disclose_document
+from tests.importers.writers import draw_pdf
+
+HEADER = ["Name", "Account", "Passport", "PIN", "Amount"]
+ROWS = [
+    ["Lena Marchetti", "5501288170", "K4820917", "7316", "500.00"],
+    ["Devon Pike", "77310045", "K4820918", "7317", "20.00"],
+]
+GROUPED_ROW = ["Lena Marchetti", "5501288170", "K4820917", "Italy"]
+ALL = (0, 0), (-1, -1)
+STYLES = {
+    "no rules": [],
+    "grid": [("GRID", *ALL, 0.5, "black")],
+    "light grid": [("GRID", *ALL, 0.5, "#dddddd")],
+    "inner rules": [("INNERGRID", *ALL, 0.5, "black")],
+    "lines": [("LINEBELOW", *ALL, 0.5, "gray")],
+    "centered": [("ALIGN", *ALL, "CENTER")],
+    "dark header": [
+        ("GRID", *ALL, 0.5, "black"),
+        ("BACKGROUND", (0, 0), (-1, 0), "black"),
+        ("TEXTCOLOR", (0, 0), (-1, 0), "white"),
+    ],
+}
+
+
+def write_table(rows, style):
+    """Its columns are a space apart."""
+    paddings = [(f"{side}PADDING", *ALL, 1.5) for side in ("LEFT", "RIGHT")]
+    table = platypus.Table(rows, style=[*paddings, *style])
+    platypus.SimpleDocTemplate(buffer := io.BytesIO()).build([table])
+    return buffer.getvalue()
+
+
+def format_row(row):
+    return (
+        "; ".join(f"{name}: {cell}" for name, cell in zip(HEADER, row, strict=True) if cell) + "."
+    )
+
+
+@pytest.mark.parametrize("name", STYLES)
+@pytest.mark.parametrize(
+    "rows",
+    [ROWS[:1], ROWS, [*ROWS, ["Bo Li", "77310046", "", "7318", ""]], ROWS * 30],
+    ids=["one row", "two rows", "empty cells", "two pages"],
+)
+def test_close_columns_keep_their_headings(read_file, name, rows):
+    rows = [[row[0], f"{row[1]}{index:02}", *row[2:]] for index, row in enumerate(rows)]
+    [document], rejections = read_file("a.pdf", write_table([HEADER, *rows], STYLES[name]))
+    assert (document.text.split("\n\n"), rejections) == (list(map(format_row, rows)), [])
+
+
+@pytest.mark.parametrize("name", ["no rules", "grid"])
+def test_headings_hold_below_a_section_row(read_file, name):
+    rows = [HEADER, ROWS[0], ["Other parties to the wires"], ROWS[1]]
+    style = [*STYLES[name], ("SPAN", (0, 2), (-1, 2))]
+    [document], _ = read_file("a.pdf", write_table(rows, style))
+    assert document.text.split("\n\n") == [format_row(ROWS[0]), rows[2][0], format_row(ROWS[1])]
+
+
+@pytest.mark.parametrize("name", ["no rules", "grid"])
+@pytest.mark.parametrize(
+    ("header", "spans"),
+    [
+        ([["Name", "Account", "Passport", ""], ["", "", "Number", "Country"]], [0, 1]),
+        ([["", "", "Passport", ""], ["Name", "Account", "Number", "Country"]], []),
+    ],
+)
+def test_group_heading_labels_its_columns(read_file, name, header, spans):
+    style = [*STYLES[name], ("SPAN", (2, 0), (3, 0)), ("VALIGN", *ALL, "MIDDLE")]
+    style += [("SPAN", (column, 0), (column, 1)) for column in spans]
+    [document], _ = read_file("a.pdf", write_table([*header, GROUPED_ROW], style))
+    assert "Account: 5501288170; Passport Number: K4820917;" in document.text
+    assert "4820917" not in disclose_document(document).text
+
+
+def test_rows_between_vertical_rules_stay_apart(read_file):
+    style = [("BOX", *ALL, 0.5, "black"), ("LINEAFTER", *ALL, 0.5, "black")]
+    style.append(("LINEBELOW", (0, 0), (-1, 0), 0.5, "black"))
+    [document], _ = read_file("a.pdf", write_table([HEADER, *ROWS], style))
+    assert document.text.split("\n\n") == list(map(format_row, ROWS))
+
+
+@pytest.mark.parametrize("cells", [((0, 0), (-1, 0)), ((0, 1), (-1, -1))], ids=["header", "body"])
+def test_header_labels_rows_that_are_ruled_otherwise(read_file, cells):
+    [document], _ = read_file("a.pdf", write_table([HEADER, *ROWS], [("GRID", *cells, 1, "black")]))
+    assert document.text.split("\n\n") == list(map(format_row, ROWS))
+
+
+def place_words(lines):
+    """Draw each word by itself, and no space."""
+
+    def draw_lines(canvas):
+        for index, line in enumerate(lines):
+            x = 72
+            for word in line.split():
+                canvas.drawString(x, 700 - 14 * index, word)
+                x += canvas.stringWidth(f"{word} ")
+
+    return draw_lines
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["The caller read out the card", "The caller gave no other number"],
+        ["4111 1111 1111 1111", "5500 0000 0000 0004"],
+        ["Lena Marchetti", "Devon Pike"],
+    ],
+)
+def test_words_that_are_placed_singly_are_no_cells(read_file, lines):
+    [document], _ = read_file("a.pdf", draw_pdf([place_words(lines)]))
+    assert document.text.splitlines() == lines
+
+
+def test_highlight_and_frame_divide_no_sentence(read_file):
+    def draw_boxes(canvas):
+        canvas.rect(66, 660, 400, 60)
+        canvas.setFillColor("yellow")
+        canvas.rect(72 + canvas.stringWidth("Her PIN is "), 697, 25, 12, stroke=0, fill=1)
+        canvas.setFillColor("black")
+
+    text = "Her PIN is 7316 and she has not changed it."
+    [document], _ = read_file("a.pdf", draw_pdf([draw_boxes, (72, 700, text)]))
+    assert document.text == text
