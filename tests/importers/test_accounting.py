@@ -10,6 +10,7 @@ import pytest
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers import read_documents
+from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.records import parse_records
 from tests.importers import writers
 from tests.support import expect_error
@@ -212,13 +213,14 @@ def test_every_message_of_an_mbox_is_a_document(read_file, separator):
 
 
 @pytest.mark.parametrize("added_count", [1, 3])
-def test_merged_messages_keep_their_former_id_in_a_grown_mailbox(read_file, added_count):
+def test_merged_messages_keep_their_former_id_in_a_grown_mailbox(tmp_path, added_count):
     """Release 0.3.0 stored the first two messages under `merged_id`, which may be retracted."""
     merged_id = "mail-196823e774b46c5a8d3f683d"
     texts = [f"Account {A} got a wire.", "The caller ordered checks."]
     texts += [f"Later message {index}." for index in range(added_count)]
     messages = (f"From \nFrom: ann@bank.example\nSubject: Wire\n\n{text}\n" for text in texts)
-    documents, _ = read_file("a.mbox", "\n".join(messages))
+    (path := tmp_path / "a.mbox").write_text("\n".join(messages))
+    documents = read_files(list_files([path]))
     is_blocked = [merged_id in each.former_ids for each in documents]
     assert is_blocked == [True, True] + [False] * added_count
 
