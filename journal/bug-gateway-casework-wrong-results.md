@@ -12,5 +12,7 @@
   loses all shares in it at once.
 - **Cost:** A new watch asks a member that its answer excluded, unless it has `exclude_silos`. A record that is imported again, and was never cited,
   raises the overview's count until the next whole search.
-- **Test:** The last four tests of `tests/gateway/test_casework.py`, the last seven of `test_console_casework.py`, and
+- **One rule:** `member/answers/coverage.py` decides each subject's gaps for screenings, watches and the console. The console asks for them with a header, because
+  an answer's own JSON must not change.
+- **Test:** `tests/gateway/test_casework.py`, `tests/gateway/test_console_casework.py`, and
   `tests/screening/test_screening.py::test_groups_shrink_when_a_refusal_brings_a_lower_limit`
