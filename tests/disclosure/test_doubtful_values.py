@@ -84,6 +84,8 @@ def test_amount_after_an_expiry_date_is_no_security_code():
         ("Funds went to {} 6467.", "453914880343"),
         ("Branch 4539 moved it to {}.", "148803436467"),
         ("We saw {} again beside 436467.", "4539148803"),
+        ("The card was blocked, and the funds went to {} at branch 6467.", "453914880343"),
+        ("Her card was blocked; we saw {} again at stand 6467.", "453914880343"),
         ("Her PIN is 7316. We saw {} again at stand 6467.", "453914880343"),
     ],
 )
@@ -101,6 +103,7 @@ def test_long_number_that_forms_a_card_by_chance_is_hidden_and_found(template, n
         *["Funds went to 4539 1488 0343 6467.", "She read 4539 1488 0343, uh, 6467."],
         "Card 453914880343, the dog is barking, 6467.",
         "Her card, she said, is 453914880343, the dog is barking, 6467.",
+        "She had the card, and it is 453914880343, the dog is barking, 6467.",
         "Caller: 453914880343\nAgent: go on\nCaller: 6467",
         "She read 4 5 3 9 1 4 8 8 0 3 4 3, the dog is barking, 6 4 6 7.",
     ],
@@ -135,6 +138,8 @@ def test_routing_number_of_a_payment_or_an_account_is_shown(template):
     ("kind", "value", "text"),
     [
         ("identifier", "45.193.117.11", "IP 45.193.117.11:443 - closed 3/14."),
+        ("identifier", "CH5989627928765438585", "CH59.8962.7928.7654.3858.5"),
+        ("identifier", "ZX4471KQ", "The device that asked for her password was ZX4471KQ"),
         ("phone", "07862 355299", "Hotlisted 011 44 7862 355299 today."),
         ("identifier", "LN729340301HY", "Review of shipment LN 729340301 HY."),
         ("identifier", "S-802781981-GV", "ATTN S 802781981 GV"),

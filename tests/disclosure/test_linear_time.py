@@ -2,9 +2,11 @@
 
 import cProfile
 import pstats
+from contextlib import suppress
 
 import pytest
 
+from fedanswer import RefusalError, parse_question
 from fedanswer.member.disclosure import disclose_text
 
 LINES = [
@@ -30,9 +32,16 @@ LINES = [
 ]
 
 
-def count_calls(text):
-    with cProfile.Profile() as profile:
-        disclose_text(text)
+QUESTION_LINES = [
+    *[" ", "=====", "PIN 123", "SSN 536-22-8174", "4539-1488-0343-6467", "Devon Pike,", "her"],
+    *["We called Ann Lee.", "She lives at 77 Elm St.", "we filed a sar", "my bank told the fbi"],
+    *["Did she give 48392017?", "our customer Kite said", "since March", "not Devon Pike"],
+]
+
+
+def count_calls(text, function=disclose_text):
+    with cProfile.Profile() as profile, suppress(RefusalError):
+        function(text)
     return pstats.Stats(profile).total_calls
 
 
@@ -41,3 +50,10 @@ def test_four_times_the_lines_take_under_six_times_the_calls(line):
     small, large = ("<p>Account 55012881704.</p>\n" + f"{line}\n" * count for count in (200, 800))
     disclose_text(small)
     assert count_calls(large) < 6 * count_calls(small)
+
+
+@pytest.mark.parametrize("line", QUESTION_LINES)
+def test_four_times_the_lines_of_a_question_take_under_six_times_the_calls(line):
+    small, large = ("Seen account 55012881704?\n" + f"{line}\n" * count for count in (100, 400))
+    count_calls(small, parse_question)
+    assert count_calls(large, parse_question) < 6 * count_calls(small, parse_question)

@@ -338,6 +338,8 @@ def _is_value_of_subject(match: re.Match[str], label_start: int) -> bool:
         return False
     if subject["noun"].lower().split()[0] in _PERSON_NOUNS:
         return _compile_pattern(_FULL_NAME).match(text, start) is not None
+    if subject["noun"].lower().startswith("device"):
+        return text[start:end].isupper()
     if get_heading_kind(subject["noun"]) in ("account", "phone"):
         return canonicalize_value(text[start:end]).isdigit()
     return [value.kind for value in find_values(text[start:end])] in (["email"], ["url"], ["ip"])

@@ -36,6 +36,12 @@ _LABELLED_RULES = ("secret", "identity_document")
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
 # Those of a parcel's or a bond's number: "LN 729340301 HY".
 _LETTERS_BEFORE, _LETTERS_AFTER = re.compile(r"\b[A-Z]{1,2} \Z"), re.compile(r" [A-Z]{2}\b")
+_MAX_CLAUSE_OPENING = 60
+# It has a subject of its own: "The card was blocked, and the funds went to ".
+_NEW_CLAUSE = re.compile(
+    r"(?i)(?:;|, (?:and|but|then)) (?:we saw|(?:the )?(?:funds|money|wires?|transfers?|deposits?))"
+    r"(?: (?!card|it\b)[a-z]+)* \Z"
+)
 _WRITTEN_NUMBER = re.compile(r"\d{2,}(?:[ .-]\d{2,})*")
 # A turn's time or speaker's number, which would interrupt the digits of a value.
 _PREFIX_DIGIT = re.compile(r":\d\d|_\d|ker \d|KER \d")
@@ -130,9 +136,14 @@ def _is_doubtful_card(mask: Mask) -> bool:
 
 
 def _collect_card_starts(scan: Scan) -> set[int]:
-    """Return the offsets of the numbers that have a card's label."""
+    """Return the offsets of the numbers that have a card's label in their own clause."""
     links = unpack_rows(layout.Link, scan.links)
-    return {start for start, *_, label, _ in links if label == layout.CARD_LABEL}
+    return {
+        start
+        for start, *_, label, _ in links
+        if label == layout.CARD_LABEL
+        and not _NEW_CLAUSE.search(scan.text, max(0, start - _MAX_CLAUSE_OPENING), start)
+    }
 
 
 def _is_evident_card(text: str, mask: Mask, card_starts: set[int]) -> bool:

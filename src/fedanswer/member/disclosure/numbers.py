@@ -285,13 +285,17 @@ def _match_number(text: str, number: Number) -> Iterator[Mask]:
     elif len(digits) >= TAX_ID_LENGTH and label != "public":
         eins = [[a, b] for a, b in pairwise(groups) if _EIN.fullmatch(text, a.start, b.end)]
         singles = [[group] for group in groups if len(groups) > 1]
-        for run in [_remove_trailing_item(text, groups), *eins, *singles]:
+        for run in [_remove_trailing_item(text, groups, label), *eins, *singles]:
             yield from _match_run(text, run, label)
 
 
-def _remove_trailing_item(text: str, groups: list[DigitGroup]) -> list[DigitGroup]:
+def _remove_trailing_item(
+    text: str, groups: list[DigitGroup], label: str | None
+) -> list[DigitGroup]:
     """Return `groups` without a number that follows a whole card: "..., 999 ea"."""
-    is_count = len(join_digits(groups[:-1])) == 16 and len(groups[-1].digits) < 3
+    is_count = (
+        label == "card" and len(join_digits(groups[:-1])) == 16 and len(groups[-1].digits) < 3
+    )
     if is_count and len(groups[-2].digits) > 2 and not has_card_checksum(join_digits(groups)):
         return groups[:-1]
     if len(groups) == 1 or text[groups[-2].end : groups[-1].start] not in (", ", "; "):

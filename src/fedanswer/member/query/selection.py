@@ -209,7 +209,7 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
     if len(question.sentences) == 1 or question.request_keys & WORDS["scheme"]:
         return [span for span in selected if asked and span not in fields]
     references = _list_references(question)
-    for token in references:
+    for token in {token.key: token for token in references}.values():
         asked.update(_list_referents(question, token, selected) or selected)
     if not (references or (asked and (question.is_narrative or fields))):
         return []
