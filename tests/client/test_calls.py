@@ -465,3 +465,20 @@ def test_quorum_refusals_do_not_exceed_what_silos_charge_once(harness, lost_coun
         harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
     assert lost_count + len(harness.refuse_attempts(BELOW_QUORUM)) == 1 + MAX_WAIVER_COUNT
     assert harness.refused == [("alice", "quorum_not_met", 0)]
+
+
+@pytest.mark.parametrize(
+    ("state", "expected_code"), [(State.CONGESTED, "overloaded"), (State.READY, "unavailable")]
+)
+def test_call_that_lost_three_attempts_is_overloaded_only_in_congestion(
+    harness, state, expected_code
+):
+    harness.send_reports(**dict.fromkeys("abc", state))
+    harness.add_calls(1)
+    for _ in range(calls.MAX_LOST_ATTEMPTS - 1):
+        (attempt := harness.attempts.pop()).record_send(harness.now_s)
+        harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
+    while not harness.attempts:
+        harness.advance_time(calls.TICK_INTERVAL_S)
+    harness.refuse_attempts(OVERLOADED)
+    assert [each[:2] for each in harness.refused] == [("alice", expected_code)]

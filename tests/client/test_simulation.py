@@ -75,7 +75,6 @@ def test_disabled_safeguard_is_reported(monkeypatch, owner, name, value, scenari
     assert any(expected_figure in violation for violation in violations)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-overload-on-10-cpus.md")
 def test_overload_ends_calls_in_time_although_its_onset_saturates_the_clients_cpu(monkeypatch):
     """The clients share a CPU that can prepare about half of the offered calls."""
 

@@ -18,6 +18,7 @@ from fedanswer.member.client.routes import (
     Route,
     RouteTable,
 )
+from fedanswer.member.client.saturation import SaturationDetector
 from fedanswer.member.client.window import (
     DEADLINE_S,
     MAX_CALLS_IN_FLIGHT,
@@ -161,6 +162,7 @@ class CallScheduler:
         self._refuse_call = refuse_call
         self._window: CallWindow[Call] = CallWindow()
         self._latency_filter = LatencyFilter()
+        self._saturation = SaturationDetector()
         self._preparing: set[Call] = set()  # Admitted after a wait, and not yet started.
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
         self._fetches: set[Call] = set()  # Those of `_started`.
@@ -172,6 +174,8 @@ class CallScheduler:
 
     def add_call(self, call: Call, now_s: float) -> None:
         call.deadline_s = now_s + DEADLINE_S + call.extension_s - call.spent_s
+        self._saturation.expect_tick(now_s + FIRST_TICK_S)
+        self._update_saturation(now_s)
         if call.is_follow_up or not call.cost or self._window.add_entry(call, now_s):
             self._admit_call(call)
 
@@ -216,17 +220,28 @@ class CallScheduler:
             self._record_failure(attempt, cause, refusal, now_s)
             self._update_call(attempt.call, now_s)
 
-    def handle_tick(self, now_s: float) -> None:
+    def handle_tick(self, now_s: float, stopped_s: float = 0.0) -> None:
         """Call it when a coordinator connects, and every TICK_INTERVAL_S while there are calls.
 
-        After an idle period, the first tick may wait for FIRST_TICK_S.
+        After an idle period, the first tick may wait for FIRST_TICK_S. The clock stood still for
+        `stopped_s` since the last.
         """
+        has_calls = self._started or self._window.has_entries
+        self._saturation.record_tick(now_s, stopped_s, TICK_INTERVAL_S if has_calls else math.inf)
+        self._update_saturation(now_s)
         for call in list(self._started):
             if not call.attempt or now_s - call.attempt.sent_at_s >= FIRST_TICK_S:
                 self._update_call(call, now_s)
         for call in self._window.pop_expired(now_s):
             self._fail_call(call, OVERLOADED, now_s)
         self._admit_held_calls(now_s)
+
+    def _update_saturation(self, now_s: float) -> None:
+        is_saturated = False
+        if self._saturation.is_lagging(now_s) and not self._window.is_burst(now_s):
+            is_congested = self._table.get_best_state() is AggregatorState.CONGESTED
+            is_saturated = self._saturation.review_lag(is_congested, now_s)
+        self._window.set_saturated(is_saturated)
 
     def _is_congested(self) -> bool:
         return bool(self._window.held) or self._table.get_best_state() is AggregatorState.CONGESTED
@@ -251,6 +266,15 @@ class CallScheduler:
         return backlog_s if is_queued else 0
 
     def _is_expired(self, call: Call, now_s: float) -> bool:
+        # The clock's stop, the tick and the caller's wake-up can each add the lag to a call.
+        lag_s = self._saturation.get_peak_lag_s()
+        if (
+            lag_s > TICK_INTERVAL_S
+            and now_s >= call.deadline_s - lag_s * (3 if self._window.is_bulk(call, now_s) else 1)
+            and self._table.get_best_state() is AggregatorState.CONGESTED
+            and not (call.waits_for_all or self._allows_backlog(call, now_s))
+        ):
+            return True
         attempts = (each for each in (call.attempt, *call.overdue_attempts) if each)
         return now_s >= call.deadline_s and all(
             now_s >= call.deadline_s + self._get_backlog_s(each, now_s) for each in attempts
@@ -356,7 +380,10 @@ class CallScheduler:
         attempt.overdue_since_s = min(attempt.overdue_since_s, now_s)
         is_busy = self._table.get_best_state() is AggregatorState.CONGESTED
         is_busy &= not call.is_urgent(now_s)
-        return now_s - attempt.overdue_since_s >= (BUSY_MARGIN_S if is_busy else TRANSIT_MARGIN_S)
+        margin_s = BUSY_MARGIN_S if is_busy else TRANSIT_MARGIN_S
+        if self._window.is_saturated:  # The response may only be unread.
+            margin_s += self._saturation.get_peak_lag_s()
+        return now_s - attempt.overdue_since_s >= margin_s
 
     def _has_failed_wait(self, attempt: Attempt, now_s: float) -> bool:
         """Whether a wait for every silo shows a fault too late for the reports to confirm it.

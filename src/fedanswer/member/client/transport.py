@@ -182,16 +182,18 @@ class Transport:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    def _schedule_tick(self, interval_s: float) -> None:
+    def _schedule_tick(self, interval_s: float) -> float:
+        """Return how long the clock has just stood still."""
         self._tick_interval_s = interval_s
         if stopped_s := self._clock.record_tick(interval_s):
             self._table.record_clock_stop(stopped_s)
         self._timer = asyncio.get_running_loop().call_later(interval_s, self._handle_tick)
+        return stopped_s
 
     def _handle_tick(self) -> None:
-        self._schedule_tick(TICK_INTERVAL_S if self._callers else MIN_PING_INTERVAL_S)
+        stopped_s = self._schedule_tick(TICK_INTERVAL_S if self._callers else MIN_PING_INTERVAL_S)
         now_s = self._clock.read_time()
-        self._scheduler.handle_tick(now_s)
+        self._scheduler.handle_tick(now_s, stopped_s)
         if coordinator := self._table.start_ping(self._scheduler.get_oldest_start_s(), now_s):
             # A task, because sending blocks when the coordinator does not read.
             self._start_task(self._connections[coordinator].send_ping())

@@ -19,6 +19,7 @@ MAX_LINK_BACKLOG_S = 0.7
 # A burst at least doubles the backlog within BURST_ONSET_S, and then does not let it grow.
 MIN_BURST_SIZE, BURST_ONSET_S, MAX_BURST_GROWTH = 64, 0.5, 1.25
 LIGHT_COST, LIGHT_COST_PER_S = 3, 2  # The leaky bucket that a light investigator does not fill.
+BULK_COST = 4  # In such a bucket of all light investigators.
 
 
 @dataclass(slots=True, eq=False)
@@ -42,9 +43,10 @@ class CallWindow(Generic[E]):
 
     def __init__(self) -> None:
         self.held: FairQueue[E] = FairQueue()
+        self.is_saturated = False
         self._admitted: set[E] = set()
         self._size: float = MAX_CALLS_IN_FLIGHT
-        self._drained_at_s: dict[str, float] = {}  # Each investigator's leaky bucket.
+        self._drained_at_s: dict[str, float] = {}  # Leaky buckets, by investigator and by flow.
         self._throttled_until_s: dict[str, float] = {}  # By flow.
         self._light_refused_at_s = -math.inf
         self._mean_backlog = self._sampled_at_s = 0.0
@@ -54,22 +56,37 @@ class CallWindow(Generic[E]):
     def add_entry(self, entry: E, now_s: float) -> bool:
         """Return whether `entry` is admitted at once. Otherwise it is held."""
         name = entry.investigator
-        level = min(self._get_recent_cost(name, now_s) + entry.cost, 2 * LIGHT_COST)
-        self._drained_at_s[name] = now_s + level / LIGHT_COST_PER_S
-        entry.is_light = level < LIGHT_COST
+        entry.is_light = self._add_recent_cost(name, entry.cost, now_s) < LIGHT_COST
+        if entry.is_light:
+            self._add_recent_cost("", entry.cost, now_s)
         self._update_burst(now_s)
         is_throttled = self._get_flow(entry, now_s) in self._throttled_until_s
         is_limited = is_throttled or self.held.get_cost(name)
+        is_limited = is_limited or (self.is_saturated and self.is_bulk(entry, now_s))
         if len(self._admitted) < (self._size if is_limited else MAX_CALLS_IN_FLIGHT):
             self._admitted.add(entry)
         else:
             self.held.add_item(entry, (name,))
         return entry in self._admitted
 
+    @property
+    def has_entries(self) -> bool:
+        return bool(self._admitted or self.held)
+
+    def set_saturated(self, is_saturated: bool) -> None:
+        """While its client lacks CPU time, the window shrinks and applies to all bulk entries."""
+        self.is_saturated = is_saturated
+        if is_saturated:
+            self._size = max(min(self._size, len(self._admitted)), 1)
+
     def remove_entry(self, entry: E) -> None:
         self._admitted.discard(entry)
         if entry in self.held:
             self.held.remove_item(entry)
+
+    def is_bulk(self, entry: E, now_s: float) -> bool:
+        """Whether `entry` is of a heavy investigator, or of light ones who are heavy together."""
+        return bool(self._get_flow(entry, now_s)) or self._get_recent_cost("", now_s) > BULK_COST
 
     def is_burst(self, now_s: float) -> bool:
         return now_s < self._burst_until_s
@@ -84,7 +101,8 @@ class CallWindow(Generic[E]):
 
     def record_answer(self, now_s: float, link_backlog_s: float) -> None:
         """A burst lasts for as long as its calls are answered."""
-        step = -2 * SLOTS_PER_ANSWER if link_backlog_s > MAX_LINK_BACKLOG_S else SLOTS_PER_ANSWER
+        is_shrinking = self.is_saturated or link_backlog_s > MAX_LINK_BACKLOG_S
+        step = -2 * SLOTS_PER_ANSWER if is_shrinking else SLOTS_PER_ANSWER
         self._size = max(min(self._size + step, MAX_CALLS_IN_FLIGHT), 1)
         backlog = len(self._admitted) + len(self.held)
         if now_s < self._burst_until_s and (self.held or backlog > MIN_BURST_SIZE):
@@ -130,7 +148,8 @@ class CallWindow(Generic[E]):
         for times_s in (self._drained_at_s, self._throttled_until_s):
             for key in [key for key, time_s in times_s.items() if time_s < now_s]:
                 del times_s[key]
-        if not (self._throttled_until_s or (self.held and self.is_burst(now_s))):
+        is_limited = self._throttled_until_s or self.is_saturated
+        if not (is_limited or (self.held and self.is_burst(now_s))):
             self._size = MAX_CALLS_IN_FLIGHT
 
     def _pop_next_held(self, now_s: float) -> E:
@@ -142,6 +161,11 @@ class CallWindow(Generic[E]):
         if self._is_oldest_next:
             return self.held.remove_item(next(iter(self.held)))
         return self.held.pop_next()
+
+    def _add_recent_cost(self, name: str, cost: int, now_s: float) -> float:
+        level = min(self._get_recent_cost(name, now_s) + cost, 2 * LIGHT_COST)
+        self._drained_at_s[name] = now_s + level / LIGHT_COST_PER_S
+        return level
 
     def _get_recent_cost(self, investigator: str, now_s: float) -> float:
         return max(self._drained_at_s.get(investigator, now_s) - now_s, 0) * LIGHT_COST_PER_S
