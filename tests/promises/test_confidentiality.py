@@ -131,9 +131,12 @@ def test_traffic_holds_no_secret(cluster, needles, tmp_path):
 
 @requires_root
 def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
+    def assert_no_leak():
+        for name in ("coordinator-0", "coordinator-1", "platform-0", ASKER, BYSTANDER):
+            assert scan_node_memory(cluster, name, needles) == set(), name
+
     ask_questions(cluster)
-    for name in ("coordinator-0", "coordinator-1", "platform-0", ASKER, BYSTANDER):
-        assert scan_node_memory(cluster, name, needles) == set(), name
+    assert_no_leak()
     # The positive control: these needles are bytes that the running service really handles.
     holders = (OWNER, "replica-0", "replica-1", "replica-2")
     found = set()
@@ -146,6 +149,7 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
     def find_all_controls():  # A buffer is freed, and may be overwritten before a scan.
         ask_questions(cluster)
         asyncio.run(ask_in_large_batches())
+        assert_no_leak()  # With the control's load and number of attempts.
         found.update(*(scan_node_memory(cluster, name, needles) for name in holders))
         return found == set(needles.values())
 
