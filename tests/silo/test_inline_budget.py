@@ -1,6 +1,16 @@
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import closing
+
 import pytest
 
-from fedanswer.member.silo.inline_budget import MAX_WORK, InlineBudget
+from fedanswer.member.silo.inline_budget import MAX_DURATION_S, MAX_WORK, InlineBudget
+from fedanswer.member.silo.run_clock import RunClock
+from tests.silo.test_releasing import HIT, harness  # noqa: F401
+from tests.support import wait_until
 
 
 def measure_inline_durations(durations_s, interval_s, work=1):
@@ -50,6 +60,50 @@ def test_disk_that_becomes_slow_leaves_the_event_loop(elapsed_s, expected_inline
     assert count_threaded_groups([0.001] * 20 + [elapsed_s] * 100) == 100 - expected_inline_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-throttled-silos.md")
-def test_stop_of_several_quota_periods_is_no_slow_disk():
-    assert count_threaded_groups(([0.001] * 50 + [0.3]) * 10) == 0
+STOPPED_WRITE_SCRIPT = """
+import os, signal, time
+from fedanswer.member.silo.run_clock import RunClock
+
+clock = RunClock()
+tick_count, start_s = clock.tick_count, time.monotonic()
+os.kill(os.getpid(), signal.SIGSTOP)
+print(clock.subtract_stops(time.monotonic() - start_s, tick_count))
+"""
+
+
+@pytest.mark.parametrize("stop_s", [0.3, 1])
+def test_stop_of_several_quota_periods_is_no_slow_disk(stop_s):
+    command = [sys.executable, "-c", STOPPED_WRITE_SCRIPT]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        os.waitpid(process.pid, os.WUNTRACED)
+        time.sleep(stop_s)
+        process.send_signal(signal.SIGCONT)
+        write_s = float(process.stdout.read())
+    assert count_threaded_groups(([0.001] * 50 + [write_s]) * 10) == 0
+
+
+@pytest.mark.parametrize(("tick_count", "is_slow"), [(1, False), (3, True)])
+async def test_only_a_write_during_which_the_process_ran_is_slow(
+    harness,  # noqa: F811
+    monkeypatch,
+    tick_count,
+    is_slow,
+):
+    def append_records(_):
+        time.sleep(0.3)
+        clock.tick_count += tick_count
+
+    clock, budget = harness.releaser._run_clock, harness.releaser._inline_budget
+    clock.close()
+    monkeypatch.setattr(time, "thread_time", lambda: 0.0)
+    monkeypatch.setattr(harness.releaser, "_has_new_major_faults", lambda: False)
+    for _ in range(3):
+        budget.estimate_write_s(0.001)
+    monkeypatch.setattr(harness.log, "append_records", append_records)
+    await harness.ask(HIT)
+    assert (budget.last_duration_s > MAX_DURATION_S) is is_slow
+
+
+def test_run_clock_continues_while_another_thread_waits():
+    with closing(RunClock()) as clock:
+        wait_until(lambda: clock.subtract_stops(0.4, 0) == 0.4)

@@ -14,7 +14,7 @@ COLUMN_OVERHEAD = 200_000  # The work of a term or subject in an empty index.
 # A plan's bytes beyond this many are long values, which the interpreter may have to read.
 ORDINARY_PLAN_BYTES, PLAN_BYTE_WORK = 512, 200_000
 MAX_DURATION_S = 0.02
-MAX_THROTTLED_S = 0.25  # A CPU quota stops a process for one or two of its periods of 0.1 s.
+MAX_THROTTLED_S = 0.25  # Above the two ticks that RunClock leaves of a stop of any length.
 WRITE_SAMPLE_COUNT = 16
 
 

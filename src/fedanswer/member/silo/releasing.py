@@ -42,6 +42,7 @@ from fedanswer.member.silo.inline_budget import (
 )
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import ReleaseRecord
+from fedanswer.member.silo.run_clock import RunClock
 
 # The kernel shares the CPUs between this many batches, so that a costly one delays no other.
 WORKER_THREAD_COUNT = max(8, len(os.sched_getaffinity(0)))
@@ -104,6 +105,7 @@ class Releaser:
         self._loop = asyncio.get_running_loop()
         self._workers = ThreadPoolExecutor(WORKER_THREAD_COUNT, "release")
         self._inline_budget = inline_budget
+        self._run_clock = RunClock()
         self._jobs: set[_Job] = set()
         self._unreserved_jobs: deque[_Job] = deque()
         self._inline_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
@@ -166,6 +168,7 @@ class Releaser:
             await asyncio.sleep(POLL_INTERVAL_S)
         for job in list(self._unreserved_jobs):
             self._expire_unreserved_job(job)
+        self._run_clock.close()
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
@@ -267,12 +270,14 @@ class Releaser:
         if 0 < searched_count <= MAX_PADDED_QUERIES:
             _sleep_until(start_s + PADDED_SEARCH_S)
         cpu_s, write_start_s = time.thread_time() - initial_cpu_s, time.monotonic()
+        tick_count = self._run_clock.tick_count
         self._release_replies([job for job in group if job.outcome is Outcome.CONTRIBUTED])
         end_s = time.monotonic()
         # A pause or a CPU quota must not look like costly work, but reads from the disk must.
         is_disk_bound = write_start_s - start_s > MAX_DURATION_S and self._has_new_major_faults()
         search_s = write_start_s - start_s if is_disk_bound else cpu_s
-        write_s = self._inline_budget.estimate_write_s(end_s - write_start_s)
+        write_s = self._run_clock.subtract_stops(end_s - write_start_s, tick_count)
+        write_s = self._inline_budget.estimate_write_s(write_s)
         self._inline_budget.record_duration(search_s + write_s, end_s)
         return expired + group
 
