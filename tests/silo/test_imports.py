@@ -253,6 +253,18 @@ def test_correction_of_a_stored_document_needs_no_confirmed_ones(primary):
     assert_recovery(primary, files, ["later"], CURRENT_EXPORT + files["later"])
 
 
+@pytest.mark.parametrize("row_id", ["C-1", f"row-{'a1' * 12}"])
+def test_record_that_may_be_another_replaces_no_missing_one(primary, row_id):
+    column = "path" if row_id.startswith("row-") else "caseid"
+    first, second = (Document(row_id, f"Logged\n\n{text}", id_column=column) for text in "ab")
+    import_files(primary, files := {"monday": [*EXPORT[:2], first]})
+    primary.replace_disk()
+    assert primary.imports.find_expected_ids([row_id, "z"]) == {row_id}
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("tuesday", [*EXPORT[:2], second])
+    assert_recovery(primary, files, ["monday"], files["monday"])
+
+
 def test_row_that_its_own_batch_replaced_is_no_correction(primary):
     import_files(primary, files := {"both": [EXPORT[1], *CORRECTION]})
     primary.replace_disk()

@@ -312,7 +312,7 @@ def test_split_message_is_stored_once_after_its_mailbox_has_grown(
     first_ids = [key for key, text in texts.items() if FIRST in text]
     assert (len(texts), len(first_ids)) == (3, 1)
     machine.retract_documents([MERGED_ID] if is_merged_id_retracted else first_ids)
-    assert len(import_file("a.mbox", "\n".join(MESSAGES))) == 2
+    assert len(import_file("a.mbox", "\n".join(MESSAGES))) == 2 - is_merged_id_retracted
     assert not any(FIRST in each.text for each in machine.read_documents().values())
 
 

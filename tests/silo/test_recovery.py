@@ -109,6 +109,22 @@ def test_empty_disk_is_missed_until_each_import_is_repeated_or_accepted_as_lost(
     assert find_cited_ids(client, admin) == DOCUMENT_IDS[1:]
 
 
+def test_list_retracts_an_id_that_a_recovery_awaits(cluster, tmp_path):
+    admin, document_id = open_admin(cluster, "rollback"), "Roe, June 2026\u2013002"
+    admin.write_backup(tmp_path / "old")
+    admin.import_documents([{"id": document_id, "text": "Visit."}])
+    cluster.kill_node("rollback")
+    shutil.rmtree(admin.config.data_directory)
+    shutil.copytree(tmp_path / "old", admin.config.data_directory)
+    cluster.start_node("rollback")
+    (path := tmp_path / "ids.txt").write_text(f"{document_id}\n")
+    config = cluster.get_silo_config_path("rollback")
+    subprocess.run(
+        [*COMMAND, "silo", "retract", "--config", config, "--from-file", path], check=True
+    )
+    assert admin.import_documents([{"id": document_id, "text": "Visit."}]).retracted_count == 1
+
+
 def test_retracted_text_stays_blocked_without_its_id_after_an_old_disk(cluster, tmp_path):
     """The second ID is retracted before the silo has its text."""
     admin, path = open_admin(cluster, "wipe"), tmp_path / "notes.jsonl"

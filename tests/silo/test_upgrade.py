@@ -6,6 +6,7 @@ import struct
 import time
 from collections import Counter
 from contextlib import contextmanager
+from email.message import EmailMessage
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -19,6 +20,7 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers import read_documents
+from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.flat_text import list_fragment_ids
 from fedanswer.importers.html_styles import StyleSheet
 from fedanswer.importers.identity import derive_id
@@ -465,3 +467,45 @@ def test_merged_messages_are_outdated_although_their_mailbox_has_grown(member, s
         collection.add_documents(documents := list(read_documents([path])))
         collection.retract_documents([documents[1].id])
         assert find_notes(collection) == [0, 2]
+
+
+@pytest.mark.parametrize("is_flattened", [False, True])
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_restriction_that_a_later_file_lifted_outdates_nothing(member, is_flattened, is_directory):
+    member.is_flattened = is_flattened
+    notes = [create_note(0, is_restricted=True), replace(create_note(1), id="N0")]
+    (directory := member.directory / "in").mkdir()
+    for number, note in enumerate(notes):
+        rows = [["id", "text", "Restricted"], [note.id, note.text, note.is_restricted]]
+        (directory / f"{number}.csv").write_text(write_csv(rows))
+        member.import_documents("in" if is_directory else f"in/{number}.csv", [note])
+    assert not upgrade.prepare_upgrade(member.config, 1).outdated_counts
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_message_that_a_marking_now_splits_replaces_its_whole_copy(member, is_moved):
+    member.is_flattened, path = False, member.directory / "a.eml"
+    page = f"<table><tr><td>Privileged</td><td>Yes</td></tr></table><p>{create_note(1).text}"
+    (message := EmailMessage()).set_content(create_note(0).text)
+    message.add_attachment(page, subtype="html", filename="memo.html")
+    path.write_bytes(bytes(message))
+    parts = list(read_documents([path]))
+    text = "\n\n".join(part.text for part in parts)
+    member.import_documents("a.eml", [whole := Document(parts[0].alias_ids[0], text)])
+    path = path.rename(path.with_name("b.eml")) if is_moved else path
+    with member.open_upgraded() as collection:
+        assert collection.outdated_count == (not is_moved)
+        for _ in range(2):
+            collection.add_documents(list(read_files(list_files([path]))))
+            assert (find_notes(collection), find_ids(collection, "cash")) == ([0], [whole.id])
+
+
+@pytest.mark.parametrize("is_flattened", [False, True])
+def test_marking_of_the_stored_text_holds_within_its_directory(member, is_flattened):
+    member.is_flattened, note = is_flattened, create_note(0)
+    (directory := member.directory / "in").mkdir()
+    for number, flag in enumerate(["Yes", "No"]):
+        rows = [["id", "text", "Restricted (Yes/No)"], [note.id, note.text, flag]]
+        (directory / f"{number}.csv").write_text(write_csv(rows))
+    member.import_documents("in", [note])
+    assert upgrade.prepare_upgrade(member.config, 1).outdated_counts

@@ -8,11 +8,8 @@ import typer
 
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import print_json
-from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import UsageError
-from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.admin.client import SiloAdmin
-from fedanswer.member.silo.admin.messages import MAX_REQUEST_IDS
 from fedanswer.member.spreadsheets import escape_for_terminal
 
 MAX_PRINTED_IDS = 20
@@ -54,16 +51,7 @@ def retract_documents(
 def _read_listed_ids(admin: SiloAdmin, path: Path) -> list[str]:
     from fedanswer.importers.id_lists import read_id_list  # Other commands start faster without it.
 
-    reference_key = PrivateKeys.read(admin.config.key_file).derive_data_key("reference")
-    get_reference = create_reference_function(reference_key)
-
-    def find_known_ids(document_ids: list[str]) -> set[str]:
-        references = [get_reference(document_id).hex() for document_id in document_ids]
-        starts = range(0, len(references), MAX_REQUEST_IDS)
-        batches = (admin.find_document_ids(references[i : i + MAX_REQUEST_IDS]) for i in starts)
-        return {document_id for batch in batches for document_id in batch if document_id}
-
-    return read_id_list(path, find_known_ids)
+    return read_id_list(path, admin.find_known_ids)
 
 
 def resolve_references(

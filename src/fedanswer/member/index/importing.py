@@ -16,6 +16,7 @@ from fedanswer.member.index.collisions import find_collisions, find_renamed_ids
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import AliasResolver
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
+from fedanswer.member.index.repetitions import Repetition
 from fedanswer.member.index.row_ids import ImportContext, separate_marked_rows
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.store import (
@@ -47,8 +48,11 @@ class ImportRecorder(Protocol):
     @property
     def context(self) -> ImportContext: ...
 
-    def record_refusals(self, document_ids: list[str]) -> None:
-        """Receive the IDs of the documents that would have replaced other records."""
+    @property
+    def repetition(self) -> Repetition | None: ...
+
+    def record_refusals(self, refused_ids: list[str], kept_ids: set[str]) -> None:
+        """Receive the IDs that would have replaced other records, and newer versions."""
 
     def select_versions(
         self, documents: list[Document], references: Array, digests: Array
@@ -91,8 +95,14 @@ class Importer:
         while commit is None:
             self._wait_for_merges()
             plan = self._store.plan_import(documents, select_versions, own_ids)
+            remaining, kept_ids = documents, set[str]()
             if any(collisions := find_collisions(self._store, plan, context)):
                 remaining = collisions.apply_to_documents(documents)
+                plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
+            if recorder and recorder.repetition:
+                kept_ids = recorder.repetition.find_kept_ids(self._store, plan)
+            if kept_ids:
+                remaining = [item for item in remaining if item.id not in kept_ids]
                 plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
             if batch.is_dry_run:
                 commit = _predict_commit(plan, recorder)
@@ -105,12 +115,12 @@ class Importer:
         blocked_ids = compress(plan.document_ids, commit.is_retracted.tolist())
         batch.report_blocked([*sorted(renamed_ids), *blocked_ids])
         if recorder:
-            recorder.record_refusals(collisions.refused_ids)
+            recorder.record_refusals(collisions.refused_ids, kept_ids)
         counts = _count_without_placeholders(plan, commit, placeholder_ids)
-        repeated_count = len(accepted) - len(collisions.refused_ids) - sum(counts)
+        repeated_count = len(accepted) - len(collisions.refused_ids) - len(kept_ids) - sum(counts)
         return counts._replace(
             updated_count=counts.updated_count + repeated_count,
-            unchanged_count=counts.unchanged_count + len(originals) - len(current),
+            unchanged_count=counts.unchanged_count + len(originals) - len(current) + len(kept_ids),
             retracted_count=counts.retracted_count + len(current) - len(accepted),
         )
 

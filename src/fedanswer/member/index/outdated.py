@@ -1,7 +1,7 @@
 """The documents that an upgrade keeps unsearched until their files are imported again."""
 
 import threading
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
@@ -13,6 +13,7 @@ from fedanswer.member.index.arrays import get_prefixes, pack_references
 from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.records import get_encoded_document
+from fedanswer.member.index.row_text import normalize_words
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore
@@ -96,15 +97,23 @@ class AliasResolver:
             self._owners |= {
                 d.id: d.id for d in documents if d.id in known_ids and not d.outdated_source
             }
+            successors = defaultdict(list)  # The other messages that a merged ID stood for.
+            for item in documents:
+                for name in ids.intersection(item.former_ids):
+                    successors[name].append(item.id)
             for item in documents:
                 document = remove_import_fields(item)
                 names = [
                     n
                     for n in item.alias_ids
                     if (n in stored and self._claim_id(stored[n], item))
-                    or (n in expected and self._claim_expected_id(n, item, expected))
+                    or (n in expected and self._claim_expected_id(n, item, expected, successors[n]))
                 ]
-                placeholders += [_create_link(item, n) for n in names if n in item.merged_ids]
+                placeholders += [
+                    _choose_link(item, n, successors[n], expected)
+                    for n in names
+                    if n in item.merged_ids
+                ]
                 names = [name for name in names if name not in item.merged_ids]
                 claimed = [_take_alias(item, name, names) for name in names]
                 if blocked := retracted.intersection((item.id, *item.alias_ids)):
@@ -117,19 +126,34 @@ class AliasResolver:
         return results + placeholders
 
     def _claim_id(self, stored: Document, document: Document) -> bool:
-        is_copy = not stored.alias_ids and stored.text == document.text
+        is_copy = not stored.alias_ids and (
+            stored.text == document.text or _is_part(document, stored)
+        )
         if stored.outdated_source or is_copy or is_legacy_reading(stored, document):
             return self._owners.setdefault(stored.id, document.id) == document.id
         return stored.alias_ids == (document.id,)
 
-    def _claim_expected_id(self, name: str, document: Document, expected: dict[str, int]) -> bool:
+    def _claim_expected_id(
+        self, name: str, document: Document, expected: dict[str, int], successor_ids: list[str]
+    ) -> bool:
         if expected[name] == ANY_VERSION:
             return self._owners.setdefault(name, document.id) == document.id
         names = [n for n in document.alias_ids if n in expected and n not in document.merged_ids]
         is_merged = name in document.merged_ids
-        claimed = _create_link(document, name) if is_merged else _take_alias(document, name, names)
+        claimed = (
+            _choose_link(document, name, successor_ids, expected)
+            if is_merged
+            else _take_alias(document, name, names)
+        )
         versions = map(msgspec.msgpack.encode, (claimed, replace(claimed, is_restricted=True)))
         return expected[name] in compute_digests(versions).tolist()
+
+
+def _is_part(document: Document, stored: Document) -> bool:
+    """Return whether `stored` has all of a message that a marking now splits."""
+    if not document.linked_ids:
+        return False
+    return {*normalize_words(document.text).split()} <= {*normalize_words(stored.text).split()}
 
 
 def is_legacy_reading(stored: Document, document: Document) -> bool:
@@ -154,12 +178,22 @@ def _take_alias(document: Document, alias_id: str, claimed_ids: list[str]) -> Do
     )
 
 
-def _create_link(document: Document, merged_id: str) -> Document:
-    """Return a placeholder without content, whose retraction also covers `document`.
+def _choose_link(
+    document: Document, merged_id: str, successor_ids: list[str], expected: dict[str, int]
+) -> Document:
+    """A recovery may expect a link that has no `successor_ids`."""
+    link = _create_link(document, merged_id, [])
+    if expected.get(merged_id) == compute_digests([msgspec.msgpack.encode(link)]).item():
+        return link
+    return _create_link(document, merged_id, successor_ids)
+
+
+def _create_link(document: Document, merged_id: str, successor_ids: list[str]) -> Document:
+    """Return a placeholder without content, whose retraction covers all the messages.
 
     `merged_id` changes as the mailbox grows, so a later import could not find `document` by it.
     """
-    linked_ids = (document.id, *document.linked_ids)
+    linked_ids = (document.id, *document.linked_ids, *successor_ids)
     return Document(
         merged_id, merged_id, is_restricted=True, alias_ids=(document.id,), linked_ids=linked_ids
     )

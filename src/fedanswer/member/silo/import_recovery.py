@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import SHARED_ID_NAMES, Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.content_keys import ROW_ID
@@ -96,19 +96,23 @@ class Recovery:
         That is a version that the ledger has never had. The history of an earlier release's
         document is unknown, and a missing source may have been read with other options, so neither
         has corrections. Nor is a copy of the expected version that only lacks its marking one,
-        or a row without an ID. `confirmed_count` is that of the import's earlier expected versions.
+        or another record that may share a missing one's ID. `confirmed_count` is that of the
+        import's earlier expected versions.
         """
         expected, entry_indexes = self.find_expected(keys)
         is_expected = (expected == digests) | (expected == ANY_VERSION)
         is_doubtful = find_sorted(self._history.keys, keys ^ digests)[0] | is_source_missing
         is_doubtful |= self._is_baseline.take(entry_indexes, mode="clip")
         is_unknown = ~is_doubtful & ~is_expected & (expected != NO_VERSION)
+        is_missing, positions = find_sorted(self._expected.keys, keys)
+        is_missing[is_missing] = self._is_missing[positions]
         confirmed_count += int(is_expected.sum())
-        if self._is_misread(keys[is_unknown], origin, confirmed_count):
+        if self._is_misread(entry_indexes[is_unknown & is_missing], origin, confirmed_count):
             is_doubtful |= is_unknown
         for index in np.flatnonzero(is_unknown & ~is_doubtful).tolist():
             is_unmarked = expected[index] in _list_marked_digests(document := documents[index])
-            is_doubtful[index] = is_unmarked or bool(ROW_ID.fullmatch(document.id))
+            is_ambiguous = ROW_ID.fullmatch(document.id) or document.id_column in SHARED_ID_NAMES
+            is_doubtful[index] = is_unmarked or bool(is_ambiguous and is_missing[index])
         is_skipped = is_doubtful & ~is_expected & (expected != NO_VERSION)
         for index in np.flatnonzero(is_skipped).tolist():  # An import may replace its own rows.
             is_skipped[index] = self._origins[entry_indexes[index]] != origin
@@ -180,16 +184,14 @@ class Recovery:
                 origin = self._origins[index] if index >= 0 else Origin("", b"")
                 yield keys[group], digests[group], origin
 
-    def _is_misread(self, keys: Array, origin: Origin, confirmed_count: int) -> bool:
-        """Return whether unknown versions of `keys` may be the missing ones, read in another way.
+    def _is_misread(self, entry_indexes: Array, origin: Origin, confirmed_count: int) -> bool:
+        """Return whether unknown versions may be the missing ones of these entries, misread.
 
         A file that is read as before has the same options, and confirms more than it corrects.
         """
-        positions = find_sorted(self._expected.keys, keys)[1]
-        positions = positions[self._is_missing[positions]]
-        indexes = np.unique(self._expected.entry_indexes[positions]).tolist()
+        indexes = np.unique(entry_indexes).tolist()
         digests = {self._origins[index].options_digest for index in indexes}
-        return len(positions) > confirmed_count or bool(digests - {b"", origin.options_digest})
+        return len(entry_indexes) > confirmed_count or bool(digests - {b"", origin.options_digest})
 
     def _count_missing(self, positions: Array, sign: int) -> None:
         counts = dict(self.missing_counts)

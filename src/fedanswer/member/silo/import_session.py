@@ -2,9 +2,11 @@
 
 import re
 import secrets
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from copy import copy
+from functools import cache
 from itertools import compress, islice
 
 import numpy as np
@@ -17,6 +19,7 @@ from fedanswer.member.index.content_keys import ROW_ID
 from fedanswer.member.index.importing import decode_documents
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import is_link
+from fedanswer.member.index.repetitions import Repetition
 from fedanswer.member.index.row_ids import ImportContext
 from fedanswer.member.index.store import (
     ImportCommit,
@@ -31,6 +34,7 @@ from fedanswer.member.silo.imports import TOKEN_BYTES, ImportTracker
 from fedanswer.member.silo.legacy_imports import (
     BatchReplay,
     EarlierImports,
+    SourceOrder,
     compute_batch_digest,
     list_fingerprints,
     remove_numbers,
@@ -47,13 +51,20 @@ _LOSS_REMEDY = (
 
 @contextmanager
 def open_session(
-    tracker: ImportTracker, source: str, options_digest: bytes = b"", is_dry_run: bool = False
+    tracker: ImportTracker,
+    source: str,
+    options_digest: bytes = b"",
+    is_dry_run: bool = False,
+    modified_at_s: float | None = None,
 ) -> Iterator["ImportSession"]:
-    """Yield a session, whose batches must all be committed unless the block raises."""
+    """Yield a session, whose batches must all be committed unless the block raises.
+
+    `modified_at_s` is the last modification of any file of `source`.
+    """
     origin = Origin(source, secrets.token_bytes(TOKEN_BYTES), options_digest)
     if is_dry_run:
         yield ImportSession(
-            tracker, origin, tracker.get_recovery(source), copy(tracker.replay), True
+            tracker, origin, tracker.get_recovery(source), copy(tracker.replay), True, modified_at_s
         )
         return
     with tracker.replay_lock:
@@ -65,7 +76,7 @@ def open_session(
                 tracker.record_baseline()
             return
     with tracker.use_recovery(source) as recovery:
-        yield ImportSession(tracker, origin, recovery)
+        yield ImportSession(tracker, origin, recovery, modified_at_s=modified_at_s)
         tracker.add_repeated_source(source)
 
 
@@ -79,20 +90,33 @@ class ImportSession:
         recovery: Recovery | None = None,
         replay: BatchReplay | None = None,
         is_dry_run: bool = False,
+        modified_at_s: float | None = None,
     ) -> None:
         self.tracker, self.recovery, self.replay = tracker, recovery, replay
         self.origin, self.is_dry_run, source = origin, is_dry_run, str(origin.source)
         self.is_source_missing = self._is_source_named()
         self.skipped_ids: set[str] = set()
         self.refused_ids: list[str] = []
+        self.kept_ids: deque[str] = deque()  # The caller removes those that it has reported.
         self.superseded_keys = tracker.collection.read_superseded_keys(list_source_roots(source))
         self.has_progressed = False
         self.confirmed_count = 0  # Of the expected versions in its committed batches.
+        same_imports = EarlierImports(tracker.legacy_entries, source, str)
         self.context = ImportContext(
             self._find_expected_digests,
-            EarlierImports(tracker.legacy_entries, source, str).has_document,
+            same_imports.has_document,
             EarlierImports(tracker.legacy_entries, source, remove_numbers).has_document,
         )
+        self.repetition = None
+        is_first = tracker.collection.outdated_count or source not in tracker.imported_sources
+        if modified_at_s is not None and is_first and not (recovery or replay):
+            order = SourceOrder(tracker.legacy_entries)
+            if (rank := order.find_rank(source)) is not None:
+                self.repetition = Repetition(
+                    modified_at_s,
+                    same_imports.lists_document,
+                    cache(lambda name: (order.find_rank(name) or rank) > rank),
+                )
         self._import_digest = b""
         self._repeated_imports: set[bytes] = set()  # Missing ones with the same batches so far.
 
@@ -169,7 +193,7 @@ class _BatchRecorder:
 
     def __init__(self, session: ImportSession, import_digest: bytes) -> None:
         self.lock, self.superseded_keys = session.tracker.lock, session.superseded_keys
-        self.context = session.context
+        self.context, self.repetition = session.context, session.repetition
         self.is_repetition = False  # Of a batch that an earlier release recorded.
         self.selected_ids: set[str] = set()  # What a replay may write.
         self.reordered_ids: set[str] = set()  # Of those, the ones whose last row it does not write.
@@ -177,8 +201,9 @@ class _BatchRecorder:
         self._import_digest = import_digest
         self._token = secrets.token_bytes(TOKEN_BYTES)
 
-    def record_refusals(self, document_ids: list[str]) -> None:
-        self._session.refused_ids += document_ids
+    def record_refusals(self, refused_ids: list[str], kept_ids: set[str]) -> None:
+        self._session.refused_ids += refused_ids
+        self._session.kept_ids += sorted(kept_ids)
 
     def select_versions(
         self, documents: list[Document], references: Array, digests: Array

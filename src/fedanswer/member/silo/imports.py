@@ -13,6 +13,7 @@ import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import compress
 
 import numpy as np
 
@@ -66,6 +67,7 @@ class ImportTracker:
         self.replay: BatchReplay | None = None
         self.legacy_digests: set[bytes] = set()
         self.legacy_entries: list[Import] = []
+        self.imported_sources: set[str | None] = set()  # Since the upgrade.
         self._unrecorded_keys = np.empty(0, np.uint64)  # Of versions that the ledger lacks.
         self._is_unrecorded = np.empty(0, np.bool_)
         self._legacy_sources: list[MissingImport] = []
@@ -82,6 +84,7 @@ class ImportTracker:
         with self.lock:
             self._epoch = max([boot_counter, *(entry.sequence[0] + 1 for entry in entries)])
             self._token_count, self.legacy_entries = len(tokens), state.get_entries(Import)
+            self.imported_sources = {entry.source for entry in chain}
             if chain and (token := _append_count(chain[-1].token, len(tokens))) in tokens:
                 self._head_token, self._stored_token = chain[-1].token, token
             elif chain:
@@ -191,6 +194,15 @@ class ImportTracker:
                 self._unrepeated_sources.discard(source)
                 self._finish_recovery()
 
+    def find_expected_ids(self, document_ids: list[str]) -> set[str]:
+        """Return those of `document_ids` that a recovery knows to have been imported."""
+        references = pack_references(map(self.collection.get_reference, document_ids))
+        with self.lock:
+            if not self.recovery:
+                return set()
+            digests, _ = self.recovery.find_expected(get_prefixes(references))
+        return set(compress(document_ids, (digests != NO_VERSION).tolist()))
+
     def get_legacy_rank(self, source: str | None) -> int | None:
         """Return the position of an earlier release's last import of `source`."""
         return self._legacy_ranks.get(source)
@@ -198,6 +210,7 @@ class ImportTracker:
     def add_repeated_source(self, source: str) -> None:
         """After the last source of an earlier release, record its outdated documents."""
         with self.lock:
+            self.imported_sources.add(source)
             if not self.recovery or source not in self._legacy_ranks:
                 return
             self._repeated_sources |= {source}

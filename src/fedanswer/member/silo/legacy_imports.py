@@ -1,6 +1,7 @@
 """The `Import` entries of releases before 0.4.0, which identify batches but no document's ID."""
 
 import re
+import sys
 from collections.abc import Callable, Collection, Sequence
 from functools import cached_property
 from itertools import chain, groupby
@@ -11,6 +12,8 @@ from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.silo.admin.batching import get_legacy_form
 from fedanswer.member.silo.admin.messages import MissingImport, list_source_roots
 from fedanswer.member.silo.ledger import Import
+
+_Rank = tuple[tuple[int, int], tuple[str, ...]]  # Of an import and its root, and a file's path.
 
 
 def compute_batch_digest(fingerprints: list[bytes]) -> bytes:
@@ -59,22 +62,57 @@ class EarlierImports:
 
     def has_document(self, stored: Document) -> bool:
         """Return whether one stored `stored`, or is too large to list what it stored."""
-        if (fingerprints := self._fingerprints) is None:
-            return True
-        return not fingerprints.isdisjoint(chain(*list_fingerprints([stored])))
+        return self._has_large_entry or self.lists_document(stored)
+
+    def lists_document(self, stored: Document) -> bool:
+        return not self._fingerprints.isdisjoint(chain(*list_fingerprints([stored])))
 
     @cached_property
-    def _fingerprints(self) -> set[bytes] | None:
+    def _has_large_entry(self) -> bool:
+        entries = self._selected_entries
+        return any(len(e.fingerprints) < FINGERPRINT_BYTES * e.document_count for e in entries)
+
+    @cached_property
+    def _fingerprints(self) -> set[bytes]:
+        return set().union(*map(_split_fingerprints, self._selected_entries))
+
+    @cached_property
+    def _selected_entries(self) -> list[Import]:
         roots = [self._normalize(str(root)) for root in list_source_roots(self._source)]
         sources = {self._source}
         for name in {entry.source for entry in self._entries}:
             paths = (Path(self._normalize(str(path))) for path in list_source_roots(name))
             if any(path.is_relative_to(root) for path in paths for root in roots):
                 sources.add(name)
-        entries = [entry for entry in self._entries if entry.source in sources]
-        if any(len(e.fingerprints) < FINGERPRINT_BYTES * e.document_count for e in entries):
-            return None
-        return set().union(*map(_split_fingerprints, entries))
+        return [entry for entry in self._entries if entry.source in sources]
+
+
+class SourceOrder:
+    """The order in which `entries` last imported their paths."""
+
+    def __init__(self, entries: list[Import]) -> None:
+        sources = (entry.source for entry in sorted(entries, key=lambda entry: entry.sequence))
+        last_indexes = {source: index for index, source in enumerate(sources)}
+        self._ranks = {
+            root: (index, number)
+            for source, index in sorted(last_indexes.items(), key=lambda item: item[1])
+            for number, root in enumerate(list_source_roots(source))
+        }
+
+    def find_rank(self, source: str) -> _Rank | None:
+        """Return the rank of the last imported file of `source`, which may have moved."""
+        ranks: list[_Rank] = []
+        for root in list_source_roots(source):
+            # A directory is imported in the order of its paths.
+            last_parts = (*root.parts, chr(sys.maxunicode))
+            ranks += (
+                (rank, last_parts)
+                for path, rank in self._ranks.items()
+                if root.is_relative_to(path) or path.is_relative_to(root)
+            )
+        names = {root.name for root in list_source_roots(source)}
+        moved = ((rank, ()) for path, rank in self._ranks.items() if path.name in names)
+        return max(ranks or moved, default=None)
 
 
 class BatchReplay:

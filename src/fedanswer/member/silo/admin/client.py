@@ -1,6 +1,7 @@
 """Administer a running silo on the same machine."""
 
 import asyncio
+import math
 import os
 from collections.abc import (
     AsyncIterable,
@@ -11,10 +12,12 @@ from collections.abc import (
     Sequence,
 )
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from itertools import takewhile
 from pathlib import Path
 from queue import SimpleQueue
+from stat import S_ISREG
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 import msgspec
@@ -65,6 +68,18 @@ def _digest_options(options: "ImportOptions") -> bytes:
     """Return a digest of the options that can change a record without rejecting its file."""
     fields = sorted(options.column_map), options.default_type, options.date_order, options.encoding
     return compute_digest(encode_message(fields))[:OPTIONS_DIGEST_BYTES]
+
+
+def _find_last_modification(paths: Sequence[str | Path]) -> float | None:
+    """Return None for a pipe, and for an unreadable path, which the import itself reports."""
+    from fedanswer.importers.files import list_files
+
+    with suppress(OSError, UsageError):
+        statuses = (path.stat() for _, path in list_files(paths))
+        times = [each.st_mtime if S_ISREG(each.st_mode) else math.inf for each in statuses]
+        if times and max(times) < math.inf:
+            return max(times)
+    return None
 
 
 class SiloAdmin:
@@ -148,7 +163,7 @@ class SiloAdmin:
 
         If `is_dry_run`, store nothing, but return, report and raise what the import would.
         """
-        from fedanswer.importers import ImportOptions
+        from fedanswer.importers import ImportOptions, RejectedRow
         from fedanswer.importers.files import list_files, read_files
 
         options = options or ImportOptions()
@@ -162,10 +177,23 @@ class SiloAdmin:
                 else:
                     report_rejection(row)
 
+        def report_kept(document_id: str) -> None:
+            message = (
+                f"id={document_id!r} keeps its stored version, which was imported after this file; "
+                "to replace it, import a copy of the file under another name"
+            )
+            report_notice(RejectedRow(source, None, "newer_version", message))
+
         source = ", ".join(str(Path(path).absolute()) for path in paths)
-        command = messages.StartImport(source, process_count, _digest_options(options), is_dry_run)
+        command = messages.StartImport(
+            source,
+            process_count,
+            _digest_options(options),
+            is_dry_run,
+            _find_last_modification(paths),
+        )
         return self._send_documents(
-            select_documents(), command, report_blocked, report_withheld_parties
+            select_documents(), command, report_blocked, report_withheld_parties, report_kept
         )
 
     def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
@@ -194,6 +222,14 @@ class SiloAdmin:
     def find_document_ids(self, references: list[str]) -> list[str | None]:
         """Return the ID of each cited document, or None for an unknown reference."""
         return self._send_command(messages.Resolve(references), list[str | None])
+
+    def find_known_ids(self, document_ids: list[str]) -> set[str]:
+        """Return those of `document_ids` that were imported or retracted."""
+        known_ids: set[str] = set()
+        for start in range(0, len(document_ids), messages.MAX_REQUEST_IDS):
+            command = messages.FindKnownIds(document_ids[start : start + messages.MAX_REQUEST_IDS])
+            known_ids.update(self._send_command(command, list[str]))
+        return known_ids
 
     def accept_loss(self) -> list[MissingImport]:
         """Serve without the imports that the data directory lacks, and return them."""
@@ -268,6 +304,7 @@ class SiloAdmin:
         command: messages.StartImport,
         report_blocked: Callable[[str], object],
         report_withheld_parties: Callable[[str], object],
+        report_kept: Callable[[str], object] = lambda document_id: None,
     ) -> ImportCounts:
         source = command.source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
         totals = [ImportCounts()]
@@ -285,6 +322,8 @@ class SiloAdmin:
                     report_blocked(document_id)
                 for document_id in result.withheld_party_ids:
                     report_withheld_parties(document_id)
+                for document_id in result.kept_ids:
+                    report_kept(document_id)
 
         with (
             open_call(self.config, msgspec.structs.replace(command, source=source), None) as call,

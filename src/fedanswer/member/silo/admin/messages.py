@@ -69,6 +69,12 @@ class Resolve(Command, frozen=True):
     references: list[str]
 
 
+class FindKnownIds(Command, frozen=True):
+    """list[str]: those that are stored, retracted or awaited by a recovery."""
+
+    document_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_REQUEST_IDS)]
+
+
 class StartImport(Command, frozen=True):
     """None, once the ledger holds all batches.
 
@@ -80,6 +86,7 @@ class StartImport(Command, frozen=True):
     process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None
     options_digest: bytes = b""
     is_dry_run: bool = False
+    modified_at_s: float | None = None  # Of the newest file.
 
 
 class AcceptLoss(Command, frozen=True):
@@ -114,6 +121,7 @@ class Request(msgspec.Struct, frozen=True):
         | ReloadControls
         | Retract
         | Resolve
+        | FindKnownIds
         | StartImport
         | AcceptLoss
         | AcceptLedgerLoss
@@ -147,6 +155,7 @@ class BatchResult(msgspec.Struct, frozen=True):
     counts: ImportCounts
     blocked_ids: list[str]
     withheld_party_ids: list[str]  # Their parties all occur in withheld text.
+    kept_ids: list[str] = []  # Their stored versions are newer than the files.
 
 
 class RetractionResult(msgspec.Struct, frozen=True):

@@ -70,6 +70,10 @@ def _decode_reference(reference: str) -> bytes:
         return b""
 
 
+def _pop_kept_ids(session: ImportSession) -> list[str]:
+    return [session.kept_ids.popleft() for _ in range(len(session.kept_ids))]
+
+
 class _Ids(msgspec.Struct, gc=False):
     """The fields of a Document that identify it. Decoding skips its text."""
 
@@ -136,13 +140,21 @@ class _RequestHandler:
                 self._run_on_loop(self._wait_for_recovery())
                 return self._run_on_loop(silo.read_log_anchors())
             case messages.Retract(document_ids):
+                is_recovering = silo.imports.recovery is not None
+                expected_ids = silo.imports.find_expected_ids(document_ids) if is_recovering else ()
                 unknown_ids = self._run_on_loop(silo.retract_documents(document_ids))
+                unknown_ids = [item for item in unknown_ids if item not in expected_ids]
                 references = [collection.get_reference(item).hex() for item in document_ids]
                 return messages.RetractionResult(unknown_ids, references)
             case messages.Resolve(references):
                 directory = silo.config.release_log_directory
                 references = resolve_finding_references(directory, references)
                 return collection.resolve_references(list(map(_decode_reference, references)))
+            case messages.FindKnownIds(document_ids):
+                self._run_on_loop(self._wait_for_recovery())
+                expected_ids = silo.imports.find_expected_ids(document_ids)
+                keys = list(map(collection.get_reference, document_ids))
+                return [*expected_ids, *filter(None, collection.resolve_references(keys))]
             case messages.AcceptLoss():
                 return self._run_on_loop(self._accept_loss())
             case messages.AcceptLedgerLoss():
@@ -201,7 +213,12 @@ class _RequestHandler:
     def _import_documents(self, command: messages.StartImport) -> None:
         self._run_on_loop(self._wait_for_recovery())
         self._connection.settimeout(IMPORT_IDLE_TIMEOUT_S)
-        arguments = command.source, command.options_digest, command.is_dry_run
+        arguments = (
+            command.source,
+            command.options_digest,
+            command.is_dry_run,
+            command.modified_at_s,
+        )
         with open_session(self._silo.imports, *arguments) as session:
             if command.is_dry_run:
                 self._predict_import(session)
@@ -218,7 +235,8 @@ class _RequestHandler:
     def _predict_import(self, session: ImportSession) -> None:
         for batch in self._receive_batches(session):
             counts = self._silo.collection.import_batch(batch)
-            self._send_result(messages.BatchResult(counts, self._uncommitted.popleft()[1], []))
+            blocked_ids = self._uncommitted.popleft()[1]
+            self._send_result(messages.BatchResult(counts, blocked_ids, [], _pop_kept_ids(session)))
         if self._input_error:
             raise self._input_error
         session.check_result()
@@ -234,7 +252,7 @@ class _RequestHandler:
             if blocked_ids:
                 self._block_text_keys(decode_message(encoded, list[Document]))
             with suppress(ConnectionError):
-                self._send_result(self._create_batch_result(encoded, blocked_ids, counts))
+                self._send_result(self._create_batch_result(encoded, blocked_ids, counts, session))
 
     def _block_text_keys(self, documents: list[Document]) -> None:
         """A retraction by an earlier release, or of a document that the disk lacked, has none."""
@@ -242,12 +260,12 @@ class _RequestHandler:
             self._run_on_loop(self._silo.retract_documents(items))
 
     def _create_batch_result(
-        self, encoded: bytes, blocked_ids: list[str], counts: ImportCounts
+        self, encoded: bytes, blocked_ids: list[str], counts: ImportCounts, session: ImportSession
     ) -> messages.BatchResult:
         documents = decode_message(encoded, list[_Ids])
         ids = list(dict.fromkeys(name for item in documents for name in (item.id, *item.alias_ids)))
         withheld_party_ids = self._silo.collection.find_withheld_parties(ids)
-        return messages.BatchResult(counts, blocked_ids, withheld_party_ids)
+        return messages.BatchResult(counts, blocked_ids, withheld_party_ids, _pop_kept_ids(session))
 
     def _commit_batches(
         self, command: messages.StartImport, batches: Iterator[ImportBatch]

@@ -101,8 +101,8 @@ class Inventory:
         return self._by_reference.find_indexes(self._compute_keys(each.id for each in documents))
 
     def find_by_alias(self, documents: Sequence[Document]) -> Array:
-        """A message with several documents may be stored whole, under one of their `former_ids`."""
-        ids = (n for d in documents for n in (d.former_ids if d.linked_ids else d.alias_ids))
+        """A message with several documents may also be stored whole, under a former ID."""
+        ids = (n for d in documents for n in (*d.alias_ids, *d.former_ids * bool(d.linked_ids)))
         return self._by_reference.find_indexes(self._compute_keys(ids))
 
     def find_merged(self, document: Document) -> Array:

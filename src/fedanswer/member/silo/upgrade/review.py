@@ -124,8 +124,9 @@ def _find_outdated(
             traced = _find_traces(inventory, indexes, excludes_sars)
             traced += find_unlocated() if source.has_unlocated_batch else []
             outdated |= dict.fromkeys(traced, source.name)
-    for source in sources:
-        outdated |= source.unmarked_documents
+    for source in sources:  # A later file that is gone may have had the same marking.
+        outdated |= {index: source.unmarked_documents[index] for index in source.marked_copies}
+    outdated |= _find_unmarked(inventory, sources, np.zeros_like(has_origin))
     return outdated | dict(_find_flattened_documents(inventory, sources))
 
 

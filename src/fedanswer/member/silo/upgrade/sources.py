@@ -54,6 +54,7 @@ class ImportSource:
         self.has_unlocated_batch = False
         self.lost_marking = UNMARKED
         self.unmarked_documents: dict[int, str] = {}
+        self.marked_copies: set[int] = set()  # Of those, the ones whose very text a file marks.
         self.flattened_files: dict[str, str] = {}
         self.plain_prefixes: set[str] = set()
         self._imported_count = self._recognized_count = 0
@@ -189,6 +190,10 @@ class ImportSource:
             self.plain_prefixes.update(
                 filter(None, map(inventory.file_prefixes.get, identical.tolist()))
             )
+            self.marked_copies.update(np.intersect1d(identical, unmarked).tolist())
+            for index in identical.tolist():  # An earlier file may have marked another version.
+                if index not in self.marked_copies:
+                    self.unmarked_documents.pop(index, None)
             self.unmarked_documents |= dict.fromkeys(unmarked.tolist(), name)
             self._recognized_count += min(len(np.union1d(identical, unmarked)), len(group))
             if len(unmarked) or not len(identical):
