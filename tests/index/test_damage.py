@@ -3,15 +3,14 @@
 import os
 import shutil
 from collections import Counter
-from contextlib import nullcontext, suppress
+from contextlib import ExitStack, nullcontext
 from random import Random
 
 import pytest
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import importing, merging, scrubbing
+from fedanswer.member.index import importing, memory, merging, scrubbing
 from fedanswer.member.index.segment import Segment
 from tests.damage import damage_file, flip_bit, list_nonempty_files
 from tests.index.support import (
@@ -202,7 +201,8 @@ def decay_column(path, name, index, value):
 
 
 @pytest.mark.parametrize("is_mapped", [True], indirect=True)
-def test_decayed_text_offset_quotes_no_unmasked_byte(tmp_path, is_mapped):
+def test_decayed_text_offset_quotes_no_unmasked_byte(tmp_path, is_mapped, monkeypatch):
+    monkeypatch.setattr(memory, "_list_limits", lambda: [(8 << 30, 1 << 30)])
     with open_collection(tmp_path) as collection:
         collection.add_documents([Document("1", "The mule has card 4111 1111 1111 1111.")])
         for text_offset in range(4, 30):
@@ -211,11 +211,43 @@ def test_decayed_text_offset_quotes_no_unmasked_byte(tmp_path, is_mapped):
                 search_plans(collection, [create_plan("mule")])
 
 
+@pytest.mark.parametrize("step", ["import", "merge", "start"])
+@pytest.mark.parametrize("is_mapped", [True], indirect=True)
+def test_decayed_term_never_hides_its_holder(tmp_path, is_mapped, monkeypatch, step):
+    monkeypatch.setattr(memory, "_list_limits", lambda: [(64 << 30, 32 << 30)])
+    assert_holder_survives_decay(tmp_path, step)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the hourly pass finds decay")
 @pytest.mark.parametrize("is_mapped", [True], indirect=True)
-def test_decayed_term_never_hides_its_holder(tmp_path, is_mapped):
-    with open_collection(tmp_path) as collection, suppress(FedanswerError):
+def test_decayed_term_hides_no_holder_of_an_index_that_exceeds_memory(
+    tmp_path, is_mapped, monkeypatch
+):
+    monkeypatch.setattr(memory, "_list_limits", lambda: [(8 << 30, 1 << 30)])
+    assert_holder_survives_decay(tmp_path, "import")
+
+
+def assert_holder_survives_decay(directory, step):
+    with ExitStack() as stack:
+        collection = stack.enter_context(open_collection(directory))
         collection.add_documents([Document("1", "Mule.")])
-        decay_column(next(tmp_path.glob("segments/*")), "term_hashes", 0, 1)
-        reply = search_plans(collection, [create_plan("mule")])
-        assert reply["outcomes"][0] != Outcome.CONTRIBUTED or get_document_ids(collection, reply)
+        if step == "merge":
+            collection.rebuild_index()
+        elif step == "start":
+            stack.close()
+            collection = stack.enter_context(open_collection(directory))
+        decay_column(next(directory.glob("segments/*")), "term_hashes", 0, 1)
+        assert find_ids(collection, "mule") == ["1"]
+
+
+def test_limit_of_a_control_group_bounds_private_memory(tmp_path, monkeypatch):
+    for directory, name in (
+        (tmp_path, "memory.max"),
+        (tmp_path / "memory", "memory.limit_in_bytes"),
+    ):
+        directory.mkdir(exist_ok=True)
+        (directory / name).write_text(f"{100 << 20}\n")
+        (directory / "memory.stat").write_text(f"anon {30 << 20}\ntotal_rss {30 << 20}\n")
+    monkeypatch.setattr(memory, "_CGROUP_ROOT", tmp_path)
+    assert (100 << 20, 70 << 20) in memory._list_limits()
+    assert not memory.has_spare_memory(21 << 20)

@@ -11,6 +11,7 @@ import threading
 import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import BinaryIO, NoReturn
@@ -25,6 +26,7 @@ from fedanswer.common.config import PRIVATE_MODE, sync_directory
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.logs import log_event
 from fedanswer.member.index.kernels.layout import COLUMN_DTYPES, Array, Columns
+from fedanswer.member.index.memory import has_spare_memory
 
 SEGMENT_SUFFIX = ".segment"
 STORE_COLUMNS = Columns._fields[: Columns._fields.index("reference_slots")]
@@ -98,6 +100,7 @@ class Segment:
     Only small collections have uncompressed segments. Their `content` is a private copy, which
     damage to the file cannot reach. A compressed segment's `content` maps the file, so its readers
     call `check_mapping` or `verify_mapping`. Once either has raised, `is_damaged` stays true.
+    `load_index` moves all its `columns` but the records, which have checksums, to private memory.
     """
 
     def __init__(self, path: Path) -> None:
@@ -110,15 +113,17 @@ class Segment:
             weakref.finalize(self, os.close, self._descriptor)
             self._file_status = os.fstat(self._descriptor)
             self._file_version = self._read_file_version()
-            self.content = memoryview(mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ))
+            self._mapping = mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ)
+            self.content = memoryview(self._mapping)
             footer = self._read_footer()
+            self._column_ranges = footer.columns
             self.is_flattened = footer.is_legacy
             self.is_legacy = footer.is_legacy or not footer.is_reviewed
             self.is_compressed = footer.columns["block_offsets"][1] > 0
             if not self.is_compressed:
                 memory = mmap.mmap(-1, len(self.content), mmap.MAP_PRIVATE)
                 os.preadv(self._descriptor, [memory], 0)
-                self.content = memoryview(memory).toreadonly()
+                self._mapping, self.content = memory, memoryview(memory).toreadonly()
             self.columns, self.fingerprint = self._map_columns(footer)
         except (FileNotFoundError, ValueError, struct.error) as error:
             message = f"Cannot read {path}: {error}. {DAMAGE_REMEDY}"
@@ -133,6 +138,34 @@ class Segment:
     @cached_property
     def column_addresses(self) -> list[int]:
         return [column.ctypes.data for column in self.columns]
+
+    def load_index(self) -> None:
+        """Call this before any view exists. The disk can return a mapped page altered, unnoticed."""
+        if not self.is_compressed or self.fingerprint is None:
+            return
+        columns = {n: c for n, c in self.columns._asdict().items() if n != "records" and len(c)}
+        size = sum(column.nbytes + _ALIGNMENT for column in columns.values())
+        if not has_spare_memory(size):
+            log_event("index_not_in_memory", file=self.path.name)
+            return
+        memory, start = mmap.mmap(-1, size, mmap.MAP_PRIVATE), 0
+        with suppress(OSError):  # The kernel may lack huge pages.
+            memory.madvise(mmap.MADV_HUGEPAGE)
+        for name, column in columns.items():
+            offset, _, checksum = self._column_ranges[name]
+            content = memoryview(memory)[start : start + column.nbytes]
+            hasher = xxh3_64()
+            for index in range(0, len(content), _READ_BYTES):
+                os.preadv(
+                    self._descriptor, [part := content[index : index + _READ_BYTES]], offset + index
+                )
+                hasher.update(part)
+            if hasher.intdigest() != checksum:
+                self._report_damage()
+            columns[name] = np.frombuffer(content.toreadonly(), column.dtype)
+            start += column.nbytes + -column.nbytes % _ALIGNMENT
+        self.columns = self.columns._replace(**columns)
+        self._mapping.madvise(mmap.MADV_DONTNEED)  # So that the kernel reclaims these pages first.
 
     def is_file_modified(self) -> bool:
         """Return whether a process has written to the file since it was verified."""

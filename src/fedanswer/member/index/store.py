@@ -239,6 +239,8 @@ class DocumentStore:
         Return None and commit nothing if another import has changed a document that `plan` skipped
         or may not replace, or a retraction has blocked one of its content keys.
         """
+        for segment in segments:
+            segment.load_index()
         with self._lock:
             snapshot, is_retracted = self.snapshot, plan.is_retracted
             if plan.retraction_version != self.retraction_version:
@@ -347,6 +349,7 @@ class DocumentStore:
             view.segment.verify_mapping()
         times = np.concatenate([view.segment.arrival_times[view.is_live] for view in sources])
         for segment in outputs:
+            segment.load_index()
             segment.arrival_times[:], times = np.split(times, [segment.document_count])
         with self._lock:
             current = {view.segment: view.is_live for view in self.snapshot.views}
@@ -360,6 +363,8 @@ class DocumentStore:
         self, sources: Sequence[SegmentView], outputs: Sequence[Segment], is_live: Array
     ) -> None:
         """Replace `sources` before any other thread writes. Deleted text is compacted at once."""
+        for segment in outputs:
+            segment.load_index()
         commit = Commit(deleted_at=0, removed_segments=[view.segment.name for view in sources])
         self._apply_commit(commit, outputs, is_live)
         for name in commit.removed_segments:
@@ -503,6 +508,8 @@ class DocumentStore:
 
     def _open_segment(self, name: str) -> Segment:
         segment = self.builder.open_segment(name)
+        if self.builder.is_searchable(segment) and not segment.is_legacy:
+            segment.load_index()
         segment.arrival_times[:] = self._catalog.read_arrival_times(name)
         self._watch_segment(segment)
         return segment
