@@ -1,6 +1,7 @@
 """A retraction blocks its record under another derived ID, and no other record."""
 
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.index.retractions import WAS_STORED, RetractionSet
 from fedanswer.member.index.store import DocumentStore
 from fedanswer.member.index.types import ImportBatch
+from fedanswer.member.silo.retraction_groups import RetractionGroups
 from tests.index.support import REFERENCE_KEY, find_ids, open_collection
 
 HASH, OTHER_HASH = "a1" * 12, "b2" * 12
@@ -68,7 +70,7 @@ def test_record_with_its_own_id_stays_blocked_without_that_column(collection):
 
 def test_ledger_items_block_the_record_on_an_empty_disk(collection, tmp_path):
     collection.add_documents([RECORD])
-    items = [*collection.expand_retraction([RECORD.id]), RECORD.id]
+    items = [*collection.expand_retraction([RECORD.id]).items, RECORD.id]
     with open_collection(tmp_path / "empty") as standby:
         standby.replay_retractions(items, [])
         for document in REPETITIONS:
@@ -131,3 +133,17 @@ def test_retraction_during_an_import_blocks_its_repetition(collection, monkeypat
 
     monkeypatch.setattr(DocumentStore, "commit_import", retract_and_commit)
     assert list_blocked_ids(collection, COPY) == [COPY.id]
+
+
+async def test_correction_during_a_retraction_is_blocked_too(collection, tmp_path):
+    async def append_entries(entries):
+        collection.add_documents([replace(RECORD, id="CASE-1")])
+        items.extend(entries[0].document_ids)
+
+    items = []
+    collection.add_documents([Document("CASE-1", "Old.")])
+    groups = RetractionGroups(SimpleNamespace(append_entries=append_entries), collection)
+    assert await groups.retract_documents(["CASE-1"]) == []
+    with open_collection(tmp_path / "empty") as standby:
+        standby.replay_retractions(items, [])
+        assert list_blocked_ids(collection, COPY) == list_blocked_ids(standby, COPY) == [COPY.id]

@@ -95,7 +95,7 @@ class Machine:
         return list(self.run_import(source, documents, **options))
 
     def retract_documents(self, document_ids):
-        items = [*self.collection.expand_retraction(document_ids), *document_ids]
+        items = [*self.collection.expand_retraction(document_ids).items, *document_ids]
         self.stores.payloads.append(encode_entry(Retraction(tuple(items))))
         self.collection.retract_documents(document_ids)
         self.imports.discard_retracted(document_ids)

@@ -523,3 +523,36 @@ def test_batches_have_the_boundaries_of_an_earlier_release(monkeypatch):
         for name in ("", "transcriptid")
     }
     assert len(batch_counts) == 1
+
+
+def test_row_that_equals_a_replaced_one_is_recovered_under_its_own_id(
+    machine, import_file, tmp_path
+):
+    comments = ["Open.", "Open. Seen.", "Open.", "Open. Seen. Closed."]
+    files = {f"{n}.csv": format_table(RANKED, (FIRST, text)) for n, text in enumerate(comments)}
+    import_file("0.csv", files.pop("0.csv"))
+    machine.collection.write_backup(tmp_path / "backup")
+    stored = [import_file(*file) for file in files.items()][-1]
+    machine.replace_disk(tmp_path / "backup")
+    assert [import_file(n, files[n]) for n in machine.list_missing_sources()][-1] == stored
+    assert machine.imports.is_complete
+
+
+@pytest.mark.parametrize("outdated_source", [None, "a.eml"])
+def test_split_message_replaces_its_whole_copy_with_a_former_id(machine, outdated_source):
+    whole_id, flat_id, *ids = (f"mail-{digit * 24}" for digit in "1234")
+    whole = Document(whole_id, f"{FIRST} {SECOND}", alias_ids=(flat_id,))
+    store_legacy_import(machine, "a.eml", replace(whole, outdated_source=outdated_source))
+    fields = {"alias_ids": (flat_id,), "former_ids": (whole_id,)}
+    parts = [
+        Document(ids[0], FIRST, linked_ids=(ids[1],), **fields),
+        Document(ids[1], SECOND, is_restricted=True, linked_ids=(ids[0],), **fields),
+    ]
+    for _ in range(2):
+        machine.import_documents("a.eml", parts)
+        assert [d.text for d in machine.read_documents().values() if not d.is_restricted] == [FIRST]
+        machine.replace_disk()
+    machine.import_documents("a.eml", parts)
+    assert machine.imports.is_complete
+    machine.retract_documents([whole_id])
+    assert machine.read_documents() == {}

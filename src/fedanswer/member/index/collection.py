@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,6 +28,7 @@ from fedanswer.member.index.outdated import (
 from fedanswer.member.index.scrubbing import Scrubber
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
+from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore, report_storage_errors
 from fedanswer.member.index.superseded import read_row_keys
 from fedanswer.member.index.types import (
@@ -41,6 +42,13 @@ from fedanswer.member.index.workers import WorkerPool
 
 _REPEATED_SEARCH_TIMEOUT_S = 1.0
 _MIN_PRELOADING_PASSAGES = 500_000  # A smaller silo saves the memory of the indexing kernels.
+
+
+class Expansion(NamedTuple):
+    """A retraction's further `items`, and the snapshots that it has expanded and deleted from."""
+
+    items: list[str]
+    snapshots: list[Snapshot]
 
 
 class Collection:
@@ -182,10 +190,18 @@ class Collection:
         return self._store.retractions.find_prefixes(keys)
 
     @report_storage_errors()
-    def expand_retraction(self, document_ids: Sequence[str]) -> list[str]:
-        """Return the further items that a retraction of `document_ids` must block."""
-        linked_ids = list_linked_ids(self._store, document_ids)
-        return [*linked_ids, *self._store.list_text_keys([*document_ids, *linked_ids])]
+    def expand_retraction(self, document_ids: Sequence[str]) -> Expansion:
+        """Return what else a retraction of `document_ids` must block."""
+        snapshot, linked_ids = self._store.snapshot, list_linked_ids(self._store, document_ids)
+        items = self._store.list_text_keys([*document_ids, *linked_ids], snapshot)
+        return Expansion([*linked_ids, *items], [snapshot])
+
+    @report_storage_errors()
+    def list_late_items(self, document_ids: Sequence[str], expansion: Expansion) -> list[str]:
+        """Return the items of versions that were stored between `expansion` and the retraction."""
+        first, last = expansion.snapshots[0], expansion.snapshots[-1]
+        items = self._store.list_text_keys(document_ids, last, first)
+        return sorted({*items}.difference(expansion.items))
 
     def list_unblocked_text_keys(self, documents: Sequence[Document]) -> list[str]:
         """Return the items that complete retractions which were made without these texts."""
@@ -193,15 +209,14 @@ class Collection:
 
     @report_storage_errors()
     def retract_documents(
-        self, document_ids: Sequence[str], further_items: Sequence[str] | None = None
+        self, document_ids: Sequence[str], expansion: Expansion | None = None
     ) -> list[str]:
         """Delete documents, block their later import, and return the IDs that were never stored.
 
-        `further_items` is the result of `expand_retraction`, if the caller has it.
+        `expansion` is the result of `expand_retraction`, if the caller has it.
         """
-        if further_items is None:
-            further_items = self.expand_retraction(document_ids)
-        return self._store.retract_documents([*document_ids, *further_items])
+        items, snapshots = expansion or self.expand_retraction(document_ids)
+        return self._store.retract_documents([*document_ids, *items], (), snapshots.append)
 
     @report_storage_errors()
     def replay_retractions(self, document_ids: Sequence[str], tokens: Sequence[bytes]) -> None:

@@ -85,6 +85,7 @@ class AliasResolver:
 
         `find_expected` returns the digests that a recovering store must have under some IDs.
         """
+        documents = list(map(_add_whole_ids, documents))
         ids = {name for item in documents if item.alias_ids for name in (item.id, *item.alias_ids)}
         if not ids:
             return list(map(remove_import_fields, documents))
@@ -147,6 +148,15 @@ class AliasResolver:
         )
         versions = map(msgspec.msgpack.encode, (claimed, replace(claimed, is_restricted=True)))
         return expected[name] in compute_digests(versions).tolist()
+
+
+def _add_whole_ids(document: Document) -> Document:
+    """A message with several documents may be stored whole, under one of their `former_ids`."""
+    ids = [name for name in document.former_ids if name not in document.alias_ids]
+    if not (document.linked_ids and ids):
+        return document
+    merged_ids = (*document.merged_ids, *ids)
+    return replace(document, alias_ids=(*document.alias_ids, *ids), merged_ids=merged_ids)
 
 
 def _is_part(document: Document, stored: Document) -> bool:

@@ -98,7 +98,7 @@ def _select_unsettled(
     store: DocumentStore, plan: ImportPlan, context: ImportContext, groups: dict[str, list[int]]
 ) -> dict[str, list[int]]:
     """Return the groups that have a changed row, and a row in the store that it may be."""
-    is_settled = (plan.is_equal | plan.selection.is_expected).tolist()
+    is_settled = (plan.is_equal & ~plan.selection.is_skipped | plan.selection.is_expected).tolist()
     is_taken = (plan.was_stored | plan.is_retracted).tolist()
     changed = {
         base_id: [i for i in group if not is_settled[i]] for base_id, group in groups.items()

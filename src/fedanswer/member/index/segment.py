@@ -140,7 +140,7 @@ class Segment:
         return [column.ctypes.data for column in self.columns]
 
     def load_index(self) -> None:
-        """Call this before any view exists. The disk can return a mapped page altered, unnoticed."""
+        """Call this before any view exists. A disk can return a mapped page altered."""
         if not self.is_compressed or self.fingerprint is None:
             return
         columns = {n: c for n, c in self.columns._asdict().items() if n != "records" and len(c)}

@@ -274,11 +274,12 @@ class DocumentStore:
         )
         return ImportCommit(counts, is_written, is_retracted)
 
-    def list_text_keys(self, document_ids: Sequence[str]) -> list[str]:
-        """Return an item with its content keys for each stored one of `document_ids`."""
-        snapshot = self.snapshot
+    def list_text_keys(
+        self, document_ids: Sequence[str], snapshot: Snapshot, older: Snapshot | None = None
+    ) -> list[str]:
+        """Return an item with its content keys for each of `document_ids` that `older` lacks."""
         references = pack_references(map(self.get_reference, document_ids))
-        locations, _ = self.find_documents(snapshot, references)
+        locations, _ = self.find_documents(snapshot, references, older)
         items = [
             content_keys.encode_item(content_keys.list_retraction_keys(d, self.get_reference), d.id)
             for d in self.read_documents(snapshot, locations[locations != ABSENT])
@@ -286,10 +287,16 @@ class DocumentStore:
         self.check_mappings(snapshot)
         return items
 
-    def retract_documents(self, items: Sequence[str], tokens: Sequence[bytes] = ()) -> list[str]:
+    def retract_documents(
+        self,
+        items: Sequence[str],
+        tokens: Sequence[bytes] = (),
+        report_snapshot: Callable[[Snapshot], object] = lambda snapshot: None,
+    ) -> list[str]:
         """Delete and block the IDs and keys `items`. Return the IDs that were never stored.
 
         If a write fails, the retraction is still in effect until the store is closed.
+        `report_snapshot` receives the last snapshot that has the documents.
         """
         ids, keys = content_keys.decode_items(items)
         labelled = content_keys.find_labelled_ids(
@@ -299,6 +306,7 @@ class DocumentStore:
         keys += dict.fromkeys(content_keys.list_hash_keys(hashed_ids, self.get_reference))
         references = pack_references([*map(self.get_reference, ids), *keys])
         with self._lock:
+            report_snapshot(self.snapshot)
             locations, _ = self.find_documents(self.snapshot, references[: len(ids)])
             states = self.retractions.find_states(references)
             is_new = states == NOT_RETRACTED

@@ -10,7 +10,7 @@ from functools import partial
 from typing import TypeVar
 
 from fedanswer.common.errors import FedanswerError, RefusalError
-from fedanswer.member.index.collection import Collection
+from fedanswer.member.index.collection import Collection, Expansion
 from fedanswer.member.index.content_keys import decode_items
 from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.ledger import Retraction
@@ -60,7 +60,7 @@ class RetractionGroups:
         for part in _split_ids(document_ids):
             expand_part = partial(self._collection.expand_retraction, part)
             parts.append((part, await self._run_exclusively(expand_part)))
-        items = [item for _, further_items in parts for item in further_items]
+        items = [item for _, expansion in parts for item in expansion.items]
         covered_ids = set(decode_items(items)[0])
         items += [item for item in document_ids if item not in covered_ids]
         try:
@@ -69,9 +69,15 @@ class RetractionGroups:
             if self._ledger.recovered.is_set():  # The append continues in the background.
                 await self._commit_parts(parts)
             raise
-        return await self._commit_parts(parts)
+        unknown_ids = await self._commit_parts(parts)
+        for part, expansion in parts:  # An import may have corrected a document meanwhile.
+            if expansion.snapshots[0] is not expansion.snapshots[-1]:
+                items = await asyncio.to_thread(self._collection.list_late_items, part, expansion)
+                if items:
+                    await self._commit_group(items)
+        return unknown_ids
 
-    async def _commit_parts(self, parts: list[tuple[list[str], list[str]]]) -> set[str]:
+    async def _commit_parts(self, parts: list[tuple[list[str], Expansion]]) -> set[str]:
         """A part whose write fails is still in effect, so the later ones are applied too."""
         unknown_ids: set[str] = set()
         errors = []
