@@ -101,6 +101,21 @@ def test_ordinary_markup_keeps_its_text(read_file, markup, expected):
     assert read_file("a.html", markup)[0][0].text == expected
 
 
+@pytest.mark.parametrize(
+    ("name", "expected_id"),
+    [("a.html", "a-64277363817a11f80aab4122"), ("a.eml", "mail-07091a1dee39d66d0fa35258")],
+)
+def test_label_that_was_added_later_changes_no_earlier_id(read_file, name, expected_id):
+    """Release 0.3.0 gave `expected_id`, and took this table's first row for no header."""
+    markup = (
+        '<p><a href="https://cases.example/7">Case</a></p><table><tr><td>Use<td>CDL<td>Carrier'
+        "<tr><td>Freight<td>Class A<td>Eastgate</table>"
+    )
+    attached = bytes(create_mail(attachments={"b.html": markup.encode()}))
+    [document], _ = read_file(name, markup if name == "a.html" else attached)
+    assert expected_id in document.alias_ids
+
+
 def test_shadow_root_is_named(read_file):
     markup = "<p>Paid.</p><div><template shadowrootmode=open>CANARY</template></div>"
     [_], [rejection] = read_file("a.html", markup)

@@ -22,6 +22,8 @@ STYLES = {
     "inner rules": [("INNERGRID", *ALL, 0.5, "black")],
     "lines": [("LINEBELOW", *ALL, 0.5, "gray")],
     "centered": [("ALIGN", *ALL, "CENTER")],
+    "centered header": [("ALIGN", (0, 0), (-1, 0), "CENTER")],
+    "right-aligned": [("ALIGN", *ALL, "RIGHT")],
     "dark header": [
         ("GRID", *ALL, 0.5, "black"),
         ("BACKGROUND", (0, 0), (-1, 0), "black"),

@@ -10,6 +10,7 @@ from unicodedata import normalize
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.importers.earlier_labels import use_earlier_labels
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.identity import compute_fingerprint, derive_id
 from fedanswer.importers.markings import UNMARKED, Marking, is_restricting_legend, read_legends
@@ -153,10 +154,10 @@ def _list_earlier_ids(
     source: Source, read_content: Callable[[Reading], Content], flat_text: str, current_id: str
 ) -> list[str]:
     ids = []
-    with suppress(InputError):
+    with suppress(InputError), use_earlier_labels(Reading.RELEASE_0_3):
         text = read_content(Reading.RELEASE_0_3).format_text()
         ids.append(_build_file_document(source, text, flat_text).id)
-    with suppress(InputError):
+    with suppress(InputError), use_earlier_labels(Reading.PRERELEASE_0_4):
         if current_id not in ids:
             content = read_content(Reading.PRERELEASE_0_4)
             ids.append(_identify_content(source, content, flat_text).id)

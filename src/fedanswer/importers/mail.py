@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.content import add_alias_ids, append_texts, assign_flat_id, list_words
+from fedanswer.importers.earlier_labels import use_earlier_labels
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
 from fedanswer.importers.flat_text import flatten_message, list_fragment_ids, list_message_ids
@@ -101,7 +102,7 @@ def _copy_as_legacy(source: Source, reading: Reading = Reading.RELEASE_0_3) -> S
 
 def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
     """Return the ID of the one document in which release 0.3.0 stored the texts of `group`."""
-    with suppress(InputError), report_damage("e-mail"):
+    with suppress(InputError), report_damage("e-mail"), use_earlier_labels(Reading.RELEASE_0_3):
         if len(group) > 1 and not _parse_message(group[0].content).is_multipart():
             content = group[0].content + b"".join(m.missed_separator + m.content for m in group[1:])
             rows = _convert_message(_copy_as_legacy(source), 0, content)
@@ -121,7 +122,7 @@ def _list_prefix_ids(source: Source, group: list[Message]) -> list[str]:
         return " ".join(" ".join(reader.all_texts).split())
 
     ids: list[str] = []
-    with suppress(InputError), report_damage("e-mail"):
+    with suppress(InputError), report_damage("e-mail"), use_earlier_labels(Reading.RELEASE_0_3):
         if len(group) > 2 and not (first := _parse_message(group[0].content)).is_multipart():
             header = _BLANK_LINE.split(group[0].content, 1)[0] + b"\n\n"
             text, header_length, date = (
@@ -236,7 +237,7 @@ def _list_earlier_ids(
     """Return the IDs of a message's documents for each earlier Reading that may differ."""
     results: list[list[str]] = []
     for reading in (Reading.RELEASE_0_3, Reading.PRERELEASE_0_4):
-        with suppress(InputError):
+        with suppress(InputError), use_earlier_labels(reading):
             if current_ids not in results:
                 rows = _convert_message(_copy_as_legacy(source, reading), number, content)
                 results.append([row.id for row in rows if isinstance(row, Document)])

@@ -5,6 +5,8 @@ A record is one paragraph: `Name: Ana Ruiz; Passport: K4820917; Account: 4839201
 
 import re
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from enum import IntEnum
 from functools import lru_cache
 from itertools import groupby, zip_longest
@@ -32,6 +34,7 @@ _PHRASES = read_phrases("labels.toml")
 _KNOWN_WORDS = frozenset(_HEADING_WORDS.split()).union(
     *(" ".join(phrases).split() for table in _PHRASES.values() for phrases in table.values())
 )
+_known_words = ContextVar("known_words", default=_KNOWN_WORDS)
 _LABEL_KINDS = _PHRASES["labels"].keys() - {"reference", "address", "code", "id"}
 _SENSITIVE_KINDS = ("tax_id", "pin", "identity_document", "password", "security_answer")
 # Under such a heading, the cell to the left says what a value is.
@@ -53,19 +56,34 @@ class CellKind(IntEnum):
     LABEL = 3  # It decides how its value is masked and indexed, or it ends with a colon.
 
 
+@contextmanager
+def limit_known_words(words: frozenset[str]) -> Iterator[None]:
+    """Classify cells as if the labels had only `words`, in the current thread or task."""
+    token = _known_words.set(words)
+    try:
+        yield
+    finally:
+        _known_words.reset(token)
+
+
 def classify_cell(text: str) -> CellKind:
     is_short = len(text) <= MAX_LABEL_LENGTH and not _VALUE_SHAPE.search(text)
-    return _classify_words(text) if is_short else CellKind.VALUE
+    return _classify_words(text, _known_words.get()) if is_short else CellKind.VALUE
 
 
 @lru_cache(maxsize=4096)
-def _classify_words(text: str) -> CellKind:
+def _classify_words(text: str, known_words: frozenset[str]) -> CellKind:
     words = _WORD.findall(text.lower())
     if not 0 < len(words) <= MAX_LABEL_WORDS:
         return CellKind.UNKNOWN if text in ("", "#") else CellKind.VALUE
     if ": " in text:
         return CellKind.VALUE
-    is_known = _KNOWN_WORDS.issuperset(words)
+    is_known = known_words.issuperset(words)
+    if known_words is not _KNOWN_WORDS and (
+        added := _KNOWN_WORDS.intersection(words) - known_words
+    ):
+        text = _WORD.sub(lambda word: word[0] + word[0][-1] * 2 * (word[0].lower() in added), text)
+        words = _WORD.findall(text.lower())  # Misspelled, the added words are in no label.
     is_phrase = is_known or text[1:].partition(" ")[2].islower()  # "SSN of holder", "PIN given".
     ends = range(1 if is_phrase else len(words), len(words) + 1)
     kinds = {get_heading_kind(text), *(get_heading_kind(" ".join(words[:end])) for end in ends[:2])}
@@ -77,18 +95,18 @@ def _classify_words(text: str) -> CellKind:
 def has_heading_words(text: str) -> bool:
     """Return whether all the words of `text`, or all but one of several, occur in headings."""
     words = _WORD.findall(text.lower())
-    return len(set(words) - _KNOWN_WORDS) <= (len(words) > 1)
+    return len(set(words) - _known_words.get()) <= (len(words) > 1)
 
 
 def _has_known_words(text: str) -> bool:
     """Such a label is omitted if it has no value, because it would label the text that follows."""
-    return _KNOWN_WORDS.issuperset(re.findall(r"[^\W_]+", text.lower()))
+    return _known_words.get().issuperset(re.findall(r"[^\W_]+", text.lower()))
 
 
 def is_bare_label(text: str) -> bool:
     """Return whether `text` is a label with no other words, such as `Passport number`."""
     return classify_cell(text) == CellKind.LABEL and (
-        text.endswith(":") or _KNOWN_WORDS.issuperset(_WORD.findall(text.lower()))
+        text.endswith(":") or _known_words.get().issuperset(_WORD.findall(text.lower()))
     )
 
 
