@@ -95,6 +95,31 @@ def test_header_labels_rows_that_are_ruled_otherwise(read_file, cells):
     assert document.text.split("\n\n") == list(map(format_row, ROWS))
 
 
+@pytest.mark.parametrize("repeated_count", [0, 1])
+def test_sentence_continues_in_a_row_that_a_page_break_divides(read_file, repeated_count):
+    header = ["Name", "Notes", "PIN"]
+    first = [header, ["Bo Li", "She said that her password is", "7316"]]
+    second = [
+        *[header] * repeated_count,
+        ["", "marigold and hung up.", ""],
+        ["Al Wu", "None", "7317"],
+    ]
+    tables = [platypus.Table(rows, 150, style=STYLES["grid"]) for rows in (first, second)]
+    template = platypus.SimpleDocTemplate(buffer := io.BytesIO())
+    template.build([tables[0], platypus.PageBreak(), tables[1]])
+    [document], _ = read_file("a.pdf", buffer.getvalue())
+    assert document.text.split("\n\n") == [
+        "Name: Bo Li; Notes: She said that her password is marigold and hung up.; PIN: 7316.",
+        "Name: Al Wu; Notes: None; PIN: 7317.",
+    ]
+
+
+def test_changes_of_font_divide_no_card_number(read_file):
+    lines = ["4111 1111 1111 1111", "5500 0000 0000 0004"]
+    [document], _ = read_file("a.pdf", draw_pdf([place_words(lines), (72, 600, "Bo Li called.")]))
+    assert document.text.splitlines()[:2] == lines
+
+
 def place_words(lines):
     """Draw each word by itself, and no space."""
 

@@ -5,7 +5,7 @@ Distances are in ems, which are heights of the text.
 
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import groupby, pairwise
 from statistics import median
 
@@ -13,7 +13,13 @@ from fedanswer.importers.pdf_lines import MAX_LINE_PITCH, Line, is_code, is_pros
 from fedanswer.importers.pdf_tables import merge_header_lines
 from fedanswer.importers.pdf_words import Word, join_words
 from fedanswer.importers.source import Reading
-from fedanswer.member.text.grids import CellKind, classify_cell, format_table, is_header
+from fedanswer.member.text.grids import (
+    CellKind,
+    classify_cell,
+    format_table,
+    is_bare_label,
+    is_header,
+)
 
 MAX_ROW_PITCH = 4.5
 MAX_CAPTION_LINES = 2  # Between two sections of a table.
@@ -86,7 +92,7 @@ def read_paragraphs(lines: list[Line], reading: Reading) -> Iterator[str | int]:
     while index < len(lines):
         start = index
         if (index := _find_ruled_table(lines, start)) > start:
-            yield from format_table([line.ruled_cells for line in lines[start:index]])
+            yield from format_table(_list_ruled_rows(lines[start:index]))
         elif len(lines[index].cells) > 1:
             index, columns = _find_block(lines, start)
             block = lines[start:index]
@@ -115,6 +121,7 @@ def _find_ruled_table(lines: list[Line], start: int) -> int:
         is_continued = line.page_number != previous.page_number or (
             index == start + 1 and _is_header_line(first)
         )
+        is_continued &= _is_header_line(line) or not is_bare_label(line.cells[0].text)
         if not line.ruled_cells:
             is_row = len(line.cells) == len(previous.cells) > 1 and not _is_header_line(line)
             return start if is_row and line.measure_pitch(previous) <= MAX_ROW_PITCH else index
@@ -122,6 +129,29 @@ def _find_ruled_table(lines: list[Line], start: int) -> int:
             is_row = is_continued and not _is_header_line(line)
             return start if is_row else index
     return len(lines)
+
+
+def _list_ruled_rows(lines: list[Line]) -> list[Sequence[str | None]]:
+    """Join the halves of a row that a page break divides, and omit the header between them."""
+    rows, page_number = [lines[0].ruled_cells], lines[0].page_number
+    for line in lines[1:]:
+        cells, is_first = line.ruled_cells, line.page_number != page_number
+        if is_first and cells == rows[0]:
+            continue
+        page_number = line.page_number
+        pairs = list(zip(rows[-1], cells, strict=True))
+        is_cut = any(a and b and is_prose(a) and a[-1] not in ".!?" for a, b in pairs)
+        is_partial = not all(b for a, b in pairs if a) and all(a for a, b in pairs if b)
+        if (
+            is_first
+            and is_cut
+            and is_partial
+            and not any(b and " " not in b and is_code(b) for _, b in pairs)
+        ):
+            rows[-1] = [a and join_wrapped_text(a, b or "") for a, b in pairs]
+        else:
+            rows.append(cells)
+    return rows
 
 
 def _continues_table(line: Line, header: Line, columns: Columns) -> bool:
