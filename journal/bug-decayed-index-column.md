@@ -7,9 +7,11 @@ changed text offset quoted the unmasked document. A changed term hides its holde
 
 **Cause:** Checksums cover whole columns, and kernels read the mapping directly.
 
-**Fix:** An excerpt must now lie in its record's masked text, or the query fails at this silo. A hidden holder and a
-misplaced masked excerpt remain possible. Closing that needs either the whole index in private memory, or a check of each page when the
-kernel reads it, as file systems with checksums make. Neither was built.
+**Fix:** An excerpt must lie in its record's masked text, or the query fails at this silo. A silo also copies each compressed segment's index to private memory,
+and verifies the copy. Where that would leave too little memory, the index stays mapped, and a hidden holder remains possible. Closing that needs a check of each
+page when the kernel reads it, as file systems with checksums make.
 
-**Test:** `test_decayed_text_offset_quotes_no_unmasked_byte` in `tests/index/test_damage.py`. `test_decayed_term_never_hides_its_holder` is
-expected to fail.
+**Cost:** The index takes private memory instead of page cache, and is read once more when its segment is opened.
+
+**Test:** `test_decayed_text_offset_quotes_no_unmasked_byte` and `test_decayed_term_never_hides_its_holder` in `tests/index/test_damage.py`.
+`test_decayed_term_hides_no_holder_of_an_index_that_exceeds_memory` is expected to fail.

@@ -7,7 +7,6 @@
 **Cause:** To admit new rows that share a first text column, title and time with a retracted one, a row's hash had been blocked only if its
 text was unknown. The text key covers the comment.
 
-**Fix:** The hash is always blocked. Such a new row cannot be told from the edited one, so it is skipped and named.
+**Fix:** The hash is blocked, unless it covers [only a label](bug-new-row-shares-label-with-retracted-row.md).
 
 **Test:** `test_row_with_an_edited_comment_stays_blocked_at_another_position` in `tests/index/test_content_keys.py`.
-`test_new_row_that_shares_only_its_first_text_column_is_imported` is expected to fail.

@@ -1,15 +1,17 @@
-# Open: an inferred ID replaces a record that has an explicit one
+# An inferred ID replaced a record that had an explicit one
 
 **Found by:** the model that fixed `records_of_one_command_overwritten`, by reading the code.
 
-**How it showed:** `Call ID` 7 replaces the record that a column `ID` stored as 7, or that an earlier release stored, with exit code 0.
+**How it showed:** `Call ID` 7 replaced the record that a column `ID` or an earlier release had stored as 7, with exit code 0.
 
-**Cause:** Only an inferred column's name is stored, so the silo takes the call for a correction.
+**Cause:** Only an inferred column's name is stored, so the silo took the call for a correction.
 
-**Fix:** None yet.
+**Fix:** It replaces such a record only if it is an edit of its text, or comes from the path, digits aside, from which an earlier release stored it.
+Otherwise the import fails with `duplicate_id` and the remedy.
 
-**Not chosen:** Refusing it: every correction of a record from before 0.4.0 would be refused too.
+**Failed attempts:** Taking eight shared words for an edit: the model of identity replaced records of one template.
 
-**Cost:** The earlier record is lost until it is imported again.
+**Cost:** A file under a new name that corrects such a record's only account number needs `--column id=COLUMN`.
 
-**Test:** `test_inferred_id_replaces_no_record_with_an_explicit_id` in `tests/silo/test_record_identity.py`, expected to fail.
+**Test:** `test_inferred_id_replaces_no_record_with_an_explicit_id` and `test_inferred_id_replaces_only_its_own_record_of_an_earlier_release` in
+`tests/silo/test_record_identity.py`.

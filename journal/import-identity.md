@@ -6,6 +6,22 @@ Import replaces by ID, and retraction is permanent by ID. The CFPB and robocall 
 (`SeqNum` is local to a file), captions and text files have no usable ID. A derived ID that collides
 loses a document silently. One that changes lets the next export undo a retraction.
 
+## Rules
+
+`tests/silo/test_identity_model.py` checks these after each step of seeded histories: exports in five containers and any order, edited and dropped comments,
+markings, retractions, lost disks and upgrades.
+
+1. No import makes a retracted record searchable, also with another comment.
+2. A record leaves the search only by its retraction, its marking, its own correction or an explicit ID. An import that cannot keep both records fails.
+3. A marked version leaves no unmarked one under its hash.
+4. A row's ID names one record for good, and an unchanged record is stored once.
+5. A repeated import changes nothing, and a dry run gives the counts and the error of the import.
+6. After a lost disk, the imports that `status` names restore the same texts under the same IDs.
+
+A reader knows only its command, so the silo decides (`member/index/row_ids.py`). Of the stored rows with its hash, a row takes the ID of the one with its
+words, then of the one that it edits, and then a free one. Structure alone cannot tell an edited row from a distinct one with the same first column, so
+identifiers do (`row_text.py`). In doubt, a retraction and a marking hold.
+
 ## Options
 
 | Derived from | Result |
@@ -46,7 +62,7 @@ So `flat_text.py` keeps the three old libraries, for IDs alone, and a test pins 
 document under its alias if that is retracted or outdated, and records the document's own ID there, so that only one of several
 filled forms takes it. A message that 0.2.0 cut at an unescaped `From` line has one alias for each piece. It takes the first,
 and the others stay resolvable as restricted documents. No message takes the ID of several that 0.3.0 merged, because that ID changes as the
-mailbox grows. A restricted placeholder without content has it, and links it to the first message.
+mailbox grows. A restricted placeholder without content has it, and links it to those messages.
 
 The ledger knows an import by the fingerprints of its documents. Each file therefore also carries the fingerprint of its flat
 document. Otherwise a silo that lost its disk would wait forever for text that no reader produces any more.

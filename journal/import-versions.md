@@ -17,8 +17,7 @@ replaced text, forgot an import or never ended.
 - The first boot after an upgrade records the disk as a baseline. If the disk lacks an earlier release's batches, they must first be replayed in order.
 
 Skipping every unexpected version is simpler, but fails the guide's "import a current export, then `accept-loss`" whenever that export has a
-correction. The price of accepting unknown versions: an old file under a new path, read with other options that change more than its marking,
-counts as a new import (`test_copy_that_is_read_without_a_column_replaces_nothing`, which is expected to fail).
+correction. A misread copy of a lost file [must not pass for one](bug-recovery-takes-misread-copy-for-correction.md).
 
 ## Cost
 
