@@ -8,6 +8,6 @@
 
 **Fix:** It derives that ID for each prefix of the run, and a message has those of the prefixes that contain it as former IDs.
 
-**Cost:** The IDs grow with the square of the run's length, so prefixes end at 500 messages. A longer retracted document blocks only its unchanged mailbox.
+**Cost:** The IDs grow with the square of the run's length, so prefixes end at 500 messages. A longer retracted document blocks only its unchanged mailbox, which an expected failure in the same file shows.
 
 **Test:** `test_merged_messages_keep_their_former_id_in_a_grown_mailbox` in `tests/importers/test_accounting.py`.

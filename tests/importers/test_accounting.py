@@ -225,6 +225,16 @@ def test_merged_messages_keep_their_former_id_in_a_grown_mailbox(tmp_path, added
     assert is_blocked == [True, True] + [False] * added_count
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="prefixes end at 500 messages")
+def test_over_500_merged_messages_keep_their_former_id_in_a_grown_mailbox(tmp_path):
+    def read_former_ids(count):
+        messages = (f"From \nSubject: Wire\n\nMessage {index}.\n\n" for index in range(count))
+        (path := tmp_path / "a.mbox").write_text("".join(messages))
+        return set(list(read_files(list_files([path])))[500].former_ids)
+
+    assert read_former_ids(501) & read_former_ids(502)
+
+
 def test_mapped_id_column_replaces_the_record_of_another_sheet(read_file):
     content = write_sheets([["ID", "Notes"], [1, A]], [["ID", "Notes"], [1, B]])
     documents, rejections = read_file("a.xlsx", content, ["id=ID"])
