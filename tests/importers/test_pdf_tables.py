@@ -2,11 +2,12 @@
 
 import io
 
+import pypdf
 import pytest
 from reportlab import platypus
 
 from fedanswer.member.disclosure import disclose_document
-from tests.importers.writers import draw_pdf
+from tests.importers.writers import draw_pdf, serialize
 
 HEADER = ["Name", "Account", "Passport", "PIN", "Amount"]
 ROWS = [
@@ -80,6 +81,16 @@ def test_group_heading_labels_its_columns(read_file, name, header, spans):
     [document], _ = read_file("a.pdf", write_table([*header, GROUPED_ROW], style))
     assert "Account: 5501288170; Passport Number: K4820917;" in document.text
     assert "4820917" not in disclose_document(document).text
+
+
+@pytest.mark.parametrize("angle", [90, 180, 270])
+def test_rules_of_a_rotated_table_are_read(read_file, angle):
+    rows = [HEADER, ["Lena\nMarchetti", *ROWS[0][1:]], ["Suspects"], ROWS[1]]
+    content = write_table(rows, [*STYLES["grid"], ("SPAN", (0, 2), (-1, 2))])
+    (page := (writer := pypdf.PdfWriter(io.BytesIO(content))).pages[0]).rotate(angle)
+    page.transfer_rotation_to_content()
+    [document], _ = read_file("a.pdf", serialize(writer.write))
+    assert document.text.split("\n\n") == [format_row(ROWS[0]), "Suspects", format_row(ROWS[1])]
 
 
 def test_rows_between_vertical_rules_stay_apart(read_file):
