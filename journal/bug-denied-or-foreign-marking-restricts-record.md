@@ -7,7 +7,7 @@ and the footer `Do not share your PIN` gave other members "no match".
 
 **Cause:** A legend's words were matched without their box, value, parent object or grammatical object.
 
-**Fix:** A denied field is removed before legends are read. A flag of an object with another subject has that subject. `Do not share` before
+**Fix:** A denied field is removed before legends are read. `restricted` of an account, card or person is a status. `Do not share` before
 a secret is no legend.
 
 **Cost:** A category such as `Restricted MCC` or a subject such as `Privileged access review` still restricts, with a notice, since it

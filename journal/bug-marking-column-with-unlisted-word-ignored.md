@@ -7,13 +7,14 @@ exit code 0.
 
 **Cause:** Every word of a name had to be in a list, so doubt meant unmarked. No rule read a value that is itself a legend.
 
-**Fix:** Doubt now marks. A name is ignored only if its last known noun is another subject, or an unknown word directly precedes the marking
-word, as in `Overdraft Privilege`. A value that is only a legend marks in any column without another subject. JSON in a cell is read.
+**Fix:** `marking_cells.py` reads the fields that are no marking column, and can only add markings. Unknown words after `restricted`,
+`privileged` or `confidential` leave the record as the subject, unless they name another. A value that is only a legend marks under a name
+about access. JSON in a cell is read.
 
-**Failed attempts:** A list of other subjects alone had restricted ordinary rows ([that bug](bug-ordinary-flag-column-marks-row.md)), and a
-list of permitted words alone caused this one.
+**Failed attempts:** Replacing the list of permitted words [lost markings](bug-marking-column-lost-with-prefix-or-preceding-word.md) and
+[restricted ordinary rows](bug-negated-or-prefixed-field-restricts-record.md).
 
-**Cost:** `Restricted` before an unknown noun restricts, with a notice; `--column is_restricted=` ignores such a column. Each unused cell
-takes one cached search. Abbreviations such as `Priv` and `ACP` still mark nothing.
+**Cost:** `Restricted` before an unknown noun restricts, with a notice; `--column is_restricted=` ignores such a column. Abbreviations such
+as `Priv`, and an unknown prefix such as `acme_restricted`, still mark nothing: they cannot be told from `device_restricted`.
 
 **Test:** `tests/importers/test_marking_fields.py`.

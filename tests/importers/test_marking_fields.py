@@ -19,13 +19,15 @@ RESTRICTING_CELLS = [
         "new_restricted", "msdyn_isrestricted", "bRestricted", "chkRestricted", "RESTRICTED_CD",
         "Cases[Restricted]", "Privileged Matter", "Restricted Investigation", "Privilege Claimed",
         "Subject to Privilege", "Customer Note Restricted", "Exclude from Sharing",
+        "FLG_RESTRICTED", "Flagged Privileged", "Is this privileged?", "work_product_material",
     )),
     *((name, "No") for name in ("Approved for Sharing", "314(b) Shareable", "Share Externally?")),
+    *((name, "No") for name in ("share_with_consortium", "allow_sharing")),
     ("Privilege Status", "Attorney-Client"),
     ("Access", "Restricted"),
     ("Sharing", "Do Not Share"),
     ("Flags", "mule; privileged"),
-    ("Remark", "Privileged & Confidential"),
+    ("Handling Instructions", "Privileged & Confidential"),
     ("Classification", "Legal Privilege"),
     ("metadata", '{"restricted": true}'),
 ]  # fmt: skip
@@ -33,7 +35,11 @@ ORDINARY_CELLS = [
     *((name, "Yes") for name in (
         "wire_restricted", "Trading Restricted", "Gambling Restricted", "Restricted License",
         "ATM Privilege", "Check Writing Privilege", "Confidential Address", "cardRestricted",
+        "no_sar_filed", "not_restricted", "non_privileged", "device_restricted", "od_privilege",
+        "FinCEN 314(a) Hit", "From Share ID", "restricted_agent",
     )),
+    ("Asked to Share OTP", "No"),
+    ("Marketing Preference", "Do Not Share"),
     ("Online Access", "Restricted"),
     ("Status", "Restricted"),
     ("Customer Segment", "Privileged"),
@@ -72,6 +78,12 @@ def test_column_marks_its_row_unless_it_has_another_subject(read_file, name, cel
         ({"account": {"id": 5, "restricted": True}}, UNMARKED),
         ({"account": {"note": {"restricted": True}}}, RESTRICTED),
         ({"customer": {"do_not_share": True}}, RESTRICTED),
+        ({"email": {"privileged": True}}, RESTRICTED),
+        ({"user_defined": {"restricted": True}}, RESTRICTED),
+        ({"transaction": {"is_sar": True}}, SAR),
+        ({"sar_submitted": "Y"}, SAR),
+        ({"fields": [{"id": "privileged", "value": False}]}, UNMARKED),
+        ({"fields": [{"question": "Privileged", "answer": "No"}]}, UNMARKED),
         ({"account_note": {"restricted": True}}, RESTRICTED),
         ({"links": {"share": "https://cases.example/s/1"}}, UNMARKED),
     ],
@@ -89,6 +101,8 @@ RESTRICTING_LINES = [
     "Privileged & Confidential / Prepared at the Direction of Counsel", "[x] Privileged memo",
     "Do not share outside the bank", "Subject to attorney-client privilege",
     "Privileged communication: Yes", "PRIVILEGED AND CONFIDENTIAL \u2610 Draft",
+    "Privileged & Confidential - No. 2026-114", "Restricted: Yes. See Legal.",
+    "\u25a1 PRIVILEGED AND CONFIDENTIAL", "Privileged \u2612 Yes \u2610 No",
 ]  # fmt: skip
 ORDINARY_LINES = [
     "\u2610 Privileged", "Privileged: \u2610", "Privileged: \u2610 Yes \u2612 No",
@@ -96,7 +110,9 @@ ORDINARY_LINES = [
     "Attorney Client: Lena Marchetti", "Status: Restricted", "Account type: Restricted",
     "Account status: \u2610 Open \u2612 Restricted", "Is your card restricted? Yes",
     "Is it restricted? Yes.", "Do not share this code.", "SAR filed: Yes", "Currency: SAR",
-    "subject to attorney-client privilege.", "is restricted.",
+    "subject to attorney-client privilege.", "is restricted.", "Privileged \u2610 Yes \u2612 No",
+    "Account status \u2610 Active \u2612 Restricted", "Card status: blocked / restricted",
+    "Card - restricted outside the US", "The OTP text said: Do not share",
 ]  # fmt: skip
 
 
@@ -128,6 +144,9 @@ def test_line_of_a_form(read_file, name, write_file, lines, expected):
         ("Alder Bank\tRestricted\t12 May 2026", RESTRICTED),
         ("Alder Bank Restricted 12 May 2026", RESTRICTED),
         ("Alder Bank; Restricted: 3/2/2026.", RESTRICTED),  # A Word footer of three parts.
+        ("SAR - No. 31000123", SAR),
+        ("Privileged & Confidential\tN. Patel", RESTRICTED),
+        ("Account 4471 closed / restricted", UNMARKED),
         ("Not Restricted", UNMARKED),
         ("Do not share your PIN or password with anyone.", UNMARKED),
         ("Your account has been RESTRICTED", UNMARKED),

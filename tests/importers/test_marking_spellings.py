@@ -9,7 +9,7 @@ import pytest
 from openpyxl.packaging.custom import StringProperty
 
 from fedanswer.importers import read_documents
-from fedanswer.importers.markings import UNMARKED, Marking, get_marking, read_title_marking
+from fedanswer.importers.markings import UNMARKED, Marking, get_marking
 from tests.importers import writers
 
 SAR, RESTRICTED = Marking(is_sar=True), Marking(is_restricted=True)
@@ -352,7 +352,8 @@ def test_group_heading_marks_the_rows_of_its_columns(
     records = [unmarked_values, marked_values]
     content = write_grouped_table(file_name, has_upper_names, group, names, records)
     # A row above the header may also be a title, and then it marks every record.
-    title_marking = UNMARKED if has_upper_names else read_title_marking(f"Case {group} Audit")
+    is_title = not has_upper_names and group in ("Privileged (Y/N)", "Do Not Share", "SAR")
+    title_marking = expected if is_title else UNMARKED
     assert list(map(get_marking, read_file(file_name, content)[0])) == [title_marking, expected]
 
 
@@ -364,6 +365,8 @@ def test_group_heading_marks_the_rows_of_its_columns(
         (["SAR filed:", "No"], UNMARKED),
         (["Report", "Open cases"], UNMARKED),
         (["Share", "0"], UNMARKED),
+        (["Status", "Restricted"], UNMARKED),
+        ([None, None, "Alder Bank", "Confidential"], UNMARKED),
         (["Restricted", "Yes"], RESTRICTED),
         (["Branch:", "12", "Shareable:", "No"], RESTRICTED),
         (["Privileged and confidential", None, "Restricted:", "No"], RESTRICTED),
@@ -372,5 +375,5 @@ def test_group_heading_marks_the_rows_of_its_columns(
     ],
 )
 def test_flag_above_the_header_marks_by_its_value(read_file, above, expected):
-    rows = [above, ["Reviewed", "Closed", "ID", "Notes"], ["Y", "Y", "1", TEXT]]
+    rows = [above, ["Branch", "Region", "ID", "Notes", "Closed"], ["4", "2", "1", TEXT, "Y"]]
     assert list(map(get_marking, read_file("a.csv", writers.write_csv(rows))[0])) == [expected]

@@ -7,11 +7,8 @@ from itertools import zip_longest
 from fedanswer.importers.columns import format_cell
 from fedanswer.importers.content import convert_table, get_link
 from fedanswer.importers.fields import build_document
-from fedanswer.importers.marking_columns import (
-    find_marking_columns,
-    read_cell_marking,
-    read_nested_marking,
-)
+from fedanswer.importers.marking_cells import read_cell_marking, read_nested_marking
+from fedanswer.importers.marking_columns import find_marking_columns
 from fedanswer.importers.markings import UNMARKED, Marking
 from fedanswer.importers.numbers import restore_digits
 from fedanswer.importers.source import InputError, Reading, Rows, Source, check_text_length

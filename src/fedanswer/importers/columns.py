@@ -6,12 +6,8 @@ from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
 
-from fedanswer.importers.marking_columns import (
-    MarkingColumns,
-    find_marking_columns,
-    read_cell_marking,
-    read_nested_marking,
-)
+from fedanswer.importers.marking_cells import read_cell_marking, read_nested_marking
+from fedanswer.importers.marking_columns import MarkingColumns, find_marking_columns
 from fedanswer.importers.marking_words import UNMARKED, normalize_name
 from fedanswer.importers.numbers import format_number
 from fedanswer.importers.options import ColumnMap
@@ -192,6 +188,8 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     ]
     field_indexes = {*chain(*indexes.values(), other_text_indexes, flag_indexes)}
     headings = {i: str(cell or "") for i, cell in enumerate(header) if i not in field_indexes}
+    if ("is_restricted", "") in column_map:  # These names may mean something else.
+        headings = dict.fromkeys(headings, "")
     return Layout(
         names, indexes, other_text_indexes, markings, id_name, labels, unused_names, headings
     )

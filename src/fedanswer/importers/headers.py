@@ -124,10 +124,12 @@ def _attach_groups(header: Cells, groups: Cells, column_map: ColumnMap) -> Cells
     unused_names = find_layout(header, column_map).unused_names
     cells, group = list(header), ""
     for index, (cell, heading) in enumerate(zip_longest(header, groups[: len(header)])):
-        if not is_blank(heading):
-            is_group = _is_heading(heading) and heading != cell and not str(heading).endswith(":")
-            group = str(heading) if is_group else ""
-        if group and cell in unused_names:
+        if cell not in unused_names:  # A field's column ends a group.
+            group = ""
+        elif not is_blank(heading):
+            is_group = _is_heading(heading) and heading != cell
+            group = str(heading) if is_group and not str(heading).endswith(":") else ""
+        if group:
             cells[index] = Subheading(str(cell), group)
     return cells
 

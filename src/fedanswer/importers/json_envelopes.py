@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from fedanswer.importers.columns import Layout, find_layout
-from fedanswer.importers.marking_columns import read_nested_marking
+from fedanswer.importers.marking_cells import read_nested_marking
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import UNMARKED, Marking, read_legends, read_name_marking
 from fedanswer.importers.source import Source

@@ -18,7 +18,7 @@ from fedanswer.importers.fields import (
 from fedanswer.importers.identity import add_former_ids
 from fedanswer.importers.json_envelopes import list_records
 from fedanswer.importers.json_lines import convert_object, decode_json
-from fedanswer.importers.marking_columns import read_nested_marking
+from fedanswer.importers.marking_cells import read_nested_marking
 from fedanswer.importers.source import InputError, Rows, Source
 from fedanswer.importers.turns import join_turns
 

@@ -1,17 +1,12 @@
 """The columns and JSON keys that mark a record. A value that cannot be read marks it."""
 
-import json
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple, Self
 
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
-    RESTRICTED_VALUE,
-    SAR_VALUE,
-    UNMARKED,
     Marking,
     find_marking_words,
     normalize_name,
@@ -54,55 +49,35 @@ _SHARE = re.compile("u?sharec?")
 _SHARE_ACCOUNT = re.compile(
     r"(?!0$)[a-z]?\d+|.*(?:saving|checking|sharedraft|certificate|moneymarket|regular|primary).*"
 )
-# Another name with these words marks a row by a plain "yes" or "no", unless it has another subject.
+# Another name with these words marks a row by a plain "yes" or "no", if its other words are
+# about the record. In `Overdraft Privilege`, they are about the customer's product.
 _MENTIONED_PROHIBITION = re.compile(
-    r"\b(?:privilege|confidential(?:ity)?|internal only|(?:dont|not for|from) (?:shar|disclos))"
+    r"\b(?:privilege|confidential(?:ity)?|internal only|(?:dont|not for) (?:shar|disclos))", re.I
 )
 _MENTIONED_PERMISSION = re.compile(
-    r"\b(?:share?able|releasable|(?:can|may|to|for|allow) shar(?:e|ing)"
-    r"|sharing (?:allowed|approved|permitted)|share (?:external|outside|with))"
+    r"\b(?:share?able|(?:can|may|to|allow) shar(?:e|ing)|sharing allowed|share with)\b", re.I
 )
-_MARKING_WORD = re.compile(
-    r"\b(?:restrict|privilege|confidential|sars?\b|suspicious|fincen|access|security)"
-)
-_RECORD_NOUNS = """activity alert call case comment communication content data doc document field
-file info information investigation item material matter memo narrative note record report text
-transcript"""
-# What may directly precede the marking word. Any other word is its subject: `Overdraft Privilege`.
-_MODIFIERS = """a an and any are as attorney be been bsa client compliance contains custom filed for
-has highly internal is legal legally mark marked not of or sharing strictly to under was work"""
-_RECORD_NOUN_SET = frozenset(f"{noun}{end}" for noun in _RECORD_NOUNS.split() for end in ("", "s"))
-_MODIFIER_SET = _RECORD_NOUN_SET.union(_MODIFIERS.split())
+_RECORD_TEXT = """a access activity allow allowed an and any are as attorney be been bool boolean
+bsa by c call can case cf checkbox client communication compliance confidential confidentiality
+consortium contains content counsel custom data disclose disclosure distribution do doc document
+dont enabled external externally f false field fields file filed filing fincen fl flag flagged flg
+for from has highly ind indicator info information internal is it item label legal legally mark
+marked material may member members n narrative no not note notes ok only or other others outside
+privilege privileged product record related release report restricted sar sars sensitive sharable
+share shareable shared sharing should status strictly submitted suspicious t tag text the this to
+transcript true u value was with work x y yes yn"""
+RECORD_WORDS = frozenset(_RECORD_TEXT.split())
 _OBJECT = re.compile(r" (?:with|by) .*", re.I)  # Who may see the record, or who marked it.
 _PLAIN_MARKING = re.compile(r"\b(?:do not (?:share|disclose)|sar filed|attorney client)\b", re.I)
-_SYSTEM_PREFIX = re.compile(r"^(?:.*(?:\.|:|__)(?=[^\W_]{3})|[a-z\d]{1,6}(?:_|(?=[A-Z]))(?=\S+$))")
+_NAMESPACE = re.compile(r"^.*(?:\.|:|__)(?=[^\W_]{3})")  # As in `acme__Restricted__c`.
 _OTHER_SUBJECT = re.compile(
-    r"\b(?:acc(?:oun)?t|ach\b|address|agreement|amount|amt|atm|author|balance|banking|business"
-    r"|caller|capabilit|card|cash|check(?!box)|countr|credit|currenc|customer|days|debit|deposit"
-    r"|e?mail|entit|fee|fund|informant|jurisdiction|licen|link|list|loan|login|match|mcc|member\b"
-    r"|merchant|online|overdraft|part[iy]|payment|phone|price|role|segment|stock|suffix|tier|total|trading|transaction"
-    r"|transfer|user|wire|withdrawal)",
+    r"\b(?:acc(?:oun)?t|amount|amt|balance|card|countr|customer|fund|informant|member\b|part[iy]"
+    r"|price|stock|suffix|total|user)",
     re.I,
 )
-# A value that is only a legend marks in any column. `Restricted` alone is also an account's status.
-_LEGEND_VALUE = re.compile(
-    r"(?:^|[;,|]) *(?:(?:highly|strictly|legally|confidential|and|communication|privilege|\W)*"
-    rf"(?!restricted){RESTRICTED_VALUE.pattern})+(?:and|confidential|communication|privilege|\W)*"
-    r"(?:$|[;,|])",
-    re.I,
-)
-_RESTRICTED_STATUS = re.compile(r"(?:^|[;,|]) *(?:highly |strictly )?restricted *(?:$|[;,|])", re.I)
-_ACCESS_NAME = re.compile(
-    r"access\b|classif|confidential|designation|disclosure|dissemination|distribution|flags"
-    r"|handling|keyword|marking|privacy|security|sensitivity|sharing|visibility",
-    re.I,
-)
-_TYPE_NAME = re.compile(r"(?:document|record|report)?(?:type|form)")
-_MAX_LEGEND_VALUE_LENGTH = 80
-# The keys of an object that wraps one value, and the endings of those that name a listed field.
-_VALUE_KEYS = ("value", "displayvalue", "bool", "booleanvalue", "checked", "checkbox")
-_WRAPPED_KEYS = (*_VALUE_KEYS, "name", "label")
-_NAME_ENDINGS = ("name", "key", "label", "field", "title")
+# The keys of an object that wraps one value.
+VALUE_KEYS = ("value", "displayvalue", "attributevalue", "bool", "checked", "checkbox")
+_WRAPPED_KEYS = (*VALUE_KEYS, "name", "label")
 
 _VALUE_BY_SYMBOL = {
     **dict.fromkeys(("-", "--", "\u2013", "\u2014", "[]", "[ ]", "{}", '""'), ""),
@@ -144,7 +119,7 @@ class Subheading(str):
         return heading
 
 
-def _unwrap_value(cell: object) -> object:
+def unwrap_value(cell: object) -> object:
     if isinstance(cell, ImpliedValue):
         return cell.value
     if isinstance(cell, Mapping):
@@ -158,7 +133,7 @@ def _unwrap_value(cell: object) -> object:
 
 def read_flag(cell: object) -> str:
     """Return the normalized value of `cell`, which is "" only if the cell shows no value."""
-    text = str(_unwrap_value(cell)).strip(" \t\r\n\xa0\u200b\ufe0f\ufeff")
+    text = str(unwrap_value(cell)).strip(" \t\r\n\xa0\u200b\ufe0f\ufeff")
     if text in _VALUE_BY_SYMBOL:
         return _VALUE_BY_SYMBOL[text]
     if NEGATED_VALUE.fullmatch(text):
@@ -211,7 +186,7 @@ class MarkingColumns(NamedTuple):
             return any(get_value(index) not in values for index in indexes)
 
         category = find_marking_words(
-            " | ".join(str(_unwrap_value(cells[index])) for index in self.categories)
+            " | ".join(str(unwrap_value(cells[index])) for index in self.categories)
         )
         flagged_values = (*_FLAGGED_VALUES, "restricted", "privileged")
         markings: dict[str, object] = {
@@ -246,54 +221,16 @@ def _classify_name(name: str) -> tuple[bool, ...]:
     patterns = _SAR_FIELD, _SAR_FLAG, _CATEGORY, _PROHIBITION, _PERMISSION
     kinds = [any(map(pattern.fullmatch, spellings)) for pattern in patterns]
     is_share = any(map(_SHARE.fullmatch, spellings)) and not (hint and "/" in hint[0])
-    words = _list_words(NEGATED_VALUE.sub("", split_name(_SYSTEM_PREFIX.sub("", name))))
-    words = re.sub(r"\bis(?=restricted|privileged|confidential)", "", words)
-    if _has_other_subject(name) and not _PLAIN_MARKING.search(words):
+    own_name = NEGATED_VALUE.sub("", split_name(_NAMESPACE.sub("", name)))
+    words = " ".join(re.findall(r"[^\W\d_]+", own_name))
+    has_other_subject = _OTHER_SUBJECT.search(_OBJECT.sub("", split_name(name)))
+    is_about_record = RECORD_WORDS.issuperset(_OBJECT.sub("", words).lower().split())
+    if (has_other_subject or not is_about_record) and not _PLAIN_MARKING.search(words):
         return *kinds, is_share, False, False, False
     marking = find_marking_words(words)
     is_prohibition = marking.is_restricted or bool(_MENTIONED_PROHIBITION.search(words))
     is_permission = not is_prohibition and bool(_MENTIONED_PERMISSION.search(words))
     return *kinds, is_share, marking.is_sar, is_prohibition, is_permission
-
-
-def _list_words(text: str) -> str:
-    return " ".join(re.findall(r"[^\W\d_]+", text)).lower()
-
-
-def names_other_subject(text: str) -> bool:
-    """Return whether the last noun that `text` is known to have is not the record."""
-    for word in reversed(_list_words(_OBJECT.sub("", split_name(text))).split()):
-        if word in _RECORD_NOUN_SET or _OTHER_SUBJECT.match(word):
-            return word not in _RECORD_NOUN_SET
-    return False
-
-
-@lru_cache(maxsize=4096)
-def _has_other_subject(name: str) -> bool:
-    """An unknown word after the marking word leaves the record as the subject."""
-    words = _list_words(split_name(_SYSTEM_PREFIX.sub("", name)))
-    match = _MARKING_WORD.search(words)
-    preceding = words[: match.start()].split() if match else []
-    return names_other_subject(name) or not _MODIFIER_SET.issuperset(preceding[-1:])
-
-
-def read_cell_marking(name: str, cell: object) -> Marking:
-    """Return the marking of a value in any field `name`: a legend, a type, or JSON as text."""
-    if not isinstance(cell, str):
-        return UNMARKED
-    if cell.startswith(("{", "[{")):
-        with suppress(ValueError, RecursionError):
-            return read_nested_marking({name: json.loads(cell)})
-    if len(cell) > _MAX_LEGEND_VALUE_LENGTH or len(name) > MAX_NAME_LENGTH:
-        return UNMARKED
-    if _find_value_marking(cell) == UNMARKED or _has_other_subject(name):
-        return UNMARKED
-    is_type = SAR_VALUE.fullmatch(cell.strip()) and _TYPE_NAME.fullmatch(normalize_name(name))
-    is_status = _RESTRICTED_STATUS.search(cell) and _ACCESS_NAME.search(split_name(name))
-    return Marking(bool(is_type), bool(is_status or _LEGEND_VALUE.search(cell)))
-
-
-_find_value_marking = lru_cache(maxsize=4096)(find_marking_words)
 
 
 def _classify_heading(heading: str) -> tuple[bool, ...]:
@@ -320,57 +257,3 @@ def find_marking_columns(header: Sequence[object], column_map: ColumnMap = ()) -
     flags = {index for index, name in names if name == normalize_name(mapped)}
     flags.difference_update(columns.permissions, columns.possible_permissions)
     return columns._replace(prohibitions=[*columns.prohibitions, *flags])
-
-
-def read_nested_marking(value: object) -> Marking:
-    """Return the marking of the fields of `value`, an object or a list, at any depth."""
-    leaves = list(_list_leaves(value))
-    marking = find_marking_columns([key for key, _ in leaves]).read_marking([v for _, v in leaves])
-    return marking.combine(*(read_cell_marking(str(key), item) for key, item in leaves))
-
-
-def _list_leaves(root: object) -> Iterator[tuple[object, object]]:
-    """Yield each scalar under every name that it may have.
-
-    The flag of an object such as `account` is no marking, though an object inside it may have one.
-    """
-    pending: list[tuple[tuple[object, ...], object]] = [(("",), root)]
-    while pending:
-        names, value = pending.pop()
-        if isinstance(value, Mapping):
-            keys = {key: normalize_name(key) for key in value}
-            own_names = [
-                item
-                for key, item in value.items()
-                if keys[key].endswith(_NAME_ENDINGS) and isinstance(item, str)
-            ]
-            outer_names = _list_marking_names(names[:2]) if own_names else names[:2]
-            is_field = any(name.endswith(_VALUE_KEYS) for name in keys.values())
-            for key, item in value.items():
-                if keys[key].endswith(_VALUE_KEYS):
-                    pending.append(((*own_names, *outer_names, *_list_marking_names([key])), item))
-                elif is_field and item in own_names:  # A field's name is no legend.
-                    continue
-                elif item is _unwrap_value(value):
-                    pending.append(((key, names[0]), item))
-                elif isinstance(item, Mapping | list):
-                    pending.append(((key,), item))
-                elif _is_other_object(names[0]) and not isinstance(item, str):
-                    pending.append(((f"{names[0]} {key}",), item))
-                elif isinstance(item, bool):  # As in {"sar": {"filed": true}}.
-                    pending.append(((key, f"{names[0]} {key} value"), item))
-                elif not str(item).startswith("https://"):
-                    pending.append(((key,), item))
-        elif isinstance(value, list):
-            pending += [(names, item) for item in value]
-        else:
-            yield from ((name, value) for name in names)
-
-
-def _list_marking_names(names: Iterable[object]) -> list[object]:
-    return [name for name in names if any(find_marking_columns([name]))]
-
-
-@lru_cache(maxsize=4096)
-def _is_other_object(name: object) -> bool:
-    return isinstance(name, str) and names_other_subject(name)

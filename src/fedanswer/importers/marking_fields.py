@@ -2,20 +2,20 @@
 
 import re
 
+from fedanswer.importers.marking_cells import read_value_marking
 from fedanswer.importers.marking_columns import (
     MAX_NAME_LENGTH,
     find_marking_columns,
     is_false_value,
     is_flag_value,
-    read_cell_marking,
 )
 from fedanswer.importers.marking_words import UNMARKED, Marking
 
 _MENTION = re.compile(r"restrict|privileg|confidential|shar|disclos|sar|suspicious|attorney|work")
-_BOX = re.compile(r"([\u2612\u2611\u2713\u2714]\ufe0f?|\[[xX]\])|[\u2610\u25a1]|\[ ?\]")
+_BOX = re.compile(r"([\u2612\u2611\u2713\u2714]\ufe0f?|\[[xX]\])|\u2610|\[ ?\]")
 _FIELD_SEPARATOR = re.compile(r"([;|])")
 _LABEL_SEPARATOR = re.compile(r"((?:[:?=\t]| - |  )[:?=\s]*)")
-_REMARK = re.compile(r"(?: \(.*|\..*|,.*)$")
+_REMARK = re.compile(r"(?: \(.*|,.*|\.\s*)$")
 _NUMBER_CHARACTERS = "0123456789-./) "  # Of a list's item, or the value of the previous field.
 _LETTER = re.compile(r"[^\W\d_]")
 
@@ -23,7 +23,7 @@ _LETTER = re.compile(r"[^\W\d_]")
 def extract_fields(line: str) -> tuple[Marking, list[str]]:
     """Return the marking of the fields in `line`, and the texts that are left of it.
 
-    A flag is removed with its label, so that `Privileged: No` is no legend.
+    A denied flag is removed with its label, so that `Privileged: No` is no legend.
     """
     if not _MENTION.search(line.lower()):
         return UNMARKED, [line]
@@ -43,15 +43,14 @@ def _remove_flags(field: str, markings: list[Marking]) -> str:
         if not _MENTION.search(f"{label} {value}".lower()):
             continue
         columns = find_marking_columns([label])
-        is_denied = is_false_value(value)
         is_label = columns.prohibitions or columns.sar_flags or columns.permissions
-        if is_label and not columns.shares and is_flag_value(value):
-            markings.append(columns.read_marking([value]))
+        # `Yes. See below` is a flag, but `No. 14` denies nothing.
+        if is_label and not columns.shares and is_flag_value(flag := value.partition(".")[0]):
+            markings.append(columns.read_marking([flag]))
+        if is_false_value(value) and (is_label or columns.possible_prohibitions):
             pieces[index : index + 3] = "", "", ""
-        elif is_denied and (is_label or columns.possible_prohibitions):
-            pieces[index : index + 3] = "", "", ""
-        elif label:
-            markings.append(read_cell_marking(label, value))
+        else:
+            markings.append(read_value_marking(label, value))
     return "".join(pieces)
 
 
@@ -68,6 +67,7 @@ def _resolve_boxes(line: str) -> list[str]:
         label, separator, option = first.rpartition(":")
         first, texts = label + separator, [option, *texts[:-1]]
     options = [text.strip(" :") for text, is_set in zip(texts, is_checked, strict=True) if is_set]
-    if (label := first.strip()[-MAX_NAME_LENGTH:]).endswith((":", "?")):
-        return [f"{label} {option}" for option in options]
+    label = first.strip()[-MAX_NAME_LENGTH:]
+    if label.endswith((":", "?")) or (label and len(texts) > 1):
+        return [f"{label.rstrip(':?')}: {option}" for option in options]
     return [first, *options, *(f"{option}: yes" for option in options)]

@@ -15,6 +15,7 @@ SAR_VALUE = re.compile(
 RESTRICTED_VALUE = re.compile(
     r"(?<![a-z])(?:(?:restricted|privileged)(?!.?(?:account|card|part[iy]|countr|user))"
     r"|do.?not.?(?:share|disclose)(?!\W+(?:your|(?:th\w+ |an?y? )?(?:code|otp|pin|pass))\b)"
+    r"(?: outside .*| externally)?"
     r"|not.?(?:for.?sharing|to.?be.?shared)|legal.?(?:professional.?)?privilege"
     r"|attorney.?client(?!.?trust)|work.?product)",
     re.I,

@@ -8,11 +8,12 @@ from collections.abc import Iterable
 from urllib.parse import unquote
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.marking_columns import (
-    find_marking_columns,
-    names_other_subject,
+from fedanswer.importers.marking_cells import (
+    has_other_subject,
+    list_name_words,
     read_nested_marking,
 )
+from fedanswer.importers.marking_columns import find_marking_columns
 from fedanswer.importers.marking_fields import extract_fields
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
@@ -40,13 +41,13 @@ _QUALIFIERS = re.compile(
     r"(?<![a-z])(?:and|all|archived?|attorney|batch(?:es)?|bsa|aml|communications?|confidential"
     r"|classification|data|documents?|drafts?|exports?|filed|files?|filings?|final|form|fy|highly"
     r"|internal|legal|legally|memos?|narratives?|notes|only|privilege|q|records|reports?|strictly"
-    r"|sensitivity|use|information|distribution|external(?:ly)?|outside .*|classified(?: as)?"
+    r"|sensitivity|use|information|distribution|classified(?: as)?"
     r"|(?-i:Subject|SUBJECT) to|this (?:document|e-?mail|memo|message) is|prepared (?:at|in) .*"
     r")(?![a-z])|[\W\d_]",
     re.I,
 )
 _DATED_QUALIFIERS = re.compile(f"{_PRINT_DETAILS.pattern}|{_QUALIFIERS.pattern}", re.I)
-_LEGEND_SEPARATOR = re.compile(r" [-\u2013\u2014/] |[|\u2022]|//")
+_LEGEND_SEPARATOR = re.compile(r" [-\u2013\u2014] |[|\u2022]|//")
 _CELL_SEPARATOR = re.compile(r"[\t;:]|  ")
 # In a bank's text, this usually describes an account.
 _STATUS_WORD = re.compile(r"[Rr]estricted|\b(?i:account|been|card|now|temporarily) RESTRICTED")
@@ -105,7 +106,7 @@ def _read_margin_marking(text: str) -> Marking:
     title = _DISCLAIMER.split(_join_spaced_letters(text), 1)[0].replace(";", "|")
     labels = filter(_OWNED_LABEL.fullmatch, map(str.strip, _LEGEND_SEPARATOR.split(title)))
     is_restricted = any(
-        find_marking_words(label).is_restricted and not names_other_subject(label)
+        find_marking_words(label).is_restricted and not has_other_subject(list_name_words(label))
         for label in labels
     )
     return read_title_marking(title).combine(Marking(is_restricted=is_restricted))
@@ -162,7 +163,7 @@ def _read_line_marking(line: str, is_first: bool) -> Marking:
 def read_row_marking(cells: Iterable[object]) -> Marking:
     """Return the marking of a row above a table's header: a title, or labels and their flags."""
     marking, texts = extract_fields("\t".join(filter(None, (str(c or "").strip() for c in cells))))
-    return read_legends(" ".join(text.split()) for text in texts).combine(marking)
+    return read_legends(text.replace("\t", "  ").strip() for text in texts).combine(marking)
 
 
 def _has_privilege_cell(line: str) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from lxml import etree  # type: ignore[import-untyped]
 
-from fedanswer.importers.marking_columns import read_nested_marking
+from fedanswer.importers.marking_cells import read_nested_marking
 from fedanswer.importers.markings import Marking
 
 _PROPERTY_PATHS = frozenset(("docProps/custom.xml", "docProps/core.xml"))

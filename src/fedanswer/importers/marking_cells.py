@@ -1,0 +1,154 @@
+"""The markings of fields that are no marking column: nested ones, legends and unknown names."""
+
+import json
+import re
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from functools import lru_cache
+
+from fedanswer.importers.marking_columns import (
+    MAX_NAME_LENGTH,
+    RECORD_WORDS,
+    VALUE_KEYS,
+    MarkingColumns,
+    find_marking_columns,
+    unwrap_value,
+)
+from fedanswer.importers.marking_words import (
+    NEGATED_VALUE,
+    RESTRICTED_VALUE,
+    SAR_VALUE,
+    UNMARKED,
+    Marking,
+    normalize_name,
+    split_name,
+)
+
+MAX_LEGEND_VALUE_LENGTH = 80
+
+_RECORD_NOUN = re.compile(
+    r"(?:alert|call|case|comment|document|file|investigation|matter|memo|note|record|report)s?"
+)
+_OTHER_SUBJECT = re.compile(
+    r"acc(?:oun)?t|ach$|address|agent|agreement|amount|amt|atm|balance|banking|business|caller|card"
+    r"|cash|check$|countr|credit|currenc|customer|debit|deposit|device|e?mail|entit|fee|fund"
+    r"|informant|jurisdiction|licen|list|loan|login|match|mcc|member$|merchant|number|online"
+    r"|overdraft|part[iy]|payment|phone|stock|trading|transaction|transfer|user|wire|withdrawal"
+)
+# Of Microsoft Dynamics and of Hungarian notation.
+_SYSTEM_PREFIX = re.compile(r"^(?:(?:new|msdyn|cr[\da-f]{3})_(?:is)?|(?:b|bln|chk|fld)(?=[A-Z_]))")
+_PROHIBITION = re.compile(r"\b(?:restricted|privileged?|confidential|exclude from sharing)\b")
+_PERMISSION = re.compile(
+    r"(?:(?:approved|cleared|eligible) (?:for|to) )shar(?:e|ing)|(?:b )?share?able|releasable"
+    r"|shar(?:e|ing) (?:approved|externally|permitted)"
+)
+_ACCESS_NAME = re.compile(
+    r"\b(?:access|classification|designation|disclosure|dissemination|distribution|flags?|handling"
+    r"|keywords?|marking|privacy|privilege|restrictions|security|sensitivity|sharing|visibility)\b"
+)
+_TYPE_NAME = re.compile(r"(?:document|record|report)?(?:type|form)")
+_LEGEND_WORDS = r"(?:and|communication|confidential|highly|legally|privilege|strictly|\W)*"
+_LEGEND_VALUE = re.compile(rf"(?:{_LEGEND_WORDS}{RESTRICTED_VALUE.pattern})+{_LEGEND_WORDS}", re.I)
+_NAME_KEYS = ("name", "key", "label", "field", "title", "fieldname", "displayname", "attributename")
+# The objects whose own `restricted` is a status, and not the record's marking.
+_STATUS_FIELD = re.compile(r"(?:account|assignee|author|card|customer|user)s? (?:is)?restricted")
+
+
+def list_name_words(name: str) -> list[str]:
+    return re.findall(r"[^\W\d_]+", split_name(_SYSTEM_PREFIX.sub("", name)).lower())
+
+
+def has_other_subject(words: list[str]) -> bool:
+    """Return whether the last known noun of `words` is not the record, as in `Restricted Card`."""
+    nouns = (word for word in reversed(words) if _OTHER_SUBJECT.match(word) or _is_record(word))
+    return not _is_record(next(nouns, "record"))
+
+
+def _is_record(word: str) -> bool:
+    return bool(_RECORD_NOUN.fullmatch(word))
+
+
+def _search_own_word(pattern: re.Pattern[str], name: str) -> bool:
+    """An unknown word before the match is its subject, as in `Overdraft Privilege`."""
+    words = list_name_words(name) if len(name) <= MAX_NAME_LENGTH else []
+    if not (match := pattern.search(text := " ".join(words))) or has_other_subject(words):
+        return False
+    *_, previous = "record", *text[: match.start()].split()
+    return _is_record(previous) or previous in RECORD_WORDS or previous in ("of", "under")
+
+
+@lru_cache(maxsize=4096)
+def _find_mention(name: str) -> MarkingColumns | None:
+    """Return the column of a `name` that mentions a marking beside unknown words."""
+    columns = find_marking_columns([name])
+    if any(columns) or NEGATED_VALUE.search(split_name(name)):
+        return None
+    if _search_own_word(_PROHIBITION, name):
+        return columns._replace(possible_prohibitions=[0])
+    is_permission = _PERMISSION.fullmatch(" ".join(list_name_words(name[:MAX_NAME_LENGTH])))
+    return columns._replace(possible_permissions=[0]) if is_permission else None
+
+
+@lru_cache(maxsize=4096)
+def _is_access_name(name: str) -> bool:
+    return _search_own_word(_ACCESS_NAME, name)
+
+
+def read_value_marking(name: str, value: str) -> Marking:
+    """Return the marking of a `value` that is only a legend or a type, if its `name` suits that."""
+    if len(value) > MAX_LEGEND_VALUE_LENGTH:
+        return UNMARKED
+    if _is_access_name(name):
+        return Marking(is_restricted=any(map(_LEGEND_VALUE.fullmatch, re.split("[;,|]", value))))
+    is_sar = SAR_VALUE.fullmatch(value.strip()) and _TYPE_NAME.fullmatch(normalize_name(name))
+    return Marking(is_sar=True) if is_sar else UNMARKED
+
+
+def read_cell_marking(name: str, cell: object) -> Marking:
+    """Return the marking of a scalar `cell` that `find_marking_columns` does not read."""
+    marking = columns.read_marking([cell]) if (columns := _find_mention(name)) else UNMARKED
+    if any(marking) or not isinstance(cell, str):
+        return marking
+    if cell.startswith(("{", "[{")):
+        with suppress(ValueError, RecursionError):
+            return read_nested_marking({name: json.loads(cell)})
+    return read_value_marking(name, cell)
+
+
+def read_nested_marking(value: object) -> Marking:
+    """Return the marking of the fields of `value`, an object or a list, at any depth."""
+    leaves = list(_list_leaves(value))
+    marking = find_marking_columns([key for key, _ in leaves]).read_marking([v for _, v in leaves])
+    return marking.combine(*(read_cell_marking(str(key), item) for key, item in leaves))
+
+
+def _list_leaves(root: object) -> Iterator[tuple[object, object]]:
+    """Yield each scalar under every name that it may have."""
+    pending: list[tuple[tuple[object, ...], object]] = [(("",), root)]
+    while pending:
+        names, value = pending.pop()
+        if isinstance(value, Mapping):
+            keys = {key: normalize_name(key) for key in value}
+            own_names = [item for key, item in value.items() if keys[key] in _NAME_KEYS]
+            is_field = any(name in VALUE_KEYS for name in keys.values())
+            for key, item in value.items():
+                if keys[key] in VALUE_KEYS:
+                    pending.append(((*names[:2], *filter(_is_text, own_names)), item))
+                elif is_field and keys[key] in _NAME_KEYS and _is_text(item):
+                    continue  # A field's name is no legend.
+                elif item is unwrap_value(value):
+                    pending.append(((key, names[0]), item))
+                elif _STATUS_FIELD.fullmatch(f"{normalize_name(names[0])} {keys[key]}"):
+                    continue
+                elif isinstance(item, bool):  # As in {"sar": {"filed": true}}.
+                    pending.append(((key, f"{names[0]} {key} value"), item))
+                elif not (keys[key] == "share" and str(item).startswith("https://")):
+                    pending.append(((key,), item))
+        elif isinstance(value, list):
+            pending += [(names, item) for item in value]
+        else:
+            yield from ((name, value) for name in names)
+
+
+def _is_text(value: object) -> bool:
+    return isinstance(value, str)
