@@ -8,6 +8,8 @@
 
 **Fix:** `html_structure.py` reads roles, `display`, grid columns and the labels of fields. Styled elements form a table only below a header, so a page's layout stays prose. `grids.py` labels all later values of a named field, and joins digit boxes. Margins and edits separate numbers, and a blur or `currentColor` conceals.
 
+**Failed attempts:** Separating at any padding cut values at a search's highlight. Reading every pair of `div` elements as a table took a form's first row for a header.
+
 **Cost:** A page whose text differs from that of 0.3.0 is read a third time, for the ID that the first builds of 0.4.0 gave it.
 
 **Test:** `tests/importers/test_html_layout.py`.

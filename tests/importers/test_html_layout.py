@@ -29,6 +29,15 @@ PAGES = {
         "<div><input id={0} value={1}><label for={0}>{0}</label></div>"
     ),
     "labels after": write_fields("<input id={0} value={1}> <label for={0}>{0} *</label>"),
+    "wrapping labels": write_fields("<label><input value={1}> {0}</label>"),
+    "unlinked labels": write_fields("<div> <input value={1}><label>{0}</label></div>"),
+    "labels after a bar": write_fields(
+        "<p><input id={0} value={1}><i></i><label for={0}>{0}</label>"
+    ),
+    "plain rows": write_rows("", "class=row", "class=col"),
+    "digit fields": "Account " + "".join(f"<input value={digit}> " for digit in ACCOUNT),
+    "digit spans": "Account " + "".join(f"<b style=margin:3px>{digit}</b>" for digit in ACCOUNT),
+    "padded badges": f"<style>b{{padding:3px}}</style>Accounts <b>{ACCOUNT}</b><b>77310045</b>",
     "placeholders": write_fields("<input placeholder={} value={}>"),
     "aria-label": write_fields("<p>Step <input aria-label={} value={}>"),
     "aria-labelledby": write_fields(
@@ -85,6 +94,13 @@ def test_secrets_are_masked_and_the_account_is_whole(read_file, name, suffix):
             "<div style='display:grid;grid-template-columns:1fr 1fr'><p>PIN<p>7316<p>SSN<p>none",
             "PIN: 7316.\n\nSSN: none.",
         ),
+        ("Account 55<mark style=padding:.2em>0128</mark>8170", f"Account {ACCOUNT}"),
+        ("<label>PIN</label><input value=1><label>SSN</label><input value=2>", "PIN: 1; SSN: 2;"),
+        (
+            "<div><p>Type<p>Password</div><div><p>Account<p>77310045</div>",
+            "Type\n\nPassword\n\nAccount: 77310045.",
+        ),
+        ("<div><p>Name<p>PIN</div><div><p>Bo Li<p>7316</div>", "Name: Bo Li; PIN: 7316."),
         ("Account <b>5501</b><i>288170</i>", f"Account {ACCOUNT}"),
         ("<span style=margin-left:9px>Re</span>turned", "Returned"),
         ("Paid 1.<b>50</b> on the 1<sup>st</sup>.", "Paid 1.50 on the 1st."),

@@ -19,7 +19,13 @@ from fedanswer.importers.content import (
     is_joined_number,
 )
 from fedanswer.importers.flat_text import flatten_html
-from fedanswer.importers.html_structure import FieldLabels, get_layout_tag, list_grid_cells
+from fedanswer.importers.html_structure import (
+    FieldLabels,
+    get_layout_tag,
+    list_children,
+    list_grid_cells,
+    list_sibling_rows,
+)
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
 from fedanswer.importers.identity import derive_id
 from fedanswer.importers.legacy_html_styles import LegacyStyleSheet
@@ -169,7 +175,8 @@ class _TreeReader:
         self._tables: list[_Table] = []
         self._is_current = reading == Reading.CURRENT
         self._labels = FieldLabels(tree)
-        self._grid_columns: dict[int, int] = {}  # Of the items of CSS grids, by node.
+        self._grid_columns: dict[int, int] = {}  # Of the cells that are no table tags, by node.
+        self._last_rows: set[int] = set()
         self._pending: list[Callable[[], None]] = [self._flows[0].end_paragraph]
         if tree.root:
             self._pending.append(partial(self._visit_node, tree.root, TextStyle(), False))
@@ -182,6 +189,10 @@ class _TreeReader:
     def _visit_node(self, node: LexborNode, parent: TextStyle, is_preformatted: bool) -> None:
         if node.next:
             self._pending.append(partial(self._visit_node, node.next, parent, is_preformatted))
+        if self._is_current and node.is_element_node:
+            self._open_sibling_rows(node)
+        if self._is_current and self._labels.is_moved(node):
+            return
         if node.is_text_node:
             text = (node.text_content or "") if parent.is_visible else " "
             self._add_text(text if is_preformatted else _WHITESPACE.sub(" ", text))
@@ -196,7 +207,8 @@ class _TreeReader:
         self._content.count_text(text.strip())
         flow = self._flows[-1]
         previous = "".join(flow.pieces[-3:]) if flow.is_at_boundary else ""  # Some are empty.
-        if is_joined_number(previous, text, self._reading):
+        is_boxed = self._is_current and len(text) == 1 and _ends_with_box(flow.pieces)
+        if is_joined_number(previous, text, self._reading) and not is_boxed:
             text = f" {text}"
         flow.is_at_boundary &= not text
         flow.pieces.append(text)
@@ -209,8 +221,6 @@ class _TreeReader:
             flow.mark_boundary()
             self._pending.append(flow.mark_boundary)
         if self._is_current:
-            if self._labels.is_moved(node):
-                return False
             tag = self._open_styled_part(node, style)
             flow = self._flows[-1]
             if tag != node.tag:
@@ -248,9 +258,23 @@ class _TreeReader:
             return False
         elif len(flow.pieces) <= 3 and node.prev and node.prev.is_element_node:
             label = "".join(flow.pieces).strip()
-            if is_bare_label(label):  # Only a style separates it from its value.
+            is_boxed = self._is_current and label[-1:].isdigit() and _ends_with_box(flow.pieces)
+            if is_bare_label(label) and not is_boxed:  # Only a style separates it from its value.
                 flow.pieces = [label.rstrip(":"), ": "]
         return True
+
+    def _open_sibling_rows(self, node: LexborNode) -> None:
+        """Start a table if `node` is a header above rows, and schedule its end at the last one."""
+        is_in_table = bool(self._tables) and self._tables[-1].is_styled
+        if not is_in_table and (rows := list_sibling_rows(node)):
+            self._flows[-1].end_paragraph()
+            self._tables.append(_Table([[]], is_styled=True))
+            self._last_rows.add(rows[-1].mem_id)
+            self._grid_columns |= {
+                c.mem_id: i for row in rows for i, c in enumerate(list_children(row))
+            }
+        if node.mem_id in self._last_rows:
+            self._pending.append(self._close_table)
 
     def _open_styled_part(self, node: LexborNode, style: TextStyle) -> str:
         """Return the tag whose layout `node` has, and start its cell if it is a grid's item."""
@@ -266,6 +290,12 @@ class _TreeReader:
     def _add_field(self, node: LexborNode) -> None:
         pieces, value = self._flows[-1].pieces, _read_field(node)
         label, is_moved = self._labels.get_label(node) if self._is_current else ("", False)
+        if self._is_current and len(value) == 1 and not is_moved:  # One box for each digit.
+            while pieces and not pieces[-1].strip():
+                pieces.pop()
+            if pieces[-1:] == ["; "] and _ends_with_box(pieces[-2:-1]):
+                pieces[-1:] = [value, "; "]
+                return
         if label and value.strip() and (is_moved or self._lacks_label(label)):
             is_separated = "".join(pieces[-4:]).rstrip()[-1:] in ("", ";")
             pieces += [label] if is_separated else ["; ", label]
@@ -274,7 +304,9 @@ class _TreeReader:
                 pieces.pop()
             if pieces and not pieces[-1].endswith("; "):
                 pieces[-1] = f"{pieces[-1].rstrip(': ')}: "
-            self._add_text(f"{value.strip()}; ")
+            is_box = self._is_current and len(value) == 1
+            for text in (value, "; ") if is_box else [f"{value.strip()}; "]:
+                self._add_text(text)
 
     def _lacks_label(self, hint: str) -> bool:
         """Return whether the next field needs its `hint`, which must not displace a shown label."""
@@ -282,7 +314,7 @@ class _TreeReader:
         text = "".join(flow.pieces[-8:]).strip() or "".join(flow.paragraphs[-1:])
         text = text.rpartition(";")[2].strip("* \n")
         if is_sensitive_label(hint):
-            return not is_sensitive_label(text)
+            return not text.lower().rstrip(": ").endswith(hint.lower())
         return classify_cell(text) != CellKind.LABEL and len(self._flows) == 1
 
     def _open_table_part(self, node: LexborNode, tag: str, table: _Table) -> None:
@@ -321,6 +353,12 @@ class _TreeReader:
         flow.paragraphs += convert_table(table.rows, self._reading, table.has_nested_table)
         is_header_only = len(rows) == 1 and _is_header_row(rows[0])
         flow.header = (rows[0], slice(start, len(flow.paragraphs))) if is_header_only else None
+
+
+def _ends_with_box(pieces: list[str]) -> bool:
+    """Return whether the last text of `pieces` is one character, as in a box of its own."""
+    text = next(filter(None, reversed(pieces[-3:])), "")
+    return len(text) == 1 and text.isalnum()
 
 
 def _is_header_row(row: list[str | None]) -> bool:

@@ -23,7 +23,6 @@ _VARIABLE = re.compile(r"var\( ?(--[\w-]+) ?(?:,([^()]*(?:\([^()]*\))?))?\)")
 _BLUR = re.compile(r"blur\(([^)]*)")
 _REPEAT = re.compile(r"repeat\( ?(\d{1,2}) ?,[^()]*(?:\([^()]*\))? ?\)")
 _TRACK = re.compile(r"\w+\([^()]*\)|[^\s()\[\]]+(?![^\[]*\])")
-_GAP_PROPERTIES = ("margin-left", "margin-right", "padding-left", "padding-right")
 _INHERITED_COLORS = ("", "inherit", "currentcolor", "unset")
 _INLINE_DISPLAYS = ("", "inline", "contents", "inherit", "initial", "unset")
 
@@ -98,9 +97,13 @@ class StyleSheet:
             background = None
         color, size = get("color") or attributes.get("color") or "", get("font-size")
         own_color = parent.color if color in _INHERITED_COLORS else _parse_color(color, background)
-        has_gap = "line-through" in get("text-decoration") or any(
-            parse_length(get(name)) >= MIN_GAP_PIXELS for name in _GAP_PROPERTIES
+        has_margin, has_padding = (
+            max(parse_length(get(f"{name}-{side}")) for side in ("left", "right")) >= MIN_GAP_PIXELS
+            for name in ("margin", "padding")
         )
+        # A highlight inside a value has padding too, but no second box beside it.
+        is_badge = has_padding and any(_is_same_kind(node, each) for each in (node.prev, node.next))
+        has_gap = has_margin or is_badge or "line-through" in get("text-decoration")
         return TextStyle(
             own_color,
             own_color if fill == "currentcolor" and self._is_current else background,
@@ -117,6 +120,10 @@ class StyleSheet:
             get("display"),
             _count_columns(get("grid-template-columns")) if get("display").endswith("grid") else 0,
         )
+
+
+def _is_same_kind(node: LexborNode, other: LexborNode | None) -> bool:
+    return other is not None and other.tag == node.tag
 
 
 def _count_columns(tracks: str) -> int:
