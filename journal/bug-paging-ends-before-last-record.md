@@ -6,8 +6,11 @@
 
 **Cause:** A later page counted only the subjects on it, and the enclave compared that count with all pages. A pattern's records after a full page of subjects were not announced, nor were records after page 10.
 
-**Fix:** A silo counts the records of all subjects. A full page announces another if the query has a pattern, and so does a match whose silo may have more passages with all of its words. Page 10 lists further records as not searched.
+**Fix:** A silo counts the records of all subjects. If the query has a pattern, a silo with a citation and a full page announces another. Page 10 lists further records as not searched.
 
-**Cost:** The last page can be empty. A reworded record after a page that ends with no match is not announced.
+**Failed attempt:** A page that ended with no citation announced another only if term frequencies allowed a further passage with all the words. Of 1,706 patterns of the quality sets, with 16 silos,
+741 have a citation on page 2. That rule did not announce 40 of them, all possible matches. The present one leaves 1.
+
+**Cost:** 746 of those patterns announce an empty page 2, against 184. A page without any citation announces nothing, since otherwise every pattern would have ten pages.
 
 **Test:** `tests/answering/test_paging.py`.

@@ -59,10 +59,11 @@ def test_pages_cite_every_record_once(tmp_path, seed):
     assert sorted(map(int, cited_ids)) == list(range(len(texts)))
 
 
-def test_match_after_passages_that_are_no_match_is_announced(tmp_path):
+@pytest.mark.parametrize("first", ["We confirmed check washing.", "It was not check washing."])
+def test_match_after_passages_that_are_no_match_is_announced(tmp_path, first):
     match, filler = "We confirmed check washing.", "The branch reviewed routine paperwork. "
     with open_collection(tmp_path) as collection:
-        import_texts(collection, [match, "Washing.", "Washing.", filler * 20 + match])
+        import_texts(collection, [first, "Washing.", "Washing.", filler * 20 + match])
         pages = list(list_pages(collection, parse_question("check washing")))
     assert [len(answer.citations) for answer in pages] == [1, 1]
 

@@ -133,31 +133,16 @@ def select_excerpts(graded: GradedBatch, citations: Citations) -> list[list[str]
 
 
 def find_next_pages(graded: GradedBatch, citations: Citations) -> list[bool]:
-    """Return whether some silo's last slot is filled and may not hold its last match.
+    """Return whether some silo with a citation has filled its last slot, and may have more.
 
-    The pattern's records follow those of the subjects, and only the latter are counted.
+    Only the subjects' records are counted. A silo ranks the pattern's by another score than the
+    grade's, so a match can follow a passage that is none.
     """
     top_k, plans = graded.grades.shape[2], graded.batch.plans
     min_counts = np.minimum([plan.page * top_k + 1 for plan in plans], MAX_RECORD_COUNT)
     has_pattern = np.array([bool(plan.terms) and not plan.is_ranking_only for plan in plans])
     has_more = citations.rows["flags"] >> RECORD_COUNT_SHIFT >= min_counts[citations.queries]
-    has_more |= has_pattern[citations.queries]
     has_more &= citations.slots == top_k - 1
-    has_more |= has_pattern[citations.queries] & _may_rank_lower(graded, citations)
+    is_full = graded.kinds[citations.silos, citations.queries, -1] > 0
+    has_more |= has_pattern[citations.queries] & is_full
     return list(map(bool, np.bincount(citations.queries[has_more], minlength=len(plans))))
-
-
-def _may_rank_lower(graded: GradedBatch, citations: Citations) -> NDArray[np.bool_]:
-    """Return whether each citation's silo may have a passage with all terms after an uncited one.
-
-    A silo ranks by another score than the grade's, so a match can follow a passage that is none.
-    """
-    batch, frequencies = graded.batch, graded.replies["passage_frequencies"]
-    min_frequencies = np.zeros(graded.grades.shape[:2], np.int64)
-    for index, (plan, start) in enumerate(zip(batch.plans, batch.term_offsets, strict=False)):
-        if plan.terms and not plan.is_ranking_only:
-            min_frequencies[:, index] = frequencies[:, start : start + len(plan.terms)].min(axis=1)
-    cells = citations.silos, citations.queries
-    has_more: NDArray[np.bool_] = min_frequencies[cells] > (graded.grades[cells] > 0).sum(axis=1)
-    has_more &= (graded.kinds[cells][:, -1] > 0) & (citations.rows["flags"] & IS_MATCH_FLAG > 0)
-    return has_more
