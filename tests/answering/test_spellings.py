@@ -351,3 +351,16 @@ def test_words_beside_a_code_add_no_reading(question, expected_subjects):
 def test_area_code_that_only_ranks_is_listed():
     query = parse_text("phone with area code 415 ending in 0134")
     assert [notice.text for notice in query.not_searched] == ["415"]
+
+
+@pytest.mark.parametrize(
+    ("record", "expected_grade"),
+    [
+        ("A recruiter on panez and kenadiv asked for a deposit.", "possible"),
+        ("A recruiter on panez and kenadiv asked for a deposit for a puppy.", "match"),
+        ("Recruiters on kenadiv wanted deposits for puppies. They also use panez.", "match"),
+    ],
+)
+def test_two_rare_names_do_not_outweigh_a_missing_word(record, expected_grade):
+    question = "Which members have seen a recruiter on panez and kenadiv with a deposit puppy?"
+    assert grade_record(record, question) == expected_grade

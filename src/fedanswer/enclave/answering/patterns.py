@@ -126,10 +126,14 @@ def _grade_group(
     is_topic = features.sentence_coverage >= MIN_TYPOLOGY_SENTENCE_COVERAGE * group.has_cues
     is_match |= is_phrase & is_rare & is_topic
     is_listed |= is_match | is_phrase | (is_complete & is_distinctive)
-    has_only_names = ((rarities >= MIN_NAME_RARITY) | (term_bits == 0)).all(axis=1, keepdims=True)
+    is_name = rarities >= MIN_NAME_RARITY
+    has_only_names = (is_name | (term_bits == 0)).all(axis=1, keepdims=True)
     is_listed |= has_only_names & is_equal.any(axis=1)
     if is_equal.shape[1] > MAX_DESCRIPTION_TERMS:
-        is_listed |= _has_distinctive_run(is_equal, rarities >= MIN_NAME_RARITY)
+        is_listed |= _has_distinctive_run(is_equal, is_name)
+    else:  # Two names have so much weight that the model ignores a missing English word.
+        lacks_word = (is_term & ~is_held & ~is_name[..., None]).any(axis=1)
+        is_match &= ~lacks_word | has_cue | ((is_equal & is_name[..., None]).sum(axis=1) < 2)
     is_listed &= (features.coverage > 0) | has_cue
     grades = is_listed * _POSSIBLE
     queries, passages = cells = (is_match & is_listed).nonzero()
