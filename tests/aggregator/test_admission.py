@@ -197,3 +197,19 @@ def test_old_backlog_that_drains_is_not_shed():
     for _ in range(3):
         queue.pop_batch(1, 0, 120)
     assert (queue.pop_expired(1.1), len(queue.entries)) == ([], 108)
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "member_count", "expected_range"),
+    [(0.04, 20, (1024, 1024)), (0.2, 20, (32, 128)), (0.3, 2700, (1024, 1024))],
+)
+def test_lagging_event_loop_shrinks_the_window_to_one_full_batch(
+    lag_s, member_count, expected_range
+):
+    queue = AdmissionQueue(1)
+    queue.set_member_count(member_count)
+    for _ in range(300):
+        queue.record_loop_lag(lag_s)
+        queue._is_window_full = True
+        queue.record_duration(0.1, 64)
+    assert expected_range[0] <= queue._window <= expected_range[1]

@@ -3,6 +3,8 @@
 import pytest
 
 from fedanswer.common.protocol.relay import AggregatorState as State
+from fedanswer.common.protocol.requests import OVERLOADED
+from fedanswer.member.client.calls import Cause
 from tests.client.test_calls import Harness
 
 
@@ -93,3 +95,13 @@ def test_lag_shortens_no_other_deadline(state, fields):
     for _ in range(9):
         run_late_tick(harness, 0.3)
     assert harness.refused == []
+
+
+def test_client_that_was_refused_keeps_a_margin_for_its_bulk_calls():
+    harness = create_harness(State.CONGESTED)
+    harness.add_calls(10)
+    harness.add_calls(1, "light")
+    harness.scheduler.handle_failure(harness.attempts[9], Cause.OVERLOADED, OVERLOADED, 0)
+    harness.advance_time(2.6)
+    # Her first two calls count as light.
+    assert [each[:2] for each in harness.refused] == [("alice", "overloaded")] * 8

@@ -17,6 +17,8 @@ STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
 INITIAL_SERVICE_COST, MAX_SERVICE_COST = 64, 1024
 MIN_WINDOW = 6
 TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
+# After its quorum, an answer needs several iterations of the event loop, which load lengthens.
+SAVE_ITERATION_COUNT, FREE_LAG_S = 6, 0.05
 # What each member may send as light, a second to all aggregators and at once to one.
 LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 6
 DELAYED_EXCESS_S = 0.06  # A batch is delayed if it takes this much longer than the fastest.
@@ -61,6 +63,7 @@ class AdmissionQueue(Generic[E]):
         self._is_window_full = False
         self._sent_cost = self._sent_at_s = 0.0  # The cost decays to that of about one second.
         self._last_duration_s, self._min_duration_s = 0.0, math.inf
+        self._loop_lag_s = 0.0
         self._delayed_batch_count = 0  # In a row.
         self._filling_until_s = -math.inf
         self._aggregator_count = aggregator_count
@@ -195,6 +198,10 @@ class AdmissionQueue(Generic[E]):
     def _get_cost_per_s(self, now_s: float) -> float:
         return self._sent_cost * math.exp(self._sent_at_s - now_s)
 
+    def record_loop_lag(self, lag_s: float) -> None:
+        """Record how late a timer ran. A pause of the process counts as one long iteration."""
+        self._loop_lag_s += (min(lag_s, TARGET_BATCH_DURATION_S) - self._loop_lag_s) / 4
+
     def record_duration(self, duration_s: float, cost: int) -> None:
         """Resize the window by a batch's time to a quorum. Only a full window grows."""
         if self._is_stalled:
@@ -211,6 +218,9 @@ class AdmissionQueue(Generic[E]):
         if self._delayed_batch_count >= (1 if is_filling else LASTING_DELAY_BATCHES):
             self._filling_until_s = self._sent_at_s + BACKLOG_S
         max_factor = 1.5 if self._is_window_full else 1
+        if self._window > MAX_BATCH_QUERIES:  # Smaller batches would cost more for each query.
+            lag_s = max(self._loop_lag_s - self.fan_out_s - FREE_LAG_S, 0)
+            duration_s += SAVE_ITERATION_COUNT * lag_s
         factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
         # The additive term makes the windows of aggregators that share the silos converge.
         step = self._window * (factor - 1) + self._is_window_full * self._max_window / 64

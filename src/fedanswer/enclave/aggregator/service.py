@@ -138,8 +138,9 @@ class Aggregator:
                 await asyncio.sleep(TICK_INTERVAL_S)
                 self._authenticator.rotate_request_key_if_due(time.monotonic())
                 self._find_missing_dependency()
-                # After a delay of this loop, the silos' frames may merely be unread.
-                if (now_s := time.monotonic()) < slept_at_s + 2 * TICK_INTERVAL_S:
+                lag_s = (now_s := time.monotonic()) - slept_at_s - TICK_INTERVAL_S
+                self._scheduler.queue.record_loop_lag(lag_s)
+                if lag_s < TICK_INTERVAL_S:  # Otherwise the silos' frames may merely be unread.
                     self._update_stall(now_s)
             deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
             while time.monotonic() < deadline_s and (any(self._requests) or self._fan_out.batches):

@@ -18,7 +18,7 @@ from fedanswer.member.client.routes import (
     Route,
     RouteTable,
 )
-from fedanswer.member.client.saturation import SaturationDetector
+from fedanswer.member.client.saturation import MAX_TICK_LAG_S, SaturationDetector
 from fedanswer.member.client.window import (
     DEADLINE_S,
     MAX_CALLS_IN_FLIGHT,
@@ -265,15 +265,20 @@ class CallScheduler:
         is_queued = is_queued and self._table.get_best_state() < AggregatorState.CONGESTED
         return backlog_s if is_queued else 0
 
-    def _is_expired(self, call: Call, now_s: float) -> bool:
-        # The clock's stop, the tick and the caller's wake-up can each add the lag to a call.
-        lag_s = self._saturation.get_peak_lag_s()
-        if (
-            lag_s > TICK_INTERVAL_S
-            and now_s >= call.deadline_s - lag_s * (3 if self._window.is_bulk(call, now_s) else 1)
+    def _is_late_in_overload(self, call: Call, now_s: float) -> bool:
+        """The clock's stop, the tick and the caller's wake-up can each add the lag to a call."""
+        margin_s = self._saturation.get_peak_lag_s()
+        if self._window.is_bulk(call, now_s):  # A client that sheds calls can lag at any moment.
+            margin_s = 3 * max(margin_s, MAX_TICK_LAG_S * self._window.is_throttling)
+        return (
+            margin_s > 0
+            and now_s >= call.deadline_s - margin_s
             and self._table.get_best_state() is AggregatorState.CONGESTED
             and not (call.waits_for_all or self._allows_backlog(call, now_s))
-        ):
+        )
+
+    def _is_expired(self, call: Call, now_s: float) -> bool:
+        if self._is_late_in_overload(call, now_s):
             return True
         attempts = (each for each in (call.attempt, *call.overdue_attempts) if each)
         return now_s >= call.deadline_s and all(

@@ -73,6 +73,10 @@ class CallWindow(Generic[E]):
     def has_entries(self) -> bool:
         return bool(self._admitted or self.held)
 
+    @property
+    def is_throttling(self) -> bool:
+        return bool(self._throttled_until_s)
+
     def set_saturated(self, is_saturated: bool) -> None:
         """While its client lacks CPU time, the window shrinks and applies to all bulk entries."""
         self.is_saturated = is_saturated
