@@ -12,7 +12,7 @@ import pytest
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import merging, retractions
+from fedanswer.member.index import merging, retractions, segment
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.catalog import Catalog
 from tests.index.support import find_ids, open_collection
@@ -22,6 +22,7 @@ from tests.support import expect_error
 DISK_CALLS = [
     *((os, name) for name in ("fsync", "fdatasync")),
     *((Path, name) for name in ("touch", "write_bytes", "replace", "unlink")),
+    (segment, "_write_paced"),
     *((Catalog, name) for name in ("write_commit", "rewrite_file")),
 ]
 EXPORT = [Document(name, f"Record {name} is old.") for name in "abcd"]
@@ -41,19 +42,21 @@ def disable_background_merges(monkeypatch):
     monkeypatch.setattr(merging, "MAX_DELETED_FRACTION", 1)
 
 
-def inject_error(patch, call_number):
-    """Make one of DISK_CALLS fail, and return the counter of their calls."""
+def inject_error(patch, call_number, has_effect, disk_calls):
+    """Make one of `disk_calls` fail, after its effect if `has_effect`. Return their counter."""
     counter = itertools.count()
 
     def wrap_function(function, error):
         def call_or_fail(*arguments, **options):
             if next(counter) == call_number:
+                if has_effect:
+                    function(*arguments, **options)
                 raise error
             return function(*arguments, **options)
 
         return call_or_fail
 
-    for owner, name in DISK_CALLS:
+    for owner, name in disk_calls:
         error = sqlite3.OperationalError() if owner is Catalog else OSError(errno.EIO, "I/O error")
         patch.setattr(owner, name, wrap_function(getattr(owner, name), error))
     return counter
@@ -68,15 +71,19 @@ def read_all_files(directory):
 
 
 @pytest.mark.parametrize("retry", ["at_once", "after_a_restart", "after_the_others"])
-def test_one_disk_error_undoes_no_acknowledged_operation(tmp_path, monkeypatch, retry):
+@pytest.mark.parametrize("has_effect", [False, True])
+def test_one_disk_error_undoes_no_acknowledged_operation(tmp_path, monkeypatch, retry, has_effect):
     monkeypatch.setattr(retractions, "MIN_SYNCED_RUN_BYTES", 1000)
-    failed_names = set()
+    failed_names, disk_calls = set(), DISK_CALLS
+    if has_effect and retry != "after_a_restart":
+        # SQLite's next transaction overwrites one whose sync failed, so only a restart can see it.
+        disk_calls = [call for call in DISK_CALLS if call != (Catalog, "write_commit")]
     for call_number in itertools.count():
         machine, failed = Machine(tmp_path / str(call_number), Stores()), []
         machine.start_silo()
         machine.import_documents("export", EXPORT)
         with monkeypatch.context() as patch:
-            counter = inject_error(patch, call_number)
+            counter = inject_error(patch, call_number, has_effect, disk_calls)
             for operation in OPERATIONS:
                 try:
                     run_operation(machine, *operation)

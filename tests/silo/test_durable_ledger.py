@@ -1,10 +1,12 @@
 """The ledger on real files, with three stores in this process."""
 
 import asyncio
+import itertools
 import os
 import random
 import shutil
 from contextlib import asynccontextmanager, closing
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -21,6 +23,7 @@ from fedanswer.member.silo.ledger_files import create_codec
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.consortium import MemoryConsortium
+from tests.index.test_disk_errors import inject_error
 from tests.replication.test_replica import MEMBER, ScriptedGroup
 from tests.silo.damage import damage_file
 
@@ -300,3 +303,36 @@ async def test_boots_with_equal_appends_checkpoint_at_different_times(boot_ledge
                     append_count += 1
         append_counts.add(append_count)
     assert len(append_counts) > 1
+
+
+@pytest.mark.parametrize("has_effect", [False, True])
+async def test_one_disk_error_undoes_no_confirmed_entry(
+    boot_ledger, read_retractions, monkeypatch, has_effect
+):
+    """The errors reach the log, a segment, a checkpoint and the high-water mark."""
+    disk_calls = [
+        *((os, name) for name in ("pwrite", "fsync", "fdatasync")),
+        *((Path, name) for name in ("replace", "unlink")),
+    ]
+    confirmed_ids = set()
+    for call_number in itertools.count():
+        async with boot_ledger() as ledger:
+            with monkeypatch.context() as patch:
+                counter = inject_error(patch, call_number, has_effect, disk_calls)
+                for id_count in (1, 3000, 1):
+                    entry = Retraction(
+                        tuple(
+                            f"{call_number}-{len(confirmed_ids)}-{n:030}" for n in range(id_count)
+                        )
+                    )
+                    try:
+                        await ledger.append_entries([entry])
+                        await ledger._run_steps(ledger.session.write_checkpoint())
+                    except RefusalError:
+                        await ledger.append_entries([entry])
+                    confirmed_ids.update(entry.document_ids)
+        assert await read_retractions() == confirmed_ids, call_number
+        if next(counter) <= call_number:
+            break
+    assert call_number > 10
+    assert await read_retractions("empty") == confirmed_ids

@@ -9,7 +9,7 @@ import pytest
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.silo import imports
-from tests.silo.machines import Machine, Stores
+from tests.silo.machines import BATCH_DOCUMENT_COUNT, Machine, Stores
 
 SEED_COUNT = int(os.environ.get("FEDANSWER_MODEL_SEED_COUNT", "60"))
 SEEDS_PER_TEST = 20
@@ -79,8 +79,10 @@ class History:
                 self.rows[name] = random.choice(self.texts[name])
         is_export = not changed_ids or random.random() < 0.5
         names = list(self.rows) if is_export else changed_ids
-        if random.random() < 0.3:
+        if is_shuffled := random.random() < 0.3:
             random.shuffle(names)
+        if len(names) > BATCH_DOCUMENT_COUNT:
+            self.counts["batches", is_shuffled, bool(changed_ids)] += 1
         is_nightly = is_export and self.has_nightly_file and random.random() < 0.5
         source = NIGHTLY_SOURCE if is_nightly else f"/file-{len(self.files)}"
         self.files[source] = [Document(name, self.rows[name]) for name in names]
@@ -155,7 +157,10 @@ class History:
     def switch_machines(self):
         self.machine.stop_silo()
         self.machine, self.other = self.other, self.machine
-        self.random.choice([self.restart_silo, self.restart_silo, self.restore_backup])()
+        step = self.random.choice([self.restart_silo, self.restart_silo, self.restore_backup])
+        if step == self.restart_silo and self.machine.directory.exists():
+            self.counts["move_back"] += 1
+        step()
 
     def restart_silo(self):
         self.machine.start_silo()
@@ -194,4 +199,6 @@ def test_ready_silo_has_the_last_acknowledged_versions(tmp_path, monkeypatch, fi
         history = History(tmp_path / str(seed), seed)
         history.run_steps()
         counts += history.counts
-    assert len(counts) == 2 * 11  # Each step ran on a ready silo and on a recovering one.
+    # Each step ran on a ready silo and on a recovering one. Imports of several batches were
+    # changed and unchanged, in each order. A machine returned with its own disk.
+    assert len(counts) == 2 * 11 + 4 + 1

@@ -7,6 +7,7 @@ an ID keeps naming one record whatever the order of an export. See journal/impor
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -149,6 +150,7 @@ class _Matcher:
         suffixes = ["", *(f"-{number}" for number in range(2, MAX_MATCHED_ROWS + 1))]
         self._numbered_ids = [base_id + suffix for suffix in suffixes]
         self._owners: dict[str, str] = {}
+        self._normalize_words = cache(row_text.normalize_words)
         self._texts = {row.text for row in rows}
         copy_counts: Counter[str] = Counter()
         self._variant_ids = {}
@@ -217,9 +219,10 @@ class _Matcher:
     def _is_unchanged(self, row: Document, name: str) -> bool:
         if name == row.id and name in self._confirmed_ids:
             return True
-        stored = self._state.stored.get(name)
-        words = {row_text.normalize_words(item.text) for item in (stored, row) if item}
-        return stored is not None and len(words) == 1 and not self._is_missing(name)
+        if not (stored := self._state.stored.get(name)):
+            return False
+        is_equal = self._normalize_words(stored.text) == self._normalize_words(row.text)
+        return is_equal and not self._is_missing(name)
 
     def _is_expected(self, row: Document, name: str) -> bool:
         digest = self._state.expected.get(name)
@@ -241,6 +244,8 @@ class _Matcher:
     def _is_edited(self, row: Document, name: str) -> bool:
         if not (stored := self._state.stored.get(name)):
             return False
+        if row.id in self._blocked_ids and get_marking(row) == get_marking(stored):
+            return False  # It will not be stored.
         is_related = row_text.is_edit(*map(row_text.get_further_text, (stored, row)))
         return is_related and self._may_replace(stored, row)
 

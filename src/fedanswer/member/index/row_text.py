@@ -5,6 +5,7 @@ A row's text is its text columns, as paragraphs. See journal/import-identity.md.
 
 import re
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import accumulate, islice
 from unicodedata import normalize
 
@@ -17,8 +18,9 @@ MAX_SPLIT_COUNT = 3  # At each end of a text.
 MIN_SENTENCE_WORDS = 5
 
 _PUNCTUATION_TO_SPACE = bytes(c if c > 127 or chr(c).isalnum() else 32 for c in range(256))
-_DATE = re.compile(r"\b(?:\d{4}-\d\d-\d\d|\d\d?-\d\d?-\d{4})\b")
-_IDENTIFIER = re.compile(r"\d(?:[- ]?\d){6,}|\b[\w.+-]{1,64}@[\w-]+")
+_DATE = r"\b(?:\d{4}-\d\d-\d\d|\d\d?-\d\d?-\d{4})\b"
+_DATE_OR_NUMBER = re.compile(rf"(?=\d)(?:{_DATE}|(\d(?:[- ]?(?!{_DATE})\d){{6,}}))")
+_ADDRESS = re.compile(r"\b([\w.+-]{1,64}@[\w-]+)")
 _SENTENCE_END = re.compile(r"[.!?]\s|\n\n")
 
 
@@ -29,9 +31,11 @@ def normalize_words(text: str) -> str:
 
 
 def find_identifiers(text: str) -> Iterator[str]:
-    """Yield each e-mail address, and each number of at least 7 digits that is not a date."""
-    for match in _IDENTIFIER.finditer(_DATE.sub(",", text)):
-        yield normalize_words(match[0]).replace(" ", "")
+    """Yield each number of at least 7 digits that is not a date, and then each e-mail address."""
+    for pattern in (_DATE_OR_NUMBER, _ADDRESS) if "@" in text else (_DATE_OR_NUMBER,):
+        for match in pattern.finditer(text):
+            if match[1]:
+                yield normalize_words(match[1]).replace(" ", "")
 
 
 def is_extension(stored: Document, document: Document) -> bool:
@@ -125,5 +129,6 @@ def _is_label(text: str) -> bool:
     return all(map(_is_ordinary, normalize_words(text).split())) and not any(find_identifiers(text))
 
 
+@lru_cache(maxsize=1 << 14)
 def _is_ordinary(word: str) -> bool:
     return len(word) < 3 or (word.isascii() and word.isalpha() and get_frequencies(word).is_word)
