@@ -125,6 +125,7 @@ def test_every_value_of_a_cell_is_searched(heading, cell, expected):
             for cell in (
                 *('"Friday, February 17, 1984"', "02/17/1984 (42)", "DOB 02/17/1984", "17-Feb-84"),
                 *("17FEB1984:00:00:00", "2/17/1984 12:00:00 AM", "1984-02-17 00:00:00+00"),
+                *("1984-02-17 00:00:00 EST", "D.O.B. 02/17/1984"),
             )
         ),
         *((cell, None, "1984", "ignored") for cell in ("July 1984", "1984-07", "XX/XX/1984")),
@@ -277,12 +278,26 @@ SAR = "SAR filed on this customer"
         ("a.csv", "Email\nsar.kim@mail.example\n", ["sar.kim@mail.example"], False),
         *(
             ("a.csv", f"Email,Ref\n{EMAIL}{password},1\n", [EMAIL], True)
-            for password in (":Tulip492", " / Tulip492", " Tulip492", "|sun;shine", ":P@ssw0rd")
+            for password in (
+                ":4155550134",
+                ":Tulip492",
+                " / Tulip492",
+                " Tulip492",
+                "|sun;shine",
+                ":P@ssw0rd",
+            )
         ),
         *(
             ("a.csv", f"Email,Ref\n{EMAIL} / {other},1\n", [EMAIL, other], False)
-            for other in ("bo@mail.example", "(415) 555-0134", "203.0.113.7")
+            for other in ("bo@mail.example", "(415) 555-0134", "203.0.113.7", "4155550134")
         ),
+        (
+            "a.csv",
+            f"Email,Ref\n{EMAIL} / alt: b@mail.example,1\n",
+            [EMAIL, "b@mail.example"],
+            False,
+        ),
+        ("a.csv", "IP\n198.51.100.9 - 203.0.113.7\n", ["198.51.100.9", "203.0.113.7"], True),
         ("a.csv", f"Email,Ref\n{EMAIL} / N/A,1\n{EMAIL} (work),2\n", [EMAIL], False),
         ("a.csv", "Account,BSA Identifier\n0055012,31000123456789\n", ["0055012"], True),
         ("a.csv", "Account,Subpoena Identifier\n0055012,GJ-2026-00417\n", ["0055012"], True),

@@ -49,14 +49,19 @@ _LOGIN = re.compile(
     re.MULTILINE,
 )
 # Another address, or a phone number with its punctuation, is no password.
-_CONTACT = re.compile(r"[\w.+-]+@[\w-]+\.\w|https?://|\+\d{7}|[+(]?\d+(?:[-.() ]+\d+){2}")
+_CONTACT = re.compile(
+    r"(?:[A-Za-z]{3,6}\.?: +)?"
+    r"(?:[\w.+-]+@[\w-]+\.\w|https?://|\+\d ?\d{6}|[+(]?\d+(?:[-.() ]+\d+){2})"
+)
+_LISTED_NUMBER = re.compile(r"\S+ / \d{10,}")  # Leaked lists put no spaces around their separator.
 _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 # What a cell of exact dates has besides them: punctuation, a weekday, an age or a time of day.
 _DATE_FILLER = re.compile(
-    r"T?\d\d?(?::\d\d)+(?:\.\d+)? ?(?:[AP]M|Z|UTC|[-+]\d\d(?::?\d\d)?\b)?"
+    r"T?\d\d?(?::\d\d)+(?:\.\d+)? ?(?:(?:[AP]M ?)?(?:UTC|GMT|[CEMP][DS]?T)|[AP]M|Z|[-+]\d\d(?::?\d\d)?\b)?"
     r"|[-+]\d\d:\d\d|[-+]0\d\d0\b|\((?:age )?\d{1,3}\)"
-    r"|(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?|born|dob|or|[\s,;:.|/'\"()]",
+    r"|(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?|born|d\.?o\.?b|alt|or"
+    r"|[\s,;:.|/'\"()]",
     re.IGNORECASE,
 )
 # A year, whose month and day may be absent or unknown.
@@ -120,7 +125,7 @@ def _remove_private_text(cell: str) -> tuple[str, Notice | None]:
 
 def _remove_password(login: re.Match[str]) -> str:
     rest = login["rest"]
-    if _CONTACT.match(rest) or is_placeholder(rest):
+    if _CONTACT.match(rest) or _LISTED_NUMBER.fullmatch(login[0]) or is_placeholder(rest):
         return login[0].removesuffix(rest) + _LOGIN.sub(_remove_password, rest)
     return login["email"]
 

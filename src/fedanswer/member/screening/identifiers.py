@@ -30,7 +30,9 @@ _MASKED_CHARACTERS = re.compile(
     r"|^(?=.*\d)[\W\dxX]*[xX]{2}[\W\dxX]*$|^[^@]*(?:\d[ -]?XXXX|XXXX[ -]?\d)[^@]*$"
 )
 _IP_RANGE = re.compile(r"(?:\d+\.){3}\d+/\d+|[\da-f:]*:[\da-f:]*/\d+", re.IGNORECASE)
-_IPV4_RANGE = re.compile(r"(?:\d+\.){2}(?:\d+\.\d+ ?(?:-|to|through) ?[\d.]+|[\d.]*x[x.]*)", re.I)
+_IPV4_RANGE = re.compile(
+    r"(?:\d+\.){2}(?:\d+\.\d+ ?(?:-|to|through) ?(?!\d+\.\d+\.\d{4})[\d.]+|[\d.]*x[x.]*)", re.I
+)
 # A core system adds a product code or a routing number. An IBAN is longer after its two letters.
 _AFFIXED_ACCOUNT = re.compile(
     r"(?![A-Z]{2}\d{13})(?:[A-Z]{1,4}[-#]?|\d{9}[-:])?(\d{7,})"
@@ -81,7 +83,9 @@ def _read_ip_range(text: str) -> Reading:
         parts = [part for each in parse_question(text).subjects for part in each.list_parts()]
         if {part.kind for part in parts} == {"ip_range"}:
             return parts, None
-    return [], Notice("rejected", "The IP range cannot be searched; write it in CIDR notation")
+    message = "The IP range cannot be searched, but for its ends; write it in CIDR notation"
+    parts = _convert_values(text, find_values(text), "identifier")[0]
+    return _check_parts(parts)[0], Notice("rejected", message)
 
 
 def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple[list[Part], str]:
