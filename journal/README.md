@@ -100,9 +100,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 
 | Entry | Bug |
 |---|---|
-| [absent-pattern-is-full-match](bug-absent-pattern-is-full-match.md) | A record that lacks a word of the pattern is a full match (open) |
+| [absent-pattern-is-full-match](bug-absent-pattern-is-full-match.md) | A record that lacks a word of the pattern is a full match (partly open) |
 | [accept-loss-forgets-current-export](bug-accept-loss-forgets-current-export.md) | `accept-loss` dropped the current export from the ledger |
 | [accept-loss-lets-backup-serve-replaced-text](bug-accept-loss-lets-backup-serve-replaced-text.md) | After `accept-loss`, an old backup served a replaced version |
+| [added-label-changes-derived-id](bug-added-label-changes-derived-id.md) | A new label changed a file's ID |
 | [added-member-holds-no-share](bug-added-member-holds-no-share.md) | An added member held no share |
 | [address-fields-misread](bug-address-fields-misread.md) | An address's fields were misread |
 | [adjacent-markup-joins-values](bug-adjacent-markup-joins-values.md) | A footnote's number was joined to an account |
@@ -113,13 +114,16 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [backup-link-and-stray-files](bug-backup-link-and-stray-files.md) | A link failed a backup, and a stray file failed its restore |
 | [backup-lost-in-private-tmp](bug-backup-lost-in-private-tmp.md) | `backup` confirmed a copy that only the silo could see |
 | [bad-key-set-replaces-cached-keys](bug-bad-key-set-replaces-cached-keys.md) | A provider's other response replaced the signing keys |
+| [batch-boundaries-differ-from-earlier-release](bug-batch-boundaries-differ-from-earlier-release.md) | Batches had other boundaries than an earlier release's |
 | [blank-lines-stall-import](bug-blank-lines-stall-import.md) | Blank lines made an import quadratic |
 | [blank-question-stalls-gateway](bug-blank-question-stalls-gateway.md) | A question with blank lines stalled a gateway |
 | [blocked-member-refused-by-limit](bug-blocked-member-refused-by-limit.md) | A silo that had blocked a member still refused it for its limit |
 | [card-list-stalls-imports](bug-card-list-stalls-imports.md) | A list of cards made an import quadratic |
 | [card-with-fields-sent-as-pattern](bug-card-with-fields-sent-as-pattern.md) | A card with its expiry date was sent as a pattern word |
-| [chance-card-hides-number](bug-chance-card-hides-number.md) | Open: a long number that forms a card by chance is not found |
+| [chance-card-hides-number](bug-chance-card-hides-number.md) | A long number that formed a card by chance was not found |
 | [changed-reading-undoes-retraction](bug-changed-reading-undoes-retraction.md) | A corrected reader undid retractions of 0.3.0 |
+| [chat-export-reply-not-masked](bug-chat-export-reply-not-masked.md) | A reply's secret was quoted in captions and chat exports |
+| [check-box-and-meta-marking-ignored](bug-check-box-and-meta-marking-ignored.md) | A Word check box and a page's meta element marked nothing |
 | [citation-omits-held-subject](bug-citation-omits-held-subject.md) | A citation omitted a subject of its record |
 | [clock-correction-fences-only-silo](bug-clock-correction-fences-only-silo.md) | A corrected clock made the only silo exit |
 | [cluster-up-drops-archives](bug-cluster-up-drops-archives.md) | `cluster up` removed the archives of `replica.toml` |
@@ -128,17 +132,20 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [cluster-up-makes-coordinator-config-unreadable](bug-cluster-up-makes-coordinator-config-unreadable.md) | `cluster up` made a coordinator's file unreadable |
 | [cluster-up-merges-dotted-directories](bug-cluster-up-merges-dotted-directories.md) | `cluster up` merged two members |
 | [cluster-up-skips-changed-source](bug-cluster-up-skips-changed-source.md) | `cluster up` skipped changed sources |
-| [code-around-a-word-not-joined](bug-code-around-a-word-not-joined.md) | A code with a word between two long numbers is not joined (open) |
+| [code-around-a-word-not-joined](bug-code-around-a-word-not-joined.md) | A code with a long group of letters was not joined |
+| [code-bounds-misread](bug-code-bounds-misread.md) | A question's code gained or lost a group |
 | [code-list-masked-as-card](bug-code-list-masked-as-card.md) | A list of codes was masked as one card |
 | [common-name-sample-hides-holder](bug-common-name-sample-hides-holder.md) | A sample hid a common name's holder |
 | [compact-keeps-text-of-dead-worker](bug-compact-keeps-text-of-dead-worker.md) | `compact` left the file of a dead import worker |
 | [compressed-body-stalls-gateway](bug-compressed-body-stalls-gateway.md) | A gzip body stalled the gateway |
 | [concurrent-imports-recovered-in-wrong-order](bug-concurrent-imports-recovered-in-wrong-order.md) | A correction during a bulk import was recovered before it |
+| [concurrent-imports-replace-distinct-records](bug-concurrent-imports-replace-distinct-records.md) | Concurrent imports replaced each other's records |
 | [conjunction-becomes-alternatives](bug-conjunction-becomes-alternatives.md) | `AND` was searched as `or` |
 | [conjunction-shares-qualifier](bug-conjunction-shares-qualifier.md) | One party's qualifier was compared with the other's |
 | [console-wrong-statements](bug-console-wrong-statements.md) | The console sent other than it showed, and said untrue things |
 | [coordinator-response-crashes-silo](bug-coordinator-response-crashes-silo.md) | One malformed response of a coordinator ended a silo |
 | [coordinator-stop-refuses-websocket-quorum](bug-coordinator-stop-refuses-websocket-quorum.md) | A coordinator's graceful stop refused questions if silos use WebSockets |
+| [correction-escapes-retraction-keys](bug-correction-escapes-retraction-keys.md) | A correction during a retraction escaped its content keys |
 | [corrupt-answer-stops-all-questions](bug-corrupt-answer-stops-all-questions.md) | One corrupt answer stopped all questions |
 | [costly-question-stalls-all-silos](bug-costly-question-stalls-all-silos.md) | One question stalled every silo |
 | [date-phrase-read-as-other-range](bug-date-phrase-read-as-other-range.md) | A date phrase was read as another range |
@@ -148,8 +155,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [deleted-release-log-keeps-releasing](bug-deleted-release-log-keeps-releasing.md) | Releases reached no file after the open one was deleted |
 | [deleted-segment-not-repaired](bug-deleted-segment-not-repaired.md) | A deleted segment or catalog stopped the next start |
 | [delisted-address-keeps-link](bug-delisted-address-keeps-link.md) | A silo kept its link to a delisted address |
+| [denied-or-foreign-marking-restricts-record](bug-denied-or-foreign-marking-restricts-record.md) | An unchecked box restricted a record |
 | [denied-pattern-is-full-match](bug-denied-pattern-is-full-match.md) | A record that denied the pattern was a full match |
-| [dry-run-ignores-stored-records](bug-dry-run-ignores-stored-records.md) | Open: `--dry-run` does not predict a refused ID |
+| [denied-question-is-full-match](bug-denied-question-is-full-match.md) | A checklist's "No" did not deny its question |
+| [disjoint-dates-refusal](bug-disjoint-dates-refusal.md) | The refusal of two disjoint date ranges did not name them |
+| [dry-run-ignores-stored-records](bug-dry-run-ignores-stored-records.md) | `--dry-run` did not predict a refused ID |
 | [duplicate-members-poison-key-rotation](bug-duplicate-members-poison-key-rotation.md) | One unauthenticated request made the next storage key need every share |
 | [earlier-start-fences-standby](bug-earlier-start-fences-standby.md) | An earlier start fenced the later standby |
 | [early-stop-loses-upgrade-baseline](bug-early-stop-loses-upgrade-baseline.md) | A stop just after an upgrade left the ledger without its baseline |
@@ -159,7 +169,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [editor-saves-removed-added-ssn](bug-editor-saves-removed-added-ssn.md) | An SSN that was added and removed in the editor was saved |
 | [either-question-becomes-conjunction](bug-either-question-becomes-conjunction.md) | A question for either subject needed both |
 | [encoding-option-undoes-retraction](bug-encoding-option-undoes-retraction.md) | `--encoding` spoiled the first column of a Unicode file |
-| [entra-revocation-misses-api-id-of-0-3-0](bug-entra-revocation-misses-api-id-of-0-3-0.md) | Revoking an Entra ID user's API ID of 0.3.0 leaves their console access (open) |
+| [entra-revocation-misses-api-id-of-0-3-0](bug-entra-revocation-misses-api-id-of-0-3-0.md) | Revoking an Entra ID user's API ID of 0.3.0 left their console access (open for tokens without a name) |
 | [entra-sign-in-escapes-revocation](bug-entra-sign-in-escapes-revocation.md) | A sign-in ended an Entra ID user's revocation |
 | [entra-sign-in-loses-saved-answers](bug-entra-sign-in-loses-saved-answers.md) | A first sign-in took an Entra ID user's answers and watches |
 | [equals-line-decodes-key-values](bug-equals-line-decodes-key-values.md) | An underline of equals signs corrupted every `key=value` |
@@ -167,44 +177,57 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [export-log-ignores-longer-archive-copy](bug-export-log-ignores-longer-archive-copy.md) | `export-log --archive` ignored the complete copy of a file |
 | [export-log-misses-releases-during-store-partition](bug-export-log-misses-releases-during-store-partition.md) | A silo that was cut off from the stores released without an anchor |
 | [export-log-omits-standby-releases](bug-export-log-omits-standby-releases.md) | `export-log` on a former primary omitted the standby's releases |
+| [export-log-on-stopped-standby-omits-releases](bug-export-log-on-stopped-standby-omits-releases.md) | `export-log` on a prepared standby omitted releases |
 | [failed-cluster-up-stops-running-cluster](bug-failed-cluster-up-stops-running-cluster.md) | A mistyped archive stopped a running cluster |
 | [failed-import-keeps-retracted-text](bug-failed-import-keeps-retracted-text.md) | `compact` left the segment of a failed import |
 | [failed-repeat-reuses-old-screening](bug-failed-repeat-reuses-old-screening.md) | After a failed repeat, the next screening reported old results |
 | [failed-retraction-discards-correction](bug-failed-retraction-discards-correction.md) | After a failed retraction, a correction had no effect |
 | [failed-retraction-undoes-next-retraction](bug-failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
+| [footnote-after-punctuation-hides-holder](bug-footnote-after-punctuation-hides-holder.md) | A footnote after a period hid an account |
+| [form-field-and-long-legend-lose-marking](bug-form-field-and-long-legend-lose-marking.md) | A form's field or check box marked nothing |
 | [formatted-cell-crashes-import](bug-formatted-cell-crashes-import.md) | One formatted cell crashed the import |
 | [former-id-blocks-restriction](bug-former-id-blocks-restriction.md) | A retracted former ID blocked a stored row's restriction |
 | [former-id-blocks-stored-record](bug-former-id-blocks-stored-record.md) | A retracted former ID stopped a recovery |
+| [frame-burst-stops-enclave](bug-frame-burst-stops-enclave.md) | A burst of small frames stopped an enclave |
 | [full-disk-hides-failed-watch](bug-full-disk-hides-failed-watch.md) | On a full disk, a watch failed silently and a request was asked twice |
 | [gateway-casework-wrong-results](bug-gateway-casework-wrong-results.md) | Cases, watches and screenings showed wrong results |
 | [gateway-keeps-incomplete-requests](bug-gateway-keeps-incomplete-requests.md) | The gateway kept a connection with unfinished headers |
-| [group-heading-marks-nothing](bug-group-heading-marks-nothing.md) | Open: a group heading marks nothing |
+| [group-heading-marks-nothing](bug-group-heading-marks-nothing.md) | A group heading marked nothing |
+| [grown-mailbox-undoes-merged-retraction](bug-grown-mailbox-undoes-merged-retraction.md) | A grown mailbox undid the retraction of merged messages |
 | [hash-key-blocks-own-ids](bug-hash-key-blocks-own-ids.md) | A retraction blocked a member's other IDs that looked derived |
+| [heading-above-header-restricts-whole-table](bug-heading-above-header-restricts-whole-table.md) | A row above the header restricted a whole table |
+| [html-layout-separates-value-from-label](bug-html-layout-separates-value-from-label.md) | HTML forms and grids separated values from their labels |
 | [html-visibility-misjudged](bug-html-visibility-misjudged.md) | HTML: visible text was dropped, and hidden text quoted |
 | [idle-posts-block-vetoes-and-votes](bug-idle-posts-block-vetoes-and-votes.md) | Idle POSTs kept out every veto, proposal and policy |
 | [import-during-recovery-overwritten](bug-import-during-recovery-overwritten.md) | A repeated import overwrote a new one |
+| [import-during-recovery-replaces-distinct-record](bug-import-during-recovery-replaces-distinct-record.md) | A new record replaced a missing one during a recovery |
 | [incidental-date-becomes-filter](bug-incidental-date-becomes-filter.md) | An incidental date became a filter |
 | [inclusive-phrase-becomes-exclusion](bug-inclusive-phrase-becomes-exclusion.md) | An inclusive phrase or a comment became an exclusion |
-| [indirect-statement-not-withheld](bug-indirect-statement-not-withheld.md) | Open: an indirect statement about a filing is quoted |
-| [inferred-id-replaces-explicit-id](bug-inferred-id-replaces-explicit-id.md) | Open: an inferred ID replaces a record that has an explicit one |
+| [indirect-statement-not-withheld](bug-indirect-statement-not-withheld.md) | An indirect statement about a filing was quoted |
+| [inferred-id-replaces-explicit-id](bug-inferred-id-replaces-explicit-id.md) | An inferred ID replaced a record that had an explicit one |
 | [interrupted-screening-keeps-sending](bug-interrupted-screening-keeps-sending.md) | An interrupted screening went on sending |
 | [json-case-children-become-documents](bug-json-case-children-become-documents.md) | A case's transactions became documents |
 | [json-envelope-imported-as-one-record](bug-json-envelope-imported-as-one-record.md) | An envelope with a description lost its records |
 | [labelled-secret-formats-not-masked](bug-labelled-secret-formats-not-masked.md) | Passwords and identity numbers were quoted in system formats |
+| [late-reply-hides-share](bug-late-reply-hides-share.md) | A late reply emptied the share dialog's list |
 | [later-pause-loses-to-clock-skew](bug-later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
+| [legend-before-number-or-initial-lost](bug-legend-before-number-or-initial-lost.md) | `SAR - No. 31000123` was read as a denied flag |
 | [line-joining-loses-or-leaks-values](bug-line-joining-loses-or-leaks-values.md) | Joined lines lost labels and values |
 | [listed-value-form-not-found](bug-listed-value-form-not-found.md) | Attached characters hid a value |
 | [long-notice-list-freezes-gateway](bug-long-notice-list-freezes-gateway.md) | A long list of notices froze a gateway |
 | [lost-key-recovery-drops-controls](bug-lost-key-recovery-drops-controls.md) | The steps for a lost key lifted the member's blocks |
 | [mapped-identity-column-not-masked](bug-mapped-identity-column-not-masked.md) | A declared identity column was quoted |
+| [marking-column-lost-with-prefix-or-preceding-word](bug-marking-column-lost-with-prefix-or-preceding-word.md) | A fix lost the markings of `sar_submitted` and `FLG_RESTRICTED` |
 | [marking-column-with-party-word-ignored](bug-marking-column-with-party-word-ignored.md) | A marking column that names a party marked nothing |
+| [marking-column-with-unlisted-word-ignored](bug-marking-column-with-unlisted-word-ignored.md) | A marking column with one unknown word marked nothing |
 | [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
 | [mbox-messages-lost](bug-mbox-messages-lost.md) | An mbox file gave only its first message |
 | [member-frame-stalls-aggregators](bug-member-frame-stalls-aggregators.md) | One member's frame stopped every aggregator |
 | [member-phrase-missed-in-chinese](bug-member-phrase-missed-in-chinese.md) | A member's phrase was not withheld inside Chinese text |
 | [middle-name-takes-surname-link](bug-middle-name-takes-surname-link.md) | A middle name took the surname's link |
 | [missing-open-log-file-stops-store](bug-missing-open-log-file-stops-store.md) | A store did not recover from the loss of its open log file |
-| [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words is missed (open) |
+| [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words was missed |
+| [name-in-separate-fields-not-found](bug-name-in-separate-fields-not-found.md) | A name in separate fields was not found |
 | [named-file-reverts-after-early-recovery](bug-named-file-reverts-after-early-recovery.md) | A named file replaced text after another had completed the recovery |
 | [named-legacy-file-reverts-after-recovery](bug-named-legacy-file-reverts-after-recovery.md) | A named file of 0.3.0 replaced text after another had completed the recovery |
 | [namesake-exclusion-removes-subject](bug-namesake-exclusion-removes-subject.md) | Excluding a namesake excluded the subject |
@@ -212,8 +235,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [narrative-question-mark-sends-victim-values](bug-narrative-question-mark-sends-victim-values.md) | A question mark sent the victim's SSN to every member |
 | [narrative-request-read-as-aside](bug-narrative-request-read-as-aside.md) | A narrative's request was read as an aside |
 | [narrative-sends-own-people](bug-narrative-sends-own-people.md) | A narrative sent the asker's own people |
+| [narrative-sends-victim-values](bug-narrative-sends-victim-values.md) | A narrative sent the victim's details |
+| [negated-or-prefixed-field-restricts-record](bug-negated-or-prefixed-field-restricts-record.md) | A fix restricted `not_restricted` and `device_restricted` |
 | [new-keys-undo-renewal](bug-new-keys-undo-renewal.md) | New keys undid a renewal |
 | [new-member-reads-removed-members-answers](bug-new-member-reads-removed-members-answers.md) | A newcomer under a removed member's name read that member's answers |
+| [new-row-shares-label-with-retracted-row](bug-new-row-shares-label-with-retracted-row.md) | A new row was skipped for a retracted row's label (partly open) |
 | [new-subject-reading-loses-holder](bug-new-subject-reading-loses-holder.md) | New readings of a subject lost its holder |
 | [nul-in-question-raises-index-error](bug-nul-in-question-raises-index-error.md) | A NUL in a question raised `IndexError` |
 | [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
@@ -233,7 +259,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [pause-succeeds-but-silo-releases](bug-pause-succeeds-but-silo-releases.md) | `pause` and `block` exited with 0 while the silo released |
 | [paused-coordinator-cuts-websocket-silos](bug-paused-coordinator-cuts-websocket-silos.md) | One paused coordinator cut off the WebSocket silos |
 | [paused-coordinator-fails-waiting-calls](bug-paused-coordinator-fails-waiting-calls.md) | A paused coordinator failed calls that waited for all silos |
+| [pdf-table-with-close-columns-not-masked](bug-pdf-table-with-close-columns-not-masked.md) | A PDF's table with close columns lost its headings |
+| [phrase-respaced-twice](bug-phrase-respaced-twice.md) | A phrase that was respaced in two places was missed |
 | [phrase-spacing-not-ignored](bug-phrase-spacing-not-ignored.md) | A phrase depended on spacing |
+| [placeholder-or-other-field-contradicts-subject](bug-placeholder-or-other-field-contradicts-subject.md) | A placeholder or another field removed a holder |
 | [policy-status-passes-paused-replica](bug-policy-status-passes-paused-replica.md) | `policy status` passed a paused replica |
 | [prepare-upgrade-reuses-stale-review](bug-prepare-upgrade-reuses-stale-review.md) | A repeated `prepare-upgrade` reused its first review |
 | [privilege-legend-lost](bug-privilege-legend-lost.md) | A visible legend did not mark its file |
@@ -246,9 +275,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [quorum-refusal-charged-twice](bug-quorum-refusal-charged-twice.md) | With more than four aggregators, a question without a quorum was charged twice |
 | [quorum-refusals-drain-retry-budget](bug-quorum-refusals-drain-retry-budget.md) | One investigator's quorum refusals used up a shared client's retries |
 | [quoted-field-unmasks-secret](bug-quoted-field-unmasks-secret.md) | A quoted field showed its second secret |
+| [quoted-password-confirmed](bug-quoted-password-confirmed.md) | A stated password in quotation marks could be confirmed |
 | [raised-latency-collapses-burst-window](bug-raised-latency-collapses-burst-window.md) | A rise of the link's latency slowed a burst to one call per round trip |
 | [readmitted-member-loses-revocations](bug-readmitted-member-loses-revocations.md) | A revoked profile worked again when its member was added back |
 | [record-misdated](bug-record-misdated.md) | Records were misdated |
+| [record-or-part-lost-with-exit-code-0](bug-record-or-part-lost-with-exit-code-0.md) | Records and parts were lost with exit code 0 |
 | [record-parts-dropped](bug-record-parts-dropped.md) | Parts of records were dropped |
 | [record-read-as-further-header](bug-record-read-as-further-header.md) | A record was read as a further header |
 | [records-dropped-silently](bug-records-dropped-silently.md) | Whole records were dropped or overwritten |
@@ -258,15 +289,20 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-names-import-forever](bug-recovery-names-import-forever.md) | `status` named one export forever |
 | [recovery-of-outdated-record-drops-correction](bug-recovery-of-outdated-record-drops-correction.md) | An outdated document was recovered from the first file that had its ID |
 | [recovery-order-loses-variant-row](bug-recovery-order-loses-variant-row.md) | Rows with one hash could be recovered only in their first order |
+| [recovery-refuses-first-named-variant-row](bug-recovery-refuses-first-named-variant-row.md) | A recovery refused a row that equalled a replaced one |
 | [recovery-serves-replaced-text](bug-recovery-serves-replaced-text.md) | Following `status` after a restore served replaced text |
+| [recovery-takes-misread-copy-for-correction](bug-recovery-takes-misread-copy-for-correction.md) | A recovery took a copy without a column for a correction |
+| [refusal-leaves-stale-preview](bug-refusal-leaves-stale-preview.md) | A refused question had no preview, or that of earlier text |
 | [reimport-of-moved-file-keeps-old-copy](bug-reimport-of-moved-file-keeps-old-copy.md) | A misread file that had moved was stored twice |
 | [removed-member-fails-export-and-corpus](bug-removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
 | [removed-tax-id-is-saved](bug-removed-tax-id-is-saved.md) | A tax ID that an edit removed was saved |
 | [renewal-reinstates-replaced-key](bug-renewal-reinstates-replaced-key.md) | A renewal put a replaced key back in force |
+| [repeated-reference-quadratic](bug-repeated-reference-quadratic.md) | A question that repeated a pronoun took quadratic time |
 | [repeated-revocations-exhaust-limit](bug-repeated-revocations-exhaust-limit.md) | Repeated revocations used up the limit |
-| [request-id-lost-with-profile](bug-request-id-lost-with-profile.md) | A repeated `request_id` is asked again after the gateway's profile is replaced (open) |
+| [request-id-lost-with-profile](bug-request-id-lost-with-profile.md) | A repeated `request_id` was asked again after the gateway's profile was replaced |
 | [restart-forgets-missing-import](bug-restart-forgets-missing-import.md) | A restart during a recovery forgot a missing import |
 | [restore-accepts-backup-of-lost-key](bug-restore-accepts-backup-of-lost-key.md) | `restore` accepted the backup of a lost key |
+| [restore-drops-superseded-rows](bug-restore-drops-superseded-rows.md) | After a restore, a listed file reverted corrections |
 | [restore-undoes-outdated-restriction](bug-restore-undoes-outdated-restriction.md) | A restore made an outdated document searchable again |
 | [restricted-marking-lost](bug-restricted-marking-lost.md) | A restricted row or a SAR lost its marking |
 | [restricted-option-disables-other-markings](bug-restricted-option-disables-other-markings.md) | `--column is_restricted=` turned off other markings |
@@ -274,22 +310,30 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [restricted-term-not-withheld](bug-restricted-term-not-withheld.md) | The bank's own subpoena was quoted |
 | [retired-code-creates-storage-key](bug-retired-code-creates-storage-key.md) | Retired code created the next storage key |
 | [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
+| [retraction-list-misread-during-recovery](bug-retraction-list-misread-during-recovery.md) | A retraction list was misread during a recovery |
 | [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |
 | [retraction-misses-alias-on-other-machine](bug-retraction-misses-alias-on-other-machine.md) | A failover undid the retraction of an upgraded file |
+| [retraction-of-merged-id-misses-messages](bug-retraction-of-merged-id-misses-messages.md) | Retracting merged messages' ID left all but the first |
 | [revocation-ignored-after-clock-skew](bug-revocation-ignored-after-clock-skew.md) | A revocation had no effect on a profile from a faster clock |
 | [revoked-person-reads-screening-hits](bug-revoked-person-reads-screening-hits.md) | A revoked person read a screening's hits |
+| [rolling-coordinator-restart-refuses-websocket-questions](bug-rolling-coordinator-restart-refuses-websocket-questions.md) | A rolling restart of the coordinators refused questions if silos use WebSockets |
 | [rotate-key-as-root-stops-silo](bug-rotate-key-as-root-stops-silo.md) | `rotate-key` by root made the silo exit |
 | [routing-seeds](bug-routing-seeds.md) | Rare wrongful refusals in the routing simulation |
-| [row-returns-without-equal-column](bug-row-returns-without-equal-column.md) | Open: a retracted row returns without one of two text columns |
+| [row-id-moves-to-other-record](bug-row-id-moves-to-other-record.md) | A row's ID moved to another record |
+| [row-replaces-earlier-row-of-other-file](bug-row-replaces-earlier-row-of-other-file.md) | A row replaced an earlier release's row of another file |
+| [row-returns-without-equal-column](bug-row-returns-without-equal-column.md) | A retracted row returned without one of two text columns |
 | [sar-flag-with-edited-comment-keeps-row](bug-sar-flag-with-edited-comment-keeps-row.md) | A row that became a SAR stayed searchable under its first ID |
 | [scam-subpoena-hides-holder](bug-scam-subpoena-hides-holder.md) | A scammer's subpoena hid a holder |
 | [screening-asks-excluded-silo](bug-screening-asks-excluded-silo.md) | A screening asked an excluded member |
+| [screening-cell-searched-as-one-value](bug-screening-cell-searched-as-one-value.md) | A screening cleared a subject whose cell had a role, a product code or an approximate birth date |
 | [screening-list-formats-silently-missed](bug-screening-list-formats-silently-missed.md) | Ordinary list formats read as an all-clear |
 | [screening-qualifier-of-other-party](bug-screening-qualifier-of-other-party.md) | A screening gave one party's birth date or routing number to another |
 | [screening-rejects-ordinary-subjects](bug-screening-rejects-ordinary-subjects.md) | The new checks of a list rejected ordinary subjects |
+| [screening-rejects-value-after-email-or-hyphen](bug-screening-rejects-value-after-email-or-hyphen.md) | A fix rejected a phone number after an e-mail address |
 | [screening-repeat-drops-hit](bug-screening-repeat-drops-hit.md) | A repeat discarded a hit that it had found |
 | [screening-sends-filtered-rows](bug-screening-sends-filtered-rows.md) | A screening sent a workbook's hidden rows |
 | [screening-sends-notes-and-sar-statements](bug-screening-sends-notes-and-sar-statements.md) | A screening sent notes, SAR statements and PINs to every member |
+| [screening-sends-sar-numbers-and-passwords](bug-screening-sends-sar-numbers-and-passwords.md) | A screening sent the numbers of SARs, passwords and allegations |
 | [screening-sends-upper-case-note](bug-screening-sends-upper-case-note.md) | A screening sent a remark in upper case |
 | [sdk-calls-hang-forever](bug-sdk-calls-hang-forever.md) | Calls of the SDK never returned |
 | [sdk-import-drops-notes-and-keys](bug-sdk-import-drops-notes-and-keys.md) | A case's notes from a program replaced each other |
@@ -297,11 +341,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [second-answer-holds-limit-exceeded](bug-second-answer-holds-limit-exceeded.md) | A saved second answer held `limit_exceeded` |
 | [second-rotation-overwrites-standby-key](bug-second-rotation-overwrites-standby-key.md) | A second key rotation overwrote the standby's only current key |
 | [secret-after-other-value-not-masked](bug-secret-after-other-value-not-masked.md) | A secret after another value was quoted |
+| [served-customer-is-sent](bug-served-customer-is-sent.md) | A narrative sent the customer whom the bank served |
 | [set-paused-integer-corrupts-controls](bug-set-paused-integer-corrupts-controls.md) | `set_paused(1)` corrupted the controls file |
 | [shipment-word-discloses-sealed-case](bug-shipment-word-discloses-sealed-case.md) | A shipment disclosed a sealed case |
+| [short-passages-hide-exact-phrase](bug-short-passages-hide-exact-phrase.md) | Short passages hid a record with the exact phrase |
 | [short-quorum-query-stalls-others](bug-short-quorum-query-stalls-others.md) | One asker without a quorum turned a paused silo into an outage |
 | [silent-provider-delays-every-question](bug-silent-provider-delays-every-question.md) | A silent identity provider delayed every question by 10 s |
 | [silo-accepts-commands-of-other-release](bug-silo-accepts-commands-of-other-release.md) | A silo took another release's commands |
+| [silo-pause-closes-tunnels](bug-silo-pause-closes-tunnels.md) | A silo's own pause closed healthy tunnels |
 | [since-with-two-dates-closes-range](bug-since-with-two-dates-closes-range.md) | `since` with two dates closed the range |
 | [slow-link-refuses-burst](bug-slow-link-refuses-burst.md) | A burst behind a slow link was refused |
 | [small-command-and-api-errors](bug-small-command-and-api-errors.md) | Small errors of the commands and the API |
@@ -312,16 +359,19 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [stale-request-keys-refuse-first-question](bug-stale-request-keys-refuse-first-question.md) | Stale request keys refused an idle client's first question |
 | [stale-watch-hides-all-watches](bug-stale-watch-hides-all-watches.md) | One watch of a former service hid all watches |
 | [statement-about-secret-hides-next-turn](bug-statement-about-secret-hides-next-turn.md) | A statement about a password masked the next turn |
+| [statement-amid-unpunctuated-narrative](bug-statement-amid-unpunctuated-narrative.md) | A restricted statement amid an unpunctuated narrative was quoted |
+| [store-outage-reported-as-quorum](bug-store-outage-reported-as-quorum.md) | An outage of the stores was reported as `quorum_not_met` |
 | [stray-quote-merges-tsv-rows](bug-stray-quote-merges-tsv-rows.md) | Two stray quotes merged rows of a TSV |
 | [subject-spelling-silently-missed](bug-subject-spelling-silently-missed.md) | Ordinary spellings of a subject were missed |
 | [superseded-key-skips-new-version](bug-superseded-key-skips-new-version.md) | After the upgrade, an import skipped a row's new type or title |
 | [superseded-silo-overwrites-veto](bug-superseded-silo-overwrites-veto.md) | A superseded silo kept erasing its standby's veto |
-| [tax-id-read-as-routing-number](bug-tax-id-read-as-routing-number.md) | Open: an unlabelled tax ID that is a valid routing number is quoted |
+| [tax-id-read-as-routing-number](bug-tax-id-read-as-routing-number.md) | An unlabelled tax ID that is a valid routing number was quoted |
 | [throttled-silos](bug-throttled-silos.md) | Silos with just enough CPU time fell behind |
 | [tls-error-fails-archived-fetch](bug-tls-error-fails-archived-fetch.md) | A TLS error of one bucket failed every archived fetch |
 | [torn-save-breaks-audit-export](bug-torn-save-breaks-audit-export.md) | A torn commit broke `audit --json` for good |
 | [track-one-card-not-masked](bug-track-one-card-not-masked.md) | A card beside a letter was quoted whole |
 | [transcript-reply-secret-not-masked](bug-transcript-reply-secret-not-masked.md) | A transcript with timestamps quoted its secrets |
+| [transcript-without-job-name-rejected](bug-transcript-without-job-name-rejected.md) | A Transcribe result without a job name was rejected |
 | [truncated-card-question-finds-nothing](bug-truncated-card-question-finds-nothing.md) | A truncated card found nothing |
 | [truncated-retraction-file-crashes-silo](bug-truncated-retraction-file-crashes-silo.md) | A truncated retraction file killed the silo |
 | [two-column-table-read-as-properties](bug-two-column-table-read-as-properties.md) | A first table was skipped as a report's properties |
@@ -331,19 +381,26 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [unauthenticated-policy-pages-stop-service](bug-unauthenticated-policy-pages-stop-service.md) | Unsigned policies from two connections stopped all answers |
 | [unavailable-fetch-waits-three-minutes](bug-unavailable-fetch-waits-three-minutes.md) | A fetch from unreachable archives was repeated for minutes |
 | [unchanged-import-lost-on-move-back](bug-unchanged-import-lost-on-move-back.md) | An import that changed nothing on the standby was lost on the move back |
+| [unchecked-reimport-reverts-correction](bug-unchecked-reimport-reverts-correction.md) | Repeating an unchecked import reverted corrections |
 | [unpunctuated-transcript-withheld-whole](bug-unpunctuated-transcript-withheld-whole.md) | A transcript without punctuation was withheld whole |
 | [unreadable-archive-copy-not-rewritten](bug-unreadable-archive-copy-not-rewritten.md) | A copy whose read failed was never rewritten |
 | [unrestricted-value-restricts-row](bug-unrestricted-value-restricts-row.md) | `0.00` and `Not restricted` restricted a row |
 | [update-member-twice-drops-new-keys](bug-update-member-twice-drops-new-keys.md) | Two updates of one member dropped its new keys |
 | [upgrade-from-0-1-0-undoes-text-file-retraction](bug-upgrade-from-0-1-0-undoes-text-file-retraction.md) | A text file that 0.1.0 retracted returned as rows |
+| [upgrade-from-0-2-0-restores-lifted-restriction](bug-upgrade-from-0-2-0-restores-lifted-restriction.md) | An upgrade from 0.2.0 restored a lifted restriction |
 | [upgrade-hides-arrival-from-checked-watch](bug-upgrade-hides-arrival-from-checked-watch.md) | An upgrade reset the arrival times |
 | [upgrade-ignores-file-of-unchanged-import](bug-upgrade-ignores-file-of-unchanged-import.md) | The upgrade ignored an import that had changed nothing |
+| [upgrade-keeps-message-with-marked-attachment](bug-upgrade-keeps-message-with-marked-attachment.md) | A message whose attachment is now marked stayed quoted |
 | [upgrade-lists-path-that-leaks](bug-upgrade-lists-path-that-leaks.md) | The upgrade listed paths whose import leaked |
 | [upgrade-misses-marking-of-file-with-options](bug-upgrade-misses-marking-of-file-with-options.md) | The upgrade missed the marking of a file that needs options |
+| [upgrade-order-lifts-restriction](bug-upgrade-order-lifts-restriction.md) | The order of `status` lifted a restriction |
 | [upgrade-reimport-reverts-corrections](bug-upgrade-reimport-reverts-corrections.md) | Importing a listed file again reverted later corrections |
+| [upgrade-reimport-reverts-directory-correction](bug-upgrade-reimport-reverts-directory-correction.md) | Repeating one file of a directory reverted a later file |
+| [upgrade-reimport-reverts-late-correction](bug-upgrade-reimport-reverts-late-correction.md) | Repeating a listed file reverted a correction made after the review |
 | [upgrade-reimport-undoes-retraction](bug-upgrade-reimport-undoes-retraction.md) | Importing files again after the upgrade from 0.2.0 undid retractions |
 | [upgrade-treats-unreadable-file-as-gone](bug-upgrade-treats-unreadable-file-as-gone.md) | The upgrade took an unreadable file for a deleted one |
 | [upgraded-silo-waits-for-unrepeatable-import](bug-upgraded-silo-waits-for-unrepeatable-import.md) | An upgraded silo waited for an import that no reader could repeat |
+| [user-name-masked-as-password](bug-user-name-masked-as-password.md) | A user name in a password's position was not found |
 | [validity-date-becomes-filter](bug-validity-date-becomes-filter.md) | A document's validity became a filter |
 | [veto-removal-misses-old-profile](bug-veto-removal-misses-old-profile.md) | A lifted veto never reached a profile of 0.3.0 |
 | [veto-unpublished-after-start](bug-veto-unpublished-after-start.md) | A silo that started with a veto of the running code never published it |
@@ -358,4 +415,4 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [withdrawn-signing-key-accepted](bug-withdrawn-signing-key-accepted.md) | Tokens of a withdrawn signing key were accepted |
 | [word-transparent-text-quoted](bug-word-transparent-text-quoted.md) | Word text without a fill was imported |
 | [zeroed-retraction-file-unblocks-document](bug-zeroed-retraction-file-unblocks-document.md) | A zeroed block undid a retraction |
-| [zip-code-matches-last-four](bug-zip-code-matches-last-four.md) | A ZIP code matches a question for last four digits (open) |
+| [zip-code-matches-last-four](bug-zip-code-matches-last-four.md) | A ZIP code matched a question for last four digits |
