@@ -58,7 +58,8 @@ _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 # What a cell of exact dates has besides them: punctuation, a weekday, an age or a time of day.
 _DATE_FILLER = re.compile(
-    r"T?\d\d?(?::\d\d)+(?:\.\d+)? ?(?:(?:[AP]M ?)?(?:UTC|GMT|[CEMP][DS]?T)|[AP]M|Z|[-+]\d\d(?::?\d\d)?\b)?"
+    r"T?\d\d?(?::\d\d)+(?:\.\d+)? ?"
+    r"(?:(?:[AP]M ?)?(?:UTC|GMT|[CEMP][DS]?T)|[AP]M|Z|[-+]\d\d(?::?\d\d)?\b)?"
     r"|[-+]\d\d:\d\d|[-+]0\d\d0\b|\((?:age )?\d{1,3}\)"
     r"|(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?|born|d\.?o\.?b|alt|or"
     r"|[\s,;:.|/'\"()]",
