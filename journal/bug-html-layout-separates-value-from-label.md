@@ -6,7 +6,7 @@
 
 **Cause:** Only `table` and `dl` were tables, a label had to precede its field, and only the cell next to a field's name took that name.
 
-**Fix:** `html_structure.py` reads roles, `display`, grid columns and the labels of fields. Styled elements form a table only below a header, so a page's layout stays prose. `grids.py` labels all later values of a named field, and joins digit boxes. Margins and edits separate numbers, and a blur or `currentColor` conceals.
+**Fix:** `html_structure.py` reads rows of one shape, grid columns and the labels of fields. They form a table only below a header, so a page's layout stays prose. `grids.py` labels all later values of a named field, and joins digit boxes. Margins and edits separate numbers, and a blur or `currentColor` conceals.
 
 **Failed attempts:** Separating at any padding cut values at a search's highlight. Reading every pair of `div` elements as a table took a form's first row for a header.
 

@@ -235,10 +235,32 @@ def test_over_500_merged_messages_keep_their_former_id_in_a_grown_mailbox(tmp_pa
     assert read_former_ids(501) & read_former_ids(502)
 
 
+def test_messages_with_cr_line_ends_keep_their_merged_id(tmp_path):
+    """Release 0.3.0 stored the whole file under this ID."""
+    message = (
+        "From - Sat Mar 14 09:30:00 2026\rFrom: ann@bank.example\rSubject: Wire\r\rAccount {}.\r\r"
+    )
+    (path := tmp_path / "a.mbox").write_bytes("".join(map(message.format, (A, B))).encode())
+    first, second = read_files(list_files([path]))
+    assert "mail-ad18df89de91a444aa0f55eb" in {*first.alias_ids} & {*second.former_ids}
+
+
 def test_mapped_id_column_replaces_the_record_of_another_sheet(read_file):
     content = write_sheets([["ID", "Notes"], [1, A]], [["ID", "Notes"], [1, B]])
     documents, rejections = read_file("a.xlsx", content, ["id=ID"])
     assert (list_stored_tokens(documents), rejections) == ([B], [])
+
+
+def test_link_is_a_paragraph_and_only_of_a_text_column(read_file):
+    rows = [["Type", "Notes"], ["note", "Page"]]
+
+    def link_cells(sheet):
+        sheet["A2"].value, sheet["A2"].hyperlink = "case_note", "https://cases.example/types"
+        sheet["B2"].hyperlink = "https://cases.example/1"
+
+    [document], _ = read_file("a.xlsx", writers.edit_workbook(rows, link_cells))
+    assert document.text == "Page\n\n(https://cases.example/1)"
+    assert type(document.type) is str  # A subclass cannot be encoded.
 
 
 def test_link_of_a_cell_is_no_part_of_its_id(read_file):

@@ -34,6 +34,14 @@ PAGES = {
     "labels after a bar": write_fields(
         "<p><input id={0} value={1}><i></i><label for={0}>{0}</label>"
     ),
+    "styled form": "<div style=display:table>"
+    + write_fields(
+        "<p style=display:table-row><label style=display:table-cell>{}</label><b>{}</b>"
+    ),
+    "row groups": "<div role=grid><div><div role=row><b>Account</b><b>PIN</b></div></div><div><div>"
+    f"<div role=row><a role=gridcell>{ACCOUNT}</a><div role=gridcell>7316</div></div>",
+    "paragraphs of a cell": "<table><tr><th>Date<th>Notes<tr><td>5 May"
+    f"<td><p>Wire to account {ACCOUNT}<p>A SAR was filed on the customer",
     "plain rows": write_rows("", "class=row", "class=col"),
     "digit fields": "Account " + "".join(f"<input value={digit}> " for digit in ACCOUNT),
     "digit spans": "Account " + "".join(f"<b style=margin:3px>{digit}</b>" for digit in ACCOUNT),
@@ -63,7 +71,11 @@ PAGES = {
     "footnote": f"It went to account {ACCOUNT}.<sup>1</sup> It was returned.",
     "blur": f"Account {ACCOUNT} belongs to <span style='filter:blur(8px)'>K4820917</span>.",
     "currentColor": f"Account {ACCOUNT} of <span style='background:currentColor'>K4820917</span>.",
-    "fade-in": f"<style>b{{opacity:0;animation:show 1s forwards}}</style>Account <b>{ACCOUNT}</b>",
+    "fade-in": "<style>@keyframes show{to{opacity:1}}b{opacity:0;animation:show 1s forwards}"
+    f"i{{opacity:0;animation:spin 1s}}</style>Account <b>{ACCOUNT}</b> <i>K4820917</i>",
+    "pairs": f"<table><tr>{write_cells(['Role', 'Beneficiary', 'Type', 'Account'])}"
+    f"<tr>{write_cells(['Name', 'Bo Li', 'Account', ACCOUNT])}"
+    f"<tr>{write_cells(['Passport', 'K4820917', 'PIN', '7316'])}",
 }
 
 
@@ -101,6 +113,8 @@ def test_secrets_are_masked_and_the_account_is_whole(read_file, name, suffix):
             "Type\n\nPassword\n\nAccount: 77310045.",
         ),
         ("<div><p>Name<p>PIN</div><div><p>Bo Li<p>7316</div>", "Name: Bo Li; PIN: 7316."),
+        ("Paid $4,512.<sup>75</sup> to j.<ins>doe</ins>", "Paid $4,512.75 to j.doe"),
+        ("Account 5501<ins>288170</ins>", f"Account {ACCOUNT}"),
         ("Account <b>5501</b><i>288170</i>", f"Account {ACCOUNT}"),
         ("<span style=margin-left:9px>Re</span>turned", "Returned"),
         ("Paid 1.<b>50</b> on the 1<sup>st</sup>.", "Paid 1.50 on the 1st."),
@@ -130,6 +144,11 @@ def test_label_that_was_added_later_changes_no_earlier_id(read_file, name, expec
     attached = bytes(create_mail(attachments={"b.html": markup.encode()}))
     [document], _ = read_file(name, markup if name == "a.html" else attached)
     assert expected_id in document.alias_ids
+
+
+def test_shadow_root_without_text_is_no_unread_part(read_file):
+    markup = "<x-y><template shadowrootmode=open><style>a{}</style><slot></slot></template>Paid."
+    assert read_file("a.html", markup)[1] == []
 
 
 def test_shadow_root_is_named(read_file):

@@ -93,17 +93,42 @@ def test_rules_of_a_rotated_table_are_read(read_file, angle):
     assert document.text.split("\n\n") == [format_row(ROWS[0]), "Suspects", format_row(ROWS[1])]
 
 
-def test_rows_between_vertical_rules_stay_apart(read_file):
+@pytest.mark.parametrize("title", ["Customer details", "Accounts", "Case file"])
+@pytest.mark.parametrize("empty_index", [2, 3, 4])
+def test_title_is_no_part_of_the_header_above_an_incomplete_row(read_file, title, empty_index):
+    rows = [[cell * (index != empty_index) for index, cell in enumerate(ROWS[0])], ROWS[1]]
+    items = [
+        (72 + 100 * x, 700 - 20 * y, cell)
+        for y, row in enumerate([[title], HEADER, *rows])
+        for x, cell in enumerate(row)
+    ]
+    [document], _ = read_file("a.pdf", draw_pdf(items))
+    assert document.text.endswith("\n\n".join(map(format_row, rows)))
+
+
+def test_paragraphs_of_a_ruled_cell_are_withheld_apart(read_file):
+    notes = "Wire to account 5501288170\n\nA SAR was filed on the customer"
+    content = write_table([["Date", "Notes"], ["2026-01-05", notes]], STYLES["grid"])
+    shown = disclose_document(read_file("a.pdf", content)[0][0]).text
+    assert ("5501288170" in shown, "SAR" in shown) == (True, False)
+
+
+INCOMPLETE_ROWS = [[*ROWS[0][:2], "", *ROWS[0][3:]], [ROWS[1][0], "", ROWS[1][2], "", ""]]
+
+
+@pytest.mark.parametrize("rows", [ROWS, INCOMPLETE_ROWS])
+def test_rows_between_vertical_rules_stay_apart(read_file, rows):
     style = [("BOX", *ALL, 0.5, "black"), ("LINEAFTER", *ALL, 0.5, "black")]
     style.append(("LINEBELOW", (0, 0), (-1, 0), 0.5, "black"))
-    [document], _ = read_file("a.pdf", write_table([HEADER, *ROWS], style))
-    assert document.text.split("\n\n") == list(map(format_row, ROWS))
+    [document], _ = read_file("a.pdf", write_table([HEADER, *rows], style))
+    assert document.text.split("\n\n") == list(map(format_row, rows))
 
 
 @pytest.mark.parametrize("cells", [((0, 0), (-1, 0)), ((0, 1), (-1, -1))], ids=["header", "body"])
-def test_header_labels_rows_that_are_ruled_otherwise(read_file, cells):
-    [document], _ = read_file("a.pdf", write_table([HEADER, *ROWS], [("GRID", *cells, 1, "black")]))
-    assert document.text.split("\n\n") == list(map(format_row, ROWS))
+@pytest.mark.parametrize("rows", [ROWS, INCOMPLETE_ROWS])
+def test_header_labels_rows_that_are_ruled_otherwise(read_file, cells, rows):
+    [document], _ = read_file("a.pdf", write_table([HEADER, *rows], [("GRID", *cells, 1, "black")]))
+    assert document.text.split("\n\n") == list(map(format_row, rows))
 
 
 @pytest.mark.parametrize("repeated_count", [0, 1])
@@ -123,6 +148,23 @@ def test_sentence_continues_in_a_row_that_a_page_break_divides(read_file, repeat
         "Name: Bo Li; Notes: She said that her password is marigold and hung up.; PIN: 7316.",
         "Name: Al Wu; Notes: None; PIN: 7317.",
     ]
+
+
+def test_changes_of_font_divide_no_prose_at_the_top_of_a_page(read_file):
+    lines = [
+        ["It then went to", "IBAN", "GB29 NWBK 6016"],
+        ["1331 9268 19 and", "Bo Li", "Ruiz 77310045"],
+    ]
+
+    def draw_runs(canvas):
+        for index, runs in enumerate(lines):
+            x = 160 + index - canvas.stringWidth(runs[0])
+            for run in runs:
+                canvas.drawString(x, 700 - 14 * index, run)
+                x += canvas.stringWidth(run) + 5
+
+    [document], _ = read_file("a.pdf", draw_pdf([(72, 700, "Cover.")], [draw_runs]))
+    assert document.text.splitlines()[-2:] == list(map(" ".join, lines))
 
 
 def test_changes_of_font_divide_no_card_number(read_file):

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from itertools import zip_longest
 
 from fedanswer.importers.columns import format_cell
-from fedanswer.importers.content import convert_table, get_link
+from fedanswer.importers.content import append_texts, convert_table, list_links
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.marking_cells import read_cell_marking, read_nested_marking
 from fedanswer.importers.marking_columns import find_marking_columns
@@ -24,18 +24,20 @@ def read_attached_table(
     """Yield one document for the rows of each marking."""
     columns = find_marking_columns(header)
     tables: dict[Marking, list[list[str]]] = defaultdict(lambda: [list(map(format_cell, header))])
+    links: dict[Marking, list[str]] = defaultdict(list)
     length = 0
     for number, row in rows:
         if isinstance(row, InputError):
             yield source.reject_row(number, row)
         elif any(texts := [format_cell(restore_digits(cell)) for cell in row]):
-            if source.reading == Reading.CURRENT:
-                texts = [text + get_link(cell) for text, cell in zip(texts, row, strict=True)]
             check_text_length(length := length + sum(map(len, texts)) + len(texts))
             fields = columns.read_markings([cell for cell, _ in zip_longest(row, header)], None)
             marking = Marking("type" in fields, bool(fields.get("is_restricted")))
             others = map(read_cell_marking, map(str, header), row)
-            tables[marking.combine(read_nested_marking(list(row)), *others)].append(texts)
+            marking = marking.combine(read_nested_marking(list(row)), *others)
+            tables[marking].append(texts)
+            links[marking] += list_links(row) if source.reading == Reading.CURRENT else []
     for marking in list(tables) or [UNMARKED]:
-        text = join_paragraphs([*titles, *convert_table(tables[marking], source.reading)])
+        paragraphs = convert_table(tables[marking], source.reading)
+        text = append_texts(join_paragraphs([*titles, *paragraphs]), links[marking])
         yield marking.mark_document(build_document({"text": text}, source.options, "table"))

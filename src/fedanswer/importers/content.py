@@ -27,6 +27,7 @@ from fedanswer.member.text.grids import CellKind, classify_cell, format_table, j
 _MAX_PREFIX_LENGTH = 200
 _MAX_DIVIDED_WORDS = 1000
 _PUNCTUATED_END = re.compile(r"[^\W_][.,]")
+_AMOUNT_END = re.compile(r"[$\u20ac\u00a3] ?[\d,.]+\Z")
 _WORD = re.compile(r"[^\W_]+")
 
 
@@ -86,8 +87,8 @@ def convert_table(
 
 def is_joined_number(left: str, right: str, reading: Reading) -> bool:
     """Return whether two texts that are drawn apart would form one value. `1st` is one word."""
-    if reading == Reading.CURRENT and _PUNCTUATED_END.search(left[-2:]) and right[:1].isalnum():
-        return True
+    if reading == Reading.CURRENT and _PUNCTUATED_END.search(left[-2:]) and right[:1].isdigit():
+        return not (len(right) == 2 and _AMOUNT_END.search(left[-20:]))  # Raised cents.
     ends = left[-1:] + right[:1]
     is_ordinal = right.rstrip() in ("st", "nd", "rd", "th")
     return len(ends) == 2 and ends.isalnum() and not ends.isalpha() and not is_ordinal
@@ -109,8 +110,9 @@ class LinkedText(str):
     link = ""
 
 
-def get_link(cell: object) -> str:
-    return cell.link if isinstance(cell, LinkedText) else ""
+def list_links(cells: Iterable[object]) -> list[str]:
+    """Return a paragraph for each link, so that its words withhold no sentence of the row."""
+    return [cell.link.strip() for cell in cells if isinstance(cell, LinkedText) and cell.link]
 
 
 def get_id_prefix(path: str) -> str:

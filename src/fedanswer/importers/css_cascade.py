@@ -25,6 +25,7 @@ _LENGTH = re.compile(r"(-?(?:\d+\.?\d*|\.\d+))([a-z]*)")
 _FONT_SIZE = re.compile(r"(?<![^ ])(?:0|[\d.]+[a-z%]+|[a-z-]*(?:small|medium|large))(?=[ /])")
 _SIZE_FEATURE = re.compile(r"\((min|max)-(?:device-)?(width|height): ?([^()]+)\)")
 _SIZE_RANGE = re.compile(r"\((width|height) ?([<>])=? ?")
+_LAST_FRAME = re.compile(r"\bto\b|100%", re.IGNORECASE)
 _TRUE_CONDITIONS = ("all", "screen", "(orientation: landscape)", "(prefers-color-scheme: light)")
 
 
@@ -43,6 +44,9 @@ class Cascade:
             if any(declarations := _parse_declarations(rule.content))
             for selector in _split_selectors(rule.prelude)
         ]
+        self.fade_in_names = {
+            name for each in tree.css("style") for name in _list_fade_ins(each.text())
+        }
         if len(rules) * tag_count > MAX_SELECTOR_TESTS:
             raise InputError("too_large", f"style rules times tags exceed {MAX_SELECTOR_TESTS}")
         self._matches: dict[int, Declarations] = defaultdict(lambda: Declarations({}, {}))
@@ -90,6 +94,17 @@ def _list_rules(source: Any, depth: int) -> Iterator[Any]:
             is_supported = keyword in ("layer", "supports") and not condition.startswith("not")
             if is_supported or (keyword == "media" and _matches_screen(condition)):
                 yield from _list_rules(rule.content, depth + 1)
+
+
+def _list_fade_ins(source: str) -> Iterator[str]:
+    """Yield the names of the animations whose last frame is opaque."""
+    for rule in tinycss2.parse_stylesheet(source) if "keyframes" in source else ():
+        if rule.type == "at-rule" and rule.lower_at_keyword == "keyframes" and rule.content:
+            for frame in _list_rules(rule.content, MAX_RULE_DEPTH):
+                is_last = _LAST_FRAME.search(tinycss2.serialize(frame.prelude))
+                opacity = _parse_declarations(frame.content).normal.get("opacity", "")
+                if is_last and parse_length(opacity.rstrip("%")):
+                    yield tinycss2.serialize(rule.prelude).strip().lower()
 
 
 def _split_selectors(tokens: list[Any]) -> list[list[Any]]:

@@ -1,7 +1,7 @@
 """HTML: one document per file, with the text that a browser shows, and the targets of links."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,10 +21,9 @@ from fedanswer.importers.content import (
 from fedanswer.importers.flat_text import flatten_html
 from fedanswer.importers.html_structure import (
     FieldLabels,
-    get_layout_tag,
+    find_rows,
     list_children,
     list_grid_cells,
-    list_sibling_rows,
 )
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
 from fedanswer.importers.identity import derive_id
@@ -59,7 +58,8 @@ summary text title ul"""
 _BLOCK_TAGS = frozenset(_BLOCKS.split())
 _SKIPPED_TAGS = ("script", "style", "template", "datalist", "noembed")
 _SKIPPED_INPUTS = ("hidden", "password", "submit", "reset", "button", "image", "file")
-_EDIT_TAGS = ("del", "ins", "s", "strike")
+_STRUCK_TAGS = ("del", "s", "strike")
+_MIN_STRUCK_LENGTH = 4  # A shorter text is a part of a value.
 _EMBEDDING_TAGS = ("iframe", "frame", "object", "embed")
 # Start and end tags, but for those of elements that are void or close themselves.
 _NESTING_TAG = re.compile(
@@ -67,6 +67,7 @@ _NESTING_TAG = re.compile(
     rb"[a-z][^<>]*(?<!/)>",
     re.IGNORECASE,
 )
+_SHADOW_MARKUP = re.compile(r"<style[^<]*|<[^<>]*>")
 _WHITESPACE = re.compile(r"\s+")
 
 
@@ -114,7 +115,8 @@ def read_html(tree: LexborHTMLParser, reading: Reading) -> Content:
         content.marking = read_property_marking(
             ((each["name"] or "").rpartition(".")[2], each["content"] or "") for each in properties
         )
-        if tree.css_first("template[shadowrootmode]"):
+        roots = (node.html or "" for node in tree.css("template[shadowrootmode]"))
+        if any(_SHADOW_MARKUP.sub("", markup).strip() for markup in roots):
             cause = "the content of a shadow root is not read; print the page to PDF"
             content.add_unread_part("unsupported_format", cause)
     return content
@@ -175,8 +177,8 @@ class _TreeReader:
         self._tables: list[_Table] = []
         self._is_current = reading == Reading.CURRENT
         self._labels = FieldLabels(tree)
-        self._grid_columns: dict[int, int] = {}  # Of the cells that are no table tags, by node.
-        self._last_rows: set[int] = set()
+        self._cell_columns: dict[int, int] = {}  # Of the cells that are no table tags, by node.
+        self._table_ends: set[int] = set()
         self._pending: list[Callable[[], None]] = [self._flows[0].end_paragraph]
         if tree.root:
             self._pending.append(partial(self._visit_node, tree.root, TextStyle(), False))
@@ -190,7 +192,7 @@ class _TreeReader:
         if node.next:
             self._pending.append(partial(self._visit_node, node.next, parent, is_preformatted))
         if self._is_current and node.is_element_node:
-            self._open_sibling_rows(node)
+            self._open_plain_rows(node)
         if self._is_current and self._labels.is_moved(node):
             return
         if node.is_text_node:
@@ -216,21 +218,19 @@ class _TreeReader:
     def _open_element(self, node: LexborNode, style: TextStyle) -> bool:
         """Start `node`, schedule its end, and return whether its children are to be read."""
         flow, tag, attributes = self._flows[-1], node.tag, node.attributes
-        is_edited = self._is_current and tag in _EDIT_TAGS
-        if style.is_separate or is_edited or (tag in ("sup", "sub") and not self._is_legacy):
+        is_struck = self._is_current and tag in _STRUCK_TAGS
+        is_struck = is_struck and len(node.text(deep=False)) >= _MIN_STRUCK_LENGTH
+        if style.is_separate or is_struck or (tag in ("sup", "sub") and not self._is_legacy):
             flow.mark_boundary()
             self._pending.append(flow.mark_boundary)
         if self._is_current:
-            tag = self._open_styled_part(node, style)
+            self._open_styled_part(node, style)
             flow = self._flows[-1]
-            if tag != node.tag:
-                flow.end_paragraph()
-                self._pending.append(flow.end_paragraph)
         if tag in ("table", "dl"):
             flow.end_paragraph()
-            if self._tables and tag == node.tag:
+            if self._tables:
                 self._tables[-1].has_nested_table = True
-            self._tables.append(_Table([[]], is_styled=tag != node.tag))
+            self._tables.append(_Table([[]]))
             self._pending.append(self._close_table)
         elif tag in ("tr", "td", "th", "dt", "dd") and self._tables:
             self._open_table_part(node, tag, self._tables[-1])
@@ -263,29 +263,30 @@ class _TreeReader:
                 flow.pieces = [label.rstrip(":"), ": "]
         return True
 
-    def _open_sibling_rows(self, node: LexborNode) -> None:
-        """Start a table if `node` is a header above rows, and schedule its end at the last one."""
-        is_in_table = bool(self._tables) and self._tables[-1].is_styled
-        if not is_in_table and (rows := list_sibling_rows(node)):
-            self._flows[-1].end_paragraph()
-            self._tables.append(_Table([[]], is_styled=True))
-            self._last_rows.add(rows[-1].mem_id)
-            self._grid_columns |= {
-                c.mem_id: i for row in rows for i, c in enumerate(list_children(row))
-            }
-        if node.mem_id in self._last_rows:
+    def _open_plain_rows(self, node: LexborNode) -> None:
+        """Start a table if `node` is a header above rows, and schedule its end after them."""
+        if not (self._tables and self._tables[-1].is_styled):
+            rows, end = find_rows(node)
+            if rows:
+                self._open_styled_table(map(list_children, rows))
+                self._table_ends.add(end.mem_id)
+        if node.mem_id in self._table_ends:
             self._pending.append(self._close_table)
 
-    def _open_styled_part(self, node: LexborNode, style: TextStyle) -> str:
-        """Return the tag whose layout `node` has, and start its cell if it is a grid's item."""
-        if (column := self._grid_columns.get(node.mem_id)) is not None:
+    def _open_styled_table(self, rows: Iterable[list[LexborNode]]) -> None:
+        self._flows[-1].end_paragraph()
+        self._tables.append(_Table([[]], is_styled=True))
+        self._cell_columns |= {cell.mem_id: i for row in rows for i, cell in enumerate(row)}
+
+    def _open_styled_part(self, node: LexborNode, style: TextStyle) -> None:
+        """Start the cell that `node` is without a table tag, and the table that its grid is."""
+        if (column := self._cell_columns.get(node.mem_id)) is not None:
             for tag in ("tr", "td") if column == 0 else ("td",):
                 self._open_table_part(node, tag, self._tables[-1])
         if cells := list_grid_cells(node, style):
-            self._grid_columns |= {c.mem_id: i % style.column_count for i, c in enumerate(cells)}
-            return "table"
-        is_in_table = bool(self._tables) and self._tables[-1].is_styled
-        return get_layout_tag(node, style, is_in_table)
+            count = style.column_count
+            self._open_styled_table(cells[i : i + count] for i in range(0, len(cells), count))
+            self._pending.append(self._close_table)
 
     def _add_field(self, node: LexborNode) -> None:
         pieces, value = self._flows[-1].pieces, _read_field(node)
@@ -345,9 +346,6 @@ class _TreeReader:
                 table.rows = rows = [header, *rows]
         if table.is_styled:
             flow.end_paragraph()
-            if not any(map(_is_header_row, rows[:2])):  # It only lays out the page.
-                flow.paragraphs += (cell for row in rows for cell in row if cell)
-                return
         self._content.add_table_legends(table.rows)
         start = len(flow.paragraphs)
         flow.paragraphs += convert_table(table.rows, self._reading, table.has_nested_table)

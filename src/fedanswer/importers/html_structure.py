@@ -14,27 +14,13 @@ from fedanswer.member.text.grids import (
     is_sensitive_label,
 )
 
-_TAG_BY_LAYOUT = {
-    **dict.fromkeys(("table", "grid", "treegrid", "inline-table"), "table"),
-    **dict.fromkeys(("row", "table-row"), "tr"),
-    **dict.fromkeys(("cell", "gridcell", "columnheader", "rowheader", "table-cell"), "td"),
-}
 _CONTAINER_TAGS = ("div", "span", "section", "ul", "li", "p", "label")
 _FIELD_SELECTOR = "input:not([type=checkbox]):not([type=radio]), select, textarea"
 _FIELD_TAGS = ("input", "select", "textarea")
 _MAX_LABEL_NODES = 4
+_MAX_HEADING_NODES = 12
 _MAX_COLUMNS = 50
 _LABEL_ATTRIBUTES = ("aria-label", "placeholder", "title")
-
-
-def get_layout_tag(node: LexborNode, style: TextStyle, is_in_table: bool) -> str:
-    """Return the table tag that the role or the `display` of `node` stands for, or its own tag."""
-    tag = node.tag or ""
-    if tag not in _CONTAINER_TAGS and "-" not in tag:
-        return tag
-    display = style.display if "table" in style.display else ""
-    layout = _TAG_BY_LAYOUT.get(node.attributes.get("role") or "") or _TAG_BY_LAYOUT.get(display)
-    return layout if layout == "table" or (layout and is_in_table) else tag
 
 
 def list_grid_cells(node: LexborNode, style: TextStyle) -> list[LexborNode]:
@@ -51,27 +37,53 @@ def list_children(node: LexborNode) -> list[LexborNode]:
     return [child for child in node.iter() if child.is_element_node]
 
 
-def list_sibling_rows(node: LexborNode) -> list[LexborNode]:
+def find_rows(node: LexborNode) -> tuple[list[LexborNode], LexborNode]:
     """Return `node` and the elements of its shape below it, if its children are a header.
 
-    The styles that align them are often in an external sheet.
+    The styles that align them are often in an external sheet. The second result is the last row,
+    or the element around the rows if they are apart from the header.
     """
 
     def is_row(row: LexborNode) -> bool:
         children = (child for child in row.iter(include_text=True) if not _is_blank(child))
         tags = [child.tag for child in islice(children, _MAX_COLUMNS)]
-        return row.tag == node.tag and len(tags) == len(cells) and "-text" not in tags
+        is_alike = row.tag == node.tag and len(tags) == len(cells)
+        return "-text" not in tags and (is_alike or _has_row_role(row))
 
-    if node.tag not in ("div", "li") or not 1 < len(cells := list_children(node)) < _MAX_COLUMNS:
-        return []
-    if not (all(map(_is_small, cells)) and is_row(node) and is_header([*map(_get_text, cells)])):
-        return []
-    rows = list(takewhile(is_row, _list_siblings(node)))
+    if not (node.tag in ("div", "li", "p") or _has_row_role(node)):
+        return [], node
+    if not 1 < len(cells := list_children(node)) < _MAX_COLUMNS or not is_row(node):
+        return [], node
+    if not all(cell.tag != "dt" and _is_small(cell, _MAX_HEADING_NODES) for cell in cells):
+        return [], node
+    if not is_header(headings := list(map(_get_text, cells))):
+        return [], node
+    if rows := list(takewhile(is_row, _list_siblings(node))):
+        end = rows[-1]
+    else:
+        end = body = _find_next_group(node)
+        while len(rows := list_children(body)) == 1 and not is_row(rows[0]):
+            body = rows[0]
+        rows = rows if end is not node and all(map(is_row, rows)) else []
     if len(cells) == 2:  # Such rows are more often the labels and values of a form.
-        kinds = (classify_cell(_get_text(list_children(row)[0])) for row in rows)
-        if not is_sensitive_label(_get_text(cells[1])) or max(kinds, default=0) >= CellKind.HEADING:
-            return []
-    return [node, *rows] if rows else []
+        firsts = (_get_text(cell) for row in rows for cell in list_children(row)[:1])
+        is_form = any(classify_cell(text) >= CellKind.HEADING for text in firsts)
+        rows = [] if is_form or not any(map(is_sensitive_label, headings)) else rows
+    return [node, *rows] if rows else [], end
+
+
+def _has_row_role(node: LexborNode) -> bool:
+    return node.is_element_node and node.attributes.get("role") == "row"
+
+
+def _find_next_group(header: LexborNode) -> LexborNode:
+    """Return the element that follows `header` and its wrappers, or `header` if there is none."""
+    node = header
+    while not (group := next(_list_siblings(node), None)):
+        if not node.parent or node.parent.tag != "div":
+            return header
+        node = node.parent
+    return group if group.tag == "div" else header
 
 
 def _get_text(node: LexborNode) -> str:
@@ -140,7 +152,7 @@ def _is_blank(node: LexborNode) -> bool:
     return not node.is_element_node and not (node.is_text_node and _get_text(node))
 
 
-def _is_small(node: LexborNode) -> bool:
+def _is_small(node: LexborNode, max_count: int = _MAX_LABEL_NODES) -> bool:
     """Return whether `node` may be a heading or a label, at a cost that its size does not raise."""
-    nodes = list(islice(node.traverse(), _MAX_LABEL_NODES + 1)) if node.is_element_node else []
-    return len(nodes) <= _MAX_LABEL_NODES and all(each.tag not in _FIELD_TAGS for each in nodes)
+    nodes = list(islice(node.traverse(), max_count + 1)) if node.is_element_node else []
+    return len(nodes) <= max_count and all(each.tag not in _FIELD_TAGS for each in nodes)

@@ -31,7 +31,7 @@ class TextStyle(NamedTuple):
     """The inherited properties. A color is None if it is unknown, as over an image.
 
     A browser draws an element that `is_separate` apart from the adjacent text, as it does each
-    child of one that `has_items`. `display` and the `column_count` of a grid are not inherited.
+    child of one that `has_items`. The `column_count` of a grid is not inherited.
     """
 
     color: Color | None = BLACK
@@ -41,7 +41,6 @@ class TextStyle(NamedTuple):
     variables: ChainMap[str, str] | None = None
     has_items: bool = False
     is_separate: bool = False
-    display: str = ""
     column_count: int = 0
 
     @property
@@ -77,7 +76,9 @@ class StyleSheet:
         is_collapsed = any(_ZERO.fullmatch(get(name)) for name in ("height", "max-height", "width"))
         # A list item's negative indent only takes back its margin.
         indent = sum(parse_length(get(n)) for n in ("text-indent", "margin-left", "padding-left"))
-        is_animated = self._is_current and get("animation") not in ("", "none")
+        is_animated = self._is_current and not self._cascade.fade_in_names.isdisjoint(
+            get("animation").replace(",", " ").split()
+        )
         blur = _BLUR.search(get("filter")) if self._is_current else None
         if (
             "hidden" in attributes
@@ -117,7 +118,6 @@ class StyleSheet:
             or get("display") not in _INLINE_DISPLAYS
             or get("vertical-align") == "super"
             or (has_gap and self._is_current),
-            get("display"),
             _count_columns(get("grid-template-columns")) if get("display").endswith("grid") else 0,
         )
 

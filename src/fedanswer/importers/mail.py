@@ -105,6 +105,7 @@ def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
     with suppress(InputError), report_damage("e-mail"), use_earlier_labels(Reading.RELEASE_0_3):
         if len(group) > 1 and not _parse_message(group[0].content).is_multipart():
             content = group[0].content + b"".join(m.missed_separator + m.content for m in group[1:])
+            content = content.replace(b"\n", b"\r") if group[0].has_cr_lines else content
             rows = _convert_message(_copy_as_legacy(source), 0, content)
             return [row.id for row in rows if isinstance(row, Document)]
     return []

@@ -20,10 +20,14 @@ _MAX_ENVELOPE_LENGTH = 1000
 
 
 class Message(NamedTuple):
-    """`missed_separator` is the line before `content`, if release 0.3.0 did not split there."""
+    """`missed_separator` is the line before `content`, if release 0.3.0 did not split there.
+
+    It split nowhere in a file that `has_cr_lines`, whose line ends are LF in `content`.
+    """
 
     content: bytes
     missed_separator: bytes = b""
+    has_cr_lines: bool = False
 
 
 def group_messages(stream: BinaryIO) -> Iterator[list[Message]]:
@@ -40,9 +44,8 @@ def group_messages(stream: BinaryIO) -> Iterator[list[Message]]:
         yield group
 
 
-def _read_lines(stream: BinaryIO) -> Iterator[bytes]:
-    """The first line shows whether lines end with CR alone, which then becomes LF."""
-    if not _CR_LINE.match(cast(io.BufferedReader, stream).peek(_MAX_ENVELOPE_LENGTH)):
+def _read_lines(stream: BinaryIO, has_cr_lines: bool) -> Iterator[bytes]:
+    if not has_cr_lines:
         return iter(lambda: stream.readline(MAX_MESSAGE_BYTES), b"")
     text = io.TextIOWrapper(stream, "latin-1")
     return iter(lambda: text.readline(MAX_MESSAGE_BYTES).encode("latin-1"), b"")
@@ -50,7 +53,8 @@ def _read_lines(stream: BinaryIO) -> Iterator[bytes]:
 
 def _split_messages(stream: BinaryIO) -> Iterator[Message]:
     """Yield each message without its separator, truncated just past MAX_MESSAGE_BYTES."""
-    lines = _read_lines(stream)
+    start = cast(io.BufferedReader, stream).peek(_MAX_ENVELOPE_LENGTH)
+    lines = _read_lines(stream, has_cr_lines := bool(_CR_LINE.match(start)))
     following: deque[bytes] = deque()
     message, is_first = bytearray(), True
     missed_separator = b""
@@ -59,9 +63,9 @@ def _split_messages(stream: BinaryIO) -> Iterator[Message]:
             following.extend(islice(lines, _LOOKAHEAD_LINE_COUNT - len(following)))
         if may_separate and (is_first or _is_separator(line, following)):
             if message:
-                yield Message(bytes(message), missed_separator)
+                yield Message(bytes(message), missed_separator, has_cr_lines)
             message.clear()
-            is_plain = is_first or _is_plain_separator(line, following[0])
+            is_plain = is_first or (not has_cr_lines and _is_plain_separator(line, following[0]))
             missed_separator = b"" if is_plain else line
         elif len(message) <= MAX_MESSAGE_BYTES and (message or not line.startswith(b">From ")):
             message += line
@@ -69,7 +73,7 @@ def _split_messages(stream: BinaryIO) -> Iterator[Message]:
             missed_separator += line
         is_first = False
     if message:
-        yield Message(bytes(message), missed_separator)
+        yield Message(bytes(message), missed_separator, has_cr_lines)
 
 
 def _is_separator(line: bytes, following: Iterable[bytes]) -> bool:

@@ -3,10 +3,11 @@
 from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterable
-from functools import reduce
+from itertools import groupby, pairwise
 from statistics import median
 
 from fedanswer.importers.pdf_lines import (
+    MAX_LINE_PITCH,
     Line,
     group_by_baseline,
     is_code,
@@ -68,6 +69,7 @@ def read_ruled_rows(words: list[Word], rules: Rules) -> list[Line]:
         return []
     spans: dict[tuple[int, int], Span] = {}
     cells: dict[Span, list[Word]] = defaultdict(list)
+    order: list[Span] = []
     for word in words:
         if ys[0] < -word.middle < ys[-1]:
             if not xs[0] < (center := (word.left + word.right) / 2) < xs[-1]:
@@ -76,11 +78,20 @@ def read_ruled_rows(words: list[Word], rules: Rules) -> list[Line]:
             if position not in spans:
                 spans[position] = grid.find_span(*position)
             cells[spans[position]].append(word)
+            order.append(spans[position])
+    if _is_drawn_by_line(order) and words[0].angle != 180:  # PDFium reorders inverted text.
+        return []
     cells = _divide_unruled_cells(cells, xs)
     lines = {span: list_lines(each) for span, each in cells.items()}
     if not _has_plain_cells(lines, grid):
         return []
     return _build_rows(lines)
+
+
+def _is_drawn_by_line(order: list[Span]) -> bool:
+    """Return whether the drawing returns to a cell, as it does for several rows without rules."""
+    spans = [span for span, _ in groupby(order)]
+    return len(set(spans)) < len(spans)
 
 
 def _divide_unruled_cells(cells: dict[Span, list[Word]], xs: list[float]) -> dict[Span, list[Word]]:
@@ -135,10 +146,7 @@ def _has_several_records(row: list[list[str]]) -> bool:
 
 
 def _build_rows(cells: dict[Span, list[list[Word]]]) -> list[Line]:
-    texts = {
-        span: reduce(join_wrapped_text, (join_words(line).text for line in lines))
-        for span, lines in cells.items()
-    }
+    texts = {span: _join_lines(list(map(join_words, lines))) for span, lines in cells.items()}
     columns = sorted({span[1] for span in cells})
     rows = []
     for row_index, row in enumerate(sorted({span[0] for span in cells})):
@@ -149,12 +157,24 @@ def _build_rows(cells: dict[Span, list[list[Word]]]) -> list[Line]:
             ruled_cells[span[1]] = texts[span]
         words = [word for span in spans if span[0] == row for word in _flatten(cells[span])]
         own = [w for span in spans if span[0] == span[2] for w in _flatten(cells[span])] or words
-        boxes = [join_words(_flatten(cells[span]))._replace(text=texts[span]) for span in spans]
+        boxes = [
+            join_words(_flatten(cells[span]))._replace(text=" ".join(texts[span].split()))
+            for span in spans
+        ]
         middles = [word.middle for word in own]
         line = Line(words, boxes, max(middles), min(middles), median(w.height for w in words))
         line.ruled_cells, line.row_index = list(ruled_cells.values()), row_index
         rows.append(line)
     return rows
+
+
+def _join_lines(lines: list[Word]) -> str:
+    paragraphs = [lines[0].text]
+    for above, line in pairwise(lines):
+        if above.middle - line.middle > MAX_LINE_PITCH * line.height:
+            paragraphs.append("")
+        paragraphs[-1] = join_wrapped_text(paragraphs[-1], line.text)
+    return "\n\n".join(paragraphs)
 
 
 def _flatten(lines: Iterable[list[Word]]) -> list[Word]:

@@ -124,6 +124,7 @@ def _find_ruled_table(lines: list[Line], start: int) -> int:
         is_continued &= _is_header_line(line) or not is_bare_label(line.cells[0].text)
         if not line.ruled_cells:
             is_row = len(line.cells) == len(previous.cells) > 1 and not _is_header_line(line)
+            is_row |= _is_header_line(previous)
             return start if is_row and line.measure_pitch(previous) <= MAX_ROW_PITCH else index
         if not line.row_index and not (is_continued and _is_same_width(first, line)):
             is_row = is_continued and not _is_header_line(line)

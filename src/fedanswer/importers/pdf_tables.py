@@ -21,14 +21,22 @@ from fedanswer.importers.pdf_lines import (
 from fedanswer.importers.pdf_rules import group_rules
 from fedanswer.importers.pdf_words import PageText, Word, join_words
 from fedanswer.importers.source import Reading
-from fedanswer.member.text.grids import GENERIC_HEADING, CellKind, classify_cell, is_header
+from fedanswer.member.text.grids import (
+    GENERIC_HEADING,
+    CellKind,
+    classify_cell,
+    is_bare_label,
+    is_header,
+)
 
 MAX_COLUMNS = 100
 MAX_HEADER_LINES = 5
 MAX_ROW_LINES = 12
 
 _MIN_CELL_GAP = 0.12  # Ems.
-_MAX_MISALIGNMENT = 0.1  # Points.
+_MAX_MISALIGNMENT = 0.02  # Points.
+
+Gap = tuple[Word, Word]  # The words on its sides.
 
 
 def find_page_lines(page: PageText, page_number: int, reading: Reading) -> list[Line]:
@@ -64,10 +72,11 @@ def _find_column_starts(lines: list[list[Word]], may_continue: bool) -> set[Word
     different labels, or are at the top of a page that `may_continue` a table.
     """
     gaps = [[pair for pair in pairwise(line) if _is_empty_gap(*pair)] for line in lines]
-    has_prose = [is_prose(join_words(line).text) for line in lines]
+    has_prose = [_has_sentence(line) for line in lines]
     starts = set()
     is_heading = [_has_headings(line, pairs) for line, pairs in zip(lines, gaps, strict=True)]
     labels = [_get_row_label(line, pairs) for line, pairs in zip(lines, gaps, strict=True)]
+    header_gaps: list[Gap] = []
     last_row = 0 if may_continue else -math.inf
     for index, line in enumerate(lines):
         others = {*range(max(index - 2, 0), min(index + 3, len(lines)))} - {index}
@@ -77,30 +86,48 @@ def _find_column_starts(lines: list[list[Word]], may_continue: bool) -> set[Word
         if not is_heading[index] and not (gaps[index] and is_row):
             continue
         last_row = index
+        header_gaps = gaps[index][:MAX_COLUMNS] if is_heading[index] else header_gaps
+        fits_header = 2 < len(gaps[index]) <= len(header_gaps) and all(
+            any(_overlaps_gap(gap, other) for other in header_gaps) for gap in gaps[index]
+        )
         for left, right in gaps[index][:MAX_COLUMNS]:
             is_item = left is line[0] and LIST_MARKER.fullmatch(left.text)
             if is_item or right.left - left.right >= MIN_COLUMN_GAP * right.height:
                 continue
-            if any(
-                abs(b.left - right.left) < _MAX_MISALIGNMENT
-                if has_prose[index] and has_prose[other]
-                else a.right < right.left and left.right < b.left
-                for other in others
-                for a, b in gaps[other][:MAX_COLUMNS]
-            ) or any(  # The headings of the columns to its left are on another line.
-                is_heading[other] and right.left <= lines[other][0].left + 1 < right.right
-                for other in others
+            if (
+                (fits_header and not is_heading[index])
+                or any(
+                    abs(b.left - right.left) < _MAX_MISALIGNMENT
+                    if has_prose[index] + has_prose[other] > is_heading[other]
+                    else _overlaps_gap((left, right), (a, b))
+                    for other in others
+                    for a, b in gaps[other][:MAX_COLUMNS]
+                )
+                or any(  # The headings of the columns to its left are on another line.
+                    is_heading[other] and right.left <= lines[other][0].left + 1 < right.right
+                    for other in others
+                )
             ):
                 starts.add(right)
     return starts
 
 
-def _get_row_label(line: list[Word], gaps: list[tuple[Word, Word]]) -> str:
+def _overlaps_gap(first: Gap, second: Gap) -> bool:
+    return first[0].right < second[1].left and second[0].right < first[1].left
+
+
+def _has_sentence(line: list[Word]) -> bool:
+    """Two lowercase words suffice, because numbers and names may fill the rest of a line."""
+    return sum(word.text.rstrip(".,").isalpha() and word.text.islower() for word in line) > 1
+
+
+def _get_row_label(line: list[Word], gaps: list[Gap]) -> str:
     text = join_words(line[: line.index(gaps[0][1])]).text if gaps else ""
-    return text if classify_cell(text) >= CellKind.HEADING and not text.endswith(":") else ""
+    is_label = classify_cell(text) >= CellKind.HEADING
+    return text if is_label and text[0].isupper() and not text.endswith(":") else ""
 
 
-def _has_headings(line: list[Word], gaps: list[tuple[Word, Word]]) -> bool:
+def _has_headings(line: list[Word], gaps: list[Gap]) -> bool:
     starts = {right for _, right in gaps}
     text = "".join(("\n" if word in starts else " ") + word.text for word in line)
     return is_header(text.strip().split("\n"))
@@ -133,10 +160,18 @@ def merge_header_lines(lines: list[Line]) -> list[Line]:
                 results[start - 1], results[start] if start < len(results) else None
             ):
                 start -= 1
+        while start < len(results) and _is_title(results[start], line):
+            start += 1
         if len(results) - start > 1 and (header := _join_headings(results[start:], line)):
             results[start:] = [header]
         results.append(line)
     return results
+
+
+def _is_title(line: Line, row: Line) -> bool:
+    """A group heading that is alone in its line is a label, to the right of the first column."""
+    [cell, *others] = line.cells
+    return not others and not (is_bare_label(cell.text) and cell.left > row.cells[0].right)
 
 
 def _is_header_part(line: Line, below: Line | None) -> bool:
@@ -147,29 +182,32 @@ def _is_header_part(line: Line, below: Line | None) -> bool:
 
 
 def _join_headings(lines: list[Line], row: Line) -> Line | None:
-    """Return a heading for each cell of `row`, unless `lines` leave one without."""
-    if len(lines[-1].cells) == len(row.cells) and not any(
-        GENERIC_HEADING.fullmatch(cell.text) for cell in lines[-1].cells
-    ):
-        return None  # The last line is the whole header, below a title.
-    headings: list[list[Word]] = [[] for _ in row.cells]
-    for line in lines:
+    """Return one heading for each column of `lines`, which are above `row`."""
+    columns = [[cell] for cell in lines[-1].cells]  # The headings of each, from the top.
+    for line in reversed(lines[:-1]):
         for cell in line.cells:
-            distances = [
-                max(each.left - cell.right, cell.left - each.right, 0) for each in row.cells
-            ]
-            for index, distance in enumerate(distances):
-                headings[index] += [cell] * (distance == min(distances))
-    if not all(headings):
-        return None
-    for left, right in pairwise(headings):  # A centered heading may be above only one column.
-        for own, other in ((left, right), (right, left)):
-            is_generic = len(own) == 1 < len(other) and GENERIC_HEADING.fullmatch(own[0].text)
-            own[:0] = other[:1] if is_generic and other[0].middle > own[0].top else []
-    cells = [each[-1]._replace(text=join_words(each).text) for each in headings]
-    if any(left.right > right.left for left, right in pairwise(cells)):
-        return None
-    if not is_header([cell.text for cell in cells]):
+            below = [each for each in columns if _overlaps(cell, each[-1])]
+            left = [each for each in columns if each[-1].right <= cell.left][-1:]
+            right = [each for each in columns if cell.right <= each[-1].left][:1]
+            if below or not any(_overlaps(cell, each) for each in row.cells):
+                # A centered heading may be above only one of its columns, or between them.
+                below += (c for c in left + right if len(c) == 1 and _is_generic(c[0]))
+            for column in below:
+                column.insert(0, cell)
+            columns = sorted(columns + [[cell]] * (not below), key=lambda each: each[-1].left)
+    cells = [each[-1]._replace(text=join_words(each).text) for each in columns]
+    is_needed = len(cells) > len(lines[-1].cells) or any(
+        len(each) > 1 and _is_generic(each[-1]) for each in columns
+    )
+    if not (is_needed and len(cells) >= len(row.cells) and is_header([c.text for c in cells])):
         return None
     first, last = lines[0], lines[-1]
     return Line([], cells, last.first, last.last, last.height, last.page_number, first.position)
+
+
+def _overlaps(first: Word, second: Word) -> bool:
+    return first.left < second.right and second.left < first.right
+
+
+def _is_generic(heading: Word) -> bool:
+    return GENERIC_HEADING.fullmatch(heading.text) is not None

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.attached_tables import read_attached_table
 from fedanswer.importers.columns import Layout, check_layout, find_layout
-from fedanswer.importers.content import LinkedText, get_link
+from fedanswer.importers.content import LinkedText, append_texts, list_links
 from fedanswer.importers.fields import build_document, is_blank, register_document
 from fedanswer.importers.headers import (
     MAX_HEADER_ROW,
@@ -222,12 +222,15 @@ def _convert_row(source: Source, layout: Layout, cells: list[object]) -> Documen
             "malformed_row", f"the row has {len(cells)} cells and the header has {column_count}"
         )
     unread_keys: list[str] = []
+    links = []
+    if LinkedText in map(type, cells):
+        links = list_links(cells[i] for i in layout.list_text_indexes() if i < len(cells))
+        cells = [str(cell) if isinstance(cell, LinkedText) else cell for cell in cells]
     fields = layout.select_fields(cells + [None] * (column_count - len(cells)), unread_keys)
     source.report_unused_columns(unread_keys)
     document = build_document(fields, source.options, None if "id" in fields else "row")
     document = register_document(source, layout, document)
-    if LinkedText in map(type, cells):
-        links = "".join(get_link(cells[index]) for index in layout.list_text_indexes())
-        check_text_length(len(text := document.text + links))
+    if links:
+        check_text_length(len(text := append_texts(document.text, links)))
         return replace(document, text=text)
     return document

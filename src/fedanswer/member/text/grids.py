@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from enum import IntEnum
 from functools import lru_cache
-from itertools import groupby, zip_longest
+from itertools import groupby, pairwise, zip_longest
 
 from fedanswer.member.text.labels import get_heading_kind, read_phrases
 
@@ -148,6 +148,8 @@ def format_table(rows: Sequence[Sequence[str | None]], is_legacy: bool = False) 
     rows = list(filter(any, rows))
     if not is_legacy:
         rows = _join_character_boxes(rows)
+        if any(len(row) > 1 for row in rows):
+            rows = [[cell and _end_sentences(cell) for cell in row] for row in rows]
     if all(len(row) == 1 for row in rows):
         yield from _format_column([row[0] or "" for row in rows])
         return
@@ -171,6 +173,15 @@ def format_table(rows: Sequence[Sequence[str | None]], is_legacy: bool = False) 
             if header and len(section) == 1 and index < len(groups) and not is_legacy:
                 section = [header, [""] * len(header)]  # A caption divides it from its rows.
             yield from filter(None, map(format_record, _label_section(section, is_legacy)))
+
+
+def _end_sentences(cell: str) -> str:
+    """Keep the paragraphs of `cell` apart, because a sentence is withheld as a whole."""
+    paragraphs = cell.split("\n\n")
+    for index, (text, following) in enumerate(pairwise(paragraphs)):
+        is_open = text[-1:].isalnum() and len(text.split()) > 2
+        paragraphs[index] += "." * (is_open and following[:1].isupper() and " " in following)
+    return "\n\n".join(paragraphs)
 
 
 def _join_character_boxes(rows: Sequence[Sequence[str | None]]) -> Sequence[Sequence[str | None]]:
@@ -264,6 +275,10 @@ def _label_section(rows: list[Row], is_legacy: bool) -> Iterator[Iterable[tuple[
     is_paired = len(columns) > 3 and all(
         _measure_labels(column) > 0 and _measure_labels(column[1:]) > 0 for column in columns[::2]
     )
+    if is_paired and not is_legacy:
+        has_header &= not any(
+            is_sensitive_label(cell) for each in columns[::2] for cell in each[1:]
+        )
     has_header &= max(map(len, rows[0])) <= MAX_REPEATED_LENGTH
     if has_header and (is_header(rows[0]) or not is_paired):
         unused = [label for label, *values in columns if not any(values)]
