@@ -6,7 +6,9 @@
 
 **Cause:** Only inferred IDs were checked. The mbox reader split lines at LF, and the other parts were never read.
 
-**Fix:** Other text under an ID of another table of the file, or under a placeholder, is rejected. The first line of an mbox decides its line end. A link is appended after the ID is derived. An element that fades in is visible, and a shadow root with text is rejected.
+**Fix:** A record that another table of the file replaces is reported as rejected, and so is other text under a placeholder. The first line of an mbox decides its line end. A link is appended after the ID is derived. An element that fades in is visible, and a shadow root with text is rejected.
+
+**Failed attempts:** Rejecting the later record left the earlier one searchable when the later one restricted it.
 
 **Cost:** One lookup for each row with an `id` in a file of several tables. A workbook whose later sheet corrects an earlier one needs `--column id=COLUMN`.
 

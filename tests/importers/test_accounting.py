@@ -162,14 +162,14 @@ REJECTED_FILES = {
         "ambiguous_layout",
     ),
     "arrays.json": (
-        lambda: json.dumps({"notes": [{"id": 1, "text": A}], "calls": [{"id": 1, "text": B}]}),
+        lambda: json.dumps({"notes": [{"id": 1, "text": B}], "calls": [{"id": 1, "text": A}]}),
         "duplicate_id",
     ),
     "sheets.xlsx": (
-        lambda: write_sheets([["ID", "Notes"], [1, A]], [["ID", "Notes"], [1, B]]),
+        lambda: write_sheets([["ID", "Notes"], [1, B]], [["ID", "Notes"], [1, A]]),
         "duplicate_id",
     ),
-    "tables.csv": (lambda: f"ID,Notes\n1,{A}\n\nID,Transcript\n1,{B}\n", "duplicate_id"),
+    "tables.csv": (lambda: f"ID,Notes\n1,{B}\n\nID,Transcript\n1,{A}\n", "duplicate_id"),
     "null.csv": (lambda: f"id,notes\nNULL,{A}\nNULL,{B}\n", "duplicate_id"),
     "dash.jsonl": (
         lambda: "\n".join(json.dumps({"id": "-", "text": token}) for token in (A, B)),
@@ -243,6 +243,13 @@ def test_messages_with_cr_line_ends_keep_their_merged_id(tmp_path):
     (path := tmp_path / "a.mbox").write_bytes("".join(map(message.format, (A, B))).encode())
     first, second = read_files(list_files([path]))
     assert "mail-ad18df89de91a444aa0f55eb" in {*first.alias_ids} & {*second.former_ids}
+
+
+def test_restricting_update_in_another_sheet_replaces_its_record(read_file):
+    update = [["ID", "Notes", "Restricted"], [1, f"{A}, held by counsel", "Yes"]]
+    documents, [rejection] = read_file("a.xlsx", write_sheets([["ID", "Notes"], [1, A]], update))
+    assert (documents[-1].id, documents[-1].is_restricted) == ("1", True)
+    assert rejection.code == "duplicate_id"
 
 
 def test_mapped_id_column_replaces_the_record_of_another_sheet(read_file):

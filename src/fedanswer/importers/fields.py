@@ -31,7 +31,7 @@ from fedanswer.importers.marking_columns import UNCERTAIN_TYPE, ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.numbers import ROUNDED_NUMBER, FormattedNumber
 from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
-from fedanswer.importers.source import InputError, Source
+from fedanswer.importers.source import InputError, Rows, Source
 
 _MAX_PERMUTED_COLUMNS = 3
 _NULL_DATES = ("NULL", "null", "(null)", "\\N", "N/A", "NaT", "None")
@@ -168,15 +168,25 @@ def register_document(source: Source, layout: Layout, document: Document) -> Doc
         return replace(document, id_column=PLACEHOLDER_ID_NAME)
     if name := layout.inferred_id_name:
         return register_inferred_id(source, name, document)
-    if source.section and "id" not in dict(source.options.column_map):
-        key = ("section", source.table_number, document.id)
-        if _is_distinct(source, key, source.section, document):
-            raise InputError(
-                "duplicate_id",
-                "another table of the file has this id; set --column id=COLUMN to keep the last "
-                "row of each ID, or --column id= to derive IDs",
-            )
     return document
+
+
+def report_replacement(source: Source, row_number: int, document: Document) -> Rows:
+    """Yield `document`, and a rejection if it replaces a record of another table of its file.
+
+    The later record is kept, because it may restrict the earlier one.
+    """
+    yield document
+    if not source.section or document.id_column or "id" in dict(source.options.column_map):
+        return
+    key = ("section", source.table_number, document.id)
+    is_derived = DERIVED_ID_SUFFIX.search(document.id) and not document.has_own_id
+    if not is_derived and _is_distinct(source, key, source.section, document):
+        cause = (
+            "the row replaces the record with its id in another table of the file; set "
+            "--column id= to keep both under derived IDs, or --column id=COLUMN to confirm"
+        )
+        yield source.reject_row(row_number, InputError("duplicate_id", cause))
 
 
 def _is_distinct(source: Source, key: object, section: str, document: Document) -> bool:

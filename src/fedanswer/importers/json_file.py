@@ -14,6 +14,7 @@ from fedanswer.importers.fields import (
     is_blank,
     register_document,
     register_inferred_id,
+    report_replacement,
 )
 from fedanswer.importers.identity import add_former_ids
 from fedanswer.importers.json_envelopes import list_records
@@ -55,7 +56,8 @@ def read_rows(source: Source) -> Rows:
     for number, (record, marking, section) in enumerate(list_records(content, source), 1):
         source.section = section
         try:
-            yield marking.mark_document(_convert_record(record, source))
+            document = marking.mark_document(_convert_record(record, source))
+            yield from report_replacement(source, number, document)
         except InputError as error:
             yield source.reject_row(number, error)
         except msgspec.ValidationError as error:

@@ -9,7 +9,12 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers.attached_tables import read_attached_table
 from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.content import LinkedText, append_texts, list_links
-from fedanswer.importers.fields import build_document, is_blank, register_document
+from fedanswer.importers.fields import (
+    build_document,
+    is_blank,
+    register_document,
+    report_replacement,
+)
 from fedanswer.importers.headers import (
     MAX_HEADER_ROW,
     Cells,
@@ -192,9 +197,9 @@ def _read_records(
                 if unnamed_indexes:
                     _report_unnamed_columns(source, unnamed_indexes, cells)
                 try:
-                    yield _convert_row(
-                        source, layout, [*cells, *row[len(cells) : len(layout.names)]]
-                    )
+                    cells += row[len(cells) : len(layout.names)]
+                    document = _convert_row(source, layout, cells)
+                    yield from report_replacement(source, row_number, document)
                 except InputError as error:
                     yield source.reject_row(row_number, error)
 
