@@ -42,6 +42,7 @@ from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.fetching import FetchQueue
 from fedanswer.member.client.late_replies import IncompleteCalls
 from fedanswer.member.client.listing import ListedAnswer, collect_answers
+from fedanswer.member.client.parser_queue import ParserQueue
 from fedanswer.member.client.policy_proof import CachedChain
 from fedanswer.member.client.profile import Profile, get_chain_path
 from fedanswer.member.client.receipt import create_receipt
@@ -73,7 +74,7 @@ class AsyncClient:
         self._create_loop_state()
 
     def _create_loop_state(self) -> None:
-        self._parser_lock = asyncio.Lock()
+        self._parser_queue = ParserQueue()
         self._fetches = FetchQueue()
         self._incomplete_calls = IncompleteCalls(self._request_answer)
 
@@ -166,8 +167,7 @@ class AsyncClient:
         self._adopt_running_loop()
         ask: Ask | None = None
         if measure_question(question) > MAX_INLINE_PARSE_LENGTH:
-            async with self._parser_lock:  # More threads would take the GIL from the event loop.
-                ask = await asyncio.to_thread(create_operation)
+            ask = await self._parser_queue.run_parser(call, create_operation)
         try:
             return await self._request_answer(ask or create_operation, call)
         except RefusalError as error:

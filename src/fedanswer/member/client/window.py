@@ -38,14 +38,15 @@ class CallWindow(Generic[E]):
     """A congestion window: it grows with each answer, unless the client's link is backlogged.
 
     It shrinks then, and with each `overloaded`.
-    Only flows that were lately refused are held to it. The others have MAX_CALLS_IN_FLIGHT.
+    Only flows that were lately refused are held to it. The others have `max_size`.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, max_size: int = MAX_CALLS_IN_FLIGHT) -> None:
+        self._max_size = max_size
         self.held: FairQueue[E] = FairQueue()
         self.is_saturated = False
         self._admitted: set[E] = set()
-        self._size: float = MAX_CALLS_IN_FLIGHT
+        self._size: float = max_size
         self._drained_at_s: dict[str, float] = {}  # Leaky buckets, by investigator and by flow.
         self._throttled_until_s: dict[str, float] = {}  # By flow.
         self._light_refused_at_s = -math.inf
@@ -63,7 +64,7 @@ class CallWindow(Generic[E]):
         is_throttled = self._get_flow(entry, now_s) in self._throttled_until_s
         is_limited = is_throttled or self.held.get_cost(name)
         is_limited = is_limited or (self.is_saturated and self.is_bulk(entry, now_s))
-        if len(self._admitted) < (self._size if is_limited else MAX_CALLS_IN_FLIGHT):
+        if len(self._admitted) < (self._size if is_limited else self._max_size):
             self._admitted.add(entry)
         else:
             self.held.add_item(entry, (name,))
@@ -107,7 +108,7 @@ class CallWindow(Generic[E]):
         """A burst lasts for as long as its calls are answered."""
         is_shrinking = self.is_saturated or link_backlog_s > MAX_LINK_BACKLOG_S
         step = -2 * SLOTS_PER_ANSWER if is_shrinking else SLOTS_PER_ANSWER
-        self._size = max(min(self._size + step, MAX_CALLS_IN_FLIGHT), 1)
+        self._size = max(min(self._size + step, self._max_size), 1)
         backlog = len(self._admitted) + len(self.held)
         if now_s < self._burst_until_s and (self.held or backlog > MIN_BURST_SIZE):
             self._burst_size = min(self._burst_size, 2 * backlog + MIN_BURST_SIZE)
@@ -154,7 +155,7 @@ class CallWindow(Generic[E]):
                 del times_s[key]
         is_limited = self._throttled_until_s or self.is_saturated
         if not (is_limited or (self.held and self.is_burst(now_s))):
-            self._size = MAX_CALLS_IN_FLIGHT
+            self._size = self._max_size
 
     def _pop_next_held(self, now_s: float) -> E:
         """Alternate between fair and arrival order, unless a burst lets entries wait without limit.
