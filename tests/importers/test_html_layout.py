@@ -42,6 +42,8 @@ PAGES = {
     f"<div role=row><a role=gridcell>{ACCOUNT}</a><div role=gridcell>7316</div></div>",
     "paragraphs of a cell": "<table><tr><th>Date<th>Notes<tr><td>5 May"
     f"<td><p>Wire to account {ACCOUNT}<p>A SAR was filed on the customer",
+    "lines of a cell": "<div><p>Name<p>Date<p>Notes</div>"
+    f"<div><p>Bo Li<p>5 May<p>Wire to account {ACCOUNT}<br>SAR filed on 3 May</div>",
     "plain rows": write_rows("", "class=row", "class=col"),
     "digit fields": "Account " + "".join(f"<input value={digit}> " for digit in ACCOUNT),
     "digit spans": "Account " + "".join(f"<b style=margin:3px>{digit}</b>" for digit in ACCOUNT),

@@ -44,6 +44,7 @@ _VALUE_HEADING = re.compile(
     r"|number|no|id|document)[\W_]*){1,3}",
     re.I,
 )
+_PARAGRAPH_BREAK = re.compile(r"\n\n|(?<=\d)\n(?=[A-Z])")  # A line that ends with a value is whole.
 _MIN_BOXED_DIGITS = 4
 
 
@@ -177,7 +178,7 @@ def format_table(rows: Sequence[Sequence[str | None]], is_legacy: bool = False) 
 
 def _end_sentences(cell: str) -> str:
     """Keep the paragraphs of `cell` apart, because a sentence is withheld as a whole."""
-    paragraphs = cell.split("\n\n")
+    paragraphs = _PARAGRAPH_BREAK.split(cell)
     for index, (text, following) in enumerate(pairwise(paragraphs)):
         is_open = text[-1:].isalnum() and len(text.split()) > 2
         paragraphs[index] += "." * (is_open and following[:1].isupper() and " " in following)
