@@ -9,8 +9,8 @@ question.
 **Cause:** The first pronoun was taken for the customer whatever its gender, so `a call from a man. He told her` swapped the two. Only a possessive
 or adjacency gave a value an owner.
 
-**Fix:** The gender of `from a man`, or of who says that her money is at risk, is that of the offender. `Lives at` and `reached at` give their
-subject a value. A digression and an answered question are no requests. The SSN of such a record is private.
+**Fix:** Who says that her money is at risk has the offender's gender. `Lives at` and `reached at` give their subject a value. A digression and an
+answered question are no requests. The SSN of such a record is private.
 
 **Cost:** None measured.
 

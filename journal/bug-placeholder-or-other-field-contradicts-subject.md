@@ -10,6 +10,6 @@ match.
 **Fix:** Those words are no city, any date up to 1900-01-01 is a placeholder, and a repeated digit is a doubtful routing number. So is an unowned
 birth date after the second party of a form.
 
-**Cost:** Without a ZIP code, a town in Maryland or Pennsylvania that reads like a person, such as `Glen Burnie, MD`, rules out no other address.
+**Cost:** Without a ZIP code, a town in Maryland with a common given name and surname rules out no other address.
 
 **Test:** `tests/answering/test_placeholders.py`.

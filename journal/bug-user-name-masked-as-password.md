@@ -7,11 +7,12 @@ were `resetPassword -> jdoe77x`, the last four of `PIN change: 55012881704`, and
 
 **Cause:** Only addresses and long numbers kept a term under a doubtful mask.
 
-**Fix:** After an event's name, a masked word keeps its exact term if it has a user name's form and is no word, name, phrase or keyboard run
-with digits. After `Failed password for`, any word does. An event's long number also keeps its last four. A number before `paid` or a
-currency is no security code.
+**Fix:** After a reset's name, a masked word keeps its exact term if it is an initial, a census surname and digits. After `Failed password for`,
+any word does. An event's long number also keeps its last four. A round number before a final `paid` or currency is no security code.
 
-**Cost:** A random lower-case password after an event's name can be confirmed by its exact spelling.
+**Failed attempts:** Keeping every word that no dictionary has [confirmed weak passwords](bug-password-after-event-label-confirmed-by-guess.md).
+
+**Cost:** A password of that form, after a reset's name, can be confirmed by its exact spelling.
 
 **Still open:** `resetPassword: mule77` cannot be told from `resetPassword: sunshine77`, and a term for the second would confirm a password from
 any list of common ones. A notice cannot depend on what a silo masks, so it would replace "no match" for every user name. Neither was built.

@@ -39,6 +39,13 @@ def test_holder_is_listed(record, question):
             for city in ("Tulsa, OK", "Silver Spring, MD", "Erie, PA")
         ],
         ("418 N LARKSPUR AVE TULSA OK", ADDRESS),
+        *[
+            (f"{STREET}, {city}", ADDRESS)
+            for city in ("Glen Burnie, MD", "Fall River MA", "Reading PA", "Chicago State: IL")
+        ],
+        ("first_name: Lena; last_name: Marchetti; dob: 1961-06-03", PERSON),
+        ("fname: Lena; lname: Marchetti; dob: 1961-06-03", PERSON),
+        ("Last Name: Marchetti; First Name: Lena; MI: M; DOB: 1961-06-03", PERSON),
         (f"{STREET}, Glen Burnie, MD 21061", ADDRESS),
         (f"{STREET}, Franklin County, OH", ADDRESS),
         ("Payee: Lena Marchetti; DOB: 05/16/1951.", PERSON),

@@ -9,12 +9,12 @@ from tests.text.support import is_match
 
 EVENTS = [
     *["resetPassword: {}", "resetPassword -> {}", '{{"resetPassword":"{}"}}', "reset_password={}"],
-    *["<changePassword>{}</changePassword>", "Password expired: {}", "Password reset: {}"],
+    *["<forgotPassword>{}</forgotPassword>", "Password expired: {}", "Password reset: {}"],
 ]
 
 
 @pytest.mark.parametrize("template", EVENTS)
-@pytest.mark.parametrize("name", ["jdoe77x", "qflip4471", "john.smith77", "lnguyen84"])
+@pytest.mark.parametrize("name", ["jdoe77x", "dpike77", "j.smith77", "lnguyen84"])
 def test_user_name_in_the_position_of_a_password_is_hidden_and_found(template, name):
     text = template.format(name)
     assert disclose_text(text).text == template.format("****")
@@ -32,6 +32,7 @@ def test_owner_of_a_password_is_found(template):
 @pytest.mark.parametrize("template", EVENTS)
 def test_likely_password_is_not_confirmed(template):
     passwords = "sunshine77 Tulip77q iloveyou2 letmein1 qwerty123 asdf1234 passw0rd michael1 abc123"
+    passwords += " ilovejesus1 wellsfargo1 my_dog1 pass_word1 mnbvcxz1 johnsmith1 dragon1 qzkfm42"
     assert not any(is_match("identifier", p, template.format(p)) for p in passwords.split())
 
 
@@ -40,6 +41,9 @@ def test_likely_password_is_not_confirmed(template):
     [
         *[(each, "xkqz7731") for each in ["Password: {}", "Her password is {}.", "password={}"]],
         *[(f"Her password was {verb} to {{}}", "xkqz7731") for verb in ("reset", "updated")],
+        *[(f"{label}: {{}}", "jsmith1") for label in ("Verify password", "Password change")],
+        ("New password after reset: {}", "jsmith1"),
+        ("Her password expired, {} is the new one.", "jsmith1"),
         ("Temporary password sent: {}", "xkqz7731"),
         ("She swapped her password for {}.", "tulip77"),
         ('{{"password":"{}"}}', "tulip@home.example"),
@@ -54,6 +58,8 @@ def test_stated_password_is_not_confirmed(template, secret):
 def test_question_sends_no_value_in_the_position_of_a_password():
     query = parse_question("Password reset: xkqz7731. Has anyone seen account 48392017?")
     assert "xkqz" not in repr((query.subjects, query.pattern))
+    query = parse_question("Wrong password for 4tulip92. Has anyone seen account 48392017 or this?")
+    assert "tulip" not in repr((query.subjects, query.pattern))
 
 
 @pytest.mark.parametrize(
@@ -72,6 +78,7 @@ def test_long_pin_is_not_found_by_its_last_four(template):
 
 def test_amount_after_an_expiry_date_is_no_security_code():
     assert is_match("amount", "500", "Card 4539148803436467 03 25 500 paid")
+    assert "737" not in disclose_text("Card 4539148803436467 12 26 737 charged.").text
     assert "123" not in disclose_text("Card 4539148803436467 03 25 123 paid for a TV").text
 
 
@@ -153,7 +160,7 @@ def test_value_with_the_digits_of_a_card_or_tax_id_is_found(kind, value, text):
 @pytest.mark.parametrize(
     "text",
     [
-        *["SSN 011 44 7862 355299", "She read 011 44 7862 to him.", "011 44 7862 2024"],
+        *["SSN 011 44 7862 355299", "She read 011 44 7862 to him.", "011 44 7862 33602"],
         *["Shipment LN 729347862 HY", "4539.1488.7862.6464", "Card 45.39.14.88.78.62.64.64"],
     ],
 )

@@ -176,6 +176,10 @@ def test_card_of_a_chip_field_is_masked(template, rest, expected_rest):
         "+14155550100: Never share your password.\n+12125550188: Devon Pike has it.",
         *["Rent is $400 p/w from account 48392017.", "P/W Enterprises paid Devon Pike."],
         "5A0812345678901234565F24",
+        "Agent: Password?\nCaller: ****\nAgent: That's wrong. Give me the payee.\nCaller: Bo Lee",
+        "Agent: Password?\nCaller: ****\nAgent: Try again later. Anything else?\nCaller: Bo Lee",
+        "09:15 Asked customer to confirm her password.\n09:20 Devon Pike called again.",
+        "10:01:02 card declined at 4539\n10:01:09 wire 148803436467 sent",
     ],
 )
 def test_ordinary_line_of_a_chat_or_log_stays_readable(text):
@@ -185,5 +189,6 @@ def test_ordinary_line_of_a_chat_or_log_stays_readable(text):
 def test_value_in_the_prefix_of_a_line_is_masked_beside_a_reply():
     text = (
         "<maria> Your PIN?\n<ann> 7316\n[10:01] SSN 536228174: verified\n(4539 1488 0343 6467) ok"
+        "\n+4539 1488 0343 6467: ok"
     )
     assert not {"7316", "5362", "1488"} & {each[:4] for each in disclose_text(text).text.split()}

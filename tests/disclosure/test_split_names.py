@@ -38,10 +38,26 @@ def test_split_name_is_found(text):
             "Her first name and last name were changed.",
         ],
         "First Name: Lena; Last Name: Unknown",
+        *["first_name: Lena; last_name: Marchetti", "Surname: Marchetti\nGiven Name: Lena"],
+        *["fname: Lena; lname: lena.m@mail.example", "fname: Lena; lname: kestrelmotors.com"],
+        "Agent: Your first name?\nCaller: Lena\nAgent: The scammer's last name?\nCaller: Marchetti",
+        "Agent: His first name?\nCaller: Paolo\nAgent: Your last name?\nCaller: Marchetti",
+        "Last Name: Okalanti\nPhone: 415-555-0134\nFirst Name: Lena\nLast Name: Marchetti",
     ],
 )
 def test_parts_of_no_single_split_name_are_unchanged(text):
     assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "First Name: Lena; Middle Name: N/A; Last Name: Marchetti",
+        "Agent: First name?\nCaller: Sure, Lena.\nAgent: Last name?\nCaller: Um, Marchetti.",
+    ],
+)
+def test_placeholder_or_filler_is_no_part(text):
+    assert "[Lena Marchetti]" in disclose_text(text).text
 
 
 def test_rows_are_not_joined():

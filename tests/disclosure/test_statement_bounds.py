@@ -108,7 +108,15 @@ def test_indirect_statement_about_a_filing_is_withheld(text):
         *["He submitted the 111 Main St lease.", "The 111 on the check was altered."],
         *["He took the 111 to the branch.", "We corrected the 111 to 117 in the number."],
         *["We refunded the 111 and notified the customer.", "The 111 was accepted by the ATM."],
-        *["Claims: 111 submitted, 20 denied.", "Category: funnel account."],
+        *[
+            "The 111 names share an account.",
+            "Of the 111 submitted checks, ten bounced.",
+            "Kestrel drafted another 111 today.",
+            "The 111 went out to account 5501288170.",
+            "The customer put in the 111 and the rest in cash.",
+            "Claims: 111 submitted, 20 denied.",
+            "Category: funnel account.",
+        ],
     ],
 )
 def test_other_number_or_category_is_kept(text):

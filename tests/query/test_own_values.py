@@ -24,6 +24,7 @@ PHONE, ADDRESS = "212-555-0188", "77 Elm St, Dayton, OH"
         *["Her username is dwhit1951.", "Her online banking user ID is dwhit1951."],
         "We opened a new account 48392017 for the customer.",
         "The wire came from checking 77310045.",
+        *["We do not suspect June Roe.", "We could not send Lena Marchetti the letter."],
         *["Do not contact Kestrel Motors LLC.", "We did not search Kestrel Motors LLC yet."],
     ],
 )
@@ -41,6 +42,9 @@ def test_only_the_payee_is_sent(ending):
         ("A deposit came from checking {}.", "77310045"),
         ("He opened a new account {} for the customer.", "48392017"),
         ("He left a callback number for the customer: {}.", PHONE),
+        ("The wire came from checking {} at another bank.", "77310045"),
+        ("The payee is Maria Rossi. She can be reached at {}.", PHONE),
+        ("A woman called and said she can be reached at {}.", PHONE),
         ("Any idea who owns {}?", PHONE),
         ("Q: Has anyone seen card {}?", "4539148803436467"),
     ],
@@ -54,6 +58,15 @@ def test_account_of_a_male_customer_is_not_sent_beside_a_male_caller():
     question = question.replace("told her that her money was at risk and she ", "")
     question += "His account is 48392017."
     assert "48392017" not in list_sent_values(question)
+
+
+def test_account_of_a_female_customer_is_not_sent_beside_a_female_caller():
+    question = (
+        "Our customer Dana Whitfield reported on Monday that she had been tricked into sending "
+        "three wires to Kestrel Motors LLC. She met a woman online. Her husband Tom says he did "
+        "not know. Her account 7701288170 was drained."
+    )
+    assert "7701288170" not in list_sent_values(question)
 
 
 def test_saved_question_has_no_tax_id_of_a_stolen_record():

@@ -23,9 +23,8 @@ _IBAN_GROUP = re.compile(r"[ -]?[A-Za-z\d]+")
 _MAX_IBAN_LENGTH = 42  # With its spaces.
 _MONTH = r"(?:0[1-9]|1[0-2])"
 _GAP = r"[ |,;:/]{1,3}"
-_NO_AMOUNT = (
-    r"(?![.,]\d| (?i:usd|dollars)\b"
-    r"| (?i:paid|spent|charged|withdrawn|refunded)(?:[.,;]|\n|\Z))"
+_NO_AMOUNT = (  # Of the amounts before such a word, only a round one is unlikely to be a code.
+    r"(?![.,]\d|(?<=[05]0) (?i:usd|dollars|paid|spent|charged|withdrawn|refunded)(?:[.,;]|\n|\Z))"
 )
 # Track data, or a security code beside an expiry date, directly after a card.
 _SUFFIX = re.compile(

@@ -18,6 +18,7 @@ MAX_STALLING_TURNS = 4
 REPLY_MARK = " ? "  # After an inserted label, whose scope is the whole reply.
 
 _SENSITIVE_LABELS = encode_label_kinds("pin", "password", "security_answer", "identity_document")
+_ADDRESS = re.compile(r"(?i)\byour?\b|\?")  # An entry of a log has neither.
 _NUMBER_LABELS = encode_label_kinds("card", "tax_id")
 _SENTENCE = re.compile(r"\S(?:[^.?!\n]|\.(?=\S))*[.?!]?")
 _REQUEST = re.compile(
@@ -43,13 +44,16 @@ _STALLING = re.compile(
     r"|take your time|no problem|go ahead|thanks|thank you|pardon|excuse me|what(?=\?)"
     r"|(?:maybe |then )?try|how about|I mean)\b)*"
 )
+# A turn of only these asks for the same secret again.
+_APOLOGY = (
+    r"(?:\W|(?:(?:I'm )?(?:sorry|afraid)|hm+|no|uh|um|please|(?:can|could) you|let's|for me|either"
+    r"|what (?:I|we) have|on file|our records)\b)*"
+)
 _REJECTION = re.compile(
-    r"(?i)(?:\W|(?:(?:I'm )?sorry|hm+|no|uh|um|please|(?:can|could) you|let's)\b)*"
-    r"(?:(?:that|it|this)(?: one)?(?:'s| is| was| did| does)"
-    r"(?:(?: not|n't) (?:work|match|right|correct"
-    r"|it|go through|working|matching)| incorrect| wrong| invalid)|(?:try|say)(?: it| that)? again"
-    r"|repeat (?:it|that)|one more time)\b"
-    r"(?:(?!\b(?:wh(?:at|o|en|ere|ich)|account|name|phone|address|e-?mail|birth)\b)[^\n]){0,60}\s*"
+    rf"(?i){_APOLOGY}(?:(?:(?:that|it|this)(?: one)?(?:'s| is| was| did| does)(?: incorrect| wrong"
+    r"| invalid|(?: not|n't) (?:work(?:ing)?|match(?:ing)?|right|correct|it|go through))"
+    rf"|(?:try|say)(?: it| that)? (?:again|another)|repeat (?:it|that)|one more time)\b"
+    rf"{_APOLOGY}){{1,3}}"
 )
 
 
@@ -64,14 +68,15 @@ class _Request(NamedTuple):
 def list_turn_edits(scan: Scan) -> Iterator[Edit]:
     text, evident_turns = scan.text, find_turns(scan.text)
     labels = sorted({label[1:] for label in scan.list_labels(_SENSITIVE_LABELS)})
-    is_dictated = bool(scan.label_kinds & _NUMBER_LABELS) or " --> " in text
-    turns = find_loose_turns(text, evident_turns) if labels or is_dictated else []
+    may_divide_value = bool(scan.label_kinds & _NUMBER_LABELS) or " --> " in text
+    turns = find_loose_turns(text, evident_turns) if labels or may_divide_value else []
     ends = [turn.start for turn in turns[1:]] + [len(text)]
     label_edits: list[Edit] = []
     requested: list[_Request] = []
     asker, retry_stop = "", 0
     for index, (turn, reply) in enumerate(pairwise(turns) if labels else ()):
-        if own := _list_requested_labels(text, labels, turn.end, reply.start):
+        is_addressed = not turn.is_time or _ADDRESS.search(text, turn.end, reply.start)
+        if own := is_addressed and _list_requested_labels(text, labels, turn.end, reply.start):
             requested, asker = own, turn.speaker
         elif not (index < retry_stop and _is_retry(text, turn, reply.start, asker)):
             continue
@@ -83,7 +88,9 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
             label_edits += _label_reply(text, requested, turn.speaker, replies)
     yield from label_edits
     # Loose prefixes are those of a log, unless a reply follows a request or they may divide a card.
-    for turn in turns if label_edits or is_dictated else evident_turns:
+    if not label_edits:
+        turns = [turn for turn in turns if not turn.is_time] if may_divide_value else evident_turns
+    for turn in turns:
         if not turn.is_plain:
             separator = "\n" if text[turn.start] in '"{' else ""
             yield Edit(

@@ -5,7 +5,6 @@ Such a value may be ordinary, and is too hard to guess for a lookup to reveal a 
 
 import re
 from bisect import bisect_left, bisect_right
-from functools import lru_cache
 
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.names.frequencies import get_frequencies
@@ -13,21 +12,21 @@ from fedanswer.member.text.scanning import Scan
 from fedanswer.member.text.terms import hash_key
 from fedanswer.member.text.values import Value, list_values
 
-MIN_WORD_LENGTH = 2
-MIN_SHORT_WORD_FREQUENCY, MIN_WORD_FREQUENCY = 1e-4, 1e-6  # Of up to three letters, and of more.
 MAX_EVENT_LENGTH = 40
 
 LONG_NUMBER = re.compile(r"\+?0{0,2}[1-9]\d{9,11}")
-# Passwords have capitals, symbols, or digits that stand for letters.
-_USER_NAME = re.compile(r"(?P<stem>[a-z]{4,24}|[a-z]{1,16}[._][a-z]{2,16})\d{1,4}[a-z]?")
-_KEYBOARD_ROWS = "qwertyuiop asdfghjkl zxcvbnm abcdefghijklm qazwsxedc qweasdzxc"
+_USER_NAME = re.compile(r"[a-z][._]?(?P<surname>[a-z]{3,16})\d{1,4}[a-z]?")
 # No word or sign assigns the next value: "PIN change: ", "OTP requested, " and "<sendOtp>".
 _EVENT = re.compile(
     r"(?i)(?:(?:pin|otp|code) (?:change|reset|request(?:ed)?|(?:un)?(?:b?lock)(?:ed)?|failed|sent)"
     r"|(?:send|reset|request|unlock)(?:_?(?:pin|otp)| (?:pin|otp)(?=:))"
     r"|\b(?:for|by|from|on|at))\W{1,4}\Z"
 )
-_NEW_SECRET = re.compile(r"(?i)\b(?:to|sent)\W{1,4}\Z")
+# No password is chosen at these events, unlike at a change.
+_USER_EVENT = re.compile(
+    r"(?i)(?:(?:reset|forgot|recover)[ _-]?password"
+    r"|(?<!new )password[ _](?:reset|expired|locked|recovery))[^\w,.]{1,5}\Z"
+)
 # The next value is whose password it is, as in a log: "Failed password for ".
 _OWNER = re.compile(
     r"(?i)(?:\b(?:failed|accepted|invalid|incorrect|wrong) password"
@@ -66,37 +65,16 @@ def _list_terms(text: str, value: Value, is_doubtful: bool) -> list[int]:
         if is_doubtful and _EVENT.search(text, *window):
             return [value.terms[0], hash_key(f"last_four:{value.readings[0][-4:]}")]
         return value.terms[:1]
-    is_user = is_doubtful and not _NEW_SECRET.search(text, *window)
-    is_user = is_user and bool(
-        _is_user_name(text[value.start : value.end]) or _OWNER.search(text, *window)
+    is_user = is_doubtful and bool(
+        _OWNER.search(text, *window)
+        or (_USER_EVENT.search(text, *window) and _is_user_name(text[value.start : value.end]))
     )
     return value.terms[:1] if is_user or value.kind in ("email", "ip") else []
 
 
 def _is_user_name(token: str) -> bool:
-    """Return whether `token` is like "jdoe77x", and in no list of likely passwords."""
+    """Return whether `token` is an initial, a surname and digits, unlike "dragon1"."""
     if not (match := _USER_NAME.fullmatch(token)):
         return False
-    stem = match["stem"]
-    if not stem.isalpha():
-        return True
-    if any(get_frequencies(stem)) or stem[:4] in _KEYBOARD_ROWS or len(set(stem)) < 3:
-        return False
-    return not _is_phrase(stem)
-
-
-@lru_cache(maxsize=1 << 10)
-def _is_phrase(letters: str) -> bool:
-    """Return whether `letters` are common words without spaces: "iloveyou"."""
-    return not letters or any(
-        _is_common_word(letters[:length]) and _is_phrase(letters[length:])
-        for length in range(1, len(letters) + 1)
-    )
-
-
-def _is_common_word(word: str) -> bool:
-    if len(word) < MIN_WORD_LENGTH:
-        return word in "iu"
-    frequencies = get_frequencies(word)
-    minimum = MIN_SHORT_WORD_FREQUENCY if len(word) <= 3 else MIN_WORD_FREQUENCY
-    return frequencies.word >= minimum and frequencies.is_word
+    letters = token[0] + match["surname"]
+    return get_frequencies(match["surname"]).surname > 0 and not any(get_frequencies(letters))

@@ -11,16 +11,18 @@ _NOUN_END = (
     r"(?=[.,;:!?)]?(?:\n|\Z)|[.,;:!?)] (?!\d)| (?:on|for|about|re|to|in|with|by|and|but|so|naming"
     r"|covering|last|this|today|yesterday|already|yet|I|we|s?he|they|the)\b)"
 )
+# Anyone may send in, draft or complete an amount or a number of things.
 _ACTIVE = (
-    r"(?:(?:e-?|re)?fil(?:e|ed|ing)|submit(?:ted|ting)?|amend(?:ed|ing)?|draft(?:ed|ing)?|lodged"
-    r"|completed|prepar(?:e|ed|ing)|(?:sen[dt]|put|turn(?:ed)?) in|named in|subject of)"
+    r"(?:(?:e-?|re)?fil(?:e|ed|ing)|submit(?:ted|ting)?|amend(?:ed|ing)?|named in|subject of"
+    r"|(?:we|bsa|aml|compliance)(?: \w+)? (?:drafted|completed|prepared|(?:sent|put|turned) in))"
 )
 _PASSIVE = (
-    r"(?:(?:is|was|ha[sd]|will|must|be|been|not|already|now|got) ){0,3}"
-    r"(?:(?:e-?|re)?filed|submitted|amended|drafted|lodged|due|names|(?:went|goes|gone) (?:in|out))"
+    r"(?:(?:is|was|ha[sd]|will|must|be|been|not|already|now|got) ){1,3}"
+    r"(?:(?:e-?|re)?filed|submitted|amended)"
 )
 _STATEMENT = re.compile(
-    rf"(?i)\b(?:{_ACTIVE} {_FORM}{_NOUN_END}|{_FORM}(?: (?:on|for)(?: \S+){{1,4}}?)? {_PASSIVE}\b)"
+    rf"(?i)\b(?:{_ACTIVE} {_FORM}{_NOUN_END}|{_FORM}(?: (?:on|for)(?: \S+){{1,4}}?)? {_PASSIVE}\b"
+    r"|our 111 (?:names|covers|lists) (?=(?-i:[A-Z\d])|account|him|her))"
 )
 
 

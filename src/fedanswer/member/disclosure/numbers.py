@@ -46,7 +46,7 @@ _LIST_SEPARATOR = re.compile(
 )
 _EIN = re.compile(r"(?<!\+)\d\d-\d{7}")
 _IP_ADDRESS = re.compile(r"(?<![\d.])(?:[12]?\d?\d\.){3}[12]?\d?\d(?!\.?\d)")
-_INTERNATIONAL_TELEPHONE = re.compile(r"011 [1-9]\d \d{4} \d{5,6}\b")
+_INTERNATIONAL_TELEPHONE = re.compile(r"011 [1-9]\d \d{4} \d{6}\b")
 _ZIP_CODE = re.compile(r"\d{5}-\d{4}")
 # Without a label or a checksum, only these may interrupt a value.
 _FILLER = re.compile(

@@ -20,7 +20,7 @@ from fedanswer.member.disclosure.withholding import withhold_sentences
 from fedanswer.member.text.scanning import Scan, scan_text
 
 _BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
-_WORD = re.compile(r"\W?[A-Za-z][\w.]*\W?")
+_WORD = re.compile(r"(?=.*[A-Za-z])[^@: ]+")
 
 MaskedKind = Literal["card", "tax_id", "identity_document", "secret"]
 

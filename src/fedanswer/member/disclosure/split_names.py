@@ -30,14 +30,22 @@ _LABEL = re.compile(
     r"(?:(?<![A-Za-z])|(?<=[a-z])(?=[A-Z]))"
     rf"(?i:(?P<given>(?:first|given|fore){_NOUN}|fname)|(?P<surname>(?:last|family|sur){_NOUN}|lname)"
     rf"|(?P<middle>middle(?:{_NOUN}|[ _]?init(?:ial)?)?|mname|m\.?i\.?))(?P<index>[ _]?\d)?"
-    r"(?:\\*[\"']? ?[:=>] ?\\*[\"']?|(?:,? please)?\?\s(?:[\w ]{1,24}: )?(?:(?i:it's|it is) )?)"
+    r"(?:\\*[\"']? ?[:=>] ?\\*[\"']?|(?:,? please)?\?\s(?:[\w ]{1,24}: )?"
+    r"(?i:(?:sure|yes|yeah|ok|okay|um|uh|it's|it is)[,.]? )*)"
 )
 _WORD = r"[^\W\d_]+(?:['-][^\W\d_]+)*"
 # Further words count only up to a delimiter, since they may otherwise be the next field's label.
-_VALUE = re.compile(rf"{_WORD}(?: {_WORD}){{0,3}}(?=[.,;|<\"'\\\n]| \[|\s*\Z)|{_WORD}(?![\w:=])")
-_OWNER = re.compile(r"([A-Za-z]+)(?:'s)?[ _]?\Z")
-_EMPTY_VALUES = parse_words("null none nil na nmi nmn unknown")
-_JOINED_GAP = re.compile(r"(?i)\W{1,3}(?:first|last) name: ")  # A mention spans it.
+_VALUE = re.compile(
+    rf"(?:{_WORD}(?: {_WORD}){{0,3}}(?=[.,;|<\"'\\\n]| \[|\s*\Z)|{_WORD})(?![\w:=/@]|[.'-]\w)"
+)
+_OWNER = re.compile(r"(?i)([a-z]+)('s)?[ _]?\Z")
+_POSSESSIVES = parse_words("his her their")
+_EMPTY_VALUES = parse_words("null none nil na nmi nmn unknown no yes sure um uh okay ok sorry")
+# A mention spans these labels by itself.
+_JOINED_GAP = re.compile(
+    r"(?i)(?:[\W_]+(?:(?:first|last|sur|fore)?names?|first|last|given|family))+\W{1,5}"
+)
+_FIELD_SEPARATOR = re.compile(r"[:=]")
 
 
 class _Part(NamedTuple):
@@ -51,7 +59,7 @@ def list_name_insertions(text: str, masks: list[Mask]) -> Iterator[Edit]:
     """Yield the whole name of each given name and surname outside the ordered `masks`."""
     if not any(map(text.lower().__contains__, _SURNAME_LABELS)):
         return
-    for parts in _group_parts(list(_find_parts(text))):
+    for parts in _group_parts(text, list(_find_parts(text))):
         ordered = [parts[kind] for kind in ("given", "middle", "surname") if kind in parts]
         first, *_, last = sorted(ordered, key=lambda part: part.start)
         is_joined = len(parts) == 2 and _JOINED_GAP.fullmatch(text, first.end, last.start)
@@ -65,7 +73,9 @@ def _find_parts(text: str) -> Iterator[_Part]:
     labels = list(_LABEL.finditer(text))
     for label, following in zip(labels, [*labels[1:], None], strict=False):
         before = _OWNER.search(text, max(0, label.start() - 24), label.start())
-        owner = "".join(list_party_words(before[1])) if before else ""
+        is_possessive = before and (before[2] or before[1].lower() in _POSSESSIVES)
+        words = [before[1].lower()] if before and is_possessive else []
+        owner = "".join(words or list_party_words(before[1] if before else ""))
         if before and before[1].lower() == "maiden":
             continue
         value = _VALUE.match(text, label.end(), following.start() if following else len(text))
@@ -79,15 +89,26 @@ def _find_parts(text: str) -> Iterator[_Part]:
             yield _Part(kind, owner + (label["index"] or "")[-1:], value.start(), end)
 
 
-def _group_parts(parts: list[_Part]) -> Iterator[dict[str, _Part]]:
+def _group_parts(text: str, parts: list[_Part]) -> Iterator[dict[str, _Part]]:
     """Yield, by kind, each run of one owner's `parts` that has a given name and a surname."""
     groups: list[dict[str, _Part]] = []
-    for previous, part in zip([None, *parts], parts, strict=False):
+    for previous, part, following in zip([None, *parts], parts, [*parts[1:], None], strict=False):
         is_near = previous and part.start - previous.end <= MAX_FIELD_DISTANCE
+        # A lone part must not take one of the next person's.
+        if previous and following and not _is_adjacent(text, previous, part):
+            is_near = is_near and not (
+                following.kind == previous.kind and _is_adjacent(text, part, following)
+            )
         if not (previous and is_near and previous.owner == part.owner) or part.kind in groups[-1]:
             groups.append({})
         groups[-1][part.kind] = part
     return (group for group in groups if group.keys() >= {"given", "surname"})
+
+
+def _is_adjacent(text: str, first: _Part, second: _Part) -> bool:
+    """Return whether no other field is between two parts."""
+    end = min(second.start, first.end + MAX_FIELD_DISTANCE)
+    return len(_FIELD_SEPARATOR.findall(text, first.end, end)) <= 1
 
 
 def _is_masked(part: _Part, masks: list[Mask]) -> bool:

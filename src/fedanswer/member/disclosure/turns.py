@@ -54,7 +54,7 @@ _LOOSE_PREFIX = re.compile(
     rf"|{_ANY_TIME}:?\s(?:[-|] )?)"
 )
 _NUMBERED_SPEAKER = re.compile(
-    r"(?:From .{1,40} [Tt]o .+|\+?1?[ (]{0,2}\d{3}\W{0,2}\d{3}\W?\d{4}|\+\d[\d -]{8,16}"
+    r"(?:From .{1,40} [Tt]o .+|\+?1?[ (]{0,2}\d{3}\W{0,2}\d{3}\W?\d{4}|\+(?:\d[ -]?){8,13}"
     r"|[\w.+-]+@[\w.-]+|(?P<name>[^\d(]{1,40}?)(?: ?#?\d{1,8}| \([\w ]{1,24}\))?)"
 )
 _NEXT_CAPTION = re.compile(rf"(?:\d{{1,5}}\n)?(?:{_TIME}|{_CAPTION_TIME})")
@@ -76,6 +76,7 @@ class Turn(NamedTuple):
     speaker: str
     is_staff: bool
     is_plain: bool
+    is_time: bool = False  # It is only a time, as an entry of a log has.
 
 
 def is_given_name(word: str) -> bool:
@@ -119,8 +120,11 @@ def find_loose_turns(text: str, turns: list[Turn]) -> list[Turn]:
             if not speaker or (speaker["name"] and not is_speaker(speaker["name"])):
                 continue
         name = match["line"] or match["timed_line"] or match["nickname"] or match["name"]
+        if match["nickname"] and get_heading_kind(name) not in (None, "name"):
+            continue  # An element's tag.
+        is_time = not name and "-->" not in match[0]
         # Without a name, each turn may be another speaker's.
-        candidates.append(Turn(*match.span(), name or str(match.start()), False, False))
+        candidates.append(Turn(*match.span(), name or str(match.start()), False, False, is_time))
     result: list[Turn] = []
     for turn in sorted(candidates, key=lambda turn: (turn.start, -turn.end)):
         if (

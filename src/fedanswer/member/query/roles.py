@@ -59,10 +59,12 @@ _CUSTOMER = r"for (?:the|our) (?:customer|member|client|victim)\b"
 _FOR_CUSTOMER = re.compile(f" {_CUSTOMER}")
 _OPENING = re.compile(r"(?i)\bwe (?:opened|issued|created|set up)(?: \w+){1,4} #?\Z")
 _CUSTOMERS_VALUE = re.compile(
-    rf"(?i)(?:^|[.;] |\n)(?:(?:the )?(?:best |new |contact )*(?:number|phone|e-?mail|address)"
-    rf" {_CUSTOMER}(?::| is)|the (?:wire|funds|money|payment)"
-    r" (?:came|w(?:as|ere) (?:debited|withdrawn|sent|taken))"
-    r" from (?:checking|savings)(?: account)?) #?\Z"
+    r"(?i)(?:^|[.;] |\n)(?:the )?(?:best |new |contact )*(?:number|phone|e-?mail|address)"
+    rf" {_CUSTOMER}(?::| is) #?\Z"
+)
+_SOURCE_ACCOUNT = re.compile(
+    r"(?i)(?:^|[.;] |\n)the (?:wire|funds|money|payment)"
+    r" (?:came|w(?:as|ere) (?:debited|withdrawn|sent|taken)) from (?:checking|savings) #?\Z"
 )
 # The value is that of the sentence's subject, or of the pronoun.
 _REACHED = re.compile(
@@ -106,7 +108,7 @@ def list_cues(question: Question, span: Span) -> Iterator[Cue]:
     is_contact &= not (question.is_pasted or text.count('"', 0, span.start) % 2)
     if is_contact and _CONTACT_REQUEST.search(text[: span.start][-64:]):
         yield Cue(8, Role.STAFF, "contact")
-    is_report = any(token.key in ("did", "have", "had", "could") for token in before[2:3])
+    is_report = span.list_keys_before(3) in (["search", "not", "did"], ["run", "not", "did"])
     if before[1:] and f"{before[1].key} {before[0].key}" in _REFUSALS and not is_report:
         yield Cue(8, Role.BYSTANDER, "refused")
     if span.tokens[0].is_signature:
@@ -137,7 +139,10 @@ def list_cues(question: Question, span: Span) -> Iterator[Cue]:
 def _is_customers_value(text: str, span: Span) -> bool:
     window = max(0, span.start - MAX_PHRASE_LENGTH), span.start
     is_opened = _OPENING.search(text, *window) and _FOR_CUSTOMER.match(text, span.end)
-    return bool(is_opened or _CUSTOMERS_VALUE.search(text, *window))
+    # In a mule's case, the money comes from other people's accounts.
+    is_last = _SOURCE_ACCOUNT.search(text, *window) and text[span.end : span.end + 1] in "."
+    is_source = is_last and _DECEPTION.search(text, max(0, span.start - 2000), span.start)
+    return bool(is_opened or is_source or _CUSTOMERS_VALUE.search(text, *window))
 
 
 def _is_served(question: Question, span: Span) -> bool:
@@ -228,6 +233,7 @@ def _list_head_cues(span: Span, phrase: list[Token]) -> Iterator[Cue]:
     is_addressee |= head.noun == "bank" and span.tokens[0].gap == " "  # "Does anyone bank X?"
     if span.is_name and head.is_content and not head.noun and modifiers:  # "the fake store X"
         yield get_cue("modifier", modifiers[0]).inherit("modifier", 4)
+    is_addressee |= head.noun == "contact" and modifiers[:1] == ["not"]  # "Do not contact X."
     if not head.noun or is_addressee or "your" in modifiers[:1]:
         return
     if not is_object or "'" in phrase[0].text:
@@ -240,7 +246,7 @@ def _modify_cue(cue: Cue, modifiers: list[str]) -> Cue:
         if key in ("our", "my", "branch") and (cue.weight < 5 or cue.role >= Role.CUSTOMER):
             is_staff = cue.role in (Role.BYSTANDER, Role.STAFF)
             return Cue(8, Role.STAFF if is_staff else max(cue.role, Role.CUSTOMER), "own")
-        if key == "not" and cue.role is Role.PARTY and "do" not in modifiers:  # "not a suspect"
+        if key == "not" and cue.role is Role.PARTY:  # "X is not a suspect"
             return Cue(7, Role.BYSTANDER, "noun")
         if key == "a" and cue.role is Role.CUSTOMER:  # "X, a customer of ours"
             return cue._replace(weight=cue.weight + 1)
@@ -353,6 +359,8 @@ def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
     if match := _REACHED.search(question.text, max(0, span.start - MAX_PHRASE_LENGTH), span.start):
         pronoun = (match["subject"] or match["object"]).lower()
         span.add_cues(*(name.cue for name in names if pronoun in name.keys))
+        if pronoun in GENDERS and _has_rival(question, span, names, GENDERS[pronoun]):
+            pronoun = ""
     if pronoun in GENDERS and "gave" not in keys:
         span.add_cues(_resolve_pronouns(question, span, names).get(GENDERS[pronoun], NO_CUE))
         if "home" in keys[:3]:  # Where a suspect visits.
@@ -370,8 +378,9 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
     topic, latest, is_open = NO_CUE, NO_CUE, True
     tokens = question.get_tokens(span.start - 2000, span.start)
     customer = next((cue for cue in people.values() if cue.role in _OWN_ROLES), None)
-    if customer and (gender := _find_offenders_gender(question.text, tokens)):
-        return dict.fromkeys((_MALE, _FEMALE), customer) | {gender: Cue(3, Role.PARTY, "noun")}
+    if customer and (match := _DECEPTION.search(question.text, tokens[0].start, span.start)):
+        offender = _MALE if match["female"] else _FEMALE
+        return dict.fromkeys((_MALE, _FEMALE), customer) | {offender: Cue(3, Role.PARTY, "noun")}
     for token in tokens:
         is_open |= not token.index
         cue = people.get(token) or get_cue("noun", token.word.noun)
@@ -383,19 +392,16 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
     return referents
 
 
-def _find_offenders_gender(text: str, tokens: list[Token]) -> str | None:
-    """Return the gender that is not the customer's, if `tokens` have both and show which."""
-    if len({GENDERS[token.key] for token in tokens if token.key in GENDERS}) < 2:
-        return None
-    if match := _DECEPTION.search(text, tokens[0].start, tokens[-1].end):
-        return _MALE if match["female"] else _FEMALE
-    # "A man" in an apposition may be the customer.
-    genders = {
-        _GENDERED_NOUNS[noun.key]
-        for preposition, _, noun in zip(tokens, tokens[1:], tokens[2:], strict=False)
-        if noun.key in _GENDERED_NOUNS and preposition.key in ("from", "by", "met")
-    }
-    return genders.pop() if len(genders) == 1 else None
+def _has_rival(question: Question, span: Span, names: list[Span], gender: str) -> bool:
+    """Return whether a pronoun of `gender` before `span` may as well mean a party."""
+    tokens = question.get_tokens(span.start - 2000, span.start)
+    first_index = span.tokens[0].sentence_index - 1
+    return any(_GENDERED_NOUNS.get(token.key) == gender for token in tokens) or any(
+        name.is_person
+        and name.cue.role is Role.PARTY
+        and name.tokens[0].sentence_index >= first_index
+        for name in names
+    )
 
 
 def _share_cues(names: list[Span]) -> None:

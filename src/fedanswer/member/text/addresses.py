@@ -58,6 +58,8 @@ STATE_NAME = "|".join(
 )
 _AMBIGUOUS_STATES = ("MD", "PA", "MA", "MS", "DC", "ID", "OK")  # They are also degrees or words.
 _NO_CITY = re.compile(r"(?i)unknown|unk|null|none|n\.?a\.?|tbd|not \w+|.+ (?:county|parish)")
+_STATE_MODIFIERS = parse_words("dl id license issuing issue birth plate registration incorporation")
+_MIN_NAME_SHARE = 3e-5
 _IDAHO_ZIP_PREFIX = "83"  # Before any other number, "ID" is its label.
 _DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(DIRECTIONS)})\b"
 _NAME_WORD = (
@@ -216,14 +218,14 @@ def _is_other_text(fields: dict[str, str], state: str) -> bool:
     """Return whether the city and `state` of `fields` are like "DL State: OH" or "Ann Lee, MD"."""
     if fields["label"] or fields["postal_code"]:
         return False
-    words = [get_frequencies(word) for word in split_words(fields["city"])]
+    words = split_words(fields["city"])
     if fields["state"].lower().startswith(" state:"):
-        return all(word.is_word for word in words) or len(fields["city"]) <= 3
-    if state not in _AMBIGUOUS_STATES:
-        return False
-    if not fields["state"].startswith(","):
-        return all(word.is_in_dictionary for word in words)
-    return len(words) > 1 and bool(words[0].given_name and not words[-1].is_word)
+        return words[-1] in _STATE_MODIFIERS
+    if state == "OK":
+        return words[-1].endswith("ed") and not fields["state"].startswith(",")
+    first, last = get_frequencies(words[0]), get_frequencies(words[-1])
+    is_person = len(words) > 1 and min(first.given_name, last.surname) >= _MIN_NAME_SHARE
+    return state == "MD" and fields["state"].startswith(",") and is_person and not last.is_word
 
 
 def _parse_address(match: re.Match[str]) -> Address:
