@@ -138,6 +138,10 @@ def test_each_secret_of_a_reply_or_field_is_masked(text, secrets):
     ("template", "secret"),
     [
         ("Agent: Your PIN?\nCaller: ****.\nAgent: That didn't work.\nCaller: Oh, try {}.", "7316"),
+        ("Agent: Your PIN?\nCaller: 9942.\nCaller: No wait, {}.", "7316"),
+        ("Agent: Your PIN?\nCaller: 9942\nAgent: Is that the old one?\nCaller: It's {}.", "7316"),
+        ("( 12s ) Maria: Your PIN?\n( 15s ) Visitor: 9942\n( 1m 5s ) Visitor: No, {}", "7316"),
+        ("[00:12] Enter the PIN now.\n[00:15] {}", "7316"),
         ("Agent: Password?\nCaller: ****.\nAgent: No, try again.\nCaller: Try {}.", "sunshine"),
         ("Agent: What is your password?\nCaller: {}.", "T as in Tom, U, L, I, P, 492"),
         ("Agent: Your driver's license number?\nCaller: {}.", "A as in apple 1234567"),
@@ -146,7 +150,14 @@ def test_each_secret_of_a_reply_or_field_is_masked(text, secrets):
     ],
 )
 def test_repeated_spelled_or_abbreviated_secret_is_masked(template, secret):
-    assert disclose_text(template.format(secret)).text == template.format("****")
+    expected = template.format("****").replace("9942", "****")
+    assert disclose_text(template.format(secret)).text == expected
+
+
+@pytest.mark.parametrize("prompt", ["How much was it?", "And the ZIP code?", "Last four?", "Year?"])
+def test_number_after_a_new_question_is_no_second_pin(prompt):
+    text = f"Agent: Your PIN?\nCaller: 9942\nAgent: {prompt}\nCaller: 1984"
+    assert disclose_text(text).text == text.replace("9942", "****")
 
 
 def test_spelled_license_is_found():

@@ -44,6 +44,15 @@ _STALLING = re.compile(
     r"|take your time|no problem|go ahead|thanks|thank you|pardon|excuse me|what(?=\?)"
     r"|(?:maybe |then )?try|how about|I mean)\b)*"
 )
+_SHORT_NUMBER = re.compile(
+    r"(?i)(?:\W|(?:uh|um|oh|no|wait|sorry|actually|maybe|then|try|I mean|it's|it is)\b){0,24}"
+    r"(?<!\$)(\d{3,6})\W{0,4}"
+)
+_NO_NEW_TOPIC = re.compile(
+    r"(?i)(?:\W|(?:hm+|no|not|nope|sorry|ok(?:ay)?|is|was|that(?:'s)?|it|this|the|an?|old|new|one"
+    r"|another|other|different|once|more|again|try|do|you|have|are|sure|right|correct|wrong|please"
+    r"|(?:did|does|is)n't|work|match)\b){0,60}"
+)
 # A turn of only these asks for the same secret again.
 _APOLOGY = (
     r"(?:\W|(?:(?:I'm )?(?:sorry|afraid)|hm+|no|uh|um|please|(?:can|could) you|let's|for me|either"
@@ -76,6 +85,7 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
     asker, retry_stop = "", 0
     for index, (turn, reply) in enumerate(pairwise(turns) if labels else ()):
         is_addressed = not turn.is_time or _ADDRESS.search(text, turn.end, reply.start)
+        is_addressed = is_addressed or _SHORT_NUMBER.fullmatch(text, reply.end, ends[index + 1])
         if own := is_addressed and _list_requested_labels(text, labels, turn.end, reply.start):
             requested, asker = own, turn.speaker
         elif not (index < retry_stop and _is_retry(text, turn, reply.start, asker)):
@@ -86,7 +96,8 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
                 zip(turns[index + 1 : retry_stop], ends[index + 1 : retry_stop], strict=True)
             )
             label_edits += _label_reply(text, requested, turn.speaker, replies)
-    yield from label_edits
+            label_edits += _label_corrections(text, requested[-1], replies)
+    yield from set(label_edits)
     # Loose prefixes are those of a log, unless a reply follows a request or they may divide a card.
     if not label_edits:
         turns = [turn for turn in turns if not turn.is_time] if may_divide_value else evident_turns
@@ -96,6 +107,21 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
             yield Edit(
                 turn.start, turn.end, separator + ("Agent: " if turn.is_staff else "Caller: ")
             )
+
+
+def _label_corrections(
+    text: str, request: _Request, replies: list[tuple[Turn, int]]
+) -> Iterator[Edit]:
+    """Label each further reply that is only a number as long as the first: "No wait, 7316"."""
+    length = 0
+    for turn, end in replies:
+        if number := _SHORT_NUMBER.fullmatch(text, turn.end, end):
+            if len(number[1]) == length:
+                label = text[request.start : request.end]
+                yield Edit(number.start(1), number.start(1), label + REPLY_MARK)
+            length = length or len(number[1])
+        elif length and not _NO_NEW_TOPIC.fullmatch(text, turn.end, end):
+            return
 
 
 def _is_retry(text: str, turn: Turn, end: int, asker: str) -> bool:
