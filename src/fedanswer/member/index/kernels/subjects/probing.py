@@ -11,7 +11,6 @@ from fedanswer.member.index.kernels.intrinsics import (
 )
 from fedanswer.member.index.kernels.layout import FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.dictionary import get_last_day
-from fedanswer.member.index.kernels.names.layout import NO_MATCH
 from fedanswer.member.index.kernels.names.probes import (
     BLOCK_SIZE,
     find_initial,
@@ -39,8 +38,6 @@ from fedanswer.member.index.kernels.subjects.mentions import grade_mention
 from fedanswer.member.index.kernels.subjects.pool import grade_candidates
 
 _MAX_REPEATED_ENTRIES = 32  # Reading these again costs less than finding out that they were read.
-# After this many mentions in a row without an anchor, a similar code is that of another word.
-_MAX_REJECTED_VARIANTS = 64
 
 
 @subroutine
@@ -70,16 +67,6 @@ def _add_mention(workspace: Struct, segment: Struct, term: int, bounds: Bounds) 
 
 
 @subroutine
-def _has_anchor(text: Struct, name: Struct) -> bool:
-    """Return whether `match_name` found a form of one of the name's anchors in `text`."""
-    for position in range(text.count):
-        for index in range(name.count):
-            if name.anchors >> index & 1 and text.words[position].costs[index] < NO_MATCH:
-                return True
-    return False
-
-
-@subroutine
 def _add_entries(
     workspace: Struct,
     segments: Array,
@@ -87,12 +74,11 @@ def _add_entries(
     probe: Struct,
     start: int,
     stop: int,
-    max_rejection_count: int,
 ) -> None:
     """Add the mentions of the driver's name among a range of one code's entries."""
     subject, columns, mention = workspace.subject, get_columns(segment), workspace.aligner.best
     name, entries, match_count = subject.conditions[subject.driver].name, columns.name_entries, 0
-    first = bits = rejection_count = 0
+    first = bits = 0
     while (bits or start < stop) and subject.remaining_work >= 0 and not has_sample(subject):
         if not bits:
             bits = match_entries(name, probe, entries, start, stop)
@@ -111,13 +97,7 @@ def _add_entries(
                 initial = entries[position] & INITIAL_MASK
                 start, bits = find_initial(entries, position, stop, initial + 1), 0
                 continue
-        is_match = grade_mention(workspace, name, segments, segment, term)
-        rejection_count = (
-            0 if is_match or _has_anchor(workspace.aligner.text, name) else rejection_count + 1
-        )
-        if rejection_count == max_rejection_count:
-            return
-        if is_match:
+        if grade_mention(workspace, name, segments, segment, term):
             subject.matched_mentions[term >> 6 & 63] |= 1 << (term & 63)
             share = subject.name_share / name.share * mention.share
             _add_mention(workspace, segment, term, compute_bounds(subject, mention.cost, share))
@@ -159,12 +139,11 @@ def add_mentions(workspace: Struct, segments: Array, segment: Struct, name: Stru
         subject.remaining_work -= index * is_long
         if is_long and _is_repeated(subject, segment, name, index):
             continue
-        initials, is_exact = probe.initials, columns.name_codes[row] == probe.code
-        max_count = -1 if is_exact else _MAX_REJECTED_VARIANTS
+        initials = probe.initials
         if initials < 0:
-            _add_entries(workspace, segments, segment, probe, start, stop, max_count)
+            _add_entries(workspace, segments, segment, probe, start, stop)
         while initials > 0:
             initial, initials = find_lowest_bit(initials), initials & initials - 1
             first = find_initial(columns.name_entries, start, stop, initial)
             last = find_initial(columns.name_entries, first, stop, initial + 1)
-            _add_entries(workspace, segments, segment, probe, first, last, max_count)
+            _add_entries(workspace, segments, segment, probe, first, last)
