@@ -6,7 +6,7 @@
 
 **Cause:** The question mark ends the sentence, and negations were marked within one sentence.
 
-**Fix:** A lone negative reply also negates the last clause of the question before it, in the same document.
+**Fix:** A lone negative reply also negates the last clause of the question before it, in the same document. A clause with `the` or a possessive presupposes its phrase (`Did she report the check washing?`), and is not negated. The first fix lacked that exception, which a tester found.
 
 **Cost:** Another speaker's reply is not read, because `Did you send the wire? Customer: No.` usually describes the fraud itself.
 

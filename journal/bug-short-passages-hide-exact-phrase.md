@@ -10,4 +10,4 @@
 
 **Cost:** An intersection of the terms' postings, in only those length classes that the ranking can have passed over. The promoted passage moves the third one to page 2.
 
-**Test:** `tests/answering/test_search_limits.py`.
+**Test:** `tests/answering/test_search_limits.py`. `tests/index/oracle.py` has an exhaustive promotion of its own.

@@ -16,9 +16,9 @@ _MAX_LABEL_LENGTH = 20
 
 @cache
 def _compile_label() -> re.Pattern[str]:
-    """Without its comma, a state may be another word, as in "Wire TX 38170". So may "ID"."""
-    state = rf"(?!ID){STATE_CODE}|(?=[A-Z])(?i:{STATE_NAME})"
-    return re.compile(rf"(?:, (?:{state}),?|\b(?i:zip(?: ?code)?|postal code):?) {{1,2}}\Z")
+    """Without its comma, a state may be another word, as in "Wire TX 38170". Five always may."""
+    state = rf"(?!CO|ID|IN|OK|OR){STATE_CODE}|(?=[A-Z])(?i:{STATE_NAME})"
+    return re.compile(rf"(?:(?<!\d), (?:{state}),?|\b(?i:zip(?: ?code)?|postal code):?) {{1,2}}\Z")
 
 
 def _list_number_ends(text: str, address_starts: Iterable[int]) -> set[int]:

@@ -31,6 +31,7 @@ COMPOUND_TAIL = 1 << 9
 DISJUNCTION = 1 << 10
 NEGATIVE_REPLY = 1 << 11  # After a label or before FOR, a dismissal.
 FOR = 1 << 12
+DEFINITE = 1 << 17  # A question presupposes the phrase after it: "Did she report the theft?"
 # These are set for each occurrence.
 CLAUSE_END = 1 << 13  # It has final punctuation.
 COMMA = 1 << 14  # That starts with a comma.
@@ -54,6 +55,7 @@ def _build_word_flags() -> dict[str, int]:
         (["or", "nor"], DISJUNCTION),
         (["no", "none", "negative", "false"], NEGATIVE_REPLY),
         (["for"], FOR),
+        (["the", "her", "his", "its", "my", "our", "their", "your"], DEFINITE),
         ([head for head, _ in lexicon.COMPOUNDS.values()], COMPOUND_HEAD),
         ([tail for _, tail in lexicon.COMPOUNDS.values()], COMPOUND_TAIL),
     ]

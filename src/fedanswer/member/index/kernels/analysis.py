@@ -196,9 +196,12 @@ def mark_denied_questions(
         is_reply = flags[start] & flag.NEGATIVE_REPLY and not flags[start] & flag.COLON
         if is_alone and is_reply and flags[start - 1] & flag.COLON:
             first = max(sentence_offsets[sentence - 1], start - NEGATION_SCOPE_CHUNKS)
-            for index in range(start - 1, first - 1, -1):
-                if index < start - 1 and flags[index] & flag.CLAUSE_END:
-                    break
+            is_presupposed = False
+            for index in range(first, start):
+                is_presupposed |= flags[index] & flag.DEFINITE != 0
+                if flags[index] & flag.CLAUSE_END and index + 1 < start:
+                    first, is_presupposed = index + 1, False
+            for index in range(first, first if is_presupposed else start):
                 is_negated[index] = True
 
 
