@@ -1,13 +1,21 @@
 """A limit on candidates, samples or work loses no holder, or the answer says that it may have."""
 
 from datetime import UTC, date, datetime
+from itertools import product
 
 import pytest
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.grades import Omission
 from fedanswer.member.index.kernels.promotion import MAX_COMPLETE_PASSAGES
 from tests.answering.support import ask_question, get_grades
-from tests.index.support import find_ids, open_collection
+from tests.index.support import (
+    create_plan,
+    find_ids,
+    get_document_ids,
+    open_collection,
+    search_plans,
+)
 
 FILLER = "The branch reviewed routine paperwork. "
 BACKGROUND = ["The check was paid."] * 20 + ["The branch opened."] * 50
@@ -64,3 +72,61 @@ def test_retracted_or_filtered_passage_is_not_promoted(tmp_path):
         assert "1-0" not in find_ids(collection, "check washing", top_k=3, since=date(2025, 6, 2))
         collection.retract_documents(["1-0"])
         assert "1-0" not in find_ids(collection, "check washing", top_k=3)
+
+
+@pytest.mark.parametrize(
+    ("subject", "holder", "decoy"),
+    [
+        ("name:Lena Marchetti", "We paid Lena Marcheti.", "We paid Paul Marchetti, {} Motors."),
+        ("name:Will Smith", "cust will smith called", "Ann Smith of {} Motors will call."),
+        ("organization:Blue Harbor Trading", "paid blue harbr trading", "Blue Harbor {} was paid."),
+        ("gift for the kids", "Memo: gift for the kids", "A gift, kids, from {}."),
+        ("prefix:bc1qw508d6", "Wallet bc1qw508d6qejxtdg4y5.", "Wallet bc1qw508x7{}."),
+        ("account:48392017 & -name:Ann Lee", "Account 48392017.", "Ann Lee, 48392017, {}."),
+    ],
+)
+def test_any_work_limit_finds_the_holder_or_sets_an_omission(
+    tmp_path, monkeypatch, subject, holder, decoy
+):
+    names = [
+        "".join(each).title() for each in product("bcdfgklmnp", "aeiou", "xzvrt", ["ak", "on"])
+    ]
+    outcomes = set()
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(create_documents([holder]))
+        collection.add_documents(create_documents(map(decoy.format, names), day=2))
+        for exponent in range(25):
+            monkeypatch.setattr("fedanswer.member.index.search.BASE_WORK_LIMIT", 2**exponent)
+            reply = search_plans(collection, [create_plan(subjects=[subject])])
+            is_omitted = reply["subject_omissions"][0] == Omission.WORK_LIMIT
+            outcomes.add(("1-0" in get_document_ids(collection, reply), bool(is_omitted)))
+    assert outcomes - {(True, True)} == {(False, True), (True, False)}
+
+
+@pytest.mark.parametrize(
+    ("filler", "counts", "phrase"),
+    [
+        ("the branch reviewed the routine paperwork ", range(65, 80), "gift for the kids"),
+        ("the branch reviewed the routine paperwork ", range(65, 80), "refund of the deposit for"),
+        (FILLER, range(225, 255, 5), "Refund is ready. Call today."),
+    ],
+    ids=["cut sentence", "cut before a stop word", "two passages"],
+)
+def test_phrase_is_found_wherever_its_record_is_divided(tmp_path, filler, counts, phrase):
+    words = (filler * 100).split()
+    texts = [" ".join([*words[:count], phrase, *words[:240]]) for count in counts]
+    other = phrase.replace("the", "a").replace("today", "us")
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(create_documents(texts))
+        assert len(find_ids(collection, subjects=[phrase], top_k=20)) == len(texts)
+        assert find_ids(collection, subjects=[other]) == []
+
+
+def test_text_beside_a_sentence_confirms_no_masked_value_or_other_record(tmp_path):
+    texts = ["The refund is ready today. SSN 536-22-8174", "Call now. The refund is ready today."]
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(create_documents(texts))
+        assert find_ids(collection, subjects=["Call now. The refund is ready today."]) == ["1-1"]
+        assert find_ids(collection, subjects=["SSN 536-22-8174. The refund is ready today."]) == []
+        assert find_ids(collection, subjects=["8174. The refund is ready today."]) == []
+        assert find_ids(collection, subjects=["The refund is ready today. Call now."]) == []

@@ -133,6 +133,9 @@ def test_holder_of_an_ordinary_form_is_listed(question, record):
         ("Was this check washing? No, the payee was right.", True),
         ("Check washing? None.", True),
         ("Check washing? Yes.", False),
+        ("Did she report the check washing? No.", False),
+        ("Was the check washing reported? No.", False),
+        ("Per the teller, any check washing? No.", True),
         ("Check washing? No doubt about it.", False),
         ("We saw check washing, but was it kiting? No.", False),
         ("We saw check washing. Any loss? No.", False),
@@ -183,6 +186,8 @@ def test_zip_code_is_not_the_end_of_an_account(record):
         "Lena Marchetti, ID 38170, called.",
         "Wire TX 38170 was returned.",
         "Paid Acme CO 38170.",
+        "Checks: 38169, OR 38170",
+        "SHE PAID IT TWICE, IN 38170 AND ANOTHER.",
         "Paid check 38170 Oak Street Bank.",
         "Tampa, FL 33602, account 5501288170.",
         "Tampa, FL 38170. The money went to 5501288170.",
@@ -294,6 +299,11 @@ LONG_PHRASE = "your {} has been placed on hold until the new {} fee reaches our 
 def test_phrase_that_is_respaced_in_several_places_is_found(spacings):
     for asked, written in (spacings, spacings[::-1]):
         assert grade_record(f"Memo: {written}", f'memo "{asked}"') == "match"
+
+
+def test_phrase_that_is_joined_across_its_sentences_is_found():
+    question = 'memo "Refund is ready. Call today."'
+    assert grade_record("Memo: refund is readycall today", question) == "match"
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,7 @@ from fedanswer.member.index.kernels import analysis as kernels
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.kernels.names.mentions import Mentions
 from fedanswer.member.index.mentions import analyze_mentions
+from fedanswer.member.index.sentence_cuts import list_cut_terms
 from fedanswer.member.index.value_table import ValueTable
 from fedanswer.member.index.withheld_parties import has_only_withheld_parties
 from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL
@@ -144,13 +145,15 @@ def analyze_documents(
     kernels.mark_negations(chunks.flags, offsets, is_negated)
     kernels.mark_denied_questions(chunks.flags, offsets, document_offsets, is_negated)
 
-    divided_offsets = np.empty_like(chunks.starts)
+    divided_offsets, sentence_bounds = np.empty_like(chunks.starts), chunks.starts[offsets]
     offsets = divided_offsets[: kernels.divide_sentences(chunks, offsets, divided_offsets)]
     text_offsets = chunks.starts[offsets]
     mentions, mention_offsets, mention_terms = analyze_mentions(
         searchable, chunks.starts[document_offsets], text_offsets, values
     )
-    key_offsets = np.concatenate([mention_offsets, text.convert_to_bytes(key_offsets)])
+    cuts = np.setdiff1d(text_offsets, sentence_bounds)
+    cut_offsets, cut_terms = list_cut_terms(searchable, cuts, sentence_bounds)
+    key_offsets = np.concatenate([mention_offsets, text.convert_to_bytes(key_offsets), cut_offsets])
     order = np.argsort(key_offsets, kind="stable")
     sources = kernels.TermSources(
         entries=chunks.entries,
@@ -158,7 +161,7 @@ def analyze_documents(
         entry_offsets=entry_columns[0],
         entry_terms=entry_columns[1],
         value_offsets=np.searchsorted(key_offsets[order], text_offsets),
-        value_terms=np.concatenate([mention_terms, value_terms])[order],
+        value_terms=np.concatenate([mention_terms, value_terms, cut_terms])[order],
     )
     terms, term_offsets, negations = _collect_terms(sources, offsets)
     sentence_documents = np.searchsorted(document_offsets, offsets[:-1], "right") - 1

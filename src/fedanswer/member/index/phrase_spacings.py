@@ -2,11 +2,12 @@
 
 import re
 from collections.abc import Iterator
-from itertools import chain, islice
+from itertools import chain, islice, pairwise
 from typing import NamedTuple
 
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure import normalize_text, split_sentences
+from fedanswer.member.index.sentence_cuts import hash_cut
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.checks import TextCheck
 from fedanswer.member.text.chunks import list_word_terms
@@ -29,20 +30,21 @@ class _Respacing(NamedTuple):
 
 
 def create_phrase_lookup(value: str) -> Lookup:
-    """Return the candidates of the phrase's longest sentence in each of its spacings."""
+    """Return the candidates of the phrase, and of its longest sentence, in each spacing."""
     text = normalize_text(value)
-    phrases, check, argument = create_lookup(Part("phrase", text))
+    phrases, _, argument = create_lookup(Part("phrase", text))
     sentences = [text[start:end] for start, end in split_sentences(text)]
     longest = text
     if len(sentences) > 1:
         options = {each: create_lookup(Part("phrase", each)).phrases for each in sentences}
         longest = max(options, key=lambda each: sum(map(len, options[each])))
         phrases += options[longest]
-        check = TextCheck.PASSAGE_SPELLING
     if phrases:
         phrases.append(_hash_words(["".join(split_words(text))]))
-        phrases += islice(_list_spacings(split_words(longest)), MAX_SPACINGS)
-    return Lookup(list(filter(None, dict.fromkeys(phrases))), check, argument)
+        spacings = (_list_spacings(split_words(each)) for each in dict.fromkeys([longest, text]))
+        cuts = [(hash_cut(*pair),) for pair in pairwise(_hash_words(longest.split()))]
+        phrases += islice(chain(cuts, *spacings), MAX_SPACINGS)
+    return Lookup(list(filter(None, dict.fromkeys(phrases))), TextCheck.PHRASE_SPELLING, argument)
 
 
 def _hash_words(words: list[str]) -> Phrase:

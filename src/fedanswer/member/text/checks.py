@@ -20,4 +20,4 @@ class TextCheck(IntEnum):
     SPELLING = 2  # Whole words have the argument's letters and digits, however they are spaced.
     PREFIX = 3  # A word starts with them.
     ADDRESS = 4  # No field differs from the argument, which holds their terms as uint64.
-    PASSAGE_SPELLING = 5  # As SPELLING, but those words can continue into other sentences.
+    PHRASE_SPELLING = 5  # As SPELLING, but those words can continue into the adjacent text.

@@ -57,15 +57,22 @@ def load_record(workspace: Struct, segment: Struct, document: int) -> tuple[Arra
 
 
 @subroutine
+def locate_masked_text(record: Array, segment: Struct, document: int) -> tuple[int, int]:
+    """Return the bounds in `record` of the masked text, which follows the size and the document."""
+    offsets = get_columns(segment).record_offsets
+    start = 4 + (record[0] | record[1] << 8 | record[2] << 16 | record[3] << 24)
+    return int(start), int(offsets[document + 1] - offsets[document])
+
+
+@subroutine
 def is_masked_text(record: Array, segment: Struct, document: int, ranges: Array) -> bool:
-    """Return whether `ranges` lie in the masked text, which follows the size and the document.
+    """Return whether `ranges` lie in the masked text.
 
     A mapped index can decay after its verification, and must not then select unmasked bytes.
     """
-    offsets = get_columns(segment).record_offsets
-    text_start = 4 + (record[0] | record[1] << 8 | record[2] << 16 | record[3] << 24)
+    text_start, text_stop = locate_masked_text(record, segment, document)
     for position in range(EXCERPT_RANGE_COUNT):
         start, stop = ranges[2 * position], ranges[2 * position + 1]
-        if stop and (start < text_start or stop > offsets[document + 1] - offsets[document]):
+        if stop and (start < text_start or stop > text_stop):
             return False
     return True

@@ -52,7 +52,7 @@ from fedanswer.member.text.lookups import OPTIONAL_LOOKUP
 
 NO_CHECK, NAME_CHECK = TextCheck.NONE.value, TextCheck.NAME.value
 ADDRESS_CHECK, PREFIX_CHECK = TextCheck.ADDRESS.value, TextCheck.PREFIX.value
-PASSAGE_CHECK = TextCheck.PASSAGE_SPELLING.value
+PHRASE_CHECK = TextCheck.PHRASE_SPELLING.value
 
 _NAME, _PERSON, _BIRTH_DATE, _ROUTING_NUMBER = map(
     PART_KINDS.index, ("name", "person", "birth_date", "routing_number")

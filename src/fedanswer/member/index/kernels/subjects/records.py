@@ -22,7 +22,7 @@ from fedanswer.member.index.kernels.subjects.conditions import (
     ADDRESS_CHECK,
     NAME_CHECK,
     NO_CHECK,
-    PASSAGE_CHECK,
+    PHRASE_CHECK,
     PREFIX_CHECK,
 )
 from fedanswer.member.index.kernels.subjects.exclusions import is_excluded_mention
@@ -44,7 +44,7 @@ from fedanswer.member.index.kernels.subjects.qualifiers import (
     find_own_accounts,
     get_role,
 )
-from fedanswer.member.index.kernels.texts import load_record
+from fedanswer.member.index.kernels.texts import load_record, locate_masked_text
 from fedanswer.member.text.checks import (
     ADDRESS_FIELD_COUNT,
     CITY_FIELD,
@@ -59,6 +59,8 @@ UNMATCHED, REMOVED, MATCHED = range(3)
 _DOUBTFUL, _PARTIAL = Reason.DOUBTFUL_QUALIFIER.value, Reason.PARTIAL_IDENTIFIER.value
 _NEAR_DATE = Reason.NEAR_BIRTH_DATE.value
 _PASSAGE_WORK, _TOKEN_WORK, _DECOMPRESSION_WORK, _SENTENCE_WORK = 500, 3, 20_000, 1500
+_BYTE_WORK = 5
+_MIN_PHRASE_MARGIN = 64  # Bytes beside a sentence, besides two for each letter of the phrase.
 
 
 @subroutine
@@ -152,6 +154,27 @@ def _match_mentions(workspace: Struct, segments: Array, segment: Struct, number:
 
 
 @subroutine
+def _continues_word(byte: int) -> bool:
+    """Return whether `byte` is an ASCII letter or digit, or is inside a UTF-8 character."""
+    is_letter = ord("a") <= byte | 0x20 <= ord("z")
+    return bool(is_letter or ord("0") <= byte <= ord("9") or byte & 0xC0 == 0x80)
+
+
+@subroutine
+def _split_text(workspace: Struct, segment: Struct, start: int, stop: int) -> None:
+    """Fill `aligner.text` with the whole words of the loaded record's masked text in this range."""
+    subject, record = workspace.subject, cast_address(workspace.subject.loaded_address, np.uint8)
+    first, last = locate_masked_text(record, segment, subject.record.document & INDEX_MASK)
+    start, stop = max(start, first), min(stop, last)
+    while first < start < stop and _continues_word(record[start]):
+        start += 1
+    while start < stop < last and _continues_word(record[stop]):
+        stop -= 1
+    subject.remaining_work -= _SENTENCE_WORK + _BYTE_WORK * (stop - start)
+    split_words(workspace.aligner.text, record, start, stop)
+
+
+@subroutine
 def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sentence: int) -> bool:
     """Return whether the text of `sentence` passes the check of `condition`."""
     subject, passage, text = workspace.subject, workspace.passage, workspace.aligner.text
@@ -171,12 +194,16 @@ def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sente
     if condition.check == NAME_CHECK:
         is_match = match_text(workspace, condition.name, source, start, stop)
         return is_match and _offer_mention(workspace, condition, source, sentence)
-    if condition.check == PASSAGE_CHECK:
-        start, stop = passage.text_offsets[0], passage.text_offsets[passage.sentence_count]
-        subject.remaining_work -= _SENTENCE_WORK * passage.sentence_count
     split_words(text, source, start, stop)
     if condition.check == PREFIX_CHECK:
         return has_prefix(condition, text)
+    if has_spelling(condition, text):
+        return True
+    if condition.check != PHRASE_CHECK:
+        return False
+    margin = 2 * condition.letter_count + _MIN_PHRASE_MARGIN
+    offset = passage.text_offset
+    _split_text(workspace, segment, offset + start - margin, offset + stop + margin)
     return has_spelling(condition, text)
 
 
