@@ -135,6 +135,7 @@ def test_holder_of_an_ordinary_form_is_listed(question, record):
         ("Check washing? Yes.", False),
         ("Did she report the check washing? No.", False),
         ("Was the check washing reported? No.", False),
+        ("Did the member notice our check washing alert? No, not at first.", False),
         ("Per the teller, any check washing? No.", True),
         ("Check washing? No doubt about it.", False),
         ("We saw check washing, but was it kiting? No.", False),
@@ -232,6 +233,13 @@ def test_code_with_a_long_group_of_letters_is_joined(spaced, joined):
 )
 def test_spaced_fedwire_id_is_one_subject(record, expected_grade):
     assert grade_record(record, "Who has seen IMAD 20260315 IOREDHAS 247385?") == expected_grade
+
+
+@pytest.mark.parametrize("word", ["RETURNED", "OKOLANTI", "IOREDHAS"])
+def test_unlabelled_groups_of_a_fedwire_ids_shape_are_searched_apart_and_joined(word):
+    question = f"Has anyone seen 20260315 {word} 247385?"
+    assert grade_record("Item 247385 was paid.", question) == "match"
+    assert grade_record(f"Wire 20260315{word}247385 was paid.", question) == "possible"
 
 
 @pytest.mark.parametrize("asked", ["48392017", "55012881", "Okolanti"])

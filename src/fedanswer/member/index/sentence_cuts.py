@@ -15,7 +15,7 @@ def hash_cut(left_term: int, right_term: int) -> int:
 
 
 def list_cut_terms(text: bytes, cuts: Array, sentence_bounds: Array) -> tuple[Array, Array]:
-    """Return the offsets and terms of `cuts`. All are byte offsets in `text`, in ascending order."""
+    """Return the offsets and terms of `cuts`. All offsets are ascending bytes of `text`."""
     offsets, terms = [], []
     indexes = sentence_bounds.searchsorted(cuts).tolist()
     for cut, index in zip(cuts.tolist(), indexes, strict=True):

@@ -54,10 +54,11 @@ _NAMED_STREET = re.compile(
     r"|(?:Avenue|Ave\.?|Boulevard|Avenida|Calle|Camino|Paseo|Rue|Via)"
     r"(?: (?:of|the|de|del|des|du|la|las|los)){0,2}(?: [A-Z]\w*){1,2})\b"
 )
-# A Fedwire ID and a labelled BIC, whose spaced groups the scanner reads as words.
+# Codes whose spaced groups the scanner reads as words. Only a label shows that they are one value.
+_FEDWIRE_ID = r"20\d\d[01]\d[0-3]\d [A-Z]{8} \d{6}(?![\w-])"
 _SPACED_CODE = re.compile(
-    r"(?<![\w-])(?:20\d\d[01]\d[0-3]\d [A-Z]{8} \d{6}|(?:(?<=BIC )|(?<=SWIFT )|(?<=code ))"
-    r"[A-Z]{4} [A-Z]{2} [A-Z\d]{2}(?: [A-Z\d]{3})?)(?![\w-])"
+    rf"(?:(?<=[IO]MAD )|(?<=[IO]MAD: )){_FEDWIRE_ID}|(?:(?<=BIC )|(?<=SWIFT )|(?<=code ))"
+    r"[A-Z]{4} [A-Z]{2} [A-Z\d]{2}(?: [A-Z\d]{3})?(?![\w-])"
 )
 _MAX_BANK_CODE_FREQUENCY = 5e-6
 _SORT_CODE = re.compile(r"(?i)(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b")
@@ -96,6 +97,10 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
         if is_listed and (first.first_peer or first.get_key_before().endswith("s")):
             first.first_peer = second.first_peer = first.first_peer or first  # "accounts X and Y"
             second.kind = "account" if second.value.isdigit() else second.kind
+    joined_codes = {match.end(): match[0] for match in re.finditer(_FEDWIRE_ID, text)}
+    for span in spans:
+        if joined_codes.get(span.end, span.value) != span.value:
+            span.other_reading = Part("identifier", joined_codes[span.end])
     yield from spans
     for match in _NAMED_STREET.finditer(text):
         span = question.create_span(*match.span(), "address")
