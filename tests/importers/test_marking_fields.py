@@ -36,7 +36,8 @@ ORDINARY_CELLS = [
         "wire_restricted", "Trading Restricted", "Gambling Restricted", "Restricted License",
         "ATM Privilege", "Check Writing Privilege", "Confidential Address", "cardRestricted",
         "no_sar_filed", "not_restricted", "non_privileged", "device_restricted", "od_privilege",
-        "FinCEN 314(a) Hit", "From Share ID", "restricted_agent",
+        "FinCEN 314(a) Hit", "From Share ID", "restricted_agent", "Privilege Pay",
+        "Restricted Payee", "Confidential Info Disclosed",
     )),
     ("Asked to Share OTP", "No"),
     ("Marketing Preference", "Do Not Share"),
@@ -84,6 +85,11 @@ def test_column_marks_its_row_unless_it_has_another_subject(read_file, name, cel
         ({"sar_submitted": "Y"}, SAR),
         ({"fields": [{"id": "privileged", "value": False}]}, UNMARKED),
         ({"fields": [{"question": "Privileged", "answer": "No"}]}, UNMARKED),
+        ({"sensitivity": {"label": "Highly Restricted", "value": 4}}, RESTRICTED),
+        ({"sensitivity": {"label": "Restricted", "value": 0}}, RESTRICTED),
+        ({"meta": {"tags": [{"label": "Privileged - Legal Only", "value": "17"}]}}, RESTRICTED),
+        ({"caseType": {"label": "SAR Investigation", "value": 3}}, SAR),
+        ({"fields": [{"label": "Privileged", "value": None}]}, UNMARKED),
         ({"account_note": {"restricted": True}}, RESTRICTED),
         ({"links": {"share": "https://cases.example/s/1"}}, UNMARKED),
     ],
@@ -102,6 +108,7 @@ RESTRICTING_LINES = [
     "Do not share outside the bank", "Subject to attorney-client privilege",
     "Privileged communication: Yes", "PRIVILEGED AND CONFIDENTIAL \u2610 Draft",
     "Privileged & Confidential - No. 2026-114", "Restricted: Yes. See Legal.",
+    "Privileged: Yes; Attachments: []; Owner: Al",
     "\u25a1 PRIVILEGED AND CONFIDENTIAL", "Privileged \u2612 Yes \u2610 No",
 ]  # fmt: skip
 ORDINARY_LINES = [
@@ -113,6 +120,8 @@ ORDINARY_LINES = [
     "subject to attorney-client privilege.", "is restricted.", "Privileged \u2610 Yes \u2612 No",
     "Account status \u2610 Active \u2612 Restricted", "Card status: blocked / restricted",
     "Card - restricted outside the US", "The OTP text said: Do not share",
+    "Debit card\tRestricted\tYes", "Online Banking: Access: Restricted",
+    "Alert type: Suspicious wire | SAR filed: Yes",
 ]  # fmt: skip
 
 
@@ -147,6 +156,12 @@ def test_line_of_a_form(read_file, name, write_file, lines, expected):
         ("SAR - No. 31000123", SAR),
         ("Privileged & Confidential\tN. Patel", RESTRICTED),
         ("Account 4471 closed / restricted", UNMARKED),
+        ("Privileged & Confidential | \u2610 Original \u2610 Copy", RESTRICTED),
+        ("Suspicious Activity Report\t\u2610 Initial \u2610 Amended", SAR),
+        ("Attorney Work Product - N/A", RESTRICTED),
+        ("Privileged - No, do not call him", RESTRICTED),
+        ("Alder Bank - Confidential - 1", UNMARKED),
+        ("Confidential   1", UNMARKED),
         ("Not Restricted", UNMARKED),
         ("Do not share your PIN or password with anyone.", UNMARKED),
         ("Your account has been RESTRICTED", UNMARKED),
@@ -163,6 +178,7 @@ def test_margin(margin, expected):
     [
         ("Alder Bank\n\nSuspicious Activity Report", SAR),
         ("SAR Narrative: Lena Marchetti", SAR),
+        ("Documents reviewed\nSuspicious Activity Report", UNMARKED),
         ("Alder Bank\nSuspicious activity reported by the branch", UNMARKED),
     ],
 )
@@ -184,7 +200,9 @@ def test_header_of_a_message(read_file, header, expected):
     assert read_marking(read_file, "a.eml", content) == expected
 
 
-@pytest.mark.parametrize(("value", "expected"), [("Restricted", RESTRICTED), ("Fraud", UNMARKED)])
+@pytest.mark.parametrize(
+    ("value", "expected"), [("Restricted", RESTRICTED), ("Restricted Stock", UNMARKED)]
+)
 @pytest.mark.parametrize("name", ["category", "keywords"])
 def test_core_property_of_a_document(read_file, name, value, expected):
     content = writers.write_docx([TEXT], lambda file: setattr(file.core_properties, name, value))

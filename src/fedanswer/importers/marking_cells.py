@@ -12,6 +12,8 @@ from fedanswer.importers.marking_columns import (
     VALUE_KEYS,
     MarkingColumns,
     find_marking_columns,
+    is_false_value,
+    is_flag_value,
     unwrap_value,
 )
 from fedanswer.importers.marking_words import (
@@ -32,12 +34,15 @@ _RECORD_NOUN = re.compile(
 _OTHER_SUBJECT = re.compile(
     r"acc(?:oun)?t|ach$|address|agent|agreement|amount|amt|atm|balance|banking|business|caller|card"
     r"|cash|check$|countr|credit|currenc|customer|debit|deposit|device|e?mail|entit|fee|fund"
-    r"|informant|jurisdiction|licen|list|loan|login|match|mcc|member$|merchant|number|online"
-    r"|overdraft|part[iy]|payment|phone|stock|trading|transaction|transfer|user|wire|withdrawal"
+    r"|industr|informant|jurisdiction|licen|list|loan|login|match|mcc|member$|merchant|number|online"
+    r"|overdraft|part[iy]|payee|payment|phone|stock|trading|transaction|transfer|user|wire|withdrawal"
 )
 # Of Microsoft Dynamics and of Hungarian notation.
 _SYSTEM_PREFIX = re.compile(r"^(?:(?:new|msdyn|cr[\da-f]{3})_(?:is)?|(?:b|bln|chk|fld)(?=[A-Z_]))")
-_PROHIBITION = re.compile(r"\b(?:restricted|privileged?|confidential|exclude from sharing)\b")
+_PROHIBITION = re.compile(
+    r"\b(?:restricted|privileged|privilege(?=$| applies| \w+ed$)|confidential(?= \w+$)"
+    r"|exclude from sharing)\b"
+)
 _PERMISSION = re.compile(
     r"(?:(?:approved|cleared|eligible) (?:for|to) )shar(?:e|ing)|(?:b )?share?able|releasable"
     r"|shar(?:e|ing) (?:approved|externally|permitted)"
@@ -131,12 +136,15 @@ def _list_leaves(root: object) -> Iterator[tuple[object, object]]:
             keys = {key: normalize_name(key) for key in value}
             own_names = [item for key, item in value.items() if keys[key] in _NAME_KEYS]
             is_field = any(name in VALUE_KEYS for name in keys.values())
+            is_flag = is_field and (is_flag_value(value) or is_false_value(value))
             for key, item in value.items():
                 if keys[key] in VALUE_KEYS:
                     pending.append(((*names[:2], *filter(_is_text, own_names)), item))
-                elif is_field and keys[key] in _NAME_KEYS and _is_text(item):
-                    continue  # A field's name is no legend.
-                elif item is unwrap_value(value):
+                elif is_flag and keys[key] in _NAME_KEYS and _is_text(item):
+                    # It names a flag, unless it is the option of a category.
+                    is_option = find_marking_columns(names[:1]).categories
+                    pending.append((names[:1] if is_option else (), item))
+                elif item is unwrap_value(value) or (keys[key] in ("name", "label") and is_field):
                     pending.append(((key, names[0]), item))
                 elif _STATUS_FIELD.fullmatch(f"{normalize_name(names[0])} {keys[key]}"):
                     continue

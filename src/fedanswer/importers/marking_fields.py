@@ -14,43 +14,52 @@ from fedanswer.importers.marking_words import UNMARKED, Marking
 _MENTION = re.compile(r"restrict|privileg|confidential|shar|disclos|sar|suspicious|attorney|work")
 _BOX = re.compile(r"([\u2612\u2611\u2713\u2714]\ufe0f?|\[[xX]\])|\u2610|\[ ?\]")
 _FIELD_SEPARATOR = re.compile(r"([;|])")
+_BOXED_FIELD_SEPARATOR = re.compile(r"(?<![\u2610-\u2612\]])[;|]|[;|](?=[^;|:]{1,40}:)")
 _LABEL_SEPARATOR = re.compile(r"((?:[:?=\t]| - |  )[:?=\s]*)")
-_REMARK = re.compile(r"(?: \(.*|,.*|\.\s*)$")
+_REMARK = re.compile(r"(?: \(.*|\.\s*)$")
 _NUMBER_CHARACTERS = "0123456789-./) "  # Of a list's item, or the value of the previous field.
 _LETTER = re.compile(r"[^\W\d_]")
 
 
-def extract_fields(line: str) -> tuple[Marking, list[str]]:
+def extract_fields(line: str, reads_sar_flags: bool = True) -> tuple[Marking, list[str]]:
     """Return the marking of the fields in `line`, and the texts that are left of it.
 
     A denied flag is removed with its label, so that `Privileged: No` is no legend.
     """
     if not _MENTION.search(line.lower()):
         return UNMARKED, [line]
-    markings: list[Marking] = []
+    line = line.replace("**", "")
+    parts = _BOXED_FIELD_SEPARATOR.split(line) if _BOX.search(line) else [line]
+    flags: list[Marking] = []
+    values: list[Marking] = []
     remainders = [
-        "".join(_remove_flags(field, markings) for field in _FIELD_SEPARATOR.split(text))
-        for text in dict.fromkeys(_resolve_boxes(line.replace("**", "")))
+        "".join(_remove_flags(field, flags, values) for field in _FIELD_SEPARATOR.split(text))
+        for text in dict.fromkeys(text for part in parts for text in _resolve_boxes(part))
     ]
-    return UNMARKED.combine(*markings), remainders
+    flag = UNMARKED.combine(*flags)
+    return flag._replace(is_sar=flag.is_sar and reads_sar_flags).combine(*values), remainders
 
 
-def _remove_flags(field: str, markings: list[Marking]) -> str:
+def _remove_flags(field: str, flags: list[Marking], values: list[Marking]) -> str:
     pieces = _LABEL_SEPARATOR.split(field)  # Texts at even indexes, and separators between them.
     for index in range(0, len(pieces) - 2, 2):
         label = pieces[index].strip().lstrip(_NUMBER_CHARACTERS)
         value = _REMARK.sub("", pieces[index + 2]).strip()
         if not _MENTION.search(f"{label} {value}".lower()):
             continue
-        columns = find_marking_columns([label])
+        # After a dash or a gap, `1` may be a page's number, and `N/A` belong to something else.
+        is_punctuated = bool(pieces[index + 1].strip(" -\t"))
+        may_be_flag = is_punctuated or (index % 4 == 0 and is_flag_value(value) and value.isalpha())
+        columns = find_marking_columns([label] if may_be_flag else [])
         is_label = columns.prohibitions or columns.sar_flags or columns.permissions
         # `Yes. See below` is a flag, but `No. 14` denies nothing.
-        if is_label and not columns.shares and is_flag_value(flag := value.partition(".")[0]):
-            markings.append(columns.read_marking([flag]))
+        if is_label and not columns.shares and is_flag_value(flag := re.split("[.,]", value)[0]):
+            flags.append(columns.read_marking([flag]))
         if is_false_value(value) and (is_label or columns.possible_prohibitions):
             pieces[index : index + 3] = "", "", ""
         else:
-            markings.append(read_value_marking(label, value))
+            subject = pieces[index - 2] if index and ":" in pieces[index - 1] else ""
+            values.append(read_value_marking(f"{subject} {label}".strip(), value))
     return "".join(pieces)
 
 
@@ -69,5 +78,6 @@ def _resolve_boxes(line: str) -> list[str]:
     options = [text.strip(" :") for text, is_set in zip(texts, is_checked, strict=True) if is_set]
     label = first.strip()[-MAX_NAME_LENGTH:]
     if label.endswith((":", "?")) or (label and len(texts) > 1):
-        return [f"{label.rstrip(':?')}: {option}" for option in options]
+        is_legend = not any(map(is_flag_value, texts))  # As in `Privileged [ ] Draft [ ] Final`.
+        return [*[label] * is_legend, *(f"{label.rstrip(':?')}: {option}" for option in options)]
     return [first, *options, *(f"{option}: yes" for option in options)]

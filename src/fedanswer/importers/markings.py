@@ -63,10 +63,10 @@ _LEGEND_WORD = re.compile(
 )
 # The form's name may follow a letterhead, and a narrative's heading may name its subject.
 _SAR_HEADING = re.compile(
-    r"SAR narrative(?::| - | for )|(?:.{1,80}\n+){1,4}Suspicious Activity Report(?: \(SAR\))?$",
+    r"SAR narrative(?::| - | for )|.{0,60}\b(?:bank|credit union|financial|savings)\b.{0,60}\n+"
+    r"(?:.{1,80}\n+){0,3}Suspicious Activity Report(?: \(SAR\))?$",
     re.I | re.M,
 )
-_SAR_TYPE = re.compile(r"(?:type|form)\W+(?:sar|suspicious)", re.I)
 
 
 def read_name_marking(name: str) -> Marking:
@@ -142,9 +142,9 @@ def read_legends(margins: Iterable[str], body: str = "") -> Marking:
     markings = list(map(_read_margin_marking, margins))
     is_sar = bool(_SAR_HEADING.match(body))
     for index, line in enumerate(dict.fromkeys(body.splitlines())):
-        marking, texts = extract_fields(line)
         # `SAR filed: Yes` is a statement about a filing, which the disclosure rules withhold.
-        markings.append(marking._replace(is_sar=marking.is_sar and bool(_SAR_TYPE.search(line))))
+        marking, texts = extract_fields(line, reads_sar_flags=False)
+        markings.append(marking)
         markings += [_read_line_marking(text, is_first=index == 0) for text in texts]
     return Marking(is_sar=is_sar).combine(*set(markings))
 

@@ -24,7 +24,7 @@ def read_property_marking(properties: Iterable[tuple[str, str]]) -> Marking:
 def read_office_marking(archive: zipfile.ZipFile) -> Marking:
     parser = etree.XMLParser(resolve_entities=False)
     return read_property_marking(
-        (item.get("name") or etree.QName(item).localname, "".join(item.itertext()))
+        (item.get("name", "keywords"), "".join(item.itertext()))
         for path in _PROPERTY_PATHS.intersection(archive.namelist())
         for item in etree.fromstring(archive.read(path), parser).iterchildren(*_PROPERTY_TAGS)
     )
