@@ -96,6 +96,7 @@ class History:
         self.accounts, self.files, self.counts = count(71100001), {}, Counter()
         self.searched, self.hidden, self.accounts_by_id = set(), set(), {}
         self.copied = set()  # The accounts that an edit has given a second document.
+        self.backups = [None]
         self.machine.start_silo()
         self.is_upgraded = seed % 3 == 0
 
@@ -106,8 +107,10 @@ class History:
             self.restrict_record: 1,
             self.export_again: 3,
             self.export_elsewhere: 3,
+            self.export_twice: 2,
             self.retract_record: 3,
-            self.recover_disk: 1,
+            self.write_backup: 1,
+            self.recover_disk: 2,
         }
         try:
             if self.is_upgraded:
@@ -144,17 +147,24 @@ class History:
             number, comment = len(series.records), self.random.choice(COMMENTS)
             series.records.append(Record(str(account), narrative, number, comment))
 
-    def read_export(self, series, records, name, dropped_field=None):
+    def read_export(self, series, records, name, dropped_field=None, split_index=0):
         rows = [
             {"Date": "2026-03-14", "Restricted": "yes" if record.is_restricted else "no"}
             | {c: getattr(record, f) for c, f in series.layout.items() if f != dropped_field}
             for record in records
         ]
         container = name.partition(".")[2]
-        (path := self.directory / name).write_bytes(encode_table(rows, container))
+        paths = [self.directory / f"first-{name}", path := self.directory / name]
+        parts = {
+            p: part
+            for p, part in zip(paths, (rows[:split_index], rows[split_index:]), strict=True)
+            if part
+        }
+        for each, part in parts.items():
+            each.write_bytes(encode_table(part, container))
         lacks_ids = container == "jsonl" and not series.has_ids
         options = ImportOptions(column_map=parse_column_map(["id="] * lacks_ids))
-        documents = list(read_files(list_files([path]), options))
+        documents = list(read_files(list_files(parts), options))
         assert all(isinstance(each, Document) for each in documents)
         return str(path), documents
 
@@ -185,24 +195,28 @@ class History:
             code = error.code
         return +counts, code
 
-    def import_records(self, series, included=(), name=None, dropped_field=None):
+    def import_records(self, series, included=(), name=None, dropped_field=None, first=()):
         """Import some of the records in any order. The ledger's source names this very export."""
         random = self.random
         records = [r for r in series.records if r in included or random.random() < 0.7]
-        records = random.sample(records, len(records)) or series.records
+        records = [*first, *(random.sample(records, len(records)) or series.records)]
         path, documents = self.read_export(
-            series, records, name or f"{series.name}.csv", dropped_field
+            series, records, name or f"{series.name}.csv", dropped_field, len(first)
         )
         source, before = f"{path}, /export-{len(self.files)}", self.machine.read_documents()
         print([(each.id[-12:], each.text) for each in documents])
         self.files[source] = documents
         prediction = self.run_import(source, documents, is_dry_run=True)
         assert self.machine.read_documents() == before, "A dry run has stored something"
-        assert self.run_import(source, documents) == prediction, "A dry run was wrong"
+        counts, code = self.run_import(source, documents)
+        assert code == prediction[1], "A dry run was wrong"
+        if not first or len(documents) <= self.batch_size:  # It does not see its earlier batches.
+            assert counts == prediction[0], "A dry run was wrong"
         after = self.machine.read_documents()
         assert self.run_import(source, documents)[1] == prediction[1]
         assert self.machine.read_documents() == after, "A repetition has changed something"
         self.counts[prediction[1]] += 1
+        self.accept_correction(before, after, records)
         is_refused = False
         for record, document in zip(records, documents, strict=True):
             other = before.get(document.id) if series.has_ids else None
@@ -215,6 +229,24 @@ class History:
                 continue
             (self.hidden if record.is_restricted else self.searched).add(record.account)
         assert prediction[1] == ("duplicate_id" if is_refused else None)
+
+    def accept_correction(self, before, after, records):
+        """One row that its own file has overwritten in place was corrected, whatever its text."""
+        accounts = {record.account for record in records}
+        names = [
+            name
+            for name in before.keys() & after.keys()
+            if name.startswith("row-")
+            and ACCOUNT.findall(before[name].text) != ACCOUNT.findall(after[name].text)
+        ]
+        assert len(names) <= 1, "An ID has moved"
+        for name in names:
+            assert before[name].id_column in ("", after[name].id_column), (
+                "Another file's row is lost"
+            )
+            account = self.accounts_by_id.pop(name, None)
+            assert account not in accounts or len(records) > self.batch_size, "An ID has moved"
+            self.searched.discard(account)
 
     def add_records(self, series):
         self.create_records(series)
@@ -244,14 +276,23 @@ class History:
             self.copied |= {record.account for record in series.records}
         self.import_records(series, (), f"copy-{len(self.files)}.{container}", dropped_field)
 
+    def export_twice(self, series):
+        """One command has two files, which share some of the records."""
+        first = self.random.sample(series.records, self.random.randint(1, len(series.records)))
+        self.import_records(series, first=first)
+
     def retract_record(self, series):
         if ids := self.find_ids().get(account := self.random.choice(series.records).account):
             self.machine.retract_documents(ids)
             self.hidden.add(account)
 
+    def write_backup(self, series):
+        self.backups.append(self.directory / f"backup-{len(self.backups)}")
+        self.machine.collection.write_backup(self.backups[-1])
+
     def recover_disk(self, series):
         texts = {name: each.text for name, each in self.machine.read_documents().items()}
-        self.machine.replace_disk()
+        self.machine.replace_disk(self.random.choice(self.backups))
         for source in self.machine.list_missing_sources():
             if source in self.machine.list_missing_sources():
                 self.run_import(source, self.files[source])
@@ -268,4 +309,4 @@ def test_records_keep_their_identity(tmp_path, first_seed):
         history = History(directory, seed)
         history.run_steps()
         counts += history.counts
-    assert len(counts) == 7 + 2  # Each step ran, and imports ended in both ways.
+    assert len(counts) == 9 + 2  # Each step ran, and imports ended in both ways.

@@ -556,3 +556,24 @@ def test_split_message_replaces_its_whole_copy_with_a_former_id(machine, outdate
     assert machine.imports.is_complete
     machine.retract_documents([whole_id])
     assert machine.read_documents() == {}
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "expected"),
+    [("1", "2", "2"), ("12", "13", "13"), ("12", "23", "123"), ("12", "34", "1234")],
+)
+def test_only_a_row_that_changed_in_place_is_a_correction(import_file, first, later, expected):
+    def list_rows(digits):
+        return [("Call logged", f"Account 7110005{digit} got a wire.") for digit in digits]
+
+    for digits in (first, later):
+        stored = import_file("a.csv", format_table(RANKED, *list_rows(digits)))
+    assert sorted(stored.values()) == list(map("\n\n".join, list_rows(expected)))
+
+
+def test_marked_edit_replaces_the_row_of_a_second_file(import_file):
+    for text, flag in ((OTHER, "no"), (f"Closed. {OTHER}", "yes")):
+        rows = {"a.csv": ("Call logged", FIRST, "no"), "b.csv": ("Call logged", text, flag)}
+        files = {name: format_table(f"{RANKED},Restricted", row) for name, row in rows.items()}
+        stored = import_file("both.zip", writers.create_zip(files))
+    assert list(stored.values()) == [f"Call logged\n\n{FIRST}"]

@@ -59,11 +59,13 @@ def separate_marked_rows(documents: Sequence[Document]) -> list[Document]:
     If those are distinct, it takes the ID of the row that it repeats, or one of its own.
     """
     rows: dict[str, list[Document]] = defaultdict(list)
+    first_rows: dict[str, Document] = {}
     results = []
     for item in documents:
         if item.column_lengths and (match := ROW_ID.fullmatch(item.id)):
             earlier = rows[match[1]]
-            if item.id == match[1] and earlier and row_text.are_distinct_rows(earlier[0], item):
+            first = first_rows.setdefault(item.id, item) if item.id == match[1] else item
+            if first is not item and row_text.are_distinct_rows(first, item):
                 ids = (each.id for each in earlier if not row_text.are_distinct_rows(each, item))
                 item = replace(item, id=next(ids, derive_variant_id(item.id, item.text)))
             earlier.append(item)
@@ -119,6 +121,7 @@ def _select_unsettled(
         base_id: groups[base_id]
         for base_id, indexes in changed.items()
         if bases.is_taken(base_id)
+        or any(_has_variant_id(plan.documents[i]) for i in indexes)
         or any(is_taken[i] or plan.document_ids[i] in expected for i in indexes)
     }
 
@@ -188,7 +191,15 @@ class _Matcher:
             )
         self._match_rows(lambda row: [row.id, *variants[row.id], *edited_ids], self._is_edited)
         self._match_rows(lambda row: [row.id], self._is_blocked)
-        self._match_rows(lambda row: [row.id, *vacant_ids], self._is_available)
+        other_ids = (name for name in taken_ids if name in state.stored)
+        if len(self._rows) == 1 and all(
+            self._owners.get(name) == name or name == self._rows[0].id for name in other_ids
+        ):  # Nothing else has changed, so even another identifier is a correction.
+            self._match_rows(lambda row: [row.id], self._is_of_same_file)
+        self._match_rows(
+            lambda row: [*variants[row.id][: _has_variant_id(row)], row.id, *vacant_ids],
+            self._is_available,
+        )
         self._match_rows(lambda row: variants[row.id], lambda row, name: not state.is_taken(name))
         self._context.matched_ids.update(variants)
         targets = {name: names[-1] for name, names in variants.items()}
@@ -258,17 +269,28 @@ class _Matcher:
     def _is_blocked(self, row: Document, name: str) -> bool:
         return name in self._state.retracted_ids and row.id in self._blocked_ids
 
+    def _is_of_same_file(self, row: Document, name: str) -> bool:
+        if not (stored := self._state.stored.get(name)):
+            return False
+        return stored.id_column == row.id_column or (
+            not stored.id_column and self._context.has_same_path(stored)
+        )
+
     def _may_replace(self, stored: Document, row: Document) -> bool:
         if row_text.is_extension(stored, row):
             return True
-        is_same_file = stored.id_column == row.id_column or (
-            not stored.id_column and self._context.has_same_path(stored)
-        )
+        is_same_file = self._is_of_same_file(row, stored.id)
         if is_same_file and self._is_large:
             return True
         # An edited row must not leave its unmarked version searchable.
         is_marked = get_marking(stored).combine(get_marking(row)) != get_marking(stored)
         return (is_same_file or is_marked) and not row_text.are_distinct_rows(stored, row)
+
+
+def _has_variant_id(row: Document) -> bool:
+    """Return whether its reader derived the ID from all its text, so that an edit changes it."""
+    base_id = row.id.rpartition("-")[0]
+    return base_id != "row" and row.id == derive_variant_id(base_id, row.text)
 
 
 def _list_variant_ids(base_id: str, row: Document, copy_count: int) -> list[str]:
