@@ -9,6 +9,4 @@ and stored another twice. With `--column id=`, JSON objects with one hash replac
 
 **Fix:** The silo [matches rows by content](import-identity.md#rules).
 
-**Cost:** In a group of 64 or more, rows still keep their positions, because a recovery tries each row under each ID of its group.
-
 **Test:** `tests/silo/test_identity_model.py`, and `test_json_objects_with_one_hash_are_both_kept` in `tests/silo/test_record_identity.py`.

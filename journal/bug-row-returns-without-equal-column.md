@@ -7,8 +7,7 @@ comment, and the row was searched again.
 
 **Cause:** The ID and the text key cover both columns.
 
-**Fix:** A retraction also blocks the row's main column: the first with an identifier, or else the longest. A label, and a text that other rows of the
-file repeat, is none.
+**Fix:** A retraction also blocks the row's [main column](../docs/retrieval.md#content-keys).
 
 **Cost:** A distinct row with the same main column, title and time is skipped and named. A row without an identifier can still return if a later
 comment has one or is longer, and so can a row that was retracted before 0.4.0, whose text is gone.

@@ -1,6 +1,7 @@
 """Across commands, distinct records do not replace each other, and retracted ones do not return."""
 
 from contextlib import nullcontext, suppress
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -577,3 +578,79 @@ def test_marked_edit_replaces_the_row_of_a_second_file(import_file):
         files = {name: format_table(f"{RANKED},Restricted", row) for name, row in rows.items()}
         stored = import_file("both.zip", writers.create_zip(files))
     assert list(stored.values()) == [f"Call logged\n\n{FIRST}"]
+
+
+@pytest.mark.parametrize("comment", ["", "Closed.", OTHER])
+def test_retracted_narrative_does_not_return_without_its_identifier(machine, import_file, comment):
+    first, later = (
+        format_table("Notes,Description,Comments", ("Customer call", PATTERN, text))
+        for text in (FIRST, comment)
+    )
+    machine.retract_documents(list(import_file("a.csv", first)))
+    assert import_file("a.csv", later) == {}
+
+
+@pytest.mark.parametrize("header", [RANKED, EQUAL, "Comments,Description"])
+def test_standard_comment_with_an_identifier_blocks_no_other_row(machine, import_file, header):
+    step = -1 if header.startswith("Comments") else 1
+    first, later = (
+        format_table(header, (f"A wire went to {name}.", "Referred to 800-555-0142.")[::step])
+        for name in ("Devon Pike", "Bo Lee")
+    )
+    machine.retract_documents(list(import_file("a.csv", first)))
+    assert len(import_file("b.csv", later)) == 1
+
+
+@pytest.mark.parametrize("narrative", [FIRST, PATTERN])
+@pytest.mark.parametrize("is_one_command", [False, True])
+def test_dated_exports_keep_one_version_of_a_row(machine, import_file, narrative, is_one_command):
+    files = {}
+    for day, (comment, flag) in enumerate([("Open.", "no"), ("Closed.", "no"), ("Closed.", "yes")]):
+        files[f"{day}.csv"] = format_table(f"{RANKED},Restricted", (narrative, comment, flag))
+        last = ("all.zip", writers.create_zip(files)) if is_one_command else [*files.items()][-1]
+        assert list(import_file(*last).values()) == [f"{narrative}\n\n{comment}"] * (flag == "no")
+    machine.replace_disk()
+    assert (import_file(*last), machine.imports.is_complete) == ({}, True)
+
+
+def format_calls(numbers):
+    return format_table(
+        RANKED, *(("Call logged", f"Account {71100000 + n} paid.") for n in numbers)
+    )
+
+
+def test_overwritten_file_replaces_none_of_many_distinct_rows(import_file):
+    for start in (0, 70, 140):
+        assert len(import_file("a.csv", format_calls(range(start, start + 70)))) == start + 70
+
+
+def test_growing_export_stores_many_rows_once_after_a_retraction(machine, tmp_path):
+    def import_calls(row_count):
+        (path := tmp_path / "a.csv").write_text(format_calls(reversed(range(row_count))))
+        machine.import_documents("a.csv", list(read_files(list_files([path]))), batch_size=50)
+        return {name: each.text for name, each in machine.read_documents().items()}
+
+    machine.retract_documents([sorted(import_calls(70))[5]])
+    for row_count in (72, 73, 80):
+        texts = import_calls(row_count).values()
+        assert len(texts) == len(set(texts)) == row_count - 1
+
+
+@pytest.mark.parametrize("is_sorted", [False, True])
+def test_many_rows_with_one_label_are_edited_and_recovered_in_another_order(
+    machine, tmp_path, is_sorted
+):
+    def import_calls(numbers, comment=""):
+        content = format_calls(numbers).replace("71100150 paid.", f"71100150 paid.{comment}")
+        (path := tmp_path / "a.csv").write_text(content)
+        source = f"/{len(content)}"
+        machine.import_documents(source, list(read_files(list_files([path]))), batch_size=50)
+        return {name: each.text for name, each in machine.read_documents().items()}
+
+    first, numbers = import_calls(range(200)), [200, *range(200)]
+    if not is_sorted:
+        Random(1).shuffle(numbers)
+    later = import_calls(numbers, " Closed.")
+    assert (len(later), len(first.items() - later.items())) == (201, 1)
+    machine.replace_disk()
+    assert (import_calls(numbers, " Closed."), machine.imports.is_complete) == (later, True)

@@ -1,11 +1,14 @@
 """Importing an earlier release's file again, as an upgrade asks, reverts no later import."""
 
+import os
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.member.silo.admin.client import _find_last_modification
 from fedanswer.member.silo.ledger import encode_entry
 from tests.silo.machines import Machine, Stores, create_legacy_entry
 
@@ -29,7 +32,8 @@ def machine(tmp_path):
 
 def upgrade_silo(machine, *imports, outdated=()):
     for number, (source, documents) in enumerate(imports, 1):
-        machine.collection.add_documents(documents, token := bytes([number]))
+        with mock.patch("time.time", return_value=LONG_AGO_S + 10 * number):
+            machine.collection.add_documents(documents, token := bytes([number]))
         machine.stores.payloads.append(encode_entry(create_legacy_entry(token, source, documents)))
     machine.collection.add_documents(outdated)
     machine.start_silo()
@@ -42,6 +46,7 @@ def upgrade_silo(machine, *imports, outdated=()):
         ("/january.csv", "/february.csv", "/january.csv"),
         ("/january.csv", "/february.csv", "/moved/january.csv"),
         ("/in", "/in", "/in/january.csv"),
+        ("/january.csv, /fixes.csv", "/january.csv, /fixes.csv", "/january.csv"),
         ("/in/january.csv", "/february.csv", "/in"),
     ],
 )
@@ -102,3 +107,47 @@ def test_outdated_document_gets_the_version_of_its_last_file(machine, names, is_
         stored = machine.read_documents()[later.id]
         assert stored.outdated_source or stored.is_restricted
     assert stored == files["2"][0]
+
+
+@pytest.mark.parametrize("first", ["/in", "/1/export.csv"])
+def test_later_exports_with_an_old_name_are_no_repetitions(machine, first):
+    upgrade_silo(machine, (first, JANUARY[:1]))
+    machine.start_silo()
+    for day, documents in enumerate([JANUARY, CORRECTIONS], 2):
+        machine.import_documents(
+            f"/in/{day}/export.csv", documents, modified_at_s=LONG_AGO_S + 100 * day
+        )
+    assert machine.read_documents() == {item.id: item for item in JANUARY + CORRECTIONS}
+
+
+@pytest.mark.parametrize("new_count", [0, 9], ids=["small_later_batch", "large_later_batch"])
+def test_new_reading_replaces_the_versions_of_its_own_large_batch(machine, new_count):
+    later = [*(Document(str(n), "New.") for n in range(new_count)), CORRECTIONS[0]]
+    upgrade_silo(machine, ("/january.csv", JANUARY), ("/february.csv", later))
+    documents = [JANUARY[0], *(replace(item, text="Read anew.") for item in JANUARY[1:])]
+    counts = machine.import_documents(
+        "/january.csv", documents, batch_size=5, modified_at_s=LONG_AGO_S
+    )
+    assert (counts, machine.read_documents()["C1"]) == ([(0, 3, 2, 0)], CORRECTIONS[0])
+
+
+def test_repetition_keeps_the_restricted_version_of_a_row_without_an_id(machine):
+    row = Document(f"row-{'a1' * 12}", f"{JANUARY[0].text}\n\nOpen.")
+    later = replace(row, text=f"{JANUARY[0].text}\n\nReferred.", is_restricted=True)
+    upgrade_silo(machine, ("/january.csv", [row]), ("/february.csv", [later]))
+    machine.import_documents(
+        "/january.csv", [replace(row, id_column="1")], modified_at_s=LONG_AGO_S
+    )
+    assert machine.read_documents() == {row.id: later}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An import has one modification time")
+def test_directory_with_a_new_file_keeps_later_versions(machine, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    for name in ("january.csv", "march.csv"):
+        (directory / name).touch()
+    os.utime(directory / "january.csv", (LONG_AGO_S, LONG_AGO_S))
+    upgrade_silo(machine, (str(directory), JANUARY), ("/fixes.csv", CORRECTIONS))
+    modified_at_s = _find_last_modification([directory])
+    machine.import_documents(str(directory), MARKED, modified_at_s=modified_at_s)
+    assert machine.read_documents() == EXPECTED

@@ -49,6 +49,7 @@ _FIELD_AND_PRIORITY = {
     for priority, group in enumerate(groups)
     for name in group.split()
 }
+_RANKS = {name: rank for rank, name in enumerate(_FIELD_AND_PRIORITY)}
 
 
 class Layout(NamedTuple):
@@ -102,6 +103,7 @@ class Layout(NamedTuple):
             fields["other_text"] = _join_paragraphs([t for t in others if t != fields["text"]])
         if len(text_indexes) > 1:
             fields["text_columns"] = [str(cells[i]) for i in text_indexes if cells[i]]
+            fields["text_ranks"] = [_RANKS.get(self.names[i], 0) for i in text_indexes if cells[i]]
         if not fields.keys().isdisjoint(PARTY_FIELDS):
             party = format_party((field, fields.get(field)) for field in PARTY_FIELDS)
             fields["own_title"], fields["lacks_party"] = fields.get("title"), not party

@@ -1,11 +1,12 @@
 """Validate field values and build documents. All formats and the SDK use these rules."""
 
+import math
 import os
 from collections.abc import Mapping
 from datetime import datetime
 from decimal import Decimal
 from functools import lru_cache
-from itertools import permutations
+from itertools import accumulate, chain, permutations, repeat
 from pathlib import Path
 from typing import Any, cast
 from uuid import UUID
@@ -117,10 +118,20 @@ def build_document(
         document_id, text, document_type, title, created_at, is_restricted, id_column=id_column
     )
     if id_prefix and len(columns) > 1:
-        document = replace(document, column_lengths=tuple(map(len, columns)))
+        document = replace(document, column_spans=_locate_columns(columns, fields))
     if id_prefix is None and DERIVED_ID_SUFFIX.search(document_id):
         return replace(document, has_own_id=True)
     return add_former_ids(document, former_ids) if former_ids else document
+
+
+def _locate_columns(
+    columns: list[str], fields: Mapping[str, object]
+) -> tuple[tuple[int, int], ...]:
+    """Return the spans of `columns` in their joined text. `Description` precedes `Comments`."""
+    starts = accumulate((len(column) + 2 for column in columns), initial=0)
+    spans = [(start, start + len(column)) for start, column in zip(starts, columns, strict=False)]
+    ranks = chain(cast(list[int], fields.get("text_ranks", ())), repeat(math.inf))
+    return tuple(span for _, span in sorted(zip(ranks, spans, strict=False)))
 
 
 def _list_former_ids(
@@ -157,7 +168,7 @@ def register_document(source: Source, layout: Layout, document: Document) -> Doc
         # Its file tells an edited row from a distinct one.
         origin = (
             _compute_path_digest(source.path)
-            if layout.other_text_indexes or document.column_lengths
+            if layout.other_text_indexes or document.column_spans
             else ""
         )
         return replace(document, id=row_id, id_column=origin + document.id_column)

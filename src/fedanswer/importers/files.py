@@ -94,7 +94,7 @@ def read_documents(
 
 def _get_input_form(document: Document) -> Document:
     if document.id_column:
-        document = replace(document, id_column="", column_lengths=())
+        document = replace(document, id_column="", column_spans=())
     return remove_import_fields(document)
 
 

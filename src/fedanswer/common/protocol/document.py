@@ -34,7 +34,7 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     path of a row that has none. `has_own_id`, which is not stored, marks an ID that the member
     supplied although it ends like a derived one. `merged_ids`, which are not stored, are those of
     `alias_ids` that also stood for the following messages of its mailbox. It never takes one.
-    `column_lengths`, which are not stored, are those of a row's several text columns.
+    `column_spans`, which are not stored, locate a row's several text columns, by descending rank.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -51,7 +51,7 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     has_own_id: bool = False
     id_column: str = ""
     merged_ids: tuple[str, ...] = ()
-    column_lengths: tuple[int, ...] = ()
+    column_spans: tuple[tuple[int, int], ...] = ()
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"

@@ -185,6 +185,11 @@ class Collection:
         """Return each document's key, which is 8 bytes of its reference, and digest, as uint64."""
         return self._store.list_versions()
 
+    def get_last_arrival_time(self) -> int:
+        """Return when the newest version arrived, in Unix seconds, or 0 if that is unknown."""
+        views = self._store.snapshot.views
+        return max((int(view.segment.arrival_times.max(initial=0)) for view in views), default=0)
+
     def find_retracted_keys(self, keys: Array) -> Array:
         """Return whether each of `keys` is that of a retracted document."""
         return self._store.retractions.find_prefixes(keys)

@@ -29,7 +29,7 @@ from fedanswer.member.index.row_text import normalize_words
 ReferenceFunction = Callable[[str], bytes]
 
 ROW_ID = re.compile(r"(row-[0-9a-f]{24})(?:-(\d+))?")
-MAX_VALUE_KEYS = 24
+MAX_REPEATED_IDENTIFIER_ROWS = 2
 
 # No importable ID has a control character.
 _ENCODED_KEY = re.compile(r"\0([A-Za-z0-9+/]{16})")
@@ -85,9 +85,9 @@ def list_retraction_keys(document: Document, get_reference: ReferenceFunction) -
     columns = row_text.list_main_columns(document)
     keys += (compute_text_key(replace(document, text=text), get_reference) for text in columns)
     further_text = row_text.get_further_text(document)
-    if row_text.has_label(document) and (values := row_text.list_values(further_text, True)):
+    if row_text.has_label(document) and (values := row_text.list_specific_values(further_text)):
         keys += _compute_label_keys([f"hash {match[1]}", document.id], get_reference)
-        keys += _compute_value_keys(match[1], values[:MAX_VALUE_KEYS], get_reference)
+        keys += _compute_value_keys(match[1], values, get_reference)
     return keys
 
 
@@ -159,9 +159,11 @@ def compute_content_keys(
 
 
 def _find_main_columns(documents: Sequence[Document], indexes: list[int]) -> dict[int, str]:
-    """Omit boilerplate: a column without an identifier that distinct rows of one file have."""
+    """Omit boilerplate: a column that distinct rows of one file have."""
     columns = {
-        i: row_text.find_main_column(documents[i]) for i in indexes if documents[i].column_lengths
+        index: column
+        for index in indexes
+        if documents[index].column_spans and (column := row_text.find_main_column(documents[index]))
     }
     texts: dict[tuple[str, str], set[str]] = defaultdict(set)
     for row in documents if columns else ():
@@ -170,8 +172,8 @@ def _find_main_columns(documents: Sequence[Document], indexes: list[int]) -> dic
     return {
         index: column
         for index, column in columns.items()
-        if len(texts[documents[index].id_column, column]) == 1
-        or any(row_text.find_identifiers(column))
+        if (row_count := len(texts[documents[index].id_column, column])) == 1
+        or (row_count <= MAX_REPEATED_IDENTIFIER_ROWS and any(row_text.find_identifiers(column)))
     }
 
 
@@ -197,7 +199,7 @@ def find_blocked_indexes(
     for index, base_id in compress(keys.rows.items(), has_label_key):
         if not row_text.get_further_text(row := keys.documents[index]):
             blocked.append(index)  # Its further columns were dropped.
-        values = row_text.list_values(row.text, False)
+        values = row_text.list_values(row.text)
         value_indexes += [index] * len(values)
         value_keys += _compute_value_keys(base_id, values, get_reference)
     blocked += compress(value_indexes, retractions.find_blocked(pack_references(value_keys)))

@@ -20,26 +20,30 @@ from fedanswer.member.index.store import DocumentStore, ImportPlan
 class Repetition:
     """An import of files that were last modified at `modified_at_s`.
 
-    `is_own_version` tells whether an earlier import of these files stored a document, and
+    `is_own_version` tells whether an earlier import of these files stored a document at its
+    arrival time, and
     `is_later_source` whether an `outdated_source` was imported after them.
     """
 
     modified_at_s: float
-    is_own_version: Callable[[Document], bool]
+    is_own_version: Callable[[Document, int], bool]
     is_later_source: Callable[[str], bool]
     replaced_ids: set[str] = field(default_factory=set)  # A later row may replace those again.
 
     def find_kept_ids(self, store: DocumentStore, plan: ImportPlan) -> set[str]:
         """Return the IDs whose stored version is newer than the one that `plan` would write."""
         is_replacing = plan.is_changed & plan.was_stored
+        is_replacing[:1] = plan.was_stored[:1]  # It dates its batch, even if it is unchanged.
         documents = list(compress(plan.documents, is_replacing.tolist()))
         stored = read_stored_documents(store, [item.id for item in documents], plan.snapshot)
         locations, _ = store.find_documents(plan.snapshot, plan.references[is_replacing])
         kept_ids = set()
         for document, location in zip(documents, locations.tolist(), strict=True):
             arrival_times = plan.snapshot.views[location >> 32].segment.arrival_times
-            if self._is_kept(stored[document.id], document, arrival_times[location & INDEX_MASK]):
+            arrival_time_s = int(arrival_times[location & INDEX_MASK])
+            if self._is_kept(stored[document.id], document, arrival_time_s):
                 kept_ids.add(document.id)
+        kept_ids.intersection_update(compress(plan.document_ids, plan.is_changed.tolist()))
         self.replaced_ids.update(
             set(compress(plan.document_ids, plan.is_changed.tolist())) - kept_ids
         )
@@ -51,7 +55,7 @@ class Repetition:
             return not is_file and self.is_later_source(stored.outdated_source)
         if int(self.modified_at_s) > arrival_time_s or stored.id in self.replaced_ids:
             return False
-        if self.is_own_version(stored):
+        if self.is_own_version(stored, arrival_time_s):
             return False
         marking = get_marking(document)
         if marking.combine(get_marking(stored)) != marking:

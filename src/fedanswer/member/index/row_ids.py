@@ -4,27 +4,32 @@ A reader numbers such rows by position. Here a row takes the ID under which it i
 an ID keeps naming one record whatever the order of an export. See journal/import-identity.md.
 """
 
+import threading
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from functools import cache
-from itertools import takewhile
-from typing import NamedTuple
+from functools import cache, partial
+from itertools import chain, islice
 
-import msgspec
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.identity import derive_variant_id
 from fedanswer.importers.marking_words import get_marking
 from fedanswer.member.index import row_text
-from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.content_keys import ROW_ID
 from fedanswer.member.index.outdated import read_stored_documents
+from fedanswer.member.index.row_groups import (
+    RowGroup,
+    RowStates,
+    compute_digest,
+    format_row_id,
+    get_row_number,
+)
 from fedanswer.member.index.store import DocumentStore, ImportPlan
 
-# A recovery must try each row under each of these IDs. In a larger group, rows keep their numbers.
-MAX_MATCHED_ROWS = 64
+MAX_CANDIDATE_COUNT = 64  # For each row and step.
+MAX_RECOVERY_TRIALS = 1_000_000  # Of a group's rows in one batch, under any of its missing IDs.
 
 
 @dataclass(frozen=True)
@@ -34,23 +39,17 @@ class ImportContext:
     `find_expected` returns the digests that a recovering store must have under some IDs.
     `has_same_path` tells whether an earlier release stored a document from this import's paths,
     and `has_similar_path` whether from paths that differ only in their numbers.
-    `row_owners` has, for each ID that a row has taken, the one of `matched_ids` that it came with.
+    `row_owners` has, for each ID that a row has taken, the ID that it came with.
+    `text_hashes` is of the first row that came with each ID, in the groups that needed matching.
     """
 
     find_expected: Callable[[list[str]], dict[str, int]] = lambda document_ids: {}
     has_same_path: Callable[[Document], bool] = lambda stored: False
     has_similar_path: Callable[[Document], bool] = lambda stored: False
     row_owners: dict[str, str] = field(default_factory=dict)
-    matched_ids: set[str] = field(default_factory=set)
-
-
-class _State(NamedTuple):
-    stored: dict[str, Document]
-    expected: dict[str, int]
-    retracted_ids: set[str]
-
-    def is_taken(self, name: str) -> bool:
-        return name in self.stored or name in self.expected or name in self.retracted_ids
+    text_hashes: dict[str, int] = field(default_factory=dict)
+    groups: dict[str, RowGroup] = field(default_factory=dict)
+    groups_lock: threading.Lock = field(default_factory=threading.Lock)
 
 
 def separate_marked_rows(documents: Sequence[Document]) -> list[Document]:
@@ -62,7 +61,7 @@ def separate_marked_rows(documents: Sequence[Document]) -> list[Document]:
     first_rows: dict[str, Document] = {}
     results = []
     for item in documents:
-        if item.column_lengths and (match := ROW_ID.fullmatch(item.id)):
+        if item.column_spans and (match := ROW_ID.fullmatch(item.id)):
             earlier = rows[match[1]]
             first = first_rows.setdefault(item.id, item) if item.id == match[1] else item
             if first is not item and row_text.are_distinct_rows(first, item):
@@ -81,16 +80,18 @@ def match_rows(store: DocumentStore, plan: ImportPlan, context: ImportContext) -
             groups[match[1]].append(index)
     if not (groups := _select_unsettled(store, plan, context, groups)):
         return {}
-    last_ids = [f"{base_id}-{MAX_MATCHED_ROWS}" for base_id in groups]
-    last = _read_state(store, plan, context, last_ids)
     grouped = [plan.content_keys.documents[i] for indexes in groups.values() for i in indexes]
     blocked_ids, matchers = {grouped[index].id for index in store.find_repeated(grouped)}, []
-    for (base_id, indexes), last_id in zip(groups.items(), last_ids, strict=True):
+    read_states = partial(_read_state, store, plan, context)
+    for base_id, indexes in groups.items():
+        with context.groups_lock:
+            group = context.groups.get(base_id) or RowGroup(base_id, read_states)
+            if len(group.stored_ids) + len(group.missing_ids) > MAX_CANDIDATE_COUNT:
+                context.groups[base_id] = group
         rows = [plan.documents[index] for index in indexes]
-        is_large = last.is_taken(last_id)
         confirmed_ids = {plan.document_ids[i] for i in indexes if plan.selection.is_expected[i]}
-        matchers.append(_Matcher(base_id, rows, is_large, confirmed_ids, context))
-    state = _read_state(store, plan, context, [n for m in matchers for n in m.list_ids()])
+        matchers.append(_Matcher(base_id, rows, group, confirmed_ids, context))
+    state = read_states([name for matcher in matchers for name in matcher.list_ids()])
     targets = (
         pair for matcher in matchers for pair in matcher.assign_ids(state, blocked_ids).items()
     )
@@ -128,9 +129,9 @@ def _select_unsettled(
 
 def _read_state(
     store: DocumentStore, plan: ImportPlan, context: ImportContext, ids: list[str]
-) -> _State:
+) -> RowStates:
     ids = list(dict.fromkeys(ids))
-    return _State(
+    return RowStates(
         read_stored_documents(store, ids, plan.snapshot),
         context.find_expected(ids),
         set(store.find_retracted(ids)),
@@ -144,66 +145,113 @@ class _Matcher:
         self,
         base_id: str,
         rows: list[Document],
-        is_large: bool,
+        group: RowGroup,
         confirmed_ids: set[str],
         context: ImportContext,
     ) -> None:
         self._base_id, self._rows, self._context = base_id, rows, context
-        self._is_large, self._confirmed_ids = is_large, confirmed_ids
-        suffixes = ["", *(f"-{number}" for number in range(2, MAX_MATCHED_ROWS + 1))]
-        self._numbered_ids = [base_id + suffix for suffix in suffixes]
+        self._group, self._confirmed_ids = group, confirmed_ids
         self._owners: dict[str, str] = {}
         self._normalize_words = cache(row_text.normalize_words)
-        self._texts = {row.text for row in rows}
         copy_counts: Counter[str] = Counter()
-        self._variant_ids = {}
+        self._variant_ids, self._copy_ids, self._related_ids = {}, {}, {}
         for row in rows:
             copy_counts[row.text] += 1
             self._variant_ids[row.id] = _list_variant_ids(base_id, row, copy_counts[row.text])
+            copy_ids, related_ids = group.find_ids(row)
+            start = max(copy_counts[row.text] - MAX_CANDIDATE_COUNT // 2, 0)
+            self._copy_ids[row.id] = copy_ids[start : start + MAX_CANDIDATE_COUNT]
+            self._related_ids[row.id] = related_ids[:MAX_CANDIDATE_COUNT]
+        is_small = len(group.stored_ids) <= MAX_CANDIDATE_COUNT
+        self._other_ids = group.stored_ids if is_small else []
 
     def list_ids(self) -> list[str]:
         """Return every ID that `assign_ids` may look up."""
-        variant_ids = (name for names in self._variant_ids.values() for name in names)
-        return [*self._variant_ids, *variant_ids, *self._numbered_ids]
+        tables = self._variant_ids, self._copy_ids, self._related_ids
+        ids = (name for table in tables for names in table.values() for name in names)
+        missing_ids = self._group.missing_ids[:MAX_CANDIDATE_COUNT]
+        return [self._base_id, *self._variant_ids, *ids, *self._other_ids, *missing_ids]
 
-    def assign_ids(self, state: _State, blocked_ids: set[str]) -> dict[str, str]:
+    def assign_ids(self, state: RowStates, blocked_ids: set[str]) -> dict[str, str]:
         """Each step is for all rows before the next, so that no match displaces a better one.
 
         The rows with `blocked_ids` have a content key of a retracted record.
         """
         self._state, self._blocked_ids = state, blocked_ids
-        taken_ids = [name for name in self._numbered_ids if state.is_taken(name)]
-        movable_ids = [] if self._is_large else self._numbered_ids
-        vacant_ids = [name for name in movable_ids if name in self._variant_ids]
-        # An earlier batch that needed no matching has kept its IDs.
-        earlier_ids = takewhile(lambda name: name not in self._variant_ids, movable_ids)
-        kept_ids = {name for name in earlier_ids if name not in self._context.matched_ids}
-        matched_ids = [name for name in movable_ids if state.is_taken(name)]
-        edited_ids = [name for name in matched_ids if name not in kept_ids]
-        variants = self._variant_ids
+        variants, text_hashes, group = self._variant_ids, self._context.text_hashes, self._group
+        for row in self._rows:
+            text_hashes.setdefault(row.id, hash(row.text))
+        # A row that needs another number takes a low one, under which a recovery finds it.
+        vacant_ids = [name for name in variants if get_row_number(name) <= MAX_CANDIDATE_COUNT]
+        first_number = min(map(get_row_number, variants))
+
+        def list_edited_ids(row: Document) -> Iterator[str]:
+            yield from (row.id, *variants[row.id])
+            for name in (*self._related_ids[row.id], *self._other_ids):
+                # An earlier batch that needed no matching has kept its IDs.
+                if name in text_hashes or get_row_number(name) >= first_number:
+                    yield name
+
+        edits = self._remove_comment_edits()
         self._match_rows(lambda row: [row.id], self._is_unchanged)
-        if state.expected:
-            self._match_rows(lambda row: [*variants[row.id], *taken_ids], self._is_expected, False)
-        self._match_rows(lambda row: [*variants[row.id], *matched_ids], self._is_unchanged)
-        if state.expected:
-            self._match_rows(
-                lambda row: [row.id, *variants[row.id], *taken_ids], self._may_be_replaced, False
-            )
-        self._match_rows(lambda row: [row.id, *variants[row.id], *edited_ids], self._is_edited)
+        if state.expected or group.expected:
+            self._match_rows(lambda row: variants[row.id], self._is_expected, False)
+        self._match_rows(lambda row: variants[row.id] + self._copy_ids[row.id], self._is_unchanged)
+        if state.expected or group.expected:
+            self._match_missing_ids()
+        self._match_rows(list_edited_ids, self._is_edited)
         self._match_rows(lambda row: [row.id], self._is_blocked)
-        other_ids = (name for name in taken_ids if name in state.stored)
-        if len(self._rows) == 1 and all(
-            self._owners.get(name) == name or name == self._rows[0].id for name in other_ids
-        ):  # Nothing else has changed, so even another identifier is a correction.
+        if self._is_corrected_in_place():
             self._match_rows(lambda row: [row.id], self._is_of_same_file)
         self._match_rows(
             lambda row: [*variants[row.id][: _has_variant_id(row)], row.id, *vacant_ids],
             self._is_available,
         )
         self._match_rows(lambda row: variants[row.id], lambda row, name: not state.is_taken(name))
-        self._context.matched_ids.update(variants)
         targets = {name: names[-1] for name, names in variants.items()}
-        return targets | {name: target for target, name in self._owners.items()}
+        targets |= {name: target for target, name in self._owners.items()}
+        return targets | dict.fromkeys(edits, targets.get(self._base_id, self._base_id))
+
+    def _match_missing_ids(self) -> None:
+        """The ledger has only digests, which cover the ID, so each row must be tried under each."""
+        group = self._group
+        trials = iter(range(MAX_RECOVERY_TRIALS))
+
+        def list_candidates(row: Document) -> Iterator[str]:
+            yield format_row_id(self._base_id, group.recovered_number + 1)
+            yield from (name for name, _ in zip(group.missing_ids, trials, strict=False))
+
+        def list_replaced_ids(row: Document) -> Iterator[str]:
+            missing_ids = islice(group.missing_ids, MAX_CANDIDATE_COUNT)
+            return chain([row.id], self._variant_ids[row.id], missing_ids)
+
+        self._match_rows(list_candidates, self._is_expected, False)
+        self._match_rows(list_replaced_ids, self._may_be_replaced, False)
+
+    def _is_corrected_in_place(self) -> bool:
+        """If nothing else in the group has changed, even another identifier is a correction."""
+        if len(self._rows) != 1 or (row := self._rows[0]).id in self._blocked_ids:
+            return False
+        return self._context.text_hashes[row.id] == hash(row.text) and all(
+            self._owners.get(name) == name or name == row.id for name in self._group.stored_ids
+        )
+
+    def _remove_comment_edits(self) -> list[str]:
+        """Return the rows of the command's later files that replace the group's first row."""
+        first = next((row for row in self._rows if row.id == self._base_id), None)
+        first = first or self._state.stored.get(self._base_id)
+        files = Counter(row.id_column for row in self._rows)  # One file's rows are distinct.
+        edits = [
+            row.id
+            for row in self._rows
+            if first
+            and files[row.id_column] == files.get(first.id_column, 1) == 1
+            and _has_variant_id(row)
+            and not self._state.is_taken(row.id)
+            and row_text.is_comment_edit(first, row)
+        ]
+        self._rows = [row for row in self._rows if row.id not in edits]
+        return edits
 
     def _match_rows(
         self,
@@ -233,37 +281,32 @@ class _Matcher:
         if not (stored := self._state.stored.get(name)):
             return False
         is_equal = self._normalize_words(stored.text) == self._normalize_words(row.text)
-        return is_equal and not self._is_missing(name)
+        return is_equal and not self._state.is_missing(name)
 
     def _is_expected(self, row: Document, name: str) -> bool:
-        digest = self._state.expected.get(name)
-        return digest is not None and digest in compute_digests(
-            [msgspec.msgpack.encode(replace(row, id=name))]
-        )
-
-    def _is_missing(self, name: str) -> bool:
-        if name not in self._state.expected or name in self._state.retracted_ids:
+        digest = self._state.expected.get(name) or self._group.expected.get(name)
+        if digest is None or digest != compute_digest(row, name):
             return False
-        return name not in self._state.stored or not self._is_expected(
-            self._state.stored[name], name
-        )
+        if name in self._group.expected:
+            self._group.recovered_number = get_row_number(name)
+        return True
 
     def _may_be_replaced(self, row: Document, name: str) -> bool:
         """Return whether `row` may be an earlier version of `name`, and so must be skipped."""
-        return self._is_missing(name) and row.id not in self._blocked_ids
+        return self._state.is_missing(name) and row.id not in self._blocked_ids
 
     def _is_edited(self, row: Document, name: str) -> bool:
         if not (stored := self._state.stored.get(name)):
             return False
         if row.id in self._blocked_ids and get_marking(row) == get_marking(stored):
             return False  # It will not be stored.
-        is_related = row_text.is_edit(*map(row_text.get_further_text, (stored, row)))
-        return is_related and self._may_replace(stored, row)
+        return _is_related(stored, row) and self._may_replace(stored, row)
 
     def _is_available(self, row: Document, name: str) -> bool:
         if stored := self._state.stored.get(name):
-            has_moved = self._is_large and stored.text in self._texts
-            return has_moved or self._may_replace(stored, row)
+            if row.id in self._blocked_ids and get_marking(row) == get_marking(stored):
+                return False
+            return self._may_replace(stored, row)
         return not self._state.is_taken(name)
 
     def _is_blocked(self, row: Document, name: str) -> bool:
@@ -277,14 +320,19 @@ class _Matcher:
         )
 
     def _may_replace(self, stored: Document, row: Document) -> bool:
-        if row_text.is_extension(stored, row):
-            return True
-        is_same_file = self._is_of_same_file(row, stored.id)
-        if is_same_file and self._is_large:
+        if row_text.is_extension(stored, row) or row_text.is_comment_edit(stored, row):
             return True
         # An edited row must not leave its unmarked version searchable.
         is_marked = get_marking(stored).combine(get_marking(row)) != get_marking(stored)
-        return (is_same_file or is_marked) and not row_text.are_distinct_rows(stored, row)
+        if is_marked:
+            return not row_text.are_distinct_rows(stored, row)
+        return self._is_of_same_file(row, stored.id) and (
+            not row_text.has_label(stored) or _is_related(stored, row)
+        )
+
+
+def _is_related(stored: Document, row: Document) -> bool:
+    return row_text.is_edit(*map(row_text.get_further_text, (stored, row)))
 
 
 def _has_variant_id(row: Document) -> bool:

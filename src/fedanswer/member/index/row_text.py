@@ -6,7 +6,7 @@ A row's text is its text columns, as paragraphs. See journal/import-identity.md.
 import re
 from collections.abc import Iterator
 from functools import lru_cache
-from itertools import accumulate, islice
+from itertools import islice
 from unicodedata import normalize
 
 from fedanswer.common.protocol.document import Document
@@ -16,11 +16,14 @@ PARAGRAPH_SEPARATOR = "\n\n"
 MAX_LABEL_WORDS = 5
 MAX_SPLIT_COUNT = 3  # At each end of a text.
 MIN_SENTENCE_WORDS = 5
+MAX_TEMPLATE_WORDS = 11
+MAX_VALUE_COUNT = 8  # Of each kind.
 
 _PUNCTUATION_TO_SPACE = bytes(c if c > 127 or chr(c).isalnum() else 32 for c in range(256))
 _DATE = r"\b(?:\d{4}-\d\d-\d\d|\d\d?-\d\d?-\d{4})\b"
 _DATE_OR_NUMBER = re.compile(rf"(?=\d)(?:{_DATE}|(\d(?:[- ]?(?!{_DATE})\d){{6,}}))")
 _ADDRESS = re.compile(r"\b([\w.+-]{1,64}@[\w-]+)")
+_TEMPLATE_PREFIX = "template:"
 _SENTENCE_END = re.compile(r"[.!?]\s|\n\n")
 
 
@@ -77,33 +80,57 @@ def are_distinct_rows(stored: Document, row: Document) -> bool:
     return has_identifiers and has_label(stored) and not is_edit(*texts)
 
 
-def list_values(text: str, is_specific: bool) -> list[str]:
-    """Return the identifiers, words and sentences of `text`, in that order.
+def list_specific_values(text: str) -> list[str]:
+    """Return some of the identifiers, names, numbers and sentences of a retracted `text`.
 
-    `is_specific` omits what distinct rows share: ordinary words, and templates around identifiers.
+    Beside an identifier, a short sentence may be a template's. It then counts only in a text
+    that has no identifier of its own.
     """
-    words = [w for w in normalize_words(text).split() if not (is_specific and _is_ordinary(w))]
     identifiers = list(find_identifiers(text))
-    sentences = map(
-        normalize_words, [] if is_specific and identifiers else _SENTENCE_END.split(text)
-    )
-    long_sentences = (each for each in sentences if each.count(" ") + 1 >= MIN_SENTENCE_WORDS)
-    return list(dict.fromkeys([*identifiers, *words, *long_sentences]))
+    sentences = [
+        _TEMPLATE_PREFIX * (bool(identifiers) and each.count(" ") < MAX_TEMPLATE_WORDS) + each
+        for each in sorted(_split_sentences(text), key=len, reverse=True)
+    ]
+    groups = identifiers, _list_specific_words(text), sentences
+    return [value for group in groups for value in islice(dict.fromkeys(group), MAX_VALUE_COUNT)]
+
+
+def list_values(text: str) -> set[str]:
+    """Return what `text` may share with the `list_specific_values` of another."""
+    identifiers, sentences = set(find_identifiers(text)), _split_sentences(text)
+    templates = [] if identifiers else [_TEMPLATE_PREFIX + each for each in sentences]
+    return identifiers.union(normalize_words(text).split(), sentences, templates)
+
+
+def _split_sentences(text: str) -> list[str]:
+    sentences = map(normalize_words, _SENTENCE_END.split(text))
+    return [each for each in sentences if each.count(" ") + 1 >= MIN_SENTENCE_WORDS]
+
+
+def _list_specific_words(text: str) -> list[str]:
+    return [word for word in normalize_words(text).split() if not _is_ordinary(word)]
+
+
+def is_comment_edit(stored: Document, row: Document) -> bool:
+    """Return whether `row`, with the hash of `stored`, loses only a remark on its narrative."""
+    first, _, further = stored.text.partition(PARAGRAPH_SEPARATOR)
+    if not set(find_identifiers(further)).issubset(find_identifiers(row.text)):
+        return False
+    if any(find_identifiers(first)):
+        return True
+    keeps_names = set(_list_specific_words(further)).issubset(normalize_words(row.text).split())
+    return keeps_names and len(further) < len(first) and not _is_label(first)
 
 
 def split_columns(row: Document) -> list[str]:
-    step = len(PARAGRAPH_SEPARATOR)
-    stops = accumulate(length + step for length in row.column_lengths)
-    return [
-        row.text[stop - step - length : stop - step]
-        for stop, length in zip(stops, row.column_lengths, strict=True)
-    ]
+    return [row.text[start:stop] for start, stop in row.column_spans]
 
 
-def find_main_column(row: Document) -> str:
-    """Return the first of several text columns that has an identifier, or else the longest."""
-    columns = split_columns(row)
-    return next((c for c in columns if any(find_identifiers(c))), max(columns, key=len))
+def find_main_column(row: Document) -> str | None:
+    """Return the first text column that is no label, unless only a later one has an identifier."""
+    first, *others = [column for column in split_columns(row) if not _is_label(column)] or [""]
+    is_outranked = not any(find_identifiers(first)) and any(find_identifiers(",".join(others)))
+    return None if is_outranked or not first else first
 
 
 def list_main_columns(row: Document) -> list[str]:

@@ -184,10 +184,10 @@ class DocumentStore:
         replaced = [item for item in documents if item is not latest[item.id]]
         replaced_rows = (
             pack_references(self.get_reference(item.id) for item in replaced),
-            compute_digests(map(msgspec.msgpack.encode, map(_remove_column_lengths, replaced))),
+            compute_digests(map(msgspec.msgpack.encode, map(_remove_column_spans, replaced))),
         )
         rows = list(latest.values())
-        documents = list(map(_remove_column_lengths, rows))
+        documents = list(map(_remove_column_spans, rows))
         encoded = list(map(msgspec.msgpack.Encoder().encode, documents))
         references = pack_references(map(self.get_reference, latest))
         digests = compute_digests(encoded)
@@ -638,9 +638,9 @@ class DocumentStore:
         return Snapshot(views)
 
 
-def _remove_column_lengths(document: Document) -> Document:
-    if document.column_lengths:
-        return msgspec.structs.replace(document, column_lengths=())
+def _remove_column_spans(document: Document) -> Document:
+    if document.column_spans:
+        return msgspec.structs.replace(document, column_spans=())
     return document
 
 

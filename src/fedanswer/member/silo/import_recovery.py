@@ -29,6 +29,7 @@ class Origin(NamedTuple):
     source: str | None
     import_token: bytes
     options_digest: bytes = b""
+    last_arrival_s: int = 0
 
 
 def _list_marked_digests(document: Document) -> Array:
@@ -197,7 +198,7 @@ class Recovery:
         counts = dict(self.missing_counts)
         groups = np.unique(self._expected.entry_indexes[positions], return_counts=True)
         for index, count in zip(*(array.tolist() for array in groups), strict=True):
-            source, import_token, _ = self._origins[index]
+            source, import_token, *_ = self._origins[index]
             counts[source] = counts.get(source, 0) + sign * count
             self._import_counts[import_token] += sign * count
         self.missing_counts = {source: count for source, count in counts.items() if count}

@@ -35,6 +35,7 @@ from fedanswer.member.silo.legacy_imports import (
     BatchReplay,
     EarlierImports,
     SourceOrder,
+    VersionOrigins,
     compute_batch_digest,
     list_fingerprints,
     remove_numbers,
@@ -101,20 +102,27 @@ class ImportSession:
         self.superseded_keys = tracker.collection.read_superseded_keys(list_source_roots(source))
         self.has_progressed = False
         self.confirmed_count = 0  # Of the expected versions in its committed batches.
-        same_imports = EarlierImports(tracker.legacy_entries, source, str)
         self.context = ImportContext(
             self._find_expected_digests,
-            same_imports.has_document,
+            EarlierImports(tracker.legacy_entries, source, str).has_document,
             EarlierImports(tracker.legacy_entries, source, remove_numbers).has_document,
         )
         self.repetition = None
         is_first = tracker.collection.outdated_count or source not in tracker.imported_sources
         if modified_at_s is not None and is_first and not (recovery or replay):
             order = SourceOrder(tracker.legacy_entries)
-            if (rank := order.find_rank(source)) is not None:
+            # A later file is no repetition, whatever its name. Release 0.2.0 stored no times.
+            is_old = (
+                int(modified_at_s) <= tracker.last_arrival_s
+                if tracker.last_arrival_s
+                else any(entry.source == source for entry in tracker.legacy_entries)
+            )
+            if is_old and (rank := order.find_rank(source)) is not None:
                 self.repetition = Repetition(
                     modified_at_s,
-                    same_imports.lists_document,
+                    VersionOrigins(
+                        tracker.legacy_entries, source, tracker.last_arrival_s
+                    ).is_own_version,
                     cache(lambda name: (order.find_rank(name) or rank) > rank),
                 )
         self._import_digest = b""

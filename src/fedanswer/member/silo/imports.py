@@ -67,6 +67,7 @@ class ImportTracker:
         self.replay: BatchReplay | None = None
         self.legacy_digests: set[bytes] = set()
         self.legacy_entries: list[Import] = []
+        self.last_arrival_s = 0  # Of an earlier release's documents.
         self.imported_sources: set[str | None] = set()  # Since the upgrade.
         self._unrecorded_keys = np.empty(0, np.uint64)  # Of versions that the ledger lacks.
         self._is_unrecorded = np.empty(0, np.bool_)
@@ -84,6 +85,7 @@ class ImportTracker:
         with self.lock:
             self._epoch = max([boot_counter, *(entry.sequence[0] + 1 for entry in entries)])
             self._token_count, self.legacy_entries = len(tokens), state.get_entries(Import)
+            self.last_arrival_s = chain[0].last_arrival_s if chain else 0
             self.imported_sources = {entry.source for entry in chain}
             if chain and (token := _append_count(chain[-1].token, len(tokens))) in tokens:
                 self._head_token, self._stored_token = chain[-1].token, token
@@ -169,7 +171,9 @@ class ImportTracker:
     def record_baseline(self) -> None:
         """Start the chain with the documents on the disk, which has no other writer meanwhile."""
         with self.lock:
-            self._add_entries(*self.collection.list_versions(), Origin(None, b""))
+            self.last_arrival_s = self.collection.get_last_arrival_time()
+            origin = Origin(None, b"", last_arrival_s=self.last_arrival_s)
+            self._add_entries(*self.collection.list_versions(), origin)
             self.replay = None
             self._finish_recovery()
 
@@ -338,7 +342,7 @@ class ImportTracker:
     ) -> None:
         sequence = self._epoch, self.entry_count
         fields = origin.source, origin.import_token, import_digest, pairs, is_continued
-        entry = Versions(token, self._head_token, sequence, *fields, origin.options_digest)
+        entry = Versions(token, self._head_token, sequence, *fields, *origin[2:])
         self.pending_entries.append(entry)
         self._head_token = token
         self.entry_count += 1

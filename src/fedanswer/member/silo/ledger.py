@@ -115,6 +115,7 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True)
     each batch. They share `import_token`, and `import_digest` covers its batches up to this one.
     `source` is None for the documents of an earlier release. An entry that `is_continued` counts
     only together with its child. `options_digest` is empty if the import's options are unknown.
+    An earlier release's documents have the `last_arrival_s` of any of them, if it is known.
     """
 
     token: bytes
@@ -126,6 +127,7 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True)
     pairs: bytes
     is_continued: bool = False
     options_digest: bytes = b""
+    last_arrival_s: int = 0
 
 
 BundledEntry = Import | Dismissal | LogAnchor | Versions

@@ -62,15 +62,12 @@ class EarlierImports:
 
     def has_document(self, stored: Document) -> bool:
         """Return whether one stored `stored`, or is too large to list what it stored."""
-        return self._has_large_entry or self.lists_document(stored)
-
-    def lists_document(self, stored: Document) -> bool:
-        return not self._fingerprints.isdisjoint(chain(*list_fingerprints([stored])))
+        fingerprints = chain(*list_fingerprints([stored]))
+        return self._has_large_entry or not self._fingerprints.isdisjoint(fingerprints)
 
     @cached_property
     def _has_large_entry(self) -> bool:
-        entries = self._selected_entries
-        return any(len(e.fingerprints) < FINGERPRINT_BYTES * e.document_count for e in entries)
+        return any(map(_is_large, self._selected_entries))
 
     @cached_property
     def _fingerprints(self) -> set[bytes]:
@@ -85,6 +82,49 @@ class EarlierImports:
             if any(path.is_relative_to(root) for path in paths for root in roots):
                 sources.add(name)
         return [entry for entry in self._entries if entry.source in sources]
+
+
+def _is_large(entry: Import) -> bool:
+    return len(entry.fingerprints) < FINGERPRINT_BYTES * entry.document_count
+
+
+class VersionOrigins:
+    """Tells which documents an earlier release stored from no other paths than those of `source`.
+
+    A large batch lists only its first document, with which the others arrived.
+    """
+
+    def __init__(self, entries: list[Import], source: str, last_arrival_s: int) -> None:
+        roots, self._last_arrival_s = list_source_roots(source), last_arrival_s
+        own_sources = {
+            name
+            for name in {entry.source for entry in entries}
+            if (paths := list_source_roots(name))
+            and all(any(map(path.is_relative_to, roots)) for path in paths)
+        }
+        own = [entry for entry in entries if entry.source in own_sources]
+        start = min((entry.sequence for entry in own if _is_large(entry)), default=None)
+        later = [
+            e for e in entries if e.source not in own_sources and start and e.sequence >= start
+        ]
+        self._own_fingerprints = set[bytes]().union(*map(_split_fingerprints, own))
+        self._later_fingerprints = set[bytes]().union(*map(_split_fingerprints, later))
+        self._has_large_batch, self._is_last_large = (
+            start is not None,
+            not any(map(_is_large, later)),
+        )
+        self._own_arrival_times: set[int] = set()
+
+    def is_own_version(self, stored: Document, arrival_time_s: int) -> bool:
+        """Call this for the first document of a batch before the others."""
+        fingerprints = {*chain(*list_fingerprints([stored]))}
+        if fingerprints & self._own_fingerprints:
+            self._own_arrival_times.add(arrival_time_s)
+            return True
+        if arrival_time_s > self._last_arrival_s or fingerprints & self._later_fingerprints:
+            return False
+        is_simultaneous = arrival_time_s in self._own_arrival_times
+        return self._has_large_batch and (self._is_last_large or is_simultaneous)
 
 
 class SourceOrder:
