@@ -35,7 +35,8 @@ def upgrade_silo(machine, *imports, outdated=()):
         with mock.patch("time.time", return_value=LONG_AGO_S + 10 * number):
             machine.collection.add_documents(documents, token := bytes([number]))
         machine.stores.payloads.append(encode_entry(create_legacy_entry(token, source, documents)))
-    machine.collection.add_documents(outdated)
+    with mock.patch("time.time", return_value=LONG_AGO_S + 10 * len(imports)):
+        machine.collection.add_documents(outdated)  # An upgrade keeps the arrival times.
     machine.start_silo()
     machine.record_imports()
 
