@@ -141,6 +141,7 @@ class Aggregator(Node):
             is_stalled=is_stalled,
             has_heard_quorum=now_s - self._heard_at_s < STALL_TIMEOUT_S / 2,
             queue_wait_s=self._queue.get_wait_s(now_s),
+            queued_cost=self._queue.entries.cost,
             is_saturated=self._queue.is_saturated(now_s),
             oldest_ages_s=(next((now_s - each.received_at_s for each in self._requests), 0), 0),
         )

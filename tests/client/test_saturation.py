@@ -1,10 +1,13 @@
 """A client whose timer is late, in an overload and beside a service that has spare capacity."""
 
 import pytest
+from msgspec.structs import replace
 
+from fedanswer.common.protocol.host import Health
 from fedanswer.common.protocol.relay import AggregatorState as State
 from fedanswer.common.protocol.requests import OVERLOADED
 from fedanswer.member.client.calls import Cause
+from fedanswer.operator.coordinator.health import HealthTracker
 from tests.client.test_calls import Harness
 
 
@@ -15,8 +18,13 @@ def run_late_tick(harness, interval_s, stopped_s=0.0):
     harness.run_callers()
 
 
-def create_harness(state):
+def create_harness(state, has_long_queue=True):
+    def create_response():
+        response = Harness.create_response(harness)
+        return replace(response, report=replace(response.report, has_long_queue=has_long_queue))
+
     harness = Harness()
+    harness.create_response = create_response
     harness.send_reports(**dict.fromkeys("abc", state))
     return harness
 
@@ -65,8 +73,12 @@ def test_pong_before_the_first_tick_is_no_lag():
 @pytest.mark.parametrize("blocked_s", [0.15, 0.3, 0.5, 1])
 @pytest.mark.parametrize("calls_per_tick", [1, 5, 30])
 @pytest.mark.parametrize("tick_count", [1, 40])
-def test_caller_that_blocks_its_event_loop_is_never_refused(blocked_s, calls_per_tick, tick_count):
-    harness = create_harness(State.READY)
+@pytest.mark.parametrize("state", [State.READY, State.CONGESTED])
+def test_caller_that_blocks_its_event_loop_is_never_refused(
+    blocked_s, calls_per_tick, tick_count, state
+):
+    """Slow silos alone make the service CONGESTED."""
+    harness = create_harness(state, has_long_queue=False)
     harness.add_calls(1)
     for interval_s in [blocked_s] * tick_count + [0.05] * 20:
         sent_count = len(harness.attempts)
@@ -105,3 +117,25 @@ def test_client_that_was_refused_keeps_a_margin_for_its_bulk_calls():
     harness.advance_time(2.6)
     # Her first two calls count as light.
     assert [each[:2] for each in harness.refused] == [("alice", "overloaded")] * 8
+
+
+def test_lagging_client_holds_no_wait_for_all_silos():
+    harness = create_harness(State.READY)
+    harness.add_calls(10, waits_for_all=True)
+    run_late_tick(harness, 0.4)
+    harness.add_calls(10, waits_for_all=True)
+    assert len(harness.attempts) == 20
+
+
+@pytest.mark.parametrize(
+    ("queue_wait_s", "queued_cost", "expected"),
+    [(0.3, 500, False), (1, 20, False), (0.6, 200, True)],
+)
+def test_coordinator_reports_only_a_long_wait_of_many_queries(queue_wait_s, queued_cost, expected):
+    tracker = HealthTracker("a")
+    tracker.histories["a"].pinged_at_s = 0
+    tracker.histories["a"].record_health(
+        Health(0, True, queue_wait_s=queue_wait_s, queued_cost=queued_cost), 0
+    )
+    tracker.update_report(0, 0)
+    assert tracker.report.has_long_queue is expected

@@ -108,3 +108,15 @@ def test_other_delays_extend_no_deadline_outside_a_burst(harness, cause):
         harness.table.record_response(link, response, 0, harness.now_s)
     harness.scheduler.handle_tick(window.DEADLINE_S)
     assert len(harness.refused) == calls.MIN_BURST_SIZE
+
+
+@pytest.mark.parametrize("round_trip_s", [0.5, 0.8])
+def test_lasting_rise_of_latency_is_no_backlog(harness, round_trip_s):
+    link = harness.table.coordinators[0]
+    for index in range(20):
+        sent_at_s = 0.2 * index
+        relayed_at_s, harness.now_s = sent_at_s + round_trip_s / 2, sent_at_s + round_trip_s
+        response = RelayResponse(relayed_at_s, relayed_at_s, link.report, b"")
+        harness.table.record_response(link, response, sent_at_s, harness.now_s)
+    harness.add_calls(1, waits_for_all=True)
+    assert harness.attempts[0].get_timeout_s(harness.now_s) + round_trip_s < window.DEADLINE_S

@@ -1,5 +1,7 @@
 """An aggregator sends a batch again on a new link, after the first reply was lost."""
 
+from msgspec.structs import replace
+
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import create_finding_reference, create_query_id
 from fedanswer.member.silo.finding_references import resolve_finding_references
@@ -8,9 +10,10 @@ from tests.silo.batches import ALICE, create_batch
 from tests.silo.test_releasing import HIT, MISS, harness  # noqa: F401
 
 
-async def test_repeated_batch_is_charged_once(harness):  # noqa: F811
+async def test_four_attempts_that_are_each_resent_are_charged_once(harness):  # noqa: F811
     batch = create_batch(HIT)
-    assert await harness.submit_batch(batch) == await harness.submit_batch(batch)
+    for is_resent in [False, True] * 4:
+        await harness.submit_batch(replace(batch, is_resent=is_resent))
     assert harness.get_usage() == {ALICE: 3}
 
 

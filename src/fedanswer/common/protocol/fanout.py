@@ -69,6 +69,7 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     call_ids: bytes  # CALL_ID_BYTES for each query.
     batch_key: bytes
     padding: bytes  # Hides the lengths of the strings.
+    is_resent: bool = False  # By its aggregator, on a new link. It is no new attempt of its calls.
 
 
 def create_batch_key(timestamp_s: float) -> bytes:

@@ -65,6 +65,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     # Of the roster: the silos that it has just heard, and those that owe it no late acknowledgment.
     heard_share: float = 0
     responsive_share: float = 1
+    queued_cost: int = 0  # Of the queries that await a batch.
 
     @property
     def delay_s(self) -> float:

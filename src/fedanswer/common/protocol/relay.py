@@ -56,6 +56,7 @@ class HealthReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     aggregators: Annotated[dict[str, AggregatorReport], msgspec.Meta(max_length=MAX_AGGREGATORS)]
     has_recent_outage: bool = False
     lag_s: Seconds = 0
+    has_long_queue: bool = False  # Lately, at any aggregator.
 
     def get_state(self, aggregator: str) -> AggregatorState:
         report = self.aggregators.get(aggregator)

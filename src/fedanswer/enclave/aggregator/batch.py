@@ -110,7 +110,7 @@ class Batch:
             if self.is_closed.is_set() or self.collector.has_own_quorum(index):
                 self.short_queries.pop(index).set()
 
-    def encode_plans(self) -> bytes:
+    def encode_plans(self, is_resent: bool = False) -> bytes:
         plans = list(map(encode_plan, self.plans.plans))
         purposes = [query.ask.purpose for query in self.queries]
         padding_size = MIN_PADDING_BYTES + sum(
@@ -128,6 +128,7 @@ class Batch:
             call_ids=b"".join([query.ask.call_id for query in self.queries]),
             batch_key=self.key,
             padding=bytes(padding_size),
+            is_resent=is_resent,
         )
         return encode_message(batch)
 

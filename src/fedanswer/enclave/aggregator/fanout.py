@@ -248,7 +248,7 @@ class FanOut:
                     batch.silo_indexes[session.link], batch.boots[silo] = silo, boot
                     batch.collector.record_resend(silo, session.monitor)
                     session.monitor.record_send(batch.id, time.monotonic())
-                    session.link.send(FanoutKind.BATCH, batch.encode_plans())
+                    session.link.send(FanoutKind.BATCH, batch.encode_plans(is_resent=True))
 
     def _handle_peer_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == PeerKind.LATE_SILOS and not isinstance(link.peer, VerifiedMember):

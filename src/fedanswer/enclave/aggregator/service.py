@@ -230,6 +230,7 @@ class Aggregator:
             unreachable_share=1 - reachable_count / len(self._chain.current.members),
             lagging_share=self._lagging_count / len(self._chain.current.members),
             queue_wait_s=self._scheduler.queue.get_wait_s(now_s),
+            queued_cost=self._scheduler.queue.entries.cost,
             is_saturated=self._scheduler.queue.is_saturated(now_s),
             oldest_ages_s=(now_s - ordinary_s, now_s - waiting_s),
             fan_out_s=self._scheduler.queue.fan_out_s,

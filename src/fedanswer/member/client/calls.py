@@ -176,7 +176,11 @@ class CallScheduler:
         call.deadline_s = now_s + DEADLINE_S + call.extension_s - call.spent_s
         self._saturation.expect_tick(now_s + FIRST_TICK_S)
         self._update_saturation(now_s)
-        if call.is_follow_up or not call.cost or self._window.add_entry(call, now_s):
+        if (
+            call.is_follow_up
+            or not call.cost
+            or self._window.add_entry(call, now_s, call.waits_for_all)
+        ):
             self._admit_call(call)
 
     def start_call(self, call: Call, now_s: float) -> None:
@@ -239,8 +243,7 @@ class CallScheduler:
     def _update_saturation(self, now_s: float) -> None:
         is_saturated = False
         if self._saturation.is_lagging(now_s) and not self._window.is_burst(now_s):
-            is_congested = self._table.get_best_state() is AggregatorState.CONGESTED
-            is_saturated = self._saturation.review_lag(is_congested, now_s)
+            is_saturated = self._saturation.review_lag(self._table.is_overloaded(), now_s)
         self._window.set_saturated(is_saturated)
 
     def _is_congested(self) -> bool:
@@ -273,7 +276,7 @@ class CallScheduler:
         return (
             margin_s > 0
             and now_s >= call.deadline_s - margin_s
-            and self._table.get_best_state() is AggregatorState.CONGESTED
+            and self._table.is_overloaded()
             and not (call.waits_for_all or self._allows_backlog(call, now_s))
         )
 
@@ -355,8 +358,8 @@ class CallScheduler:
             # A backlog or a past pause inflates the mean, which could leave the aggregator no time.
             uses_minimum = self._allows_backlog(call, now_s) or call.is_urgent(now_s)
             link = route.coordinator
-            uses_minimum |= self._get_link_backlog_s(call, link, now_s) > TRANSIT_MARGIN_S
-            transit_s = link.min_transit_s if uses_minimum else link.transit_s
+            transit_s = link.transit_s - self._get_link_backlog_s(call, link, now_s)
+            transit_s = link.min_transit_s if uses_minimum else max(transit_s, 0)
             call.attempt = Attempt(
                 call, route, turn_ends_at_s, now_s, transit_s, len(self._started)
             )

@@ -38,6 +38,7 @@ class Coordinator:
     min_transit_s: float = math.inf
     queueing_s: float = 0.0  # The latest response's round trip beyond `min_transit_s`.
     downlink_queueing_s: float = 0.0  # The part of it that built up on the way back.
+    downlink_step_s: float = 0.0  # Its largest single rise. A queue builds up in many.
     responded_at_s: float = -math.inf
     return_offset_s: float = 0.0  # `responded_at_s` minus the time that the coordinator gave it.
     # These include the one-way delay, so that near and far clients' turns arrive together.
@@ -51,7 +52,8 @@ class Coordinator:
 
         A delay on the uplink may as well be a pause of the coordinator.
         """
-        backlog_s = self.queueing_s if includes_uplink else self.downlink_queueing_s
+        downlink_s = self.downlink_queueing_s - self.downlink_step_s
+        backlog_s = self.queueing_s if includes_uplink else downlink_s
         return backlog_s if now_s - self.responded_at_s < MAX_RESPONSE_GAP_S else 0.0
 
     def add_clock_offset(self, offset_s: float, min_offset_s: float) -> None:
@@ -102,9 +104,11 @@ class RouteTable:
         coordinator.min_transit_s = min(coordinator.min_transit_s, transit_s)
         coordinator.queueing_s = transit_s - coordinator.min_transit_s
         offset_s = now_s - response.responded_at_s
-        downlink_s = coordinator.downlink_queueing_s + offset_s - coordinator.return_offset_s
-        downlink_s *= now_s - coordinator.responded_at_s < MAX_RESPONSE_GAP_S
-        coordinator.downlink_queueing_s = min(max(downlink_s, 0), coordinator.queueing_s)
+        step_s, downlink_s = offset_s - coordinator.return_offset_s, 0.0
+        if now_s - coordinator.responded_at_s < MAX_RESPONSE_GAP_S:
+            downlink_s = max(coordinator.downlink_queueing_s + step_s, 0)
+        coordinator.downlink_queueing_s = downlink_s = min(downlink_s, coordinator.queueing_s)
+        coordinator.downlink_step_s = min(max(coordinator.downlink_step_s, step_s), downlink_s)
         coordinator.responded_at_s, coordinator.return_offset_s = now_s, offset_s
 
     def record_pong(self, coordinator: Coordinator, response: RelayResponse, now_s: float) -> None:
@@ -141,6 +145,11 @@ class RouteTable:
     def get_best_state(self) -> AggregatorState:
         reports = self.get_newest_report().aggregators.values()
         return min((each.state for each in reports), default=AggregatorState.DOWN)
+
+    def is_overloaded(self) -> bool:
+        """Whether the service has more queries than it can take, and not only slow silos."""
+        has_long_queue = self.get_newest_report().has_long_queue
+        return has_long_queue and self.get_best_state() is AggregatorState.CONGESTED
 
     def list_live_aggregators(
         self, failed_state: AggregatorState = AggregatorState.DOWN

@@ -9,13 +9,13 @@ MAX_TICK_LAG_S = 0.1
 MAX_PEAK_LAG_S = DEADLINE_S / 4
 MAX_LAG_GROWTH = 4  # From one late tick to the next. A single stall predicts no other.
 LAG_HOLD_S = 0.2  # After a late tick. The next can be found late by then.
-CONGESTION_DELAY_S = 1.4  # In an overload, a client that lags has heard of it by then.
+ONSET_S = 1.4  # In an overload, a client that lags has heard of it by then.
 
 
 class SaturationDetector:
     """A caller that only blocks its event loop lags too, and fewer calls would not help it.
 
-    So lag counts only at its onset, and while the service is congested.
+    So lag counts only at its onset, and while the service is overloaded.
     """
 
     def __init__(self) -> None:
@@ -49,12 +49,12 @@ class SaturationDetector:
     def is_lagging(self, now_s: float) -> bool:
         return now_s > self._due_at_s + MAX_TICK_LAG_S or now_s < self._late_tick_at_s + LAG_HOLD_S
 
-    def review_lag(self, is_congested: bool, now_s: float) -> bool:
+    def review_lag(self, is_overloaded: bool, now_s: float) -> bool:
         """Call it while `is_lagging`. Return whether the client counts as saturated.
 
         The onset ends early enough for a held call's two late steps: its start, and its answer.
         """
-        if is_congested or now_s > self._reviewed_at_s + DEADLINE_S:
-            self._saturated_until_s = now_s + CONGESTION_DELAY_S
+        if is_overloaded or now_s > self._reviewed_at_s + DEADLINE_S:
+            self._saturated_until_s = now_s + ONSET_S
         self._reviewed_at_s = now_s
-        return is_congested or now_s + 2 * self.get_peak_lag_s() < self._saturated_until_s
+        return is_overloaded or now_s + 2 * self.get_peak_lag_s() < self._saturated_until_s

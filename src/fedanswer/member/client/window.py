@@ -54,7 +54,7 @@ class CallWindow(Generic[E]):
         self._burst_size, self._burst_until_s = 0, -math.inf
         self._is_oldest_next = False
 
-    def add_entry(self, entry: E, now_s: float) -> bool:
+    def add_entry(self, entry: E, now_s: float, needs_whole_deadline: bool = False) -> bool:
         """Return whether `entry` is admitted at once. Otherwise it is held."""
         name = entry.investigator
         entry.is_light = self._add_recent_cost(name, entry.cost, now_s) < LIGHT_COST
@@ -63,7 +63,8 @@ class CallWindow(Generic[E]):
         self._update_burst(now_s)
         is_throttled = self._get_flow(entry, now_s) in self._throttled_until_s
         is_limited = is_throttled or self.held.get_cost(name)
-        is_limited = is_limited or (self.is_saturated and self.is_bulk(entry, now_s))
+        if self.is_saturated and not needs_whole_deadline:
+            is_limited = is_limited or self.is_bulk(entry, now_s)
         if len(self._admitted) < (self._size if is_limited else self._max_size):
             self._admitted.add(entry)
         else:

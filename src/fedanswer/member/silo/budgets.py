@@ -179,7 +179,7 @@ class Budgets:
     ) -> Outcome | None:
         """Waive or charge one of several attempts of `call`, or return why it is refused."""
         batch, result = charge.batch, charge.get_result(index)
-        if call.payment and call.payment.add_attempt(result, monotonic_s):
+        if call.payment and call.payment.add_attempt(result, monotonic_s, batch.is_resent):
             charge.payments[index] = call.payment
             charge.waived_indexes += bytes([index])
             return None

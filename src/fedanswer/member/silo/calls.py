@@ -40,16 +40,16 @@ class Payment:
     attempt_count: int = 1  # Zero once it is refunded.
     waiver_count: int = 0
 
-    def add_attempt(self, result: Result, monotonic_s: float) -> bool:
+    def add_attempt(self, result: Result, monotonic_s: float, is_resent: bool) -> bool:
         """Return whether this payment now also covers an attempt that found `result`."""
         is_waived = (
             self.attempt_count > 0
-            and self.waiver_count < MAX_WAIVER_COUNT
+            and (is_resent or self.waiver_count < MAX_WAIVER_COUNT)
             and monotonic_s - self.charged_at_s <= WAIVER_INTERVAL_S
             and result == self.result
         )
         self.attempt_count += is_waived
-        self.waiver_count += is_waived
+        self.waiver_count += is_waived and not is_resent
         return is_waived
 
     def remove_attempt(self) -> None:

@@ -22,6 +22,8 @@ MIN_USUAL_LAG_S = 0.03  # A healthy aggregator's event loop also blocks, to comp
 LAG_DECAY, PEAK_LAG_DECAY = 0.9, 0.9977  # For each sample: half-lives of 0.3 s and 15 s.
 DOWN_TIMEOUT_S = 0.75
 OUTAGE_BACKLOG_S = 5.0
+# Slow silos alone also cause long waits, but not of many queries in all.
+LONG_WAIT_S, LONG_QUEUE_COST, LONG_WAIT_LIFETIME_S = 0.5, 128, 2.5
 # On a large roster some link is always down, and that must not send all load to one aggregator.
 UNREACHABLE_SHARE_MARGIN = 0.005
 
@@ -111,7 +113,7 @@ class HealthTracker:
         self.histories = {address: PingHistory() for address in sorted(addresses)}
         self._has_served = self._is_probe_due = False
         self._lag = LagMeter()
-        self._outage_at_s = self._backlog_at_s = -math.inf
+        self._outage_at_s = self._backlog_at_s = self._long_wait_at_s = -math.inf
         self.report = HealthReport(0, {})
         self.update_report(0.0, 0.0)
 
@@ -142,6 +144,9 @@ class HealthTracker:
         is_degraded = not has_majority or (serving_count < len(histories) and not has_ready)
         if is_degraded and now_s < self._outage_at_s + OUTAGE_BACKLOG_S:
             self._backlog_at_s = now_s
+        has_long_wait = any(health.queue_wait_s > LONG_WAIT_S for health in live.values())
+        if has_long_wait and sum(health.queued_cost for health in live.values()) > LONG_QUEUE_COST:
+            self._long_wait_at_s = now_s
         self.report = HealthReport(
             turn_offset_s=median_low([min(each.clock_offsets_s) for each in live] or [0.0]),
             aggregators={
@@ -152,6 +157,7 @@ class HealthTracker:
             },
             has_recent_outage=now_s < self._backlog_at_s + OUTAGE_BACKLOG_S,
             lag_s=self._lag.peak_s,
+            has_long_queue=now_s < self._long_wait_at_s + LONG_WAIT_LIFETIME_S,
         )
         return self.report.lag_s > previous.lag_s or has_new_failure(previous, self.report)
 
