@@ -1,5 +1,6 @@
 """Assertions, polling and subprocesses that tests of every area share."""
 
+import gc
 import os
 import signal
 import subprocess
@@ -17,6 +18,18 @@ COMMAND = [sys.executable, "-m", "fedanswer"]
 
 def expect_error(*codes):
     return pytest.raises(FedanswerError, check=lambda error: error.code in codes)
+
+
+@contextmanager
+def profile_calls(record_event):
+    """A collection would add the calls of finalizers, and of other tests' `gc.callbacks`."""
+    gc.disable()
+    sys.setprofile(record_event)
+    try:
+        yield
+    finally:
+        sys.setprofile(None)
+        gc.enable()
 
 
 def wait_until(predicate, timeout_s=120):

@@ -1,7 +1,5 @@
 """Composition of whole batches, from random replies."""
 
-import sys
-
 import numpy as np
 import pytest
 
@@ -10,6 +8,7 @@ from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
 from fedanswer.enclave.answering.compose import compose_findings
 from tests.answers.test_composition import create_query
+from tests.support import profile_calls
 
 QUERIES = [
     create_query(1),
@@ -55,11 +54,8 @@ def test_function_calls_do_not_grow_with_the_silos():
     def count_calls(silo_count):
         batch, events = create_batch(QUERIES), []
         replies = create_replies(batch, silo_count, 3)
-        sys.setprofile(lambda _frame, event, _argument: events.append(event))
-        try:
+        with profile_calls(lambda _frame, event, _argument: events.append(event)):
             compose_findings(QUERIES, batch, replies, replies["outcomes"])
-        finally:
-            sys.setprofile(None)
         return len(events)
 
     max_count = count_calls(2000)  # Only the subject findings that could fit are decoded.

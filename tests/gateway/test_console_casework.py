@@ -305,8 +305,12 @@ def test_screening_at_a_limit_shows_its_hits_and_resumes_without_the_member(
     expect(page.get_by_role("alert")).to_contain_text("Too little of today's limit")
     expect(page.get_by_role("row", name=accounts[0])).to_contain_text("Match")
     table = download_file("Download results", "long-hits.csv").read_text("utf-8-sig")
-    statuses = {row["subject"]: row["status"] for row in csv.DictReader(table.splitlines())}
-    assert (len(statuses), statuses[ACCOUNT]) == (21, "not_searched")
+    rows = list(csv.DictReader(table.splitlines()))
+    hits = [row["subject"] for row in rows if (row["silo"], row["status"]) == ("bank-b", "match")]
+    unsearched = [row["subject"] for row in rows if row["status"] == "not_searched"]
+    # The questions are concurrent, so the limit need not refuse the last one.
+    assert sorted(hits + unsearched) == sorted([*accounts, ACCOUNT])
+    assert 0 < len(hits) <= 20
     click_button(page, "Resume without bank-b")
     expect(page.get_by_role("row", name=f"{ACCOUNT} Match bank-c")).to_be_visible()
 

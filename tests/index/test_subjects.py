@@ -1,4 +1,3 @@
-import sys
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 from random import Random
@@ -19,6 +18,7 @@ from tests.index.support import (
     open_collection,
     search_plans,
 )
+from tests.support import profile_calls
 from verification import kernels
 
 FILLER = "The branch reviewed routine paperwork during the afternoon. "
@@ -360,11 +360,8 @@ def count_calls(function):
         )
 
     function()
-    sys.setprofile(record_call)
-    try:
+    with profile_calls(record_call):
         function()
-    finally:
-        sys.setprofile(None)
     return counts
 
 

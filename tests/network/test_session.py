@@ -183,6 +183,7 @@ def test_newer_policy_arrives_before_verification(side):
 def test_large_roster_requests_an_announced_policy_by_chance_and_once(monkeypatch):
     consortium = MemoryConsortium()
     pair = SessionPair(consortium.create_member_identity(), consortium.create_enclave_identity())
+    pair.now_s = consortium.now_s
     pair.connect()
     pair.enclave.chain.extend([consortium.sign_successor()])
     monkeypatch.setattr(session_module, "MAX_EAGER_MEMBERS", 0)
