@@ -6,7 +6,9 @@
 
 **Cause:** The question mark ends the sentence, and negations were marked within one sentence.
 
-**Fix:** A lone negative reply also negates the last clause of the question before it, in the same document. A clause with `the` or a possessive presupposes its phrase (`Did she report the check washing?`), and is not negated. The first fix lacked that exception, which a tester found.
+**Fix:** A lone negative reply also negates a question's last clause of up to four words, in the same document. A clause with `the` or a possessive presupposes its phrase (`Did she report the check washing?`), and is not negated.
+
+**Failed attempt:** Negating any question demoted `Was the SIM swap authorized? No.` and `Romance scam | Funds recovered? No.`, as two testers found.
 
 **Cost:** Another speaker's reply is not read, because `Did you send the wire? Customer: No.` usually describes the fraud itself.
 

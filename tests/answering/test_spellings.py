@@ -135,6 +135,9 @@ def test_holder_of_an_ordinary_form_is_listed(question, record):
         ("Check washing? Yes.", False),
         ("Did she report the check washing? No.", False),
         ("Was the check washing reported? No.", False),
+        ("Fraud type: Check washing | Funds recovered? No.", False),
+        ("Which item shows check washing? No. 4471.", False),
+        ("Check washing item? No. 4471.", False),
         ("Did the member notice our check washing alert? No, not at first.", False),
         ("Per the teller, any check washing? No.", True),
         ("Check washing? No doubt about it.", False),
@@ -338,6 +341,7 @@ def test_next_document_denies_no_question():
         ("ACH 4471kq", "4471KQ"),
         ("Who has seen BIC NTHS US 3N ENT?", "NTHSUS3NENT"),
         ("Who has seen BIC DEUT DE FF?", "DEUTDEFF"),
+        ("BIC DEUT DE FF AND account 48392017", "DEUTDEFF"),
         ("Who has seen 5(.)14(.)126(.)24?", "5.14.126.24"),
     ],
 )

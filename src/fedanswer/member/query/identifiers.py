@@ -56,9 +56,10 @@ _NAMED_STREET = re.compile(
 )
 # Codes whose spaced groups the scanner reads as words. Only a label shows that they are one value.
 _FEDWIRE_ID = r"20\d\d[01]\d[0-3]\d [A-Z]{8} \d{6}(?![\w-])"
+_SHORT_WORD = "|".join(sorted(word.upper() for word in WORDS["grammar"] if len(word) == 3))
 _SPACED_CODE = re.compile(
     rf"(?:(?<=[IO]MAD )|(?<=[IO]MAD: )){_FEDWIRE_ID}|(?:(?<=BIC )|(?<=SWIFT )|(?<=code ))"
-    r"[A-Z]{4} [A-Z]{2} [A-Z\d]{2}(?: [A-Z\d]{3})?(?![\w-])"
+    rf"[A-Z]{{4}} [A-Z]{{2}} [A-Z\d]{{2}}(?: (?!{_SHORT_WORD})[A-Z\d]{{3}})?(?![\w-])"
 )
 _MAX_BANK_CODE_FREQUENCY = 5e-6
 _SORT_CODE = re.compile(r"(?i)(?<=sort code)\W{1,3}(\d\d[- ]?\d\d[- ]?\d\d)\b")

@@ -10,6 +10,7 @@ from fedanswer.member.text import chunks as flag
 MAX_SENTENCE_BYTES = 500
 NEGATION_SCOPE_CHUNKS = 14
 _MAX_ITEM_CHUNKS, _MAX_LIST_CHUNKS = 3, 24  # Of the list after a negation.
+_MAX_LABEL_CHUNKS = 4  # A longer question usually asks about a detail of what it names.
 _MAX_CHUNK_BYTES = 400
 
 
@@ -184,7 +185,7 @@ def mark_negations(flags: Array, sentence_offsets: Array, is_negated: Array) -> 
 def mark_denied_questions(
     flags: Array, sentence_offsets: Array, document_offsets: Array, is_negated: Array
 ) -> None:
-    """Mark the last clause of a question that the next sentence denies: "Check washing? No."."""
+    """Mark a short question that the next sentence denies: "Check washing? No."."""
     document = 0
     for sentence in range(1, len(sentence_offsets) - 1):
         start, stop = sentence_offsets[sentence], sentence_offsets[sentence + 1]
@@ -194,14 +195,15 @@ def mark_denied_questions(
             continue
         is_alone = flags[start] & flag.CLAUSE_END != 0 or start + 1 == stop
         is_reply = flags[start] & flag.NEGATIVE_REPLY and not flags[start] & flag.COLON
-        if is_alone and is_reply and flags[start - 1] & flag.COLON:
-            first = max(sentence_offsets[sentence - 1], start - NEGATION_SCOPE_CHUNKS)
-            is_presupposed = False
+        is_number_sign = start + 1 < stop and flags[start + 1] & flag.VALUE != 0  # "No. 4471"
+        if is_alone and is_reply and not is_number_sign and flags[start - 1] & flag.COLON:
+            first, is_presupposed = sentence_offsets[sentence - 1], False
             for index in range(first, start):
                 is_presupposed |= flags[index] & flag.DEFINITE != 0
                 if flags[index] & flag.CLAUSE_END and index + 1 < start:
                     first, is_presupposed = index + 1, False
-            for index in range(first, first if is_presupposed else start):
+            is_label = start - first <= _MAX_LABEL_CHUNKS and not is_presupposed
+            for index in range(first, start if is_label else first):
                 is_negated[index] = True
 
 
