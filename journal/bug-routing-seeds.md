@@ -13,6 +13,14 @@
 The first three fixes were not tried apart. **The first run of 2,000 unused seeds after them (from 6,000,000) had one failure,** 6000088, which also fails without them.
 After its fix, the first run of another 2,000 (from 7,000,000) had none. The earlier code failed about one seed in 2,000, so these samples cannot show a lower rate.
 
+**Still open:** The first run of a third 2,000 (from 9,000,000) had three failures. Each refuses the same calls in `9de34c4`. None has had an attempt at a fix.
+
+| Seed | Trace |
+|---|---|
+| `slow_silos` 9001152 | The backlog of a quorum's 1.5 s pause kept four calls queued for 1.2 s, and their batch then met a second pause of 1.1 s |
+| `slow_silos` 9001272 | A batch met a pause of 1.5 s, and had no result by its deadline. The model resumes paused batches in no fixed order, which may be the cause. |
+| `lost_batches` 9001248 | Three attempts met a killed aggregator, a killed coordinator and an aggregator that was cut off. The fourth never reached its aggregator, and no fifth is sent. |
+
 **Cost:** In overload, a call that lost an attempt can be refused by two aggregators instead of one.
 
-**Test:** `test_requirements_hold_in_runs_that_once_failed` in `tests/client/test_simulation.py`.
+**Tests:** `test_requirements_hold_in_runs_that_once_failed` and the expected failure `test_requirements_hold_when_faults_coincide`, in `tests/client/test_simulation.py`.

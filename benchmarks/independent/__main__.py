@@ -35,7 +35,7 @@ from benchmarks.independent.mutations import MUTATIONS, count_mutated_violations
 from benchmarks.independent.recorder import Recorder
 from benchmarks.independent.scenarios import SCENARIOS, Scenario, run_scenario
 
-SCENARIO_TIMEOUT_S = 300
+SCENARIO_TIMEOUT_S = 240
 TIMING_EXIT_CODE = 3
 MAX_PRINTED_VIOLATIONS = 4
 

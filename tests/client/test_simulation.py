@@ -97,3 +97,12 @@ def test_overload_ends_calls_in_time_although_its_onset_saturates_the_clients_cp
 
     monkeypatch.setattr("verification.routing.Client", SaturatedClient)
     assert find_violations("overload", 930_381) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-routing-seeds.md")
+@pytest.mark.parametrize(
+    ("scenario", "seed"),
+    [("slow_silos", 9_001_152), ("slow_silos", 9_001_272), ("lost_batches", 9_001_248)],
+)
+def test_requirements_hold_when_faults_coincide(scenario, seed):
+    assert find_violations(scenario, seed) == []
