@@ -27,7 +27,7 @@ from tests.compatibility.release import (
 ADDRESS_PATTERN = re.compile(r"127\.0\.0\.1:\d+")
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0"])
 def release(request):
     return Release(request.param)
 

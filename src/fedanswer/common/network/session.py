@@ -77,7 +77,7 @@ class Identity:
 class Hello(msgspec.Struct, frozen=True):
     service_id: str
     policy_version: int
-    protocol_version: Literal[4] = 4
+    protocol_version: Literal[5] = 5
 
 
 class Offer(msgspec.Struct, frozen=True):
