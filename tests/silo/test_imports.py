@@ -456,3 +456,15 @@ def test_backup_of_an_earlier_release_does_not_reinstate_an_outdated_document(
         primary.start_silo()
     primary.import_documents("box", [first])
     assert primary.read_documents() == {"merged": first}
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_earlier_disk_awaits_no_outdated_document_that_was_given_up(primary, has_backup):
+    primary.collection.add_documents([Document("flat", "Flat.")])
+    backup = write_backup(primary)
+    upgrade_silo(primary, {"file": [Document("flat", "Flat.", outdated_source="file")]})
+    assert primary.imports.restrict_outdated_documents() == 1
+    primary.record_imports()
+    primary.replace_disk(backup if has_backup else None)
+    assert primary.imports.is_complete
+    assert all(item.outdated_source for item in primary.read_documents().values())

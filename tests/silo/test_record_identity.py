@@ -654,3 +654,31 @@ def test_many_rows_with_one_label_are_edited_and_recovered_in_another_order(
     assert (len(later), len(first.items() - later.items())) == (201, 1)
     machine.replace_disk()
     assert (import_calls(numbers, " Closed."), machine.imports.is_complete) == (later, True)
+
+
+@pytest.mark.parametrize("batch_size", [3, 100])
+def test_exports_with_repeated_rows_are_stored_once_and_recovered(machine, tmp_path, batch_size):
+    def import_calls(source):
+        (path := tmp_path / f"{source}.csv").write_text(format_calls(files[source]))
+        documents = list(read_files(list_files([path])))
+        machine.import_documents(source, documents, batch_size=batch_size)
+        return {name: each.text for name, each in machine.read_documents().items()}
+
+    for seed in range(40):
+        random, machine.stores = Random(seed), Stores()
+        machine.replace_disk()
+        files = {name: random.choices(range(4), k=random.randint(2, 7)) for name in "abc"}
+        for source in files:
+            stored = import_calls(source)
+            assert import_calls(source) == stored, seed
+        machine.replace_disk()
+        assert [import_calls(each) for each in machine.list_missing_sources()][-1] == stored, seed
+        assert machine.imports.is_complete, seed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The retracted text is unknown")
+def test_retraction_of_an_absent_row_blocks_no_other_row_with_its_label(machine, import_file):
+    ids = list(import_file("a.csv", format_calls([1])))
+    machine.replace_disk()
+    machine.retract_documents(ids)
+    assert import_file("b.csv", format_calls([2]))

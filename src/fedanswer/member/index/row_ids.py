@@ -29,6 +29,7 @@ from fedanswer.member.index.row_groups import (
 from fedanswer.member.index.store import DocumentStore, ImportPlan
 
 MAX_CANDIDATE_COUNT = 64  # For each row and step.
+MAX_RECOVERED_COPY_COUNT = 8
 MAX_RECOVERY_TRIALS = 1_000_000  # Of a group's rows in one batch, under any of its missing IDs.
 
 
@@ -154,20 +155,26 @@ class _Matcher:
         self._owners: dict[str, str] = {}
         self._normalize_words = cache(row_text.normalize_words)
         copy_counts: Counter[str] = Counter()
+        self._copy_variant_ids: dict[str, list[str]] = defaultdict(list)  # By text.
         self._variant_ids, self._copy_ids, self._related_ids = {}, {}, {}
         for row in rows:
             copy_counts[row.text] += 1
             self._variant_ids[row.id] = _list_variant_ids(base_id, row, copy_counts[row.text])
+            self._copy_variant_ids[row.text] += self._variant_ids[row.id]
             copy_ids, related_ids = group.find_ids(row)
             start = max(copy_counts[row.text] - MAX_CANDIDATE_COUNT // 2, 0)
             self._copy_ids[row.id] = copy_ids[start : start + MAX_CANDIDATE_COUNT]
             self._related_ids[row.id] = related_ids[:MAX_CANDIDATE_COUNT]
+        # In a recovery, a copy may need an ID that another batch's copy had taken.
+        for text, row in {row.text: row for row in rows if group.expected}.items():
+            for count in range(copy_counts[text] + 1, MAX_RECOVERED_COPY_COUNT + 1):
+                self._copy_variant_ids[text] += _list_variant_ids(base_id, row, count)
         is_small = len(group.stored_ids) <= MAX_CANDIDATE_COUNT
         self._other_ids = group.stored_ids if is_small else []
 
     def list_ids(self) -> list[str]:
         """Return every ID that `assign_ids` may look up."""
-        tables = self._variant_ids, self._copy_ids, self._related_ids
+        tables = self._copy_variant_ids, self._copy_ids, self._related_ids
         ids = (name for table in tables for names in table.values() for name in names)
         missing_ids = self._group.missing_ids[:MAX_CANDIDATE_COUNT]
         return [self._base_id, *self._variant_ids, *ids, *self._other_ids, *missing_ids]
@@ -192,11 +199,15 @@ class _Matcher:
                 if name in text_hashes or get_row_number(name) >= first_number:
                     yield name
 
+        def list_variant_ids(row: Document) -> Iterator[str]:
+            return chain(variants[row.id], self._copy_variant_ids[row.text])
+
         edits = self._remove_comment_edits()
         self._match_rows(lambda row: [row.id], self._is_unchanged)
         if state.expected or group.expected:
-            self._match_rows(lambda row: variants[row.id], self._is_expected, False)
-        self._match_rows(lambda row: variants[row.id] + self._copy_ids[row.id], self._is_unchanged)
+            self._match_rows(list_variant_ids, self._is_expected)
+        self._match_rows(list_variant_ids, self._is_unchanged)
+        self._match_rows(lambda row: self._copy_ids[row.id], self._is_unchanged)
         if state.expected or group.expected:
             self._match_missing_ids()
         self._match_rows(list_edited_ids, self._is_edited)
@@ -225,7 +236,7 @@ class _Matcher:
             missing_ids = islice(group.missing_ids, MAX_CANDIDATE_COUNT)
             return chain([row.id], self._variant_ids[row.id], missing_ids)
 
-        self._match_rows(list_candidates, self._is_expected, False)
+        self._match_rows(list_candidates, self._is_expected)
         self._match_rows(list_replaced_ids, self._may_be_replaced, False)
 
     def _is_corrected_in_place(self) -> bool:

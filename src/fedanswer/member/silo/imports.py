@@ -25,6 +25,7 @@ from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
 from fedanswer.member.silo.admin.messages import MissingImport
 from fedanswer.member.silo.import_history import (
     PAIR_BYTES,
+    VersionTable,
     create_table,
     encode_pairs,
     find_last_versions,
@@ -45,6 +46,16 @@ UNKNOWN_SOURCE = "the imports before release 0.4.0"
 
 def _append_count(token: bytes, token_count: int) -> bytes:
     return token + token_count.to_bytes(8)
+
+
+def _find_restricted_losses(
+    chain: list[Versions], expected: VersionTable, outdated_keys: Array
+) -> Array:
+    """Return which of `expected` were given up as outdated. No file gives those versions."""
+    is_restricted = np.isin(expected.keys, outdated_keys)
+    is_restricted &= expected.digests != ANY_VERSION
+    has_no_source = np.array([*(entry.source is None for entry in chain), False])
+    return np.asarray(is_restricted & has_no_source[expected.entry_indexes])
 
 
 class ImportTracker:
@@ -282,7 +293,9 @@ class ImportTracker:
                 self._stored_token, self._token_count = token, self._token_count + 1
 
     def _compare_versions(self, chain: list[Versions]) -> None:
-        expected = create_table(*list_versions(chain))
+        history = list_versions(chain)
+        expected, outdated_keys = create_table(*history), history[0][history[1] == ANY_VERSION]
+        del history
         if not self._stored_token:
             self._mark_outdated_versions(chain)
         keys, digests = self.collection.list_versions()
@@ -301,7 +314,9 @@ class ImportTracker:
             last = find_last_versions(chain, given_up_keys)
             expected.digests[is_given_up], expected.entry_indexes[is_given_up] = last
         self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
-        is_missing = stored_digests != expected.digests
+        is_restricted = _find_restricted_losses(chain, expected, outdated_keys)
+        expected.digests[is_restricted] = ANY_VERSION
+        is_missing = (stored_digests != expected.digests) & ~is_restricted
         is_missing &= ~np.where(stored_digests == NO_VERSION, is_given_up, bool(self._stored_token))
         is_missing[is_missing] = ~self.collection.find_retracted_keys(expected.keys[is_missing])
         if is_missing.any():
