@@ -72,6 +72,15 @@ A later correction of a reader also changes the new text's hash. So the readers 
 
 ## Remaining costs
 
+Matching rows by content costs CPU time. For 30,000 rows of 60 words with two text columns, in one process on a busy AMD EPYC (one run each, without and with it):
+
+| Step | Each row has its own hash | About 21 rows share each label and time |
+|---|---|---|
+| First import | 2.7 s, 5.7 s | 3.4 s, 9.0 s |
+| The same rows in another order | 0.2 s, 0.5 s | 5.4 s, 11.7 s |
+| Retracting 10,000 | 0.2 s, 0.4 s | 0.5 s, 0.9 s |
+| That export again, with the retracted rows | 0.3 s, 5.0 s | 0.5 s, 16.5 s |
+
 An edited record is a new document, and the old one stays until it is retracted. A derived ID does
 not say where its row is. Only a real ID column fixes both.
 
