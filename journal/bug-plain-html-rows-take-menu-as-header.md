@@ -6,7 +6,7 @@
 
 **Cause:** A first row of known words was a header, even above pairs of labels and values.
 
-**Fix:** Such pairs with a secret's label take no header, in every format. A row was also withheld whole for one line about a SAR, so a cell's line that ends with a number now ends its sentence. Without such a break, the row is one sentence, as that of a `table` is.
+**Fix:** Such pairs with a secret's label take no header, in every format. A row was also withheld whole for one line about a SAR, so a line before it that ends with a number now ends its sentence. Without such a break, the row is one sentence, as that of a `table` is.
 
 **Cost:** None.
 

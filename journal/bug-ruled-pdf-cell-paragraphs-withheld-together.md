@@ -6,7 +6,7 @@
 
 **Cause:** A cell's paragraphs became one sentence.
 
-**Fix:** A PDF's cell keeps its paragraphs. In every format, one of three or more words ends with a period if a capitalized phrase follows.
+**Fix:** A PDF's cell keeps its paragraphs. In every format, a line that ends with a number ends its sentence if the next one has the cell's first mention of a SAR.
 
 **Cost:** None.
 

@@ -153,6 +153,22 @@ def test_shadow_root_without_text_is_no_unread_part(read_file):
     assert read_file("a.html", markup)[1] == []
 
 
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "<p>SAR filed on the following<p>Lena Rossi, account 77310045",
+        "<p>We filed a SAR on the account of<p>Lena Rossi, account 77310045",
+        "We filed a SAR in 2025<br>Naming Lena Rossi",
+        "The subpoena dated 03/02/2025<br>Names Lena Rossi and account 77310045",
+        "<p>She said her new password is<p>Rossi492 as of today",
+    ],
+)
+def test_next_line_of_a_cell_stays_with_its_cue(read_file, cell):
+    [document], _ = read_file("a.html", f"<table><tr><th>Date<th>Notes<tr><td>5 May<td>{cell}")
+    assert "Rossi" in document.text
+    assert "Rossi" not in disclose_document(document).text
+
+
 def test_shadow_root_is_named(read_file):
     markup = "<p>Paid.</p><div><template shadowrootmode=open>CANARY</template></div>"
     [_], [rejection] = read_file("a.html", markup)

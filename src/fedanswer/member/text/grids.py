@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from enum import IntEnum
 from functools import lru_cache
-from itertools import groupby, pairwise, zip_longest
+from itertools import groupby, zip_longest
 
 from fedanswer.member.text.labels import get_heading_kind, read_phrases
 
@@ -44,7 +44,7 @@ _VALUE_HEADING = re.compile(
     r"|number|no|id|document)[\W_]*){1,3}",
     re.I,
 )
-_PARAGRAPH_BREAK = re.compile(r"\n\n|(?<=\d)\n(?=[A-Z])")  # A line that ends with a value is whole.
+_SAR_MENTION = re.compile(r"\bSARs?\b")
 _MIN_BOXED_DIGITS = 4
 
 
@@ -177,12 +177,15 @@ def format_table(rows: Sequence[Sequence[str | None]], is_legacy: bool = False) 
 
 
 def _end_sentences(cell: str) -> str:
-    """Keep the paragraphs of `cell` apart, because a sentence is withheld as a whole."""
-    paragraphs = _PARAGRAPH_BREAK.split(cell)
-    for index, (text, following) in enumerate(pairwise(paragraphs)):
-        is_open = text[-1:].isalnum() and len(text.split()) > 2
-        paragraphs[index] += "." * (is_open and following[:1].isupper() and " " in following)
-    return "\n\n".join(paragraphs)
+    """End the sentence before a line about a SAR, which would withhold the whole row.
+
+    Any other line may complete a statement or give a secret, so it stays in the same sentence.
+    """
+    if (mention := _SAR_MENTION.search(cell)) is None:
+        return cell
+    head, separator, start = cell[: mention.start()].rpartition("\n")
+    head, line = head.rstrip(), start + cell[mention.start() :]
+    return f"{head}.{separator}{line}" if head[-1:].isdigit() and line[0].isupper() else cell
 
 
 def _join_character_boxes(rows: Sequence[Sequence[str | None]]) -> Sequence[Sequence[str | None]]:
