@@ -13,7 +13,7 @@ from fedanswer.importers.marking_cells import (
     list_name_words,
     read_nested_marking,
 )
-from fedanswer.importers.marking_columns import find_marking_columns
+from fedanswer.importers.marking_columns import find_marking_columns, is_flag_value
 from fedanswer.importers.marking_fields import extract_fields
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
@@ -162,8 +162,11 @@ def _read_line_marking(line: str, is_first: bool) -> Marking:
 
 def read_row_marking(cells: Iterable[object]) -> Marking:
     """Return the marking of a row above a table's header: a title, or labels and their flags."""
-    marking, texts = extract_fields("\t".join(filter(None, (str(c or "").strip() for c in cells))))
-    return read_legends(text.replace("\t", "  ").strip() for text in texts).combine(marking)
+    values = [text for cell in cells if (text := str(cell or "").strip())]
+    # The colon lets a flag count even if a title precedes its label.
+    line = "".join(f"{': ' if is_flag_value(v) and v.isalpha() else '  '}{v}" for v in values)
+    marking, texts = extract_fields(line.lstrip(": "))
+    return read_legends(map(str.strip, texts)).combine(marking)
 
 
 def _has_privilege_cell(line: str) -> bool:
