@@ -6,7 +6,7 @@
 
 **Cause:** The question mark ends the sentence, and negations were marked within one sentence.
 
-**Fix:** A lone negative reply also negates a question's last clause of up to four words, in the same document. A clause with `the` or a possessive presupposes its phrase (`Did she report the check washing?`), and is not negated.
+**Fix:** A lone negative reply also negates a question's last clause of up to four words, in the same document. A clause with `the`, a possessive or a final participle other than a finding's presupposes its phrase (`Did she report the check washing?`), and is not negated.
 
 **Failed attempt:** Negating any question demoted `Was the SIM swap authorized? No.` and `Romance scam | Funds recovered? No.`, as two testers found.
 

@@ -6,7 +6,9 @@
 
 **Cause:** Only `harbr` was a mention. The other words were searched as an exact phrase.
 
-**Fix:** An uncased, rare word is also a mention together with up to three familiar words on each side.
+**Fix:** An uncased, rare word is also a mention together with up to three familiar words on each side. In lower case and without a legal form, it is a possible match.
+
+**Failed attempt:** Grading it like any mention made `sent zelle payments` a full match for `Belle Payments LLC`, as a tester found.
 
 **Rejected:** Widening the original mention would let it absorb words such as `scammed victim`, and so own another party's birth date. Correcting the question's words would
 make `Kwik Cash` list every record with `quick cash`.

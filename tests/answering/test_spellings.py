@@ -138,6 +138,8 @@ def test_holder_of_an_ordinary_form_is_listed(question, record):
         ("Fraud type: Check washing | Funds recovered? No.", False),
         ("Which item shows check washing? No. 4471.", False),
         ("Check washing item? No. 4471.", False),
+        ("Check washing reported? No.", False),
+        ("Check washing confirmed? No.", True),
         ("Did the member notice our check washing alert? No, not at first.", False),
         ("Per the teller, any check washing? No.", True),
         ("Check washing? No doubt about it.", False),
@@ -386,3 +388,25 @@ def test_area_code_that_only_ranks_is_listed():
 def test_two_rare_names_do_not_outweigh_a_missing_word(record, expected_grade):
     question = "Which members have seen a recruiter on panez and kenadiv with a deposit puppy?"
     assert grade_record(record, question) == expected_grade
+
+
+@pytest.mark.parametrize(
+    ("record", "name", "expected_grade"),
+    [
+        ("sent zelle payments today", "Belle Payments LLC", "possible"),
+        ("new zelle services today", "Belle Services", "possible"),
+        ("paid blue harbr trading today", "Blue Harbor Trading", "possible"),
+        ("paid blue harbr trading llc today", "Blue Harbor Trading", "match"),
+        ("paid blue harbor trading today", "Blue Harbor Trading", "match"),
+        ("paid blueharbor trading today", "Blue Harbor Trading", "match"),
+        ("We paid Blue Harbr Trading today.", "Blue Harbor Trading", "match"),
+    ],
+)
+def test_misspelling_in_prose_is_only_a_possible_match(record, name, expected_grade):
+    assert grade_record(record, f"Who has seen a company named {name}?") == expected_grade
+
+
+@pytest.mark.parametrize("code", ["00000", "99999"])
+def test_placeholder_zip_code_is_not_compared(code):
+    assert grade_record(f"7 Elm St, Tampa, FL {code}", TAMPA) == "match"
+    assert grade_record(f"7 Elm St, Dayton, OH {code}", TAMPA) is None

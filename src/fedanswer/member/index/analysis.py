@@ -143,7 +143,8 @@ def analyze_documents(
     kernels.mark_values(chunks, values[:, 1].copy(), values[:, 2].copy())
     is_negated = np.empty(len(chunks.flags), np.bool_)
     kernels.mark_negations(chunks.flags, offsets, is_negated)
-    kernels.mark_denied_questions(chunks.flags, offsets, document_offsets, is_negated)
+    source = np.frombuffer(searchable, np.uint8)
+    kernels.mark_denied_questions(source, chunks, offsets, document_offsets, is_negated)
 
     divided_offsets, sentence_bounds = np.empty_like(chunks.starts), chunks.starts[offsets]
     offsets = divided_offsets[: kernels.divide_sentences(chunks, offsets, divided_offsets)]

@@ -60,6 +60,7 @@ _AMBIGUOUS_STATES = ("MD", "PA", "MA", "MS", "DC", "ID", "OK")  # They are also 
 _NO_CITY = re.compile(r"(?i)unknown|unk|null|none|n\.?a\.?|tbd|not \w+|.+ (?:county|parish)")
 _STATE_MODIFIERS = parse_words("dl id license issuing issue birth plate registration incorporation")
 _MIN_NAME_SHARE = 3e-5
+_PLACEHOLDER_CODES = ("00000", "99999")
 _IDAHO_ZIP_PREFIX = "83"  # Before any other number, "ID" is its label.
 _DIRECTION = rf"(?:[ns]\.[ew]|{join_alternatives(DIRECTIONS)})\b"
 _NAME_WORD = (
@@ -249,6 +250,6 @@ def _parse_address(match: re.Match[str]) -> Address:
         unit=compact_text(fields["unit"]),
         state=fields["state"],
         city=_normalize_spelling(fields["city"]),
-        postal_code=fields["postal_code"],
+        postal_code="" if fields["postal_code"] in _PLACEHOLDER_CODES else fields["postal_code"],
         street_start=number + name_words[0] if name_words else "",
     )

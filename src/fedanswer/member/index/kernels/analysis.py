@@ -183,10 +183,10 @@ def mark_negations(flags: Array, sentence_offsets: Array, is_negated: Array) -> 
 
 @kernel
 def mark_denied_questions(
-    flags: Array, sentence_offsets: Array, document_offsets: Array, is_negated: Array
+    text: Array, chunks: Chunks, sentence_offsets: Array, document_offsets: Array, is_negated: Array
 ) -> None:
     """Mark a short question that the next sentence denies: "Check washing? No."."""
-    document = 0
+    flags, document = chunks.flags, 0
     for sentence in range(1, len(sentence_offsets) - 1):
         start, stop = sentence_offsets[sentence], sentence_offsets[sentence + 1]
         while document_offsets[document] < start:
@@ -202,6 +202,9 @@ def mark_denied_questions(
                 is_presupposed |= flags[index] & flag.DEFINITE != 0
                 if flags[index] & flag.CLAUSE_END and index + 1 < start:
                     first, is_presupposed = index + 1, False
+            end = chunks.ends[start - 1]
+            if end > 1 and text[end - 2] | 0x20 == ord("e") and text[end - 1] | 0x20 == ord("d"):
+                is_presupposed |= not flags[start - 1] & flag.FINDING  # "SIM swap authorized?"
             is_label = start - first <= _MAX_LABEL_CHUNKS and not is_presupposed
             for index in range(first, start if is_label else first):
                 is_negated[index] = True

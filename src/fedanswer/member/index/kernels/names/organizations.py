@@ -147,11 +147,12 @@ def evaluate_organization(aligner: Struct, name: Struct) -> bool:
     text, mention, links = aligner.text, aligner.mention, aligner.links
     first, last = links[0], links[aligner.link_count - 1]
     linked = inner = cost = 0
-    is_reordered = has_prose = False
+    is_reordered = has_prose = is_misspelled = False
     for number in range(aligner.link_count):
         link, previous = links[number], links[max(number - 1, 0)]
         linked, cost = linked | link.asked & name.core, cost + link.cost
         is_reordered |= link.index < previous.index
+        is_misspelled |= link.cost >= CLOSE
         for index in range(previous.stop, link.start):
             inner += not get_flags(text, index) & (_CONNECTORS | flag.LEGAL_FORM)
     if not (first.asked & linked and last.asked & linked and is_distinctive(name, linked)):
@@ -185,6 +186,8 @@ def evaluate_organization(aligner: Struct, name: Struct) -> bool:
         cost += LOOSE
     elif after:
         cost += CLOSE
+    if is_misspelled and has_prose and not legal_count:  # "zelle payments" may be no name at all.
+        cost = max(cost, LOOSE)
     mention.cost, mention.share, mention.is_whole = (
         cost,
         ORGANIZATIONS_PER_PERSON,

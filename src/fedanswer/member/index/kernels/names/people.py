@@ -25,6 +25,7 @@ from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.names import flags as flag
 
 # Words that a record may have inside a person's name.
+_PLAIN_PROSE = flag.PROSE | flag.NON_NAME
 IGNORED = flag.PARTICLE | flag.HONORIFIC | flag.GENERATION | flag.NAME_LABEL
 
 _MIN_LONE_MISSPELLED_LENGTH = 7
@@ -314,6 +315,9 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
     if not flags & (flag.HAS_UPPER | flag.HAS_UNCASED | flag.CENSUS_NAME):
         is_inverted = first.index > last.index and not get_flags(text, last.start) & flag.COMMA
         cost += LOOSE if linked != name.core or is_inverted else 0
+    for index in range(first.start, last.stop if variants else 0):  # "zelle services" is prose.
+        if get_flags(text, index) & (flag.PROSE | flag.NON_NAME | flag.PARTICLE) == _PLAIN_PROSE:
+            cost = max(cost, LOOSE)
     for index in range(first.start, last.stop + 1 if name.generation else 0):
         if get_flags(text, index) & flag.GENERATION and text.words[index].hash != name.generation:
             cost += LOOSE
