@@ -108,7 +108,8 @@ RESTRICTING_LINES = [
     "Do not share outside the bank", "Subject to attorney-client privilege",
     "Privileged communication: Yes", "PRIVILEGED AND CONFIDENTIAL \u2610 Draft",
     "Privileged & Confidential - No. 2026-114", "Restricted: Yes. See Legal.",
-    "Privileged: Yes; Attachments: []; Owner: Al",
+    "Privileged: Yes; Attachments: []; Owner: Al", "Account: 5521 Restricted: Yes",
+    "Privileged: Yes \u2612 | No \u2610", "[x] Do not share",
     "\u25a1 PRIVILEGED AND CONFIDENTIAL", "Privileged \u2612 Yes \u2610 No",
 ]  # fmt: skip
 ORDINARY_LINES = [
@@ -121,7 +122,8 @@ ORDINARY_LINES = [
     "Account status \u2610 Active \u2612 Restricted", "Card status: blocked / restricted",
     "Card - restricted outside the US", "The OTP text said: Do not share",
     "Debit card\tRestricted\tYes", "Online Banking: Access: Restricted",
-    "Alert type: Suspicious wire | SAR filed: Yes",
+    "Alert type: Suspicious wire | SAR filed: Yes", "Privileged: Yes \u2610 | No \u2612",
+    "Privileged \u2610 Yes | \u2612 No", "[x] Do not share PIN", "Debit card: Restricted: Yes",
 ]  # fmt: skip
 
 

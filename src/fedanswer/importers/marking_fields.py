@@ -2,7 +2,7 @@
 
 import re
 
-from fedanswer.importers.marking_cells import read_value_marking
+from fedanswer.importers.marking_cells import has_other_subject, list_name_words, read_value_marking
 from fedanswer.importers.marking_columns import (
     MAX_NAME_LENGTH,
     find_marking_columns,
@@ -14,7 +14,9 @@ from fedanswer.importers.marking_words import UNMARKED, Marking
 _MENTION = re.compile(r"restrict|privileg|confidential|shar|disclos|sar|suspicious|attorney|work")
 _BOX = re.compile(r"([\u2612\u2611\u2713\u2714]\ufe0f?|\[[xX]\])|\u2610|\[ ?\]")
 _FIELD_SEPARATOR = re.compile(r"([;|])")
-_BOXED_FIELD_SEPARATOR = re.compile(r"(?<![\u2610-\u2612\]])[;|]|[;|](?=[^;|:]{1,40}:)")
+_BOXED_FIELD_SEPARATOR = re.compile(
+    r"(?<![\u2610-\u2612\]])[;|](?![\W_x]*(?:yes|no)\b)|[;|](?=[^;|:]{1,40}:)", re.I
+)
 _LABEL_SEPARATOR = re.compile(r"((?:[:?=\t]| - |  )[:?=\s]*)")
 _REMARK = re.compile(r"(?: \(.*|\.\s*)$")
 _NUMBER_CHARACTERS = "0123456789-./) "  # Of a list's item, or the value of the previous field.
@@ -50,6 +52,9 @@ def _remove_flags(field: str, flags: list[Marking], values: list[Marking]) -> st
         # After a dash or a gap, `1` may be a page's number, and `N/A` belong to something else.
         is_punctuated = bool(pieces[index + 1].strip(" -\t"))
         may_be_flag = is_punctuated or (index % 4 == 0 and is_flag_value(value) and value.isalpha())
+        is_adjacent = index and pieces[index - 1].strip() and label == pieces[index].strip()
+        subject = pieces[index - 2] if is_adjacent else ""
+        may_be_flag &= not has_other_subject(list_name_words(subject[-MAX_NAME_LENGTH:]))
         columns = find_marking_columns([label] if may_be_flag else [])
         is_label = columns.prohibitions or columns.sar_flags or columns.permissions
         # `Yes. See below` is a flag, but `No. 14` denies nothing.
@@ -58,8 +63,8 @@ def _remove_flags(field: str, flags: list[Marking], values: list[Marking]) -> st
         if is_false_value(value) and (is_label or columns.possible_prohibitions):
             pieces[index : index + 3] = "", "", ""
         else:
-            subject = pieces[index - 2] if index and ":" in pieces[index - 1] else ""
-            values.append(read_value_marking(f"{subject} {label}".strip(), value))
+            owner = subject if subject and ":" in pieces[index - 1] else ""
+            values.append(read_value_marking(f"{owner} {label}".strip(), value))
     return "".join(pieces)
 
 
@@ -68,7 +73,7 @@ def _resolve_boxes(line: str) -> list[str]:
     first, *rest = _BOX.split(line)
     if not rest:
         return [line]
-    is_checked, texts = list(map(bool, rest[::2])), [text.strip(" ;") for text in rest[1::2]]
+    is_checked, texts = list(map(bool, rest[::2])), [text.strip(" ;|") for text in rest[1::2]]
     if len(texts) == 1 and not _LETTER.search(texts[0]):
         label = first.rstrip(":?= \t")
         return [f"{label}: yes", label] if is_checked[0] else [f"{label}: no"]
@@ -80,4 +85,4 @@ def _resolve_boxes(line: str) -> list[str]:
     if label.endswith((":", "?")) or (label and len(texts) > 1):
         is_legend = not any(map(is_flag_value, texts))  # As in `Privileged [ ] Draft [ ] Final`.
         return [*[label] * is_legend, *(f"{label.rstrip(':?')}: {option}" for option in options)]
-    return [first, *options, *(f"{option}: yes" for option in options)]
+    return [first, *options, *(f"{option}: yes" for option in options if option.isalpha())]
