@@ -44,6 +44,21 @@ PAGES = {
     f"<td><p>Wire to account {ACCOUNT}<p>A SAR was filed on the customer",
     "lines of a cell": "<div><p>Name<p>Date<p>Notes</div>"
     f"<div><p>Bo Li<p>5 May<p>Wire to account {ACCOUNT}<br>SAR filed on 3 May</div>",
+    "Word's paragraphs": "<p><b>Case </b><b>notes</b><i></i>"
+    f"<p><b>Her PIN is </b><b>7316</b><i> for account {ACCOUNT}.</i>",
+    "tabs": "<div><div><a>Customer</a></div><div><a>Account</a></div><div><a>Notes</a></div></div>"
+    f"<div><div>Account {ACCOUNT}</div><div>Passport</div><div>K4820917</div></div>",
+    "hidden column": "<style>p:first-child{display:none}</style>"
+    "<div><p>ID<p>Name<p>Account<p>PIN</div>"
+    f"<div><p>1<p>Bo Li<p>{ACCOUNT}<p>7316</div>",
+    "empty table": f"<table>{write_cells(['Name', 'SSN', 'Date'])}</table><table>"
+    + write_fields("<tr><td>{}<td>{}"),
+    "form below a header": f"<table>{write_cells(['Name', 'SSN', 'Date'])}"
+    + write_fields("<tr><td>{}<td>{}"),
+    "method of verification": f"<table>{write_cells(['Date', 'Verified by', 'Amount', 'To'])}"
+    f"<tr>{write_cells(['5 May', 'Password', '4,512.75', ACCOUNT])}",
+    "lines below Passport": f"<table>{write_cells(['Name', 'Account', 'Passport'])}"
+    f"<tr>{write_cells(['Bo Li', ACCOUNT, 'Issued 3 May 2021<br>K4820917 (Italy)'])}",
     "plain rows": write_rows("", "class=row", "class=col"),
     "digit fields": "Account " + "".join(f"<input value={digit}> " for digit in ACCOUNT),
     "digit spans": "Account " + "".join(f"<b style=margin:3px>{digit}</b>" for digit in ACCOUNT),

@@ -149,6 +149,7 @@ class _Table:
     spans: dict[int, tuple[str | None, int]] = field(default_factory=dict)
     has_nested_table: bool = False
     is_styled: bool = False  # Its elements are no table tags.
+    row_id: int = 0  # The first cell of the open row, if so.
 
     def fill_spans(self) -> None:
         row = self.rows[-1]
@@ -177,7 +178,7 @@ class _TreeReader:
         self._tables: list[_Table] = []
         self._is_current = reading == Reading.CURRENT
         self._labels = FieldLabels(tree)
-        self._cell_columns: dict[int, int] = {}  # Of the cells that are no table tags, by node.
+        self._cell_rows: dict[int, int] = {}  # Of the cells that are no table tags, by node.
         self._table_ends: set[int] = set()
         self._pending: list[Callable[[], None]] = [self._flows[0].end_paragraph]
         if tree.root:
@@ -276,13 +277,15 @@ class _TreeReader:
     def _open_styled_table(self, rows: Iterable[list[LexborNode]]) -> None:
         self._flows[-1].end_paragraph()
         self._tables.append(_Table([[]], is_styled=True))
-        self._cell_columns |= {cell.mem_id: i for row in rows for i, cell in enumerate(row)}
+        self._cell_rows |= {cell.mem_id: row[0].mem_id for row in rows for cell in row}
 
     def _open_styled_part(self, node: LexborNode, style: TextStyle) -> None:
         """Start the cell that `node` is without a table tag, and the table that its grid is."""
-        if (column := self._cell_columns.get(node.mem_id)) is not None:
-            for tag in ("tr", "td") if column == 0 else ("td",):
-                self._open_table_part(node, tag, self._tables[-1])
+        if (row_id := self._cell_rows.get(node.mem_id)) is not None:
+            table = self._tables[-1]
+            for tag in ("td",) if row_id == table.row_id else ("tr", "td"):
+                self._open_table_part(node, tag, table)
+            table.row_id = row_id
         if cells := list_grid_cells(node, style):
             count = style.column_count
             self._open_styled_table(cells[i : i + count] for i in range(0, len(cells), count))
@@ -341,6 +344,7 @@ class _TreeReader:
         if flow.header and rows and self._is_current:  # A grid scrolls below a table of headings.
             header, indexes = flow.header
             is_body = abs(len(header) - len(rows[0])) <= 1 and not _is_header_row(rows[0])
+            is_body &= not any(is_bare_label(row[0] or "") for row in rows)
             if is_body and indexes.stop == len(flow.paragraphs):
                 del flow.paragraphs[indexes]
                 table.rows = rows = [header, *rows]

@@ -17,8 +17,10 @@ from fedanswer.member.text.grids import (
 _CONTAINER_TAGS = ("div", "span", "section", "ul", "li", "p", "label")
 _FIELD_SELECTOR = "input:not([type=checkbox]):not([type=radio]), select, textarea"
 _FIELD_TAGS = ("input", "select", "textarea")
+_CONTROL_SELECTOR = "a, button, [role=tab]"  # Of a menu, which is no header.
+_SECTION_SELECTOR = "h1, h2, h3, h4, h5, h6"
 _MAX_LABEL_NODES = 4
-_MAX_HEADING_NODES = 12
+_MAX_CELL_NODES = 12
 _MAX_COLUMNS = 50
 _LABEL_ATTRIBUTES = ("aria-label", "placeholder", "title")
 
@@ -46,15 +48,22 @@ def find_rows(node: LexborNode) -> tuple[list[LexborNode], LexborNode]:
 
     def is_row(row: LexborNode) -> bool:
         children = (child for child in row.iter(include_text=True) if not _is_blank(child))
-        tags = [child.tag for child in islice(children, _MAX_COLUMNS)]
-        is_alike = row.tag == node.tag and len(tags) == len(cells)
-        return "-text" not in tags and (is_alike or _has_row_role(row))
+        own = list(islice(children, _MAX_COLUMNS))
+        if _has_row_role(row):
+            return all(cell.is_element_node for cell in own)
+        is_alike = [each.tag for each in (row, *own)] == [each.tag for each in (node, *cells)]
+        return is_alike and all(
+            cell.tag in ("div", "p")
+            and _is_small(cell, _MAX_CELL_NODES)
+            and not cell.css_first(_CONTROL_SELECTOR if row is node else _SECTION_SELECTOR)
+            for cell in own
+        )
 
-    if not (node.tag in ("div", "li", "p") or _has_row_role(node)):
+    if not (node.tag in ("div", "li") or _has_row_role(node)):
         return [], node
     if not 1 < len(cells := list_children(node)) < _MAX_COLUMNS or not is_row(node):
         return [], node
-    if not all(cell.tag != "dt" and _is_small(cell, _MAX_HEADING_NODES) for cell in cells):
+    if not all(cell.tag != "dt" and _is_small(cell, _MAX_CELL_NODES) for cell in cells):
         return [], node
     if not is_header(headings := list(map(_get_text, cells))):
         return [], node

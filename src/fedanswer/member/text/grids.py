@@ -39,11 +39,15 @@ _LABEL_KINDS = _PHRASES["labels"].keys() - {"reference", "address", "code", "id"
 _SENSITIVE_KINDS = ("tax_id", "pin", "identity_document", "password", "security_answer")
 # Under such a heading, the cell to the left says what a value is.
 GENERIC_HEADING = re.compile(r"(?:value|number|no|answer|details?|id|data|entry)?\W*", re.I)
-_VALUE_HEADING = re.compile(
-    r"(?:(?:old|new|previous|prior|original|current|updated|changed|before|after|from|to|value"
-    r"|number|no|id|document)[\W_]*){1,3}",
-    re.I,
-)
+# The heading of a cell that names a field, and the headings of that field's values.
+_FIELD_HEADINGS = [
+    (re.compile(field, re.I), re.compile(value, re.I))
+    for field, value in (
+        ("", r"(?:old|new|previous|prior|original|current|updated)[ _]?value"),
+        (r"field|attribute|property|setting", r"old|new|previous|current|before|after|from|to"),
+        (r"\b(?:id|document|identification)[ _]type", r"(?:id |document )?(?:number|no\.?)"),
+    )
+]
 _SAR_MENTION = re.compile(r"\bSARs?\b")
 _MIN_BOXED_DIGITS = 4
 
@@ -284,7 +288,10 @@ def _label_section(rows: list[Row], is_legacy: bool) -> Iterator[Iterable[tuple[
             is_sensitive_label(cell) for each in columns[::2] for cell in each[1:]
         )
     has_header &= max(map(len, rows[0])) <= MAX_REPEATED_LENGTH
-    if has_header and (is_header(rows[0]) or not is_paired):
+    if has_header and len(columns) > 2 and not is_legacy and (fields := _list_fields(rows[1:])):
+        yield [("", label) for label in rows[0] if not _has_known_words(label)]
+        yield from _split_records(fields)
+    elif has_header and (is_header(rows[0]) or not is_paired):
         unused = [label for label, *values in columns if not any(values)]
         yield [("", label) for label in unused if not _has_known_words(label)]
         for row in rows[1:]:
@@ -301,6 +308,17 @@ def _label_section(rows: list[Row], is_legacy: bool) -> Iterator[Iterable[tuple[
         yield from (_label_cells(column, columns[0]) for column in columns[1:])
     else:
         yield from (_label_cells(row, ()) for row in rows)
+
+
+def _list_fields(rows: list[Row]) -> list[tuple[str, str]]:
+    """Return `rows` as labels and values if they are a form, below the header of an empty table."""
+    pairs = [list(filter(None, row)) for row in rows]
+    is_form = all(
+        len(pair) == 2 and pair[0] == row[0] and classify_cell(pair[0]) >= CellKind.HEADING
+        for pair, row in zip(pairs, rows, strict=True)
+    )
+    has_label = is_form and any(is_bare_label(label) for label, _ in pairs)
+    return [(label, value) for label, value in pairs] if has_label and len(rows) > 1 else []
 
 
 def _label_pair(label: str, value: str) -> list[tuple[str, str]]:
@@ -326,7 +344,10 @@ def _name_values(row: Row, header: Row) -> Row:
     for index, (heading, cell) in enumerate(zip(header, row, strict=True)):
         if is_bare_label(cell):
             field_index = index
-        elif field_index is not None and _VALUE_HEADING.fullmatch(heading):
+        elif field_index is not None and any(
+            field.search(header[field_index]) and value.fullmatch(heading)
+            for field, value in _FIELD_HEADINGS
+        ):
             is_adjacent = not any(row[field_index + 1 : index])
             if not (is_adjacent and GENERIC_HEADING.fullmatch(heading)):
                 names[index] = f"{heading} {row[field_index]}"
