@@ -78,7 +78,7 @@ def test_long_pin_is_not_found_by_its_last_four(template):
 
 def test_amount_after_an_expiry_date_is_no_security_code():
     assert is_match("amount", "500", "Card 4539148803436467 03 25 500 paid")
-    assert "737" not in disclose_text("Card 4539148803436467 12 26 737 charged.").text
+    assert "750" not in disclose_text("Card 4539148803436467 12 26 750 charged.").text
     assert "123" not in disclose_text("Card 4539148803436467 03 25 123 paid for a TV").text
 
 
@@ -111,6 +111,7 @@ def test_long_number_that_forms_a_card_by_chance_is_hidden_and_found(template, n
         "Card 453914880343, the dog is barking, 6467.",
         "Her card, she said, is 453914880343, the dog is barking, 6467.",
         "She had the card, and it is 453914880343, the dog is barking, 6467.",
+        "Her card number was stolen; we saw 453914880343 6467.",
         "Caller: 453914880343\nAgent: go on\nCaller: 6467",
         "She read 4 5 3 9 1 4 8 8 0 3 4 3, the dog is barking, 6 4 6 7.",
     ],

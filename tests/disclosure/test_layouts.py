@@ -140,7 +140,7 @@ def test_each_secret_of_a_reply_or_field_is_masked(text, secrets):
         ("Agent: Your PIN?\nCaller: ****.\nAgent: That didn't work.\nCaller: Oh, try {}.", "7316"),
         ("Agent: Your PIN?\nCaller: 9942.\nCaller: No wait, {}.", "7316"),
         ("Agent: Your PIN?\nCaller: 9942\nAgent: Is that the old one?\nCaller: It's {}.", "7316"),
-        ("( 12s ) Maria: Your PIN?\n( 15s ) Visitor: 9942\n( 1m 5s ) Visitor: No, {}", "7316"),
+        ("( 12s ) Maria: Your PIN?\n( 15s ) Visitor: It's 9942 ( 1m 5s ) Visitor: No, {}", "7316"),
         ("[00:12] Enter the PIN now.\n[00:15] {}", "7316"),
         ("Agent: Password?\nCaller: ****.\nAgent: No, try again.\nCaller: Try {}.", "sunshine"),
         ("Agent: What is your password?\nCaller: {}.", "T as in Tom, U, L, I, P, 492"),

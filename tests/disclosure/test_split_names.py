@@ -38,6 +38,8 @@ def test_split_name_is_found(text):
             "Her first name and last name were changed.",
         ],
         "First Name: Lena; Last Name: Unknown",
+        "Last Name: Marchetti\nPhone: 415-555-0134\nEmergency Contact First Name: Lena",
+        "Agent: Your first name?\nCaller: Lena\nAgent: Did he give a last name?\nCaller: Rossi",
         *["first_name: Lena; last_name: Marchetti", "Surname: Marchetti\nGiven Name: Lena"],
         *["fname: Lena; lname: lena.m@mail.example", "fname: Lena; lname: kestrelmotors.com"],
         "Agent: Your first name?\nCaller: Lena\nAgent: The scammer's last name?\nCaller: Marchetti",

@@ -121,3 +121,25 @@ def test_indirect_statement_about_a_filing_is_withheld(text):
 )
 def test_other_number_or_category_is_kept(text):
     assert disclose_text(text).text == text
+
+
+CAPTION_TIMES = ["( 3m 9s ) ", "3:09 ", "[00:03:09] ", "2\n00:03:09,000 --> 00:03:11,000\n"]
+
+
+@pytest.mark.parametrize("time", CAPTION_TIMES)
+@pytest.mark.parametrize(
+    ("opening", "rest"),
+    [
+        ("We filed a SAR on the account of", "Lena Rossi, account 5501288170."),
+        ("The grand jury subpoena covers", "Account 5501288170 and two others."),
+        ("My password is", "Tulip492"),
+        ("My mother's maiden name is", "Okalanti"),
+    ],
+)
+def test_rest_of_a_sentence_after_the_time_of_a_caption_is_hidden(time, opening, rest):
+    assert rest.split()[0] not in disclose_text(f"{time}{opening}\n{time}{rest}").text
+
+
+def test_entry_of_a_log_after_a_withheld_one_is_kept():
+    entry = "3:09 Account 5501288170 received a wire."
+    assert disclose_text(f"3:04 SAR filed\n{entry}").text == entry

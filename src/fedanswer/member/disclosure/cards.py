@@ -24,7 +24,7 @@ _MAX_IBAN_LENGTH = 42  # With its spaces.
 _MONTH = r"(?:0[1-9]|1[0-2])"
 _GAP = r"[ |,;:/]{1,3}"
 _NO_AMOUNT = (  # Of the amounts before such a word, only a round one is unlikely to be a code.
-    r"(?![.,]\d|(?<=[05]0) (?i:usd|dollars|paid|spent|charged|withdrawn|refunded)(?:[.,;]|\n|\Z))"
+    r"(?![.,]\d|(?<=00) (?i:usd|dollars|paid|spent|charged|withdrawn|refunded)(?:[.,;]|\n|\Z))"
 )
 # Track data, or a security code beside an expiry date, directly after a card.
 _SUFFIX = re.compile(

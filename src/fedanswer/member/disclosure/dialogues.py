@@ -19,6 +19,7 @@ REPLY_MARK = " ? "  # After an inserted label, whose scope is the whole reply.
 
 _SENSITIVE_LABELS = encode_label_kinds("pin", "password", "security_answer", "identity_document")
 _ADDRESS = re.compile(r"(?i)\byour?\b|\?")  # An entry of a log has neither.
+_OPEN_STATEMENT = re.compile(r" (?:is|was)( \d{1,3})?\n\Z")  # With the next caption's number.
 _NUMBER_LABELS = encode_label_kinds("card", "tax_id")
 _SENTENCE = re.compile(r"\S(?:[^.?!\n]|\.(?=\S))*[.?!]?")
 _REQUEST = re.compile(
@@ -98,12 +99,17 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
             label_edits += _label_reply(text, requested, turn.speaker, replies)
             label_edits += _label_corrections(text, requested[-1], replies)
     yield from set(label_edits)
+    for turn in turns if labels else ():  # "my password is\n3:09 Tulip492"
+        match = _OPEN_STATEMENT.search(text, max(0, turn.start - 16), turn.start)
+        if match and (not match[1] or " --> " in text[turn.start : turn.end]):
+            yield Edit(turn.start - 1, turn.end, " ")
     # Loose prefixes are those of a log, unless a reply follows a request or they may divide a card.
     if not label_edits:
         turns = [turn for turn in turns if not turn.is_time] if may_divide_value else evident_turns
     for turn in turns:
         if not turn.is_plain:
-            separator = "\n" if text[turn.start] in '"{' else ""
+            is_inline = text[turn.start] in '"{' or text.startswith(" (", max(0, turn.start - 1))
+            separator = "\n" if is_inline else ""
             yield Edit(
                 turn.start, turn.end, separator + ("Agent: " if turn.is_staff else "Caller: ")
             )

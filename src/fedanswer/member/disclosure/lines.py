@@ -16,10 +16,7 @@ MAX_TOPIC_WORDS = 3
 _PRINTABLE_BYTES = b"\n" + bytes(range(0x20, 0x7F))
 _PAGE_NUMBER = re.compile(r"\W{0,3}page \d{1,4}(?: ?(?:of|/) ?\d{1,4})?\W{0,3}|- \d{1,3} -", re.I)
 _SPEAKER_LABEL = re.compile(r"([A-Z](?<!\S.)[\w'-]{0,20}(?: [A-Z][\w'-]{0,20}){0,2}(?: \d)?: )")
-_ITEM_START = re.compile(
-    r"[A-Za-z][\w'/ -]{0,30}: |[-*\u2022] |\d\d?[.)] |\[?\d\d?[:/]\d\d?\b"
-    r"|\( ?(?:\d{1,3}[hms] ?){1,3}\) [A-Z]"
-)
+_ITEM_START = re.compile(r"[A-Za-z][\w'/ -]{0,30}: |[-*\u2022] |\d\d?[.)] |\[?\d\d?[:/]\d\d?\b")
 _ASSIGNMENT = re.compile(r"(?:[\w'/-]+ ){0,2}[\w'/.-]+(?: ?=>? ?| \u2014 |\.{3,40}:? )\S")
 _SENTENCE_OPENER = re.compile(r"(?:The|This|We|He|She|They|It|An?|On|Customer|Account)\b")
 _INCOMPLETE_END = re.compile(

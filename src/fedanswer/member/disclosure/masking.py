@@ -120,7 +120,8 @@ def _divide_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
                 each._replace(is_certain=False, segments=mask.segments) for each in segments
             ]
             if not _is_evident_card(scan.text, mask, card_starts):
-                has_label = mask.start in card_starts
+                window = max(0, mask.start - _MAX_CLAUSE_OPENING), mask.start
+                has_label = mask.start in card_starts and not _NEW_CLAUSE.search(scan.text, *window)
                 segments = [
                     _add_joined_numbers(scan, identifiers, mask, each, has_label)
                     for each in segments
@@ -136,14 +137,9 @@ def _is_doubtful_card(mask: Mask) -> bool:
 
 
 def _collect_card_starts(scan: Scan) -> set[int]:
-    """Return the offsets of the numbers that have a card's label in their own clause."""
+    """Return the offsets of the numbers that have a card's label."""
     links = unpack_rows(layout.Link, scan.links)
-    return {
-        start
-        for start, *_, label, _ in links
-        if label == layout.CARD_LABEL
-        and not _NEW_CLAUSE.search(scan.text, max(0, start - _MAX_CLAUSE_OPENING), start)
-    }
+    return {start for start, *_, label, _ in links if label == layout.CARD_LABEL}
 
 
 def _is_evident_card(text: str, mask: Mask, card_starts: set[int]) -> bool:

@@ -39,6 +39,12 @@ _FOOTER = re.compile(r"This (?:e-?mail|message|communication)\b[\w ]{0,40} confi
 _EARLIER_MESSAGE = re.compile(
     r"\s[-_ ]*(?:(?:original|forwarded) message|from: |on .{9,99} wrote:)", re.I
 )
+# The next caption's number may have been joined to the line.
+_OPEN_END = re.compile(
+    r" (?:an?|the|to|of|for|from|with|and|on|is|was|are|named|names|covers)(?P<number> \d{1,5})?\Z"
+)
+_CAPTION_TIMES = re.compile(r"\n[\d:.,]+ --> ")
+_CAPTION_LINE = re.compile(r"[\d:.,>\[\] -]+")
 _COMPLETE_END = re.compile(r"""[.!?]["')\]]*\Z""")
 
 
@@ -86,14 +92,27 @@ def is_disclaimer(text: str, sentence: ScoredSentence) -> bool:
 
 
 def add_replies(text: str, sentences: list[ScoredSentence], verdicts: dict[int, str]) -> None:
-    """Add the reply to each question in `verdicts`, whose label may be all that marks a secret."""
+    """Add the reply to each question in `verdicts`, whose label may be all that marks a secret.
+
+    Also add the rest of a sentence that the time of a caption interrupts.
+    """
     for index, sentence in enumerate(sentences[:-1]):
+        if index in verdicts and _is_interrupted(text, sentence.end):
+            for later in range(index + 1, min(index + MAX_INTERRUPTING_LINES + 1, len(sentences))):
+                verdicts.setdefault(later, "back_reference")
+                if not _CAPTION_LINE.fullmatch(text, sentences[later].start, sentences[later].end):
+                    break
         if index in verdicts and text.endswith(_PROMPT_ENDINGS, 0, sentence.end):
             verdicts.setdefault(index + 1, "back_reference")
             turn = match_turn(text, sentences[index + 1].marker_start)
             while turn and index + 2 < len(sentences) and sentences[index + 1].end < turn.end:
                 index += 1  # The speaker and the time have lines of their own.
                 verdicts.setdefault(index + 1, "back_reference")
+
+
+def _is_interrupted(text: str, end: int) -> bool:
+    match = _OPEN_END.search(text, max(0, end - 16), end)
+    return bool(match and (not match["number"] or _CAPTION_TIMES.match(text, end)))
 
 
 def _find_interruptions(texts: list[str], sentences: list[ScoredSentence]) -> list[tuple[int, int]]:

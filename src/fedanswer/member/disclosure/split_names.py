@@ -14,6 +14,7 @@ from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_words
 from fedanswer.member.text.qualifiers import list_party_words
 
 MAX_FIELD_DISTANCE = 160
+MAX_OWNER_LENGTH = 48
 
 _SURNAME_LABELS = (
     "last n",
@@ -38,8 +39,9 @@ _WORD = r"[^\W\d_]+(?:['-][^\W\d_]+)*"
 _VALUE = re.compile(
     rf"(?:{_WORD}(?: {_WORD}){{0,3}}(?=[.,;|<\"'\\\n]| \[|\s*\Z)|{_WORD})(?![\w:=/@]|[.'-]\w)"
 )
-_OWNER = re.compile(r"(?i)([a-z]+)('s)?[ _]?\Z")
-_POSSESSIVES = parse_words("his her their")
+# All the words before a label say whose it is, except those of a plain request.
+_OWNER = re.compile(r"[A-Za-z' _]*\Z")
+_REQUEST_WORDS = parse_words("what is s your and the can could may i have get please now ok okay")
 _EMPTY_VALUES = parse_words("null none nil na nmi nmn unknown no yes sure um uh okay ok sorry")
 # A mention spans these labels by itself.
 _JOINED_GAP = re.compile(
@@ -70,14 +72,10 @@ def list_name_insertions(text: str, masks: list[Mask]) -> Iterator[Edit]:
 
 
 def _find_parts(text: str) -> Iterator[_Part]:
-    labels = list(_LABEL.finditer(text))
+    labels, end = list(_LABEL.finditer(text)), 0
     for label, following in zip(labels, [*labels[1:], None], strict=False):
-        before = _OWNER.search(text, max(0, label.start() - 24), label.start())
-        is_possessive = before and (before[2] or before[1].lower() in _POSSESSIVES)
-        words = [before[1].lower()] if before and is_possessive else []
-        owner = "".join(words or list_party_words(before[1] if before else ""))
-        if before and before[1].lower() == "maiden":
-            continue
+        before = _OWNER.findall(text, max(end, label.start() - MAX_OWNER_LENGTH), label.start())[0]
+        owner = " ".join(w for w in re.findall("[a-z]+", before.lower()) if w not in _REQUEST_WORDS)
         value = _VALUE.match(text, label.end(), following.start() if following else len(text))
         words = value[0].split() if value else []
         is_prose = len(words) > 1 and not FUNCTION_WORDS.isdisjoint(words)

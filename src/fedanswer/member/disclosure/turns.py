@@ -46,7 +46,8 @@ _ANY_TIME = (
 _CAPTION_TIME = r"\d+:\d+[\d:.,]* --> \d+:\d+[^\n]{0,80}"
 _SPEAKER_LINE = r"[A-Z][\w'-]*,?(?: [A-Z][\w'.-]*){1,3}(?: \([\w ]{1,24}\))?"
 _LOOSE_PREFIX = re.compile(
-    rf"(?m)^(?:(?P<number>\d{{1,5}}\n)?{_CAPTION_TIME}\n"
+    r"(?m)(?:^|(?<= )(?=\( ?\d{1,3}[hms]\b[^:\n]{1,40}: ))"  # Such lines may have been joined.
+    rf"(?:(?P<number>\d{{1,5}}\n)?{_CAPTION_TIME}\n"
     rf"(?:(?P<line>{_SPEAKER_LINE})\n(?!(?(number)\d+\n)\d+:\d))?"
     rf"|(?P<timed_line>{_SPEAKER_LINE}),? (?:- )?{_ANY_TIME}:?\n"
     rf"|(?:{_ANY_TIME}:? (?:[-|] )?)?(?:<(?P<nickname>[@+]?[\w.-]{{1,24}})> "
