@@ -8,6 +8,8 @@ import pytest
 
 from fedanswer import RefusalError, parse_question
 from fedanswer.member.disclosure import disclose_text
+from fedanswer.member.disclosure.sentences import CLASSIFIER
+from fedanswer.member.text.scanning import SCANNER
 
 LINES = [
     *[
@@ -37,6 +39,13 @@ QUESTION_LINES = [
     *["We called Ann Lee.", "She lives at 77 Elm St.", "we filed a sar", "my bank told the fbi"],
     *["Did she give 48392017?", "our customer Kite said", "since March", "not Devon Pike"],
 ]
+
+
+@pytest.fixture(autouse=True)
+def load_compiled_code():
+    """A process interprets its first texts, and the calls of loading would count as work."""
+    SCANNER.load_code()
+    CLASSIFIER.load_code()
 
 
 def count_calls(text, function=disclose_text):

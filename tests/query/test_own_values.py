@@ -24,6 +24,7 @@ PHONE, ADDRESS = "212-555-0188", "77 Elm St, Dayton, OH"
         *["Her username is dwhit1951.", "Her online banking user ID is dwhit1951."],
         "We opened a new account 48392017 for the customer.",
         "The wire came from checking 77310045.",
+        *[f"Her son reported it. His phone is {PHONE}.", "Her son has his account 48392017 here."],
         *["We do not suspect June Roe.", "We could not send Lena Marchetti the letter."],
         *["Do not contact Kestrel Motors LLC.", "We did not search Kestrel Motors LLC yet."],
     ],

@@ -380,7 +380,12 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
     customer = next((cue for cue in people.values() if cue.role in _OWN_ROLES), None)
     if customer and (match := _DECEPTION.search(question.text, tokens[0].start, span.start)):
         offender = _MALE if match["female"] else _FEMALE
-        return dict.fromkeys((_MALE, _FEMALE), customer) | {offender: Cue(3, Role.PARTY, "noun")}
+        # A relative or an employee who is mentioned since may have the same gender.
+        later = (t for t in tokens if t.start >= match.end())
+        others = (people.get(t) or get_cue("noun", t.word.noun) for t in later)
+        has_other = any(cue.role in (Role.BYSTANDER, Role.STAFF) for cue in others)
+        cue = Cue(5, Role.BYSTANDER, "noun") if has_other else Cue(3, Role.PARTY, "noun")
+        return dict.fromkeys((_MALE, _FEMALE), customer) | {offender: cue}
     for token in tokens:
         is_open |= not token.index
         cue = people.get(token) or get_cue("noun", token.word.noun)
