@@ -304,15 +304,23 @@ def test_screening_at_a_limit_shows_its_hits_and_resumes_without_the_member(
     upload_list(page, tmp_path / "long.csv")
     expect(page.get_by_role("alert")).to_contain_text("Too little of today's limit")
     expect(page.get_by_role("row", name=accounts[0])).to_contain_text("Match")
-    table = download_file("Download results", "long-hits.csv").read_text("utf-8-sig")
-    rows = list(csv.DictReader(table.splitlines()))
+    partial_file = download_file("Download results", "long-hits.csv")
+    rows = list(csv.DictReader(partial_file.read_text("utf-8-sig").splitlines()))
+    partial_file.unlink()
     hits = [row["subject"] for row in rows if (row["silo"], row["status"]) == ("bank-b", "match")]
     unsearched = [row["subject"] for row in rows if row["status"] == "not_searched"]
     # The questions are concurrent, so the limit need not refuse the last one.
     assert sorted(hits + unsearched) == sorted([*accounts, ACCOUNT])
     assert 0 < len(hits) <= 20
     click_button(page, "Resume without bank-b")
+    expect(page.get_by_role("alert")).to_have_count(0)
+    expect(page.get_by_role("progressbar")).to_have_count(0)
     expect(page.get_by_role("row", name=f"{ACCOUNT} Match bank-c")).to_be_visible()
+    table = download_file("Download results", "long-hits.csv").read_text("utf-8-sig")
+    rows = [row for row in csv.DictReader(table.splitlines()) if row["status"] == "not_searched"]
+    assert sorted((row["subject"], row["not_searched"]) for row in rows) == [
+        (subject, "bank-b") for subject in sorted(unsearched)
+    ]
 
 
 def test_missed_subjects_are_counted_once(page, cluster, tmp_path):

@@ -37,7 +37,7 @@ ORDINARY_CELLS = [
         "ATM Privilege", "Check Writing Privilege", "Confidential Address", "cardRestricted",
         "no_sar_filed", "not_restricted", "non_privileged", "device_restricted", "od_privilege",
         "FinCEN 314(a) Hit", "From Share ID", "restricted_agent", "Privilege Pay",
-        "Restricted Payee", "Confidential Info Disclosed",
+        "Restricted Payee", "Privilege Revoked", "Confidential Info Disclosed",
     )),
     ("Asked to Share OTP", "No"),
     ("Marketing Preference", "Do Not Share"),
@@ -90,6 +90,7 @@ def test_column_marks_its_row_unless_it_has_another_subject(read_file, name, cel
         ({"meta": {"tags": [{"label": "Privileged - Legal Only", "value": "17"}]}}, RESTRICTED),
         ({"caseType": {"label": "SAR Investigation", "value": 3}}, SAR),
         ({"fields": [{"label": "Privileged", "value": None}]}, UNMARKED),
+        ({"access": {"label": "Restricted", "value": 0}}, RESTRICTED),
         ({"account_note": {"restricted": True}}, RESTRICTED),
         ({"links": {"share": "https://cases.example/s/1"}}, UNMARKED),
     ],
@@ -195,6 +196,7 @@ def test_heading_of_a_report(heading, expected):
         ("X-Protective-Marking: VER=2018.1, SEC=RESTRICTED", RESTRICTED),
         ("X-Gmail-Labels: Inbox,Privileged", RESTRICTED),
         ("X-Gmail-Labels: Inbox,Restricted accounts", UNMARKED),
+        ("X-Gmail-Labels: FinCEN 314b,Privileged access review", UNMARKED),
     ],
 )
 def test_header_of_a_message(read_file, header, expected):

@@ -38,6 +38,7 @@ from fedanswer.importers.markings import (
     read_legends,
     read_name_marking,
     read_title_marking,
+    read_whole_marking,
 )
 from fedanswer.importers.mbox import KNOWN_HEADER, MAX_MESSAGE_BYTES, Message, group_messages
 from fedanswer.importers.options import ImportOptions
@@ -58,7 +59,7 @@ MAX_HEADER_LENGTH = 50_000
 MAX_MERGED_MESSAGES = 500
 
 _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
-_MARKING_HEADER = re.compile(r"classification|keywords|labels$|marking|sensitivity", re.I)
+_MARKING_HEADER = re.compile(r"classification|keywords|marking|sensitivity", re.I)
 _SENSITIVITY_LABEL = re.compile("_Name=([^;]*)")  # Of Microsoft Purview.
 _UUENCODED_FILE = re.compile(r"^begin [0-7]{3,4} ([^\n]+)\n((?:[ -`]*\n)+?)end[ \t]*$", re.M)
 _BASE64_CHUNK = re.compile(rb"[^=]+=*")
@@ -275,6 +276,7 @@ class _MessageReader:
         headers = [str(message["Subject"] or ""), *re.split("[,;]|SEC=", ",".join(values))]
         headers += _SENSITIVITY_LABEL.findall(str(message["msip_labels"] or ""))
         marking = marking.combine(
+            *map(read_whole_marking, str(message["X-Gmail-Labels"] or "").split(",")),
             read_legends(self._legends, "\n".join([body, *outer_texts])),
             self._body_marking,
             *map(read_title_marking, headers),

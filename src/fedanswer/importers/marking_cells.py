@@ -40,7 +40,7 @@ _OTHER_SUBJECT = re.compile(
 # Of Microsoft Dynamics and of Hungarian notation.
 _SYSTEM_PREFIX = re.compile(r"^(?:(?:new|msdyn|cr[\da-f]{3})_(?:is)?|(?:b|bln|chk|fld)(?=[A-Z_]))")
 _PROHIBITION = re.compile(
-    r"\b(?:restricted|privileged|privilege(?=$| applies| \w+ed$)|confidential(?= \w+$)"
+    r"\b(?:restricted|privileged|privilege(?=$| applies| asserted| claimed)|confidential(?= \w+$)"
     r"|exclude from sharing)\b"
 )
 _PERMISSION = re.compile(
@@ -142,7 +142,9 @@ def _list_leaves(root: object) -> Iterator[tuple[object, object]]:
                     pending.append(((*names[:2], *filter(_is_text, own_names)), item))
                 elif is_flag and keys[key] in _NAME_KEYS and _is_text(item):
                     # It names a flag, unless it is the option of a category.
-                    is_option = find_marking_columns(names[:1]).categories
+                    is_option = find_marking_columns(names[:1]).categories or _is_access_name(
+                        str(names[0])
+                    )
                     pending.append((names[:1] if is_option else (), item))
                 elif item is unwrap_value(value) or (keys[key] in ("name", "label") and is_field):
                     pending.append(((key, names[0]), item))
