@@ -252,6 +252,21 @@ def test_restricting_update_in_another_sheet_replaces_its_record(read_file):
     assert rejection.code == "duplicate_id"
 
 
+@pytest.mark.parametrize(("flags", "expected"), [("NNY", False), ("NYN", True)])
+def test_merged_group_heading_marks_only_its_columns(read_file, flags, expected):
+    rows = [["Case", None, "Restricted"], ["ID", "Notes", "Legal", "HR", "Closed"], [1, A, *flags]]
+    content = writers.edit_workbook(rows, lambda sheet: sheet.merge_cells("C1:D1"))
+    assert read_file("a.xlsx", content)[0][0].is_restricted == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the heading's span is unknown")
+def test_unmerged_word_above_the_header_is_no_group_heading(read_file):
+    [document], _ = read_file(
+        "a.csv", f"Alder Bank,,Confidential,\nID,Notes,Branch,Closed\n1,{A},Elm,Y"
+    )
+    assert not document.is_restricted
+
+
 def test_mapped_id_column_replaces_the_record_of_another_sheet(read_file):
     content = write_sheets([["ID", "Notes"], [1, A]], [["ID", "Notes"], [1, B]])
     documents, rejections = read_file("a.xlsx", content, ["id=ID"])

@@ -102,6 +102,10 @@ def _find_widest_row(readings: Sequence[Sequence[Cells]]) -> tuple[int, int]:
     return widths.index(best), next(i for i, width in enumerate(best) if width >= min_width)
 
 
+class GroupEnd(str):
+    """An empty cell to the right of a workbook's merged cell, which ends that heading's group."""
+
+
 def complete_header(header: Cells, above: Cells, column_map: ColumnMap) -> tuple[Cells, Cells]:
     """Return `header` with the headings of the row `above` for its gaps, and that row's rest."""
     is_header_row = sum(not is_blank(cell) for cell in above) > 1
@@ -124,7 +128,7 @@ def _attach_groups(header: Cells, groups: Cells, column_map: ColumnMap) -> Cells
     unused_names = find_layout(header, column_map).unused_names
     cells, group = list(header), ""
     for index, (cell, heading) in enumerate(zip_longest(header, groups[: len(header)])):
-        if cell not in unused_names:  # A field's column ends a group.
+        if cell not in unused_names or isinstance(heading, GroupEnd):  # A field ends one too.
             group = ""
         elif not is_blank(heading):
             is_group = _is_heading(heading) and heading != cell

@@ -8,7 +8,7 @@ from contextlib import closing, contextmanager
 from dataclasses import replace
 from datetime import date, datetime
 from functools import partial
-from itertools import chain, compress, count, islice, repeat
+from itertools import chain, compress, count, islice, repeat, zip_longest
 from operator import attrgetter, is_not
 from string import digits
 from typing import Any, NamedTuple, cast
@@ -25,7 +25,7 @@ from openpyxl.xml.constants import ARC_WORKBOOK, DRAWING_NS, REL_NS, SHEET_MAIN_
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import LinkedText, format_link
 from fedanswer.importers.dates import SPREADSHEET_SERIAL
-from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, find_header
+from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, GroupEnd, find_header
 from fedanswer.importers.marking_columns import ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import UNMARKED, read_legends, read_name_marking
@@ -57,6 +57,7 @@ class SheetView(NamedTuple):
     `formula_indexes` has the columns of each row whose formulas were saved without a result.
     `merged_ranges` has the column index and last row of each merge of rows, by its first row.
     `links` has the column index and the target of each hyperlink, by row.
+    `merge_ends` has the index of the column after each merge, by its first row.
     """
 
     hidden_row_numbers: set[int]
@@ -65,6 +66,7 @@ class SheetView(NamedTuple):
     formula_indexes: dict[int, list[int]]
     merged_ranges: dict[int, list[tuple[int, int]]]
     links: dict[int, list[tuple[int, str]]]
+    merge_ends: dict[int, list[int]]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -168,7 +170,7 @@ def _read_text_boxes(worksheet: Any) -> list[str]:
 
 def read_sheet_view(worksheet: Any) -> SheetView:
     """Parse the worksheet again, because openpyxl discards these elements when it streams."""
-    view = SheetView(set(), [], [], {}, {}, {})
+    view = SheetView(set(), [], [], {}, {}, {}, {})
     targets = {item.Id: item.Target for item in _list_relationships(worksheet)}
     formula: list[str] = []
     row_number = column_number = 0
@@ -212,7 +214,9 @@ def read_sheet_view(worksheet: Any) -> SheetView:
                 range(int(attributes["min"]) - 1, int(attributes["max"]))
             )
         elif tag == _MERGE_TAG:
-            column, first_number, _, last_number = range_boundaries(attributes["ref"])
+            column, first_number, end, last_number = range_boundaries(attributes["ref"])
+            if column and first_number and end and end > column:
+                view.merge_ends.setdefault(first_number, []).append(end)
             if column and first_number and last_number and last_number > first_number:
                 view.merged_ranges.setdefault(first_number, []).append((column - 1, last_number))
         elif tag == _MARGINS_TAG:  # It follows all cells.
@@ -259,6 +263,12 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
         return
     index = _find_header_index(source, first_rows)
     *preamble, header = (cells for _, cells in first_rows[: index + 1])
+    if preamble:
+        ends = view.merge_ends.get(first_rows[index - 1][0], ())
+        preamble[-1] = [
+            GroupEnd() if cell is None and i in ends else cell
+            for i, (cell, _) in enumerate(zip_longest(preamble[-1], header))
+        ]
     incomplete_numbers = _find_incomplete_rows(source, header, view, first_rows[index][0])
     for number in sorted(incomplete_numbers):
         yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))
