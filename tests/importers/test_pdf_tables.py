@@ -106,6 +106,24 @@ def test_title_is_no_part_of_the_header_above_an_incomplete_row(read_file, title
     assert document.text.endswith("\n\n".join(map(format_row, rows)))
 
 
+@pytest.mark.parametrize(
+    ("paragraph", "expected"),
+    [
+        ("Attorney work product", True),
+        ("PRIVILEGED AND CONFIDENTIAL", True),
+        ("Restricted", False),
+        ("Account restricted", False),
+        ("Not privileged", False),
+    ],
+)
+def test_legend_among_the_paragraphs_of_a_cell_marks_its_file(read_file, paragraph, expected):
+    paragraphs = [paragraph, "The branch reviewed three wires."]
+    rows = [["Date", "Notes"], ["5 May", "\n\n".join(paragraphs)], ["6 May", "Closed."]]
+    markup = f"<table><tr><th>Date<th>Notes<tr><td>5 May<td><p>{'<p>'.join(paragraphs)}"
+    for name, content in (("a.pdf", write_table(rows, STYLES["grid"])), ("a.html", markup)):
+        assert read_file(name, content)[0][0].is_restricted == expected
+
+
 def test_paragraphs_of_a_ruled_cell_are_withheld_apart(read_file):
     notes = "Wire to account 5501288170\n\nA SAR was filed on the customer"
     content = write_table([["Date", "Notes"], ["2026-01-05", notes]], STYLES["grid"])

@@ -62,6 +62,12 @@ class Content:
         """`format_table` omits a label that has no value, which may be a legend."""
         lone_cells = (values[0] for row in rows if len(values := [*filter(None, row)]) == 1)
         self.legends += filter(is_restricting_legend, lone_cells)
+        self.add_cell_legends(cell for row in rows for cell in row)
+
+    def add_cell_legends(self, cells: Iterable[str | None]) -> None:
+        """A cell's paragraphs become one line. One word among them may be a column's name."""
+        texts = (text for cell in cells if cell and "\n\n" in cell for text in cell.split("\n\n"))
+        self.legends += (text for text in texts if " " in text and is_restricting_legend(text))
 
     def format_text(self) -> str:
         known = set(self.paragraphs)

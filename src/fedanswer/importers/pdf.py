@@ -97,6 +97,7 @@ def _read_pages(reader: Any, document: Any, content: Content, reading: Reading) 
             content.margins += text.stamps
             pages.append(find_page_lines(text, number, reading))
             content.legends += [*text.faint_texts, *_list_edge_legends(pages[-1])]
+            content.add_cell_legends(cell for line in pages[-1] for cell in line.ruled_cells)
         except InputError as error:
             content.unread_parts.append((number, error))
             continue
