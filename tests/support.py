@@ -21,15 +21,23 @@ def expect_error(*codes):
 
 
 @contextmanager
-def profile_calls(record_event):
-    """A collection would add the calls of finalizers, and of other tests' `gc.callbacks`."""
+def disable_collection():
+    """A collection would add calls to a profile: finalizers, and other tests' `gc.callbacks`."""
     gc.disable()
-    sys.setprofile(record_event)
     try:
         yield
     finally:
-        sys.setprofile(None)
         gc.enable()
+
+
+@contextmanager
+def profile_calls(record_event):
+    with disable_collection():
+        sys.setprofile(record_event)
+        try:
+            yield
+        finally:
+            sys.setprofile(None)
 
 
 def wait_until(predicate, timeout_s=120):

@@ -10,6 +10,7 @@ from fedanswer import RefusalError, parse_question
 from fedanswer.member.disclosure import disclose_text
 from fedanswer.member.disclosure.sentences import CLASSIFIER
 from fedanswer.member.text.scanning import SCANNER
+from tests.support import disable_collection
 
 LINES = [
     *[
@@ -49,7 +50,7 @@ def load_compiled_code():
 
 
 def count_calls(text, function=disclose_text):
-    with cProfile.Profile() as profile, suppress(RefusalError):
+    with disable_collection(), cProfile.Profile() as profile, suppress(RefusalError):
         function(text)
     return pstats.Stats(profile).total_calls
 
