@@ -4,12 +4,34 @@
 
 **How it showed:** Calls took up to 4.4 s, and a light member lost up to 10 of 154.
 
-**Causes:** Each call that a light member's client shed renewed its throttle. And at the onset, every client prepares all calls until the service refuses some. That saturates the clients' CPUs, so their timers run late.
+| Cause | Fix |
+|---|---|
+| Each call that a light member's client shed renewed its throttle | It no longer does, and the throttle's end releases the held calls |
+| At the onset every client prepared all calls, which saturated the clients' CPUs, so their timers ran late | A lagging client holds calls, and ends them early enough |
+| An aggregator's window followed only the quorum. Saving then took up to 1.7 s on its lagging event loop. | That lag shrinks the window, down to one full batch |
 
-**Fix, of the first only:** Light investigators' shed calls no longer renew the throttle, and its end releases the held calls. A heavy investigator's first calls also lose their priority if its next ones arrive before they are sent.
+**Failed attempts:** Holding only heavy investigators' calls left 375 slow calls, since most of a client's investigators are light. Shedding at the first late tick refused calls in an ordinary failover.
+A window that could shrink to its minimum halved the light member's latency, but cost 32% of the throughput. The first rule for lag [refused blocking callers](bug-blocking-caller-refused-when-silos-slow.md).
 
-**Still open:** The simulation shows the second cause once the clients share a CPU: calls take 3.9 s. Shedding whenever a client's own timer is late might help, but would refuse callers that only block their event loop, and was not tried.
-Neither scenario was run again, for lack of 10 idle CPUs.
+These are all complete runs, with 20 silos of 2,000 documents. Other work shared the 10 CPUs.
 
-**Tests:** `test_calls_that_a_light_member_sheds_do_not_renew_its_throttle` in `tests/client/test_late_faults.py`. The expected failure is
-`test_overload_ends_calls_in_time_although_its_onset_saturates_the_clients_cpu` in `tests/client/test_simulation.py`.
+| Scenario | Code | Load average, 32 cores | Passed rate; answered, a second | Slowest call, ms | Light member's refusals |
+|---|---|---|---|---|---|
+| Standard | `9de34c4` | About 35 | 1,054; 1,140 | **3,187** | 0 |
+| Standard | Holding heavy calls | 32 to 49 | 753; 1,031 | **3,089** | **6** |
+| Costly | The same | 27 to 35 | 377; 629 | 2,972 | 0 |
+| Standard | Holding all bulk calls | 18 to 53 | 753; 1,002 | 2,984 | **2** |
+| Costly | The same | 30 to 41 | 528; 707 | 2,988 | **4** |
+| Standard | With the aggregator's fix | 37 to 60 | 538; 959 | 2,850 | 0 |
+| Costly | The same | 42 to 54 | 377; 702 | 2,635 | 0 |
+| Standard | `dbccfa5` | 15 to 41 | 753; 867 | 2,859 | **1** |
+| Costly | `dbccfa5` | 21 to 29 | 528; 812 | 2,855 | 0 |
+
+Both costly runs at 377 also failed, since the phase after the overload had only 99.7 and 99.4% of the silos in its first answers.
+
+**Cost:** The standard scenario answered 4 to 16% fewer calls with the aggregator's fix than in the two runs before it. The machine's noise is as large.
+
+**Still open:** A light call can run out of time at the onset. Priority starts at the admission queue, and a request waited up to 0.6 s to be read. That is the probable cause; the one refusal was not traced.
+
+**Tests:** `tests/client/test_saturation.py`, `test_lagging_event_loop_shrinks_the_window_to_one_full_batch`, `test_calls_that_a_light_member_sheds_do_not_renew_its_throttle` and
+`test_overload_ends_calls_in_time_although_its_onset_saturates_the_clients_cpu`. The expected failure is `test_light_calls_overtake_requests_that_an_aggregator_has_yet_to_read` in `tests/client/test_simulation.py`.

@@ -117,3 +117,11 @@ async def test_wait_for_a_silo_that_stays_away_ends(monkeypatch, timeout_s, dead
         harness.fan_out.handle_close(link)
     waiter = asyncio.create_task(harness.fan_out.wait_for_reconnections(frozenset(), deadline_s))
     assert (await asyncio.wait([waiter], timeout=30))[0] == {waiter}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/loosened-tests.md")
+async def test_new_askers_name_outlives_the_aggregator_and_a_silos_disk():
+    """Only another replica could tell the restored silo, whose `usage` otherwise omits it."""
+    harness = Harness()
+    [asker] = harness.send_batch().askers
+    assert asker in repr([harness.peers.mock_calls, harness.fan_out._store.mock_calls])

@@ -1,0 +1,31 @@
+# Tests that had been loosened
+
+A model-written review of 0.3.0 listed the tests that had been loosened, or run on easier conditions. This is their state, apart from those that need separate machines.
+The runs had 10 CPUs of a 32-core machine whose load average was 20 to 57. Each ran once.
+
+## Restored, or as strict
+
+| Test | State |
+|---|---|
+| The memory scan retried only its positive control | The leak scan runs in each of those attempts, under the same load |
+| The independent check's timeout of 300 s | 240 s again. The longest scenario took 213 s. |
+| Its two clusters at once | Three. At `70621bb` it answered 48,294 questions during 577 outages, with no broken promise and no missed deadline. Three `late_replies` cases of one question missed: a silo that had just resumed from 13 s stayed `timeout`, while the questions around it had `recovering`. |
+| `bc6b260` and the watches' PIN notice had no test | `test_call_that_lost_three_attempts_is_overloaded_only_in_congestion` and `test_watch_and_case_show_that_a_pin_is_never_found` |
+| The rollback simulation's dropped invariant | Within the fault model it is checked, there until the first rollback of all stores, and in `verification/simulation/checker.py`. After one, no party has an entry of the other machine. 100 seeds pass. |
+| `retraction_p99_ms` omits the generator's cleanup | That burst has its own figure and counts for P4, and `race_retractions` limits a burst of 50,000 to 10 s. It took 3.1 s. |
+| `pause_silo` with 18 silos | With six silos faulted, 12 or 14 leave less than a quorum. With 18 it passes. |
+| `lose_store_disks` with five replicas at 800 queries/s | It passes, with 12 silos and 130,819 answers |
+| The key request test stops two replicas | [Reviewed](independent-check.md) as equally strict |
+
+## Not restored
+
+| Test | State |
+|---|---|
+| The overload scenarios | [Run on 10 CPUs](bug-overload-on-10-cpus.md). The standard one still fails at times. |
+| The usage check's `restored_silos` | Without it, `exceed_limits` has 14 violations in 21,350 cases: `usage` omits a new investigator if the silo's disk and the aggregator are lost together. The limit holds. A fix would send each batch's askers, padded, to another replica, and was not tried. `test_new_askers_name_outlives_the_aggregator_and_a_silos_disk` is expected to fail. |
+| `race_retractions` on busy CPUs | It fails, with an acknowledgment p99 of 112.5 ms against 100, and with 99.89 and 99.4% of the silos in two phases |
+| The independent check on 4 CPUs and on one; its two discarded `overload` designs and the variant with 63 misses | Not run again. The present `overload` showed [another bug](bug-long-questions-wait-without-limit.md). |
+| Its rules for repeats, bursts and lost disks | Unchanged. They allow what `docs/architecture.md` describes, and were not reviewed again. |
+| One paused silo of 14, with a p99 of 868 ms | Not explained. One of 18 gave 245 ms. |
+| The twelve other fault scenarios with 120 silos; the silo of 20M documents; the archive campaign above 5 questions/s; the store's model of 5 slots and 3 faults | Not run |
+| The grader's use of the product's synonym tables | Unchanged |
