@@ -8,7 +8,7 @@
 
 **Fix:** `fragments.py` also scores each run of 4 to 15 words that starts like a statement. A run counts if it is one clause, mentions the bank's
 side or an account, is not explained by its next words, and is not in a scam call. 19 of the 384 are shown. Of 60 other model-written statements,
-planted in the same way, 23 of 360 are shown instead of 117; both sets guided the rule.
+planted in the same way, 30 of 360 are shown instead of 117; both sets guided the rule.
 
 | Runs that count, from log odds of 3 above the threshold | Of 96 shown statements, still shown | Of 1,883 complaints, newly cut | Of 544 scam calls |
 |---|---|---|---|
