@@ -10,8 +10,7 @@
 
 **Failed attempts:** Keeping positions until a row could not take its own: batches of one import then differed, and stored rows twice.
 
-**Cost:** An import that changes a group reads all of it once. A recovery tries up to a million pairs of row and ID for each group and batch, so a
-larger, reordered group needs its original files.
+**Cost:** An import that changes a group reads all of it once.
 
 **Test:** `test_overwritten_file_replaces_none_of_many_distinct_rows` and `test_growing_export_stores_many_rows_once_after_a_retraction` in
 `tests/silo/test_record_identity.py`.

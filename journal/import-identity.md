@@ -13,7 +13,7 @@ markings, retractions, lost disks and upgrades.
 
 1. No import makes a retracted record searchable, also with another comment.
 2. A record leaves the search only by its retraction, its marking, its own correction or an explicit ID. An import that cannot keep both records fails.
-   If a file changes one row of a hash in place, and no other, that is a correction whatever its text.
+   If a file changes one row of a hash, in place or between two others, and no other, that is a correction whatever its text.
 3. A marked version leaves no unmarked one under its hash.
 4. A row's ID names one record for good, and an unchanged record is stored once.
 5. A repeated import changes nothing, and a dry run gives the counts and the error of the import.

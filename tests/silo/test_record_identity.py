@@ -11,6 +11,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers import ImportOptions, parse_column_map
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.identity import derive_id
+from fedanswer.member.index import row_ids
 from fedanswer.member.index.importing import Importer
 from fedanswer.member.silo.admin import batching
 from fedanswer.member.silo.ledger import encode_entry
@@ -410,6 +411,7 @@ def test_retracted_row_does_not_return_with_its_further_text_edited(
         (RANKED, ("Call logged", FIRST), ("Call logged", OTHER)),
         (RANKED, ("Rule 17 Fired", FIRST), ("Rule 17 Fired", SECOND)),
         (RANKED, ("Call logged", PATTERN), ("Call logged", OTHER)),
+        (RANKED, ("Call logged", f"{FIRST} Lost $500."), ("Call logged", f"{OTHER} Lost $500.")),
         (RANKED, (FIRST, BOILERPLATE), (OTHER, BOILERPLATE)),
         (EQUAL, ("Call logged", FIRST), ("Call logged", OTHER)),
         (EQUAL, ("Wire fraud alert", "Bo called"), ("Wire fraud alert", "Al wrote")),
@@ -561,7 +563,13 @@ def test_split_message_replaces_its_whole_copy_with_a_former_id(machine, outdate
 
 @pytest.mark.parametrize(
     ("first", "later", "expected"),
-    [("1", "2", "2"), ("12", "13", "13"), ("12", "23", "123"), ("12", "34", "1234")],
+    [
+        ("1", "2", "2"),
+        ("12", "13", "13"),
+        ("12", "23", "123"),
+        ("12", "34", "1234"),
+        ("213", "342", "234"),
+    ],
 )
 def test_only_a_row_that_changed_in_place_is_a_correction(import_file, first, later, expected):
     def list_rows(digits):
@@ -682,3 +690,48 @@ def test_retraction_of_an_absent_row_blocks_no_other_row_with_its_label(machine,
     machine.replace_disk()
     machine.retract_documents(ids)
     assert import_file("b.csv", format_calls([2]))
+
+
+@pytest.mark.parametrize("max_trials", [None, 5000])
+def test_large_reversed_group_is_recovered(machine, tmp_path, monkeypatch, max_trials):
+    def import_calls(numbers):
+        (path := tmp_path / "a.csv").write_text(format_calls(numbers))
+        machine.import_documents("a.csv", list(read_files(list_files([path]))), batch_size=1200)
+        return {name: each.text for name, each in machine.read_documents().items()}
+
+    numbers = range(200 if max_trials else 1600)
+    stored = import_calls(numbers)
+    machine.replace_disk()
+    if max_trials:  # Each import then recovers a part, and stores no row under another ID.
+        monkeypatch.setattr(row_ids, "MAX_RECOVERY_TRIALS", max_trials)
+        for _ in range(10):
+            with suppress(FedanswerError):
+                import_calls(reversed(numbers))
+    assert (import_calls(reversed(numbers)), machine.imports.is_complete) == (stored, True)
+
+
+def test_dated_exports_keep_one_version_of_a_labelled_row(import_file):
+    for day, end in enumerate([("Open.", "no"), ("Closed.", "no"), ("Closed.", "yes")]):
+        rows = ("Call logged", FIRST, *end), ("Call logged", OTHER, "Open.", "no")
+        stored = import_file(f"{day}.csv", format_table("Notes,Details,Summary,Restricted", *rows))
+    assert list(stored.values()) == [f"Call logged\n\n{OTHER}\n\nOpen."]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the redacted row")
+def test_marked_row_without_an_identifier_replaces_no_row_of_another_file(import_file):
+    for name, *cells in (("a.csv", FIRST, "no"), ("b.csv", SECOND, "yes")):
+        stored = import_file(name, format_table(f"{RANKED},Restricted", ("Call logged", *cells)))
+    assert stored
+
+
+@pytest.mark.parametrize("row_count", [3, 70])
+@pytest.mark.parametrize("is_newest_first", [False, True])
+def test_marked_edit_replaces_a_new_row_without_an_identifier(
+    import_file, row_count, is_newest_first
+):
+    rows = [("Call logged", f"{71100000 + n} paid.", "Open.", "no") for n in range(row_count)]
+    new = "Call logged", "Marisol Quintero phoned."
+    for added in ([], [(*new, "Open.", "no")], [(*new, "Sent to the legal team.", "yes")]):
+        table = added + rows if is_newest_first else rows + added
+        stored = import_file("a.csv", format_table("Notes,Details,Summary,Restricted", *table))
+    assert len(stored) == row_count

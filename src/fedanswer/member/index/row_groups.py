@@ -1,11 +1,12 @@
 """The stored rows that share a hash. Their IDs are that of the first, and then `-2`, `-3`, ..."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import row_text
@@ -39,6 +40,15 @@ def compute_digest(row: Document, name: str) -> int:
     return int(compute_digests([msgspec.msgpack.encode(replace(row, id=name))])[0])
 
 
+def find_matching_ids(row: Document, candidates: dict[str, tuple[bytes, int]]) -> Iterator[str]:
+    """Yield the `candidates`, each an encoded ID and a digest, for which `compute_digest` holds."""
+    encoded = msgspec.msgpack.encode(replace(row, id="", id_column=""))
+    head, _, tail = encoded.partition(msgspec.msgpack.encode(""))  # The ID is the first field.
+    for name, (encoded_id, digest) in candidates.items():
+        if xxh3_64_intdigest(head + encoded_id + tail) == digest:
+            yield name
+
+
 def format_row_id(base_id: str, number: int) -> str:
     return base_id if number == 1 else f"{base_id}-{number}"
 
@@ -49,8 +59,10 @@ def get_row_number(row_id: str) -> int:
 
 
 def _compute_keys(row: Document) -> tuple[int | str | None, ...]:
-    identifiers = row_text.find_identifiers(row_text.get_further_text(row))
-    return hash(row_text.normalize_words(row.text)), next(identifiers, None)
+    further = row_text.get_further_text(row)
+    narrative_key = hash(further.partition(row_text.PARAGRAPH_SEPARATOR)[:1]) if further else None
+    related_key = next(row_text.find_identifiers(further), narrative_key)
+    return hash(row_text.normalize_words(row.text)), related_key
 
 
 class RowGroup:
@@ -78,6 +90,6 @@ class RowGroup:
             start = stop
 
     def find_ids(self, row: Document) -> tuple[list[str], list[str]]:
-        """Return the IDs of the rows with the words of `row`, and with its first identifier."""
+        """Return the IDs of the rows with the words of `row`, and its identifier or narrative."""
         words_key, identifier = _compute_keys(row)
         return self._ids.get(words_key, []), self._ids.get(identifier, [])

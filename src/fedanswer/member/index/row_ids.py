@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from functools import cache, partial
 from itertools import chain, islice
 
+import msgspec
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
@@ -23,6 +24,7 @@ from fedanswer.member.index.row_groups import (
     RowGroup,
     RowStates,
     compute_digest,
+    find_matching_ids,
     format_row_id,
     get_row_number,
 )
@@ -30,7 +32,7 @@ from fedanswer.member.index.store import DocumentStore, ImportPlan
 
 MAX_CANDIDATE_COUNT = 64  # For each row and step.
 MAX_RECOVERED_COPY_COUNT = 8
-MAX_RECOVERY_TRIALS = 1_000_000  # Of a group's rows in one batch, under any of its missing IDs.
+MAX_RECOVERY_TRIALS = 200_000_000  # Of a group's rows in one batch, under any of its missing IDs.
 
 
 @dataclass(frozen=True)
@@ -169,6 +171,7 @@ class _Matcher:
         for text, row in {row.text: row for row in rows if group.expected}.items():
             for count in range(copy_counts[text] + 1, MAX_RECOVERED_COPY_COUNT + 1):
                 self._copy_variant_ids[text] += _list_variant_ids(base_id, row, count)
+        self._spare_ids = list(islice(self._list_unowned_missing_ids(), 2 * len(rows)))
         is_small = len(group.stored_ids) <= MAX_CANDIDATE_COUNT
         self._other_ids = group.stored_ids if is_small else []
 
@@ -176,8 +179,7 @@ class _Matcher:
         """Return every ID that `assign_ids` may look up."""
         tables = self._copy_variant_ids, self._copy_ids, self._related_ids
         ids = (name for table in tables for names in table.values() for name in names)
-        missing_ids = self._group.missing_ids[:MAX_CANDIDATE_COUNT]
-        return [self._base_id, *self._variant_ids, *ids, *self._other_ids, *missing_ids]
+        return [self._base_id, *self._variant_ids, *ids, *self._other_ids, *self._spare_ids]
 
     def assign_ids(self, state: RowStates, blocked_ids: set[str]) -> dict[str, str]:
         """Each step is for all rows before the next, so that no match displaces a better one.
@@ -212,8 +214,7 @@ class _Matcher:
             self._match_missing_ids()
         self._match_rows(list_edited_ids, self._is_edited)
         self._match_rows(lambda row: [row.id], self._is_blocked)
-        if self._is_corrected_in_place():
-            self._match_rows(lambda row: [row.id], self._is_of_same_file)
+        self._match_rows(self._list_corrected_ids, self._is_of_same_file)
         self._match_rows(
             lambda row: [*variants[row.id][: _has_variant_id(row)], row.id, *vacant_ids],
             self._is_available,
@@ -225,27 +226,48 @@ class _Matcher:
 
     def _match_missing_ids(self) -> None:
         """The ledger has only digests, which cover the ID, so each row must be tried under each."""
-        group = self._group
-        trials = iter(range(MAX_RECOVERY_TRIALS))
+        group, trial_count = self._group, 0
+        pending = {
+            name: (msgspec.msgpack.encode(name), group.expected[name])
+            for name in self._list_unowned_missing_ids()
+        }
 
         def list_candidates(row: Document) -> Iterator[str]:
+            nonlocal trial_count
+            pending.pop(format_row_id(self._base_id, group.recovered_number), None)
             yield format_row_id(self._base_id, group.recovered_number + 1)
-            yield from (name for name, _ in zip(group.missing_ids, trials, strict=False))
+            if trial_count < MAX_RECOVERY_TRIALS:
+                trial_count += len(pending)
+                yield from find_matching_ids(row, pending)
 
         def list_replaced_ids(row: Document) -> Iterator[str]:
-            missing_ids = islice(group.missing_ids, MAX_CANDIDATE_COUNT)
-            return chain([row.id], self._variant_ids[row.id], missing_ids)
+            """A row that was not tried must find one too, so that it is skipped and not added."""
+            while spare_ids and spare_ids[-1] in self._owners:
+                spare_ids.pop()
+            return chain([row.id], self._variant_ids[row.id], reversed(spare_ids))
 
+        spare_ids = [name for name in self._spare_ids if self._state.is_missing(name)]
         self._match_rows(list_candidates, self._is_expected)
         self._match_rows(list_replaced_ids, self._may_be_replaced, False)
 
-    def _is_corrected_in_place(self) -> bool:
-        """If nothing else in the group has changed, even another identifier is a correction."""
-        if len(self._rows) != 1 or (row := self._rows[0]).id in self._blocked_ids:
-            return False
-        return self._context.text_hashes[row.id] == hash(row.text) and all(
-            self._owners.get(name) == name or name == row.id for name in self._group.stored_ids
-        )
+    def _list_unowned_missing_ids(self) -> Iterator[str]:
+        own_ids, owners = self._variant_ids, self._context.row_owners
+        return (n for n in self._group.missing_ids if n not in owners or owners[n] in own_ids)
+
+    def _list_corrected_ids(self, row: Document) -> list[str]:
+        """If nothing else in the group has changed, even another identifier is a correction.
+
+        The row must keep its number or lie between others, since a rolling export changes its ends.
+        """
+        is_first = self._context.text_hashes[row.id] == hash(row.text)
+        if len(self._rows) != 1 or row.id in self._blocked_ids or not is_first:
+            return []
+        owners, stored_ids, own_ids = self._owners, self._group.stored_ids, [*self._variant_ids]
+        if all(owners.get(name) == name or name == row.id for name in stored_ids):
+            return [row.id]
+        unowned_ids = [name for name in stored_ids if name not in owners]
+        is_inner = own_ids[0] == self._base_id and row.id in own_ids[1:-1]
+        return unowned_ids if is_inner and len(unowned_ids) == 1 else []
 
     def _remove_comment_edits(self) -> list[str]:
         """Return the rows of the command's later files that replace the group's first row."""
@@ -343,7 +365,10 @@ class _Matcher:
 
 
 def _is_related(stored: Document, row: Document) -> bool:
-    return row_text.is_edit(*map(row_text.get_further_text, (stored, row)))
+    texts = [row_text.get_further_text(item) for item in (stored, row)]
+    narratives = {text.partition(row_text.PARAGRAPH_SEPARATOR)[0] for text in texts}
+    has_identifier = any(row_text.find_identifiers(texts[0]))
+    return row_text.is_edit(*texts) or (len(narratives) == 1 and not has_identifier)
 
 
 def _has_variant_id(row: Document) -> bool:
@@ -353,7 +378,9 @@ def _has_variant_id(row: Document) -> bool:
 
 
 def _list_variant_ids(base_id: str, row: Document, copy_count: int) -> list[str]:
-    """The first ID depends only on the first identifier, so that an edited row finds it again."""
-    identifier = next(row_text.find_identifiers(row_text.get_further_text(row)), None)
-    texts = [identifier, row.text] if identifier else [row.text]
-    return [derive_variant_id(base_id, text, copy_count) for text in texts]
+    """All IDs but the last survive an edited comment, so that the row finds them again."""
+    further = row_text.get_further_text(row)
+    identifier = next(row_text.find_identifiers(further), None)
+    narrative, has_comment, _ = further.partition(row_text.PARAGRAPH_SEPARATOR)
+    texts = [identifier, narrative if has_comment or row_text.has_label(row) else None, row.text]
+    return [derive_variant_id(base_id, text, copy_count) for text in texts if text]

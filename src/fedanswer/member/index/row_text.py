@@ -83,15 +83,16 @@ def are_distinct_rows(stored: Document, row: Document) -> bool:
 def list_specific_values(text: str) -> list[str]:
     """Return some of the identifiers, names, numbers and sentences of a retracted `text`.
 
-    Beside an identifier, a short sentence may be a template's. It then counts only in a text
-    that has no identifier of its own.
+    Beside an identifier, a number is an amount that others share, and a short sentence may be a
+    template's. That counts only in a text that has no identifier of its own.
     """
     identifiers = list(find_identifiers(text))
     sentences = [
         _TEMPLATE_PREFIX * (bool(identifiers) and each.count(" ") < MAX_TEMPLATE_WORDS) + each
         for each in sorted(_split_sentences(text), key=len, reverse=True)
     ]
-    groups = identifiers, _list_specific_words(text), sentences
+    words = [w for w in _list_specific_words(text) if not (identifiers and w.isdigit())]
+    groups = identifiers, words, sentences
     return [value for group in groups for value in islice(dict.fromkeys(group), MAX_VALUE_COUNT)]
 
 
@@ -119,7 +120,11 @@ def is_comment_edit(stored: Document, row: Document) -> bool:
     if any(find_identifiers(first)):
         return True
     keeps_names = set(_list_specific_words(further)).issubset(normalize_words(row.text).split())
-    return keeps_names and len(further) < len(first) and not _is_label(first)
+    if _is_label(first):  # The next paragraph is then the narrative.
+        narrative = further.partition(PARAGRAPH_SEPARATOR)[0]
+        is_same = narrative == get_further_text(row).partition(PARAGRAPH_SEPARATOR)[0]
+        return keeps_names and is_same and any(find_identifiers(narrative))
+    return keeps_names and len(further) < len(first)
 
 
 def split_columns(row: Document) -> list[str]:
