@@ -107,6 +107,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [added-member-holds-no-share](bug-added-member-holds-no-share.md) | An added member held no share |
 | [address-fields-misread](bug-address-fields-misread.md) | An address's fields were misread |
 | [adjacent-markup-joins-values](bug-adjacent-markup-joins-values.md) | A footnote's number was joined to an account |
+| [animation-reveals-transparent-text](bug-animation-reveals-transparent-text.md) | Any animation revealed transparent text |
 | [appended-mailbox-duplicates-split-message](bug-appended-mailbox-duplicates-split-message.md) | A split message was stored twice after its mailbox grew |
 | [archive-refill-reported-healthy](bug-archive-refill-reported-healthy.md) | An emptied archive was reported as working |
 | [async-import-loses-reused-mapping](bug-async-import-loses-reused-mapping.md) | The asynchronous import lost the records of a reused mapping |
@@ -118,13 +119,20 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [blank-lines-stall-import](bug-blank-lines-stall-import.md) | Blank lines made an import quadratic |
 | [blank-question-stalls-gateway](bug-blank-question-stalls-gateway.md) | A question with blank lines stalled a gateway |
 | [blocked-member-refused-by-limit](bug-blocked-member-refused-by-limit.md) | A silo that had blocked a member still refused it for its limit |
+| [blocking-caller-refused-when-silos-slow](bug-blocking-caller-refused-when-silos-slow.md) | A caller that blocked its event loop was refused once silos became slower |
 | [card-list-stalls-imports](bug-card-list-stalls-imports.md) | A list of cards made an import quadratic |
 | [card-with-fields-sent-as-pattern](bug-card-with-fields-sent-as-pattern.md) | A card with its expiry date was sent as a pattern word |
+| [cell-line-period-unmasks-value](bug-cell-line-period-unmasks-value.md) | A period in a cell unmasked its next line |
+| [cell-link-crashes-import-or-withholds-text](bug-cell-link-crashes-import-or-withholds-text.md) | A cell's link crashed an import or withheld a sentence |
+| [cell-paragraph-ends-before-secret-or-sar-subject](bug-cell-paragraph-ends-before-secret-or-sar-subject.md) | A period in a cell separated a cue from its subject |
 | [chance-card-hides-number](bug-chance-card-hides-number.md) | A long number that formed a card by chance was not found |
 | [changed-reading-undoes-retraction](bug-changed-reading-undoes-retraction.md) | A corrected reader undid retractions of 0.3.0 |
 | [chat-export-reply-not-masked](bug-chat-export-reply-not-masked.md) | A reply's secret was quoted in captions and chat exports |
 | [check-box-and-meta-marking-ignored](bug-check-box-and-meta-marking-ignored.md) | A Word check box and a page's meta element marked nothing |
+| [checklist-reply-negates-presupposed-pattern](bug-checklist-reply-negates-presupposed-pattern.md) | A reply of No denied a pattern that its question presupposed |
 | [citation-omits-held-subject](bug-citation-omits-held-subject.md) | A citation omitted a subject of its record |
+| [city-of-english-words-matches-other-state](bug-city-of-english-words-matches-other-state.md) | A city of English words matched another state |
+| [city-without-zip-code-ignored](bug-city-without-zip-code-ignored.md) | A city without a ZIP code was ignored |
 | [clock-correction-fences-only-silo](bug-clock-correction-fences-only-silo.md) | A corrected clock made the only silo exit |
 | [cluster-up-drops-archives](bug-cluster-up-drops-archives.md) | `cluster up` removed the archives of `replica.toml` |
 | [cluster-up-fails-after-removal](bug-cluster-up-fails-after-removal.md) | `cluster up` failed after a member's removal |
@@ -145,16 +153,23 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [console-wrong-statements](bug-console-wrong-statements.md) | The console sent other than it showed, and said untrue things |
 | [coordinator-response-crashes-silo](bug-coordinator-response-crashes-silo.md) | One malformed response of a coordinator ended a silo |
 | [coordinator-stop-refuses-websocket-quorum](bug-coordinator-stop-refuses-websocket-quorum.md) | A coordinator's graceful stop refused questions if silos use WebSockets |
+| [corrected-pin-not-masked](bug-corrected-pin-not-masked.md) | A corrected PIN was quoted |
 | [correction-escapes-retraction-keys](bug-correction-escapes-retraction-keys.md) | A correction during a retraction escaped its content keys |
 | [corrupt-answer-stops-all-questions](bug-corrupt-answer-stops-all-questions.md) | One corrupt answer stopped all questions |
 | [costly-question-stalls-all-silos](bug-costly-question-stalls-all-silos.md) | One question stalled every silo |
+| [count-of-111-withheld-as-filing](bug-count-of-111-withheld-as-filing.md) | A count of 111 was withheld as a filing |
+| [cr-mailbox-undoes-retraction](bug-cr-mailbox-undoes-retraction.md) | A mailbox with CR line ends undid a retraction |
+| [css-table-separates-values-from-labels](bug-css-table-separates-values-from-labels.md) | A CSS table moved values away from their labels |
+| [daily-export-replaces-distinct-labelled-rows](bug-daily-export-replaces-distinct-labelled-rows.md) | An overwritten file replaced many distinct rows |
 | [date-phrase-read-as-other-range](bug-date-phrase-read-as-other-range.md) | A date phrase was read as another range |
 | [decayed-index-column](bug-decayed-index-column.md) | A decayed index column can change answers (partly open) |
+| [deception-cue-sends-relatives-values](bug-deception-cue-sends-relatives-values.md) | A relative's values were sent as the offender's |
 | [decorated-marking-column-ignored](bug-decorated-marking-column-ignored.md) | A marking column with a prefix or suffix marked nothing |
 | [deleted-controls-file-lifts-veto](bug-deleted-controls-file-lifts-veto.md) | A deleted controls file lifted a pause and a veto |
 | [deleted-release-log-keeps-releasing](bug-deleted-release-log-keeps-releasing.md) | Releases reached no file after the open one was deleted |
 | [deleted-segment-not-repaired](bug-deleted-segment-not-repaired.md) | A deleted segment or catalog stopped the next start |
 | [delisted-address-keeps-link](bug-delisted-address-keeps-link.md) | A silo kept its link to a delisted address |
+| [denied-box-or-card-status-restricts-note](bug-denied-box-or-card-status-restricts-note.md) | A denied box after a bar restricted a note |
 | [denied-or-foreign-marking-restricts-record](bug-denied-or-foreign-marking-restricts-record.md) | An unchecked box restricted a record |
 | [denied-pattern-is-full-match](bug-denied-pattern-is-full-match.md) | A record that denied the pattern was a full match |
 | [denied-question-is-full-match](bug-denied-question-is-full-match.md) | A checklist's "No" did not deny its question |
@@ -168,11 +183,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |
 | [editor-saves-removed-added-ssn](bug-editor-saves-removed-added-ssn.md) | An SSN that was added and removed in the editor was saved |
 | [either-question-becomes-conjunction](bug-either-question-becomes-conjunction.md) | A question for either subject needed both |
+| [empty-table-heads-following-form](bug-empty-table-heads-following-form.md) | An empty table's header labelled a form |
 | [encoding-option-undoes-retraction](bug-encoding-option-undoes-retraction.md) | `--encoding` spoiled the first column of a Unicode file |
 | [entra-revocation-misses-api-id-of-0-3-0](bug-entra-revocation-misses-api-id-of-0-3-0.md) | Revoking an Entra ID user's API ID of 0.3.0 left their console access (open for tokens without a name) |
 | [entra-sign-in-escapes-revocation](bug-entra-sign-in-escapes-revocation.md) | A sign-in ended an Entra ID user's revocation |
 | [entra-sign-in-loses-saved-answers](bug-entra-sign-in-loses-saved-answers.md) | A first sign-in took an Entra ID user's answers and watches |
 | [equals-line-decodes-key-values](bug-equals-line-decodes-key-values.md) | An underline of equals signs corrupted every `key=value` |
+| [exemption-reveals-card-digits-or-code](bug-exemption-reveals-card-digits-or-code.md) | Two exemptions revealed a card's digits or code |
+| [exemption-shows-security-code-or-ssn](bug-exemption-shows-security-code-or-ssn.md) | Two exemptions showed a security code or an SSN |
 | [expired-policy-cannot-be-renewed](bug-expired-policy-cannot-be-renewed.md) | An expired policy could not be renewed after a restart |
 | [export-log-ignores-longer-archive-copy](bug-export-log-ignores-longer-archive-copy.md) | `export-log --archive` ignored the complete copy of a file |
 | [export-log-misses-releases-during-store-partition](bug-export-log-misses-releases-during-store-partition.md) | A silo that was cut off from the stores released without an anchor |
@@ -193,10 +211,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [gateway-casework-wrong-results](bug-gateway-casework-wrong-results.md) | Cases, watches and screenings showed wrong results |
 | [gateway-keeps-incomplete-requests](bug-gateway-keeps-incomplete-requests.md) | The gateway kept a connection with unfinished headers |
 | [group-heading-marks-nothing](bug-group-heading-marks-nothing.md) | A group heading marked nothing |
+| [group-heading-marks-unrelated-column](bug-group-heading-marks-unrelated-column.md) | A group heading marked an unrelated column |
 | [grown-mailbox-undoes-merged-retraction](bug-grown-mailbox-undoes-merged-retraction.md) | A grown mailbox undid the retraction of merged messages |
 | [hash-key-blocks-own-ids](bug-hash-key-blocks-own-ids.md) | A retraction blocked a member's other IDs that looked derived |
 | [heading-above-header-restricts-whole-table](bug-heading-above-header-restricts-whole-table.md) | A row above the header restricted a whole table |
+| [highlight-splits-identifier](bug-highlight-splits-identifier.md) | A highlight divided an identifier |
 | [html-layout-separates-value-from-label](bug-html-layout-separates-value-from-label.md) | HTML forms and grids separated values from their labels |
+| [html-paragraphs-and-tabs-read-as-rows](bug-html-paragraphs-and-tabs-read-as-rows.md) | Paragraphs and tabs were read as a table's rows |
 | [html-visibility-misjudged](bug-html-visibility-misjudged.md) | HTML: visible text was dropped, and hidden text quoted |
 | [idle-posts-block-vetoes-and-votes](bug-idle-posts-block-vetoes-and-votes.md) | Idle POSTs kept out every veto, proposal and policy |
 | [import-during-recovery-overwritten](bug-import-during-recovery-overwritten.md) | A repeated import overwrote a new one |
@@ -205,21 +226,32 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [inclusive-phrase-becomes-exclusion](bug-inclusive-phrase-becomes-exclusion.md) | An inclusive phrase or a comment became an exclusion |
 | [indirect-statement-not-withheld](bug-indirect-statement-not-withheld.md) | An indirect statement about a filing was quoted |
 | [inferred-id-replaces-explicit-id](bug-inferred-id-replaces-explicit-id.md) | An inferred ID replaced a record that had an explicit one |
+| [inserted-name-breaks-birth-date-and-values](bug-inserted-name-breaks-birth-date-and-values.md) | The inserted whole name hid a birth date and joined two people |
 | [interrupted-screening-keeps-sending](bug-interrupted-screening-keeps-sending.md) | An interrupted screening went on sending |
 | [json-case-children-become-documents](bug-json-case-children-become-documents.md) | A case's transactions became documents |
 | [json-envelope-imported-as-one-record](bug-json-envelope-imported-as-one-record.md) | An envelope with a description lost its records |
+| [justified-pdf-paragraph-read-as-table](bug-justified-pdf-paragraph-read-as-table.md) | A justified paragraph was read as a table |
+| [labelled-row-returns-without-identifier-column](bug-labelled-row-returns-without-identifier-column.md) | A retracted row with a label returned without its identifier |
 | [labelled-secret-formats-not-masked](bug-labelled-secret-formats-not-masked.md) | Passwords and identity numbers were quoted in system formats |
+| [large-file-keeps-old-reading-after-upgrade](bug-large-file-keeps-old-reading-after-upgrade.md) | A large file kept its old reading after the upgrade |
 | [late-reply-hides-share](bug-late-reply-hides-share.md) | A late reply emptied the share dialog's list |
+| [latency-rise-refuses-waiting-calls](bug-latency-rise-refuses-waiting-calls.md) | A longer round trip failed calls that waited for all silos |
 | [later-pause-loses-to-clock-skew](bug-later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
 | [legend-before-number-or-initial-lost](bug-legend-before-number-or-initial-lost.md) | `SAR - No. 31000123` was read as a denied flag |
+| [legend-beside-empty-box-or-null-lost](bug-legend-beside-empty-box-or-null-lost.md) | A legend beside empty boxes was lost |
+| [legend-in-ruled-pdf-cell-lost](bug-legend-in-ruled-pdf-cell-lost.md) | A legend in a table's cell marked nothing |
 | [line-joining-loses-or-leaks-values](bug-line-joining-loses-or-leaks-values.md) | Joined lines lost labels and values |
 | [listed-value-form-not-found](bug-listed-value-form-not-found.md) | Attached characters hid a value |
 | [long-notice-list-freezes-gateway](bug-long-notice-list-freezes-gateway.md) | A long list of notices froze a gateway |
+| [long-questions-wait-without-limit](bug-long-questions-wait-without-limit.md) | An overload of long questions took up to 32 s a call |
 | [lost-key-recovery-drops-controls](bug-lost-key-recovery-drops-controls.md) | The steps for a lost key lifted the member's blocks |
+| [lower-case-prose-fully-matches-misspelled-name](bug-lower-case-prose-fully-matches-misspelled-name.md) | Lower-case prose fully matched a similar name |
+| [mail-label-of-other-subject-marks-message](bug-mail-label-of-other-subject-marks-message.md) | A mailbox's label restricted its messages |
 | [mapped-identity-column-not-masked](bug-mapped-identity-column-not-masked.md) | A declared identity column was quoted |
 | [marking-column-lost-with-prefix-or-preceding-word](bug-marking-column-lost-with-prefix-or-preceding-word.md) | A fix lost the markings of `sar_submitted` and `FLG_RESTRICTED` |
 | [marking-column-with-party-word-ignored](bug-marking-column-with-party-word-ignored.md) | A marking column that names a party marked nothing |
 | [marking-column-with-unlisted-word-ignored](bug-marking-column-with-unlisted-word-ignored.md) | A marking column with one unknown word marked nothing |
+| [marking-leaves-copy-from-dated-export](bug-marking-leaves-copy-from-dated-export.md) | A dated export's edited comment left a second copy |
 | [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
 | [mbox-messages-lost](bug-mbox-messages-lost.md) | An mbox file gave only its first message |
 | [member-frame-stalls-aggregators](bug-member-frame-stalls-aggregators.md) | One member's frame stopped every aggregator |
@@ -231,12 +263,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [named-file-reverts-after-early-recovery](bug-named-file-reverts-after-early-recovery.md) | A named file replaced text after another had completed the recovery |
 | [named-legacy-file-reverts-after-recovery](bug-named-legacy-file-reverts-after-recovery.md) | A named file of 0.3.0 replaced text after another had completed the recovery |
 | [namesake-exclusion-removes-subject](bug-namesake-exclusion-removes-subject.md) | Excluding a namesake excluded the subject |
+| [narrative-cue-sends-cleared-person-or-drops-party](bug-narrative-cue-sends-cleared-person-or-drops-party.md) | New cues sent a cleared person and withheld a party |
 | [narrative-misses-holder](bug-narrative-misses-holder.md) | A narrative missed the holder of its scheme |
 | [narrative-question-mark-sends-victim-values](bug-narrative-question-mark-sends-victim-values.md) | A question mark sent the victim's SSN to every member |
 | [narrative-request-read-as-aside](bug-narrative-request-read-as-aside.md) | A narrative's request was read as an aside |
 | [narrative-sends-own-people](bug-narrative-sends-own-people.md) | A narrative sent the asker's own people |
 | [narrative-sends-victim-values](bug-narrative-sends-victim-values.md) | A narrative sent the victim's details |
 | [negated-or-prefixed-field-restricts-record](bug-negated-or-prefixed-field-restricts-record.md) | A fix restricted `not_restricted` and `device_restricted` |
+| [new-export-after-upgrade-loses-correction](bug-new-export-after-upgrade-loses-correction.md) | A new export was taken for an earlier release's file |
 | [new-keys-undo-renewal](bug-new-keys-undo-renewal.md) | New keys undid a renewal |
 | [new-member-reads-removed-members-answers](bug-new-member-reads-removed-members-answers.md) | A newcomer under a removed member's name read that member's answers |
 | [new-row-shares-label-with-retracted-row](bug-new-row-shares-label-with-retracted-row.md) | A new row was skipped for a retracted row's label (partly open) |
@@ -246,6 +280,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
 | [old-backup-reinstates-merged-messages](bug-old-backup-reinstates-merged-messages.md) | A backup of 0.3.0 reinstated a retracted message inside a merged document |
 | [one-archive-credentials-stop-service](bug-one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
+| [option-object-loses-marking](bug-option-object-loses-marking.md) | A pick list's option lost its marking |
 | [ordinary-flag-column-marks-row](bug-ordinary-flag-column-marks-row.md) | A product's flag restricted its row |
 | [other-party-qualifier-removes-holder](bug-other-party-qualifier-removes-holder.md) | Another party's birth date or routing number removed the holder |
 | [outage-reports-stale-quorum-refusal](bug-outage-reports-stale-quorum-refusal.md) | An outage was reported with an old `quorum_not_met` |
@@ -253,16 +288,21 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [overloaded-client-refuses-fetches](bug-overloaded-client-refuses-fetches.md) | An overloaded client refused fetches |
 | [oversized-record-fails-whole-batch](bug-oversized-record-fails-whole-batch.md) | One request failed the other questions of its batch |
 | [padded-policy-stops-service](bug-padded-policy-stops-service.md) | One member padded a policy's signatures, and clients got no answer |
+| [page-number-or-product-marks-record](bug-page-number-or-product-marks-record.md) | A page number restricted a file |
 | [paging-ends-before-last-record](bug-paging-ends-before-last-record.md) | Paging ended before the last record |
 | [partition-refuses-question-with-exclusion](bug-partition-refuses-question-with-exclusion.md) | One lost link refused the questions that exclude a silo |
+| [password-after-event-label-confirmed-by-guess](bug-password-after-event-label-confirmed-by-guess.md) | A password after an event could be confirmed |
 | [pasted-list-items-merge-or-split](bug-pasted-list-items-merge-or-split.md) | Items of a pasted list were split or merged |
 | [pause-succeeds-but-silo-releases](bug-pause-succeeds-but-silo-releases.md) | `pause` and `block` exited with 0 while the silo released |
 | [paused-coordinator-cuts-websocket-silos](bug-paused-coordinator-cuts-websocket-silos.md) | One paused coordinator cut off the WebSocket silos |
 | [paused-coordinator-fails-waiting-calls](bug-paused-coordinator-fails-waiting-calls.md) | A paused coordinator failed calls that waited for all silos |
 | [pdf-table-with-close-columns-not-masked](bug-pdf-table-with-close-columns-not-masked.md) | A PDF's table with close columns lost its headings |
+| [pdf-title-and-empty-cell-shift-headings](bug-pdf-title-and-empty-cell-shift-headings.md) | A title and an empty cell shifted a PDF's headings |
+| [phrase-across-a-cut](bug-phrase-across-a-cut.md) | A phrase was missed where the index divided its record |
 | [phrase-respaced-twice](bug-phrase-respaced-twice.md) | A phrase that was respaced in two places was missed |
 | [phrase-spacing-not-ignored](bug-phrase-spacing-not-ignored.md) | A phrase depended on spacing |
 | [placeholder-or-other-field-contradicts-subject](bug-placeholder-or-other-field-contradicts-subject.md) | A placeholder or another field removed a holder |
+| [plain-html-rows-take-menu-as-header](bug-plain-html-rows-take-menu-as-header.md) | A row of tabs labelled a form below it |
 | [policy-status-passes-paused-replica](bug-policy-status-passes-paused-replica.md) | `policy status` passed a paused replica |
 | [prepare-upgrade-reuses-stale-review](bug-prepare-upgrade-reuses-stale-review.md) | A repeated `prepare-upgrade` reused its first review |
 | [privilege-legend-lost](bug-privilege-legend-lost.md) | A visible legend did not mark its file |
@@ -292,6 +332,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-refuses-first-named-variant-row](bug-recovery-refuses-first-named-variant-row.md) | A recovery refused a row that equalled a replaced one |
 | [recovery-serves-replaced-text](bug-recovery-serves-replaced-text.md) | Following `status` after a restore served replaced text |
 | [recovery-takes-misread-copy-for-correction](bug-recovery-takes-misread-copy-for-correction.md) | A recovery took a copy without a column for a correction |
+| [recovery-with-repeated-rows-never-ends](bug-recovery-with-repeated-rows-never-ends.md) | Identical rows made a recovery endless |
 | [refusal-leaves-stale-preview](bug-refusal-leaves-stale-preview.md) | A refused question had no preview, or that of earlier text |
 | [reimport-of-moved-file-keeps-old-copy](bug-reimport-of-moved-file-keeps-old-copy.md) | A misread file that had moved was stored twice |
 | [removed-member-fails-export-and-corpus](bug-removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
@@ -299,9 +340,12 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [renewal-reinstates-replaced-key](bug-renewal-reinstates-replaced-key.md) | A renewal put a replaced key back in force |
 | [repeated-reference-quadratic](bug-repeated-reference-quadratic.md) | A question that repeated a pronoun took quadratic time |
 | [repeated-revocations-exhaust-limit](bug-repeated-revocations-exhaust-limit.md) | Repeated revocations used up the limit |
+| [reply-after-rejection-masked-as-secret](bug-reply-after-rejection-masked-as-secret.md) | The reply to a new request was masked after a rejected secret |
 | [request-id-lost-with-profile](bug-request-id-lost-with-profile.md) | A repeated `request_id` was asked again after the gateway's profile was replaced |
+| [resent-batch-charges-call-twice](bug-resent-batch-charges-call-twice.md) | A resent batch used up a call's waivers |
 | [restart-forgets-missing-import](bug-restart-forgets-missing-import.md) | A restart during a recovery forgot a missing import |
 | [restore-accepts-backup-of-lost-key](bug-restore-accepts-backup-of-lost-key.md) | `restore` accepted the backup of a lost key |
+| [restore-after-accept-outdated-never-recovers](bug-restore-after-accept-outdated-never-recovers.md) | A restore after `accept-loss --outdated` never recovered |
 | [restore-drops-superseded-rows](bug-restore-drops-superseded-rows.md) | After a restore, a listed file reverted corrections |
 | [restore-undoes-outdated-restriction](bug-restore-undoes-outdated-restriction.md) | A restore made an outdated document searchable again |
 | [restricted-marking-lost](bug-restricted-marking-lost.md) | A restricted row or a SAR lost its marking |
@@ -313,6 +357,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [retraction-list-misread-during-recovery](bug-retraction-list-misread-during-recovery.md) | A retraction list was misread during a recovery |
 | [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |
 | [retraction-misses-alias-on-other-machine](bug-retraction-misses-alias-on-other-machine.md) | A failover undid the retraction of an upgraded file |
+| [retraction-of-absent-row-blocks-its-label](bug-retraction-of-absent-row-blocks-its-label.md) | Open: retracting an absent row blocks its label |
 | [retraction-of-merged-id-misses-messages](bug-retraction-of-merged-id-misses-messages.md) | Retracting merged messages' ID left all but the first |
 | [revocation-ignored-after-clock-skew](bug-revocation-ignored-after-clock-skew.md) | A revocation had no effect on a profile from a faster clock |
 | [revoked-person-reads-screening-hits](bug-revoked-person-reads-screening-hits.md) | A revoked person read a screening's hits |
@@ -322,6 +367,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [row-id-moves-to-other-record](bug-row-id-moves-to-other-record.md) | A row's ID moved to another record |
 | [row-replaces-earlier-row-of-other-file](bug-row-replaces-earlier-row-of-other-file.md) | A row replaced an earlier release's row of another file |
 | [row-returns-without-equal-column](bug-row-returns-without-equal-column.md) | A retracted row returned without one of two text columns |
+| [ruled-pdf-cell-paragraphs-withheld-together](bug-ruled-pdf-cell-paragraphs-withheld-together.md) | The paragraphs of a cell were withheld together |
 | [sar-flag-with-edited-comment-keeps-row](bug-sar-flag-with-edited-comment-keeps-row.md) | A row that became a SAR stayed searchable under its first ID |
 | [scam-subpoena-hides-holder](bug-scam-subpoena-hides-holder.md) | A scammer's subpoena hid a holder |
 | [screening-asks-excluded-silo](bug-screening-asks-excluded-silo.md) | A screening asked an excluded member |
@@ -343,7 +389,9 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [secret-after-other-value-not-masked](bug-secret-after-other-value-not-masked.md) | A secret after another value was quoted |
 | [served-customer-is-sent](bug-served-customer-is-sent.md) | A narrative sent the customer whom the bank served |
 | [set-paused-integer-corrupts-controls](bug-set-paused-integer-corrupts-controls.md) | `set_paused(1)` corrupted the controls file |
+| [shared-comment-blocks-distinct-rows](bug-shared-comment-blocks-distinct-rows.md) | A standard comment blocked distinct rows |
 | [shipment-word-discloses-sealed-case](bug-shipment-word-discloses-sealed-case.md) | A shipment disclosed a sealed case |
+| [short-checklist-reply-negates-pattern](bug-short-checklist-reply-negates-pattern.md) | A reply of No denied a short question's pattern |
 | [short-passages-hide-exact-phrase](bug-short-passages-hide-exact-phrase.md) | Short passages hid a record with the exact phrase |
 | [short-quorum-query-stalls-others](bug-short-quorum-query-stalls-others.md) | One asker without a quorum turned a paused silo into an outage |
 | [silent-provider-delays-every-question](bug-silent-provider-delays-every-question.md) | A silent identity provider delayed every question by 10 s |
@@ -354,12 +402,16 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [small-command-and-api-errors](bug-small-command-and-api-errors.md) | Small errors of the commands and the API |
 | [small-pdf-text-loses-letters](bug-small-pdf-text-loses-letters.md) | Small PDF text lost letters |
 | [sorted-answer-gives-invalid-receipt](bug-sorted-answer-gives-invalid-receipt.md) | A sorted answer gave an invalid receipt |
+| [split-name-joins-fields-of-two-people](bug-split-name-joins-fields-of-two-people.md) | The name fields of two people were joined |
 | [stale-case-share-exposes-answers](bug-stale-case-share-exposes-answers.md) | A stale case share opened answers that nobody shared |
 | [stale-progress-answers-new-list](bug-stale-progress-answers-new-list.md) | An abandoned screening's progress answered for another list |
 | [stale-request-keys-refuse-first-question](bug-stale-request-keys-refuse-first-question.md) | Stale request keys refused an idle client's first question |
 | [stale-watch-hides-all-watches](bug-stale-watch-hides-all-watches.md) | One watch of a former service hid all watches |
 | [statement-about-secret-hides-next-turn](bug-statement-about-secret-hides-next-turn.md) | A statement about a password masked the next turn |
 | [statement-amid-unpunctuated-narrative](bug-statement-amid-unpunctuated-narrative.md) | A restricted statement amid an unpunctuated narrative was quoted |
+| [statement-line-read-as-fedwire-id](bug-statement-line-read-as-fedwire-id.md) | A statement's line was read as one code |
+| [step-9-restores-superseded-row-without-id](bug-step-9-restores-superseded-row-without-id.md) | A repeated file restored a replaced row without an ID |
+| [step-9-reverts-correction-from-other-file](bug-step-9-reverts-correction-from-other-file.md) | A repeated file reverted another file's correction (partly open) |
 | [store-outage-reported-as-quorum](bug-store-outage-reported-as-quorum.md) | An outage of the stores was reported as `quorum_not_met` |
 | [stray-quote-merges-tsv-rows](bug-stray-quote-merges-tsv-rows.md) | Two stray quotes merged rows of a TSV |
 | [subject-spelling-silently-missed](bug-subject-spelling-silently-missed.md) | Ordinary spellings of a subject were missed |
@@ -367,6 +419,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [superseded-silo-overwrites-veto](bug-superseded-silo-overwrites-veto.md) | A superseded silo kept erasing its standby's veto |
 | [tax-id-read-as-routing-number](bug-tax-id-read-as-routing-number.md) | An unlabelled tax ID that is a valid routing number was quoted |
 | [throttled-silos](bug-throttled-silos.md) | Silos with just enough CPU time fell behind |
+| [timed-caption-splits-restricted-sentence](bug-timed-caption-splits-restricted-sentence.md) | A caption's time divided a restricted sentence |
 | [tls-error-fails-archived-fetch](bug-tls-error-fails-archived-fetch.md) | A TLS error of one bucket failed every archived fetch |
 | [torn-save-breaks-audit-export](bug-torn-save-breaks-audit-export.md) | A torn commit broke `audit --json` for good |
 | [track-one-card-not-masked](bug-track-one-card-not-masked.md) | A card beside a letter was quoted whole |
@@ -384,6 +437,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [unchecked-reimport-reverts-correction](bug-unchecked-reimport-reverts-correction.md) | Repeating an unchecked import reverted corrections |
 | [unpunctuated-transcript-withheld-whole](bug-unpunctuated-transcript-withheld-whole.md) | A transcript without punctuation was withheld whole |
 | [unreadable-archive-copy-not-rewritten](bug-unreadable-archive-copy-not-rewritten.md) | A copy whose read failed was never rewritten |
+| [unrecognized-party-not-listed](bug-unrecognized-party-not-listed.md) | A narrative's party is neither searched nor listed (open) |
 | [unrestricted-value-restricts-row](bug-unrestricted-value-restricts-row.md) | `0.00` and `Not restricted` restricted a row |
 | [update-member-twice-drops-new-keys](bug-update-member-twice-drops-new-keys.md) | Two updates of one member dropped its new keys |
 | [upgrade-from-0-1-0-undoes-text-file-retraction](bug-upgrade-from-0-1-0-undoes-text-file-retraction.md) | A text file that 0.1.0 retracted returned as rows |
@@ -402,6 +456,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [upgraded-silo-waits-for-unrepeatable-import](bug-upgraded-silo-waits-for-unrepeatable-import.md) | An upgraded silo waited for an import that no reader could repeat |
 | [user-name-masked-as-password](bug-user-name-masked-as-password.md) | A user name in a password's position was not found |
 | [validity-date-becomes-filter](bug-validity-date-becomes-filter.md) | A document's validity became a filter |
+| [verification-method-masks-accounts](bug-verification-method-masks-accounts.md) | A method of verification masked a transfer's accounts |
 | [veto-removal-misses-old-profile](bug-veto-removal-misses-old-profile.md) | A lifted veto never reached a profile of 0.3.0 |
 | [veto-unpublished-after-start](bug-veto-unpublished-after-start.md) | A silo that started with a veto of the running code never published it |
 | [wait-for-all-cites-superseded-boot](bug-wait-for-all-cites-superseded-boot.md) | A first answer cited a superseded boot's retracted document |
@@ -416,3 +471,4 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [word-transparent-text-quoted](bug-word-transparent-text-quoted.md) | Word text without a fill was imported |
 | [zeroed-retraction-file-unblocks-document](bug-zeroed-retraction-file-unblocks-document.md) | A zeroed block undid a retraction |
 | [zip-code-matches-last-four](bug-zip-code-matches-last-four.md) | A ZIP code matched a question for last four digits |
+| [zip-placeholder-or-false-state-hides-holder](bug-zip-placeholder-or-false-state-hides-holder.md) | A placeholder ZIP code contradicted an address |
