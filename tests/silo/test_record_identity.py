@@ -735,3 +735,15 @@ def test_marked_edit_replaces_a_new_row_without_an_identifier(
         table = added + rows if is_newest_first else rows + added
         stored = import_file("a.csv", format_table("Notes,Details,Summary,Restricted", *table))
     assert len(stored) == row_count
+
+
+@pytest.mark.parametrize("later_indexes", [(2, 0, 1), (1, 0), (1, 2)])
+def test_edited_rows_of_one_template_keep_their_ids(import_file, later_indexes):
+    def import_calls(indexes, comment):
+        names = "Marisol Quintero", "Thaddeus Lindqvist", "Devon Pike"
+        rows = (("Call logged", f"{names[i]} phoned about gift cards.", comment) for i in indexes)
+        stored = import_file("a.csv", format_table("Notes,Details,Summary", *rows))
+        return {(name, text.split("\n\n")[1]) for name, text in stored.items()}
+
+    first, later = import_calls((0, 1), "Open."), import_calls(later_indexes, "Closed.")
+    assert (first <= later, len(later)) == (True, len({0, 1, *later_indexes}))

@@ -212,6 +212,7 @@ class _Matcher:
         self._match_rows(lambda row: self._copy_ids[row.id], self._is_unchanged)
         if state.expected or group.expected:
             self._match_missing_ids()
+        self._match_rows(list_edited_ids, self._has_same_narrative)
         self._match_rows(list_edited_ids, self._is_edited)
         self._match_rows(lambda row: [row.id], self._is_blocked)
         self._match_rows(self._list_corrected_ids, self._is_of_same_file)
@@ -328,6 +329,11 @@ class _Matcher:
         """Return whether `row` may be an earlier version of `name`, and so must be skipped."""
         return self._state.is_missing(name) and row.id not in self._blocked_ids
 
+    def _has_same_narrative(self, row: Document, name: str) -> bool:
+        stored = self._state.stored.get(name)
+        is_same = stored is not None and _get_narrative(stored) == _get_narrative(row)
+        return is_same and self._is_edited(row, name)
+
     def _is_edited(self, row: Document, name: str) -> bool:
         if not (stored := self._state.stored.get(name)):
             return False
@@ -364,11 +370,18 @@ class _Matcher:
         )
 
 
+def _get_narrative(row: Document) -> str:
+    return row_text.get_further_text(row).partition(row_text.PARAGRAPH_SEPARATOR)[0]
+
+
 def _is_related(stored: Document, row: Document) -> bool:
     texts = [row_text.get_further_text(item) for item in (stored, row)]
-    narratives = {text.partition(row_text.PARAGRAPH_SEPARATOR)[0] for text in texts}
-    has_identifier = any(row_text.find_identifiers(texts[0]))
-    return row_text.is_edit(*texts) or (len(narratives) == 1 and not has_identifier)
+    if any(row_text.find_identifiers(texts[0])):
+        return row_text.is_edit(*texts)
+    narratives = _get_narrative(stored), _get_narrative(row)
+    if narratives[0] == narratives[1]:
+        return True
+    return row_text.is_edit(*texts) and not row_text.have_other_names(*narratives)
 
 
 def _has_variant_id(row: Document) -> bool:

@@ -58,6 +58,12 @@ def is_edit(stored_text: str, text: str) -> bool:
     return 2 * len(words.intersection(normalize_words(text).split())) >= len(words)
 
 
+def have_other_names(first: str, second: str) -> bool:
+    """Return whether both texts have names or numbers, and share none."""
+    first_words, second_words = (set(_list_specific_words(each)) for each in (first, second))
+    return bool(first_words and second_words) and first_words.isdisjoint(second_words)
+
+
 def get_further_text(row: Document) -> str:
     return row.text.partition(PARAGRAPH_SEPARATOR)[2]
 
