@@ -118,6 +118,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [batch-boundaries-differ-from-earlier-release](bug-batch-boundaries-differ-from-earlier-release.md) | Batches had other boundaries than an earlier release's |
 | [blank-lines-stall-import](bug-blank-lines-stall-import.md) | Blank lines made an import quadratic |
 | [blank-question-stalls-gateway](bug-blank-question-stalls-gateway.md) | A question with blank lines stalled a gateway |
+| [blocked-edit-stalls-recovery](bug-blocked-edit-stalls-recovery.md) | A retracted row's amount blocked another row's edit |
 | [blocked-member-refused-by-limit](bug-blocked-member-refused-by-limit.md) | A silo that had blocked a member still refused it for its limit |
 | [blocking-caller-refused-when-silos-slow](bug-blocking-caller-refused-when-silos-slow.md) | A caller that blocked its event loop was refused once silos became slower |
 | [card-list-stalls-imports](bug-card-list-stalls-imports.md) | A list of cards made an import quadratic |
@@ -155,6 +156,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [coordinator-stop-refuses-websocket-quorum](bug-coordinator-stop-refuses-websocket-quorum.md) | A coordinator's graceful stop refused questions if silos use WebSockets |
 | [corrected-pin-not-masked](bug-corrected-pin-not-masked.md) | A corrected PIN was quoted |
 | [correction-escapes-retraction-keys](bug-correction-escapes-retraction-keys.md) | A correction during a retraction escaped its content keys |
+| [correction-of-shifted-row-keeps-old-version](bug-correction-of-shifted-row-keeps-old-version.md) | A shifted row's correction kept the wrong version |
 | [corrupt-answer-stops-all-questions](bug-corrupt-answer-stops-all-questions.md) | One corrupt answer stopped all questions |
 | [costly-question-stalls-all-silos](bug-costly-question-stalls-all-silos.md) | One question stalled every silo |
 | [count-of-111-withheld-as-filing](bug-count-of-111-withheld-as-filing.md) | A count of 111 was withheld as a filing |
@@ -180,6 +182,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [early-stop-loses-upgrade-baseline](bug-early-stop-loses-upgrade-baseline.md) | A stop just after an upgrade left the ledger without its baseline |
 | [edited-comment-undoes-row-retraction](bug-edited-comment-undoes-row-retraction.md) | An edited comment undid a row's retraction |
 | [edited-row-of-old-release-is-not-replaced](bug-edited-row-of-old-release-is-not-replaced.md) | An edited row of 0.3.0 was kept beside its new version |
+| [edited-rows-exchange-ids](bug-edited-rows-exchange-ids.md) | Edited rows of one template exchanged their IDs |
 | [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |
 | [editor-saves-removed-added-ssn](bug-editor-saves-removed-added-ssn.md) | An SSN that was added and removed in the editor was saved |
 | [either-question-becomes-conjunction](bug-either-question-becomes-conjunction.md) | A question for either subject needed both |
@@ -248,10 +251,12 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [lower-case-prose-fully-matches-misspelled-name](bug-lower-case-prose-fully-matches-misspelled-name.md) | Lower-case prose fully matched a similar name |
 | [mail-label-of-other-subject-marks-message](bug-mail-label-of-other-subject-marks-message.md) | A mailbox's label restricted its messages |
 | [mapped-identity-column-not-masked](bug-mapped-identity-column-not-masked.md) | A declared identity column was quoted |
+| [marked-row-replaces-distinct-labelled-row](bug-marked-row-replaces-distinct-labelled-row.md) | Open: a marked row without an identifier replaces another file's |
 | [marking-column-lost-with-prefix-or-preceding-word](bug-marking-column-lost-with-prefix-or-preceding-word.md) | A fix lost the markings of `sar_submitted` and `FLG_RESTRICTED` |
 | [marking-column-with-party-word-ignored](bug-marking-column-with-party-word-ignored.md) | A marking column that names a party marked nothing |
 | [marking-column-with-unlisted-word-ignored](bug-marking-column-with-unlisted-word-ignored.md) | A marking column with one unknown word marked nothing |
 | [marking-leaves-copy-from-dated-export](bug-marking-leaves-copy-from-dated-export.md) | A dated export's edited comment left a second copy |
+| [marking-leaves-labelled-copy-of-dated-export](bug-marking-leaves-labelled-copy-of-dated-export.md) | A restriction left a labelled row's earlier copy |
 | [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
 | [mbox-messages-lost](bug-mbox-messages-lost.md) | An mbox file gave only its first message |
 | [member-frame-stalls-aggregators](bug-member-frame-stalls-aggregators.md) | One member's frame stopped every aggregator |
@@ -275,6 +280,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [new-member-reads-removed-members-answers](bug-new-member-reads-removed-members-answers.md) | A newcomer under a removed member's name read that member's answers |
 | [new-row-shares-label-with-retracted-row](bug-new-row-shares-label-with-retracted-row.md) | A new row was skipped for a retracted row's label (partly open) |
 | [new-subject-reading-loses-holder](bug-new-subject-reading-loses-holder.md) | New readings of a subject lost its holder |
+| [newest-first-export-keeps-restricted-row](bug-newest-first-export-keeps-restricted-row.md) | An edited row without an identifier stayed quoted |
 | [nul-in-question-raises-index-error](bug-nul-in-question-raises-index-error.md) | A NUL in a question raised `IndexError` |
 | [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
@@ -328,6 +334,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-accepts-superseded-row](bug-recovery-accepts-superseded-row.md) | A recovery took a row that its own command had replaced for a correction |
 | [recovery-names-import-forever](bug-recovery-names-import-forever.md) | `status` named one export forever |
 | [recovery-of-outdated-record-drops-correction](bug-recovery-of-outdated-record-drops-correction.md) | An outdated document was recovered from the first file that had its ID |
+| [recovery-of-resorted-export-fails](bug-recovery-of-resorted-export-fails.md) | A recovery from a sorted export never ended |
 | [recovery-order-loses-variant-row](bug-recovery-order-loses-variant-row.md) | Rows with one hash could be recovered only in their first order |
 | [recovery-refuses-first-named-variant-row](bug-recovery-refuses-first-named-variant-row.md) | A recovery refused a row that equalled a replaced one |
 | [recovery-serves-replaced-text](bug-recovery-serves-replaced-text.md) | Following `status` after a restore served replaced text |
