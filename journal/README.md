@@ -24,6 +24,7 @@ In each area, entries about replaced designs come last.
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
 | | [document-store](document-store.md) | Storing documents in the index's segments |
 | | [name-dictionary](name-dictionary.md) | Looking names up without reading records, and when a typing error is another name |
+| | [search-limits](search-limits.md) | The limits of a search, and what each can lose |
 | | [ranking-stages](ranking-stages.md) | Scanning a few bitmaps and probing the others, and why scores keep 16 bits |
 | | [coarse-scores](coarse-scores.md) | Scores of one byte as a filter, and the profile of a whole silo process |
 | | [subject-lookups](subject-lookups.md) | Overlapping the cache misses of a subject, huge pages, and the sizes of blocks and segments |
@@ -90,6 +91,7 @@ In each area, entries about replaced designs come last.
 | | [failover-and-overload](failover-and-overload.md) | Four versions of client failover and load shedding, and rotation (partly replaced) |
 | | [load-distribution](load-distribution.md) | Filling one aggregator, or spreading queries over all (replaced) |
 | Verification | [workload](workload.md) | A generated workload whose right answers are known |
+| | [loosened-tests](loosened-tests.md) | The state of each test that had been loosened |
 | | [fault-campaign](fault-campaign.md) | Eleven fault scenarios under load, and the requirements missed |
 | | [independent-check](independent-check.md) | A second recorder and checker of the promises, and its findings |
 | | [auditor-review](auditor-review.md) | An independent review's findings in keys, policy and disclosure |
@@ -154,6 +156,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [console-wrong-statements](bug-console-wrong-statements.md) | The console sent other than it showed, and said untrue things |
 | [coordinator-response-crashes-silo](bug-coordinator-response-crashes-silo.md) | One malformed response of a coordinator ended a silo |
 | [coordinator-stop-refuses-websocket-quorum](bug-coordinator-stop-refuses-websocket-quorum.md) | A coordinator's graceful stop refused questions if silos use WebSockets |
+| [corrected-amount-keeps-unrestricted-version](bug-corrected-amount-keeps-unrestricted-version.md) | A corrected amount made a row another row |
 | [corrected-pin-not-masked](bug-corrected-pin-not-masked.md) | A corrected PIN was quoted |
 | [correction-escapes-retraction-keys](bug-correction-escapes-retraction-keys.md) | A correction during a retraction escaped its content keys |
 | [correction-of-shifted-row-keeps-old-version](bug-correction-of-shifted-row-keeps-old-version.md) | A shifted row's correction kept the wrong version |
@@ -361,6 +364,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [restricted-term-not-withheld](bug-restricted-term-not-withheld.md) | The bank's own subpoena was quoted |
 | [retired-code-creates-storage-key](bug-retired-code-creates-storage-key.md) | Retired code created the next storage key |
 | [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
+| [retracted-row-returns-with-masked-account](bug-retracted-row-returns-with-masked-account.md) | A retracted row returned with a masked account |
 | [retraction-list-misread-during-recovery](bug-retraction-list-misread-during-recovery.md) | A retraction list was misread during a recovery |
 | [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |
 | [retraction-misses-alias-on-other-machine](bug-retraction-misses-alias-on-other-machine.md) | A failover undid the retraction of an upgraded file |
@@ -392,6 +396,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [sdk-import-drops-notes-and-keys](bug-sdk-import-drops-notes-and-keys.md) | A case's notes from a program replaced each other |
 | [sdk-replay-fails-on-stored-call](bug-sdk-replay-fails-on-stored-call.md) | A program's replay failed at a call that the disk already had |
 | [second-answer-holds-limit-exceeded](bug-second-answer-holds-limit-exceeded.md) | A saved second answer held `limit_exceeded` |
+| [second-call-about-account-replaces-first](bug-second-call-about-account-replaces-first.md) | A second call about an account replaced the first |
 | [second-rotation-overwrites-standby-key](bug-second-rotation-overwrites-standby-key.md) | A second key rotation overwrote the standby's only current key |
 | [secret-after-other-value-not-masked](bug-secret-after-other-value-not-masked.md) | A secret after another value was quoted |
 | [served-customer-is-sent](bug-served-customer-is-sent.md) | A narrative sent the customer whom the bank served |

@@ -310,4 +310,5 @@ def test_records_keep_their_identity(tmp_path, first_seed):
         history.run_steps()
         counts += history.counts
     assert len(counts.keys() - {None, "duplicate_id"}) == 9  # Each step ran.
+    assert counts[None]  # An import succeeded.
     assert counts["duplicate_id"] or first_seed >= 60  # Not every further range has a refusal.

@@ -627,9 +627,25 @@ def format_calls(numbers):
     )
 
 
+def test_second_call_about_an_account_replaces_no_row_of_another_file(import_file):
+    for name, summary in (("a.csv", PATTERN), ("b.csv", SECOND)):
+        row = "Call logged", "Account 71100050", summary
+        stored = import_file(name, format_table("Notes,Details,Summary", row))
+    assert len(stored) == 2
+
+
 def test_overwritten_file_replaces_none_of_many_distinct_rows(import_file):
     for start in (0, 70, 140):
         assert len(import_file("a.csv", format_calls(range(start, start + 70)))) == start + 70
+
+
+def test_retracted_row_does_not_return_with_a_masked_account(machine, import_file):
+    def import_call(account):
+        row = "Call logged", f"The caller sent $4870 from account {account} for a car."
+        return import_file("a.csv", format_table(RANKED, row))
+
+    machine.retract_documents(list(import_call("71100050")))
+    assert import_call("****0050") == {}
 
 
 def test_growing_export_stores_many_rows_once_after_a_retraction(machine, tmp_path):
@@ -708,6 +724,14 @@ def test_large_reversed_group_is_recovered(machine, tmp_path, monkeypatch, max_t
             with suppress(FedanswerError):
                 import_calls(reversed(numbers))
     assert (import_calls(reversed(numbers)), machine.imports.is_complete) == (stored, True)
+
+
+def test_marking_leaves_no_version_of_a_row_with_a_corrected_amount(import_file):
+    for amount, marking, others in [(500, "no", []), (550, "no", [OTHER]), (550, "yes", [OTHER])]:
+        rows = [("Call logged", f"The caller paid ${amount} for a car.", marking)]
+        rows += [("Call logged", text, "no") for text in others]
+        stored = import_file("a.csv", format_table(f"{RANKED},Restricted", *rows))
+    assert list(stored.values()) == [f"Call logged\n\n{OTHER}"]
 
 
 def test_dated_exports_keep_one_version_of_a_labelled_row(import_file):

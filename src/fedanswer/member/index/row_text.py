@@ -5,6 +5,7 @@ A row's text is its text columns, as paragraphs. See journal/import-identity.md.
 
 import re
 from collections.abc import Iterator
+from difflib import get_close_matches
 from functools import lru_cache
 from itertools import islice
 from unicodedata import normalize
@@ -59,9 +60,18 @@ def is_edit(stored_text: str, text: str) -> bool:
 
 
 def have_other_names(first: str, second: str) -> bool:
-    """Return whether both texts have names or numbers, and share none."""
-    first_words, second_words = (set(_list_specific_words(each)) for each in (first, second))
-    return bool(first_words and second_words) and first_words.isdisjoint(second_words)
+    """Return whether both texts have names, and share none. An amount or a letter is corrected."""
+    first_names, second_names = (
+        dict.fromkeys(word for word in _list_specific_words(each) if not word.isdigit())
+        for each in (first, second)
+    )
+    candidates = list(islice(second_names, MAX_VALUE_COUNT))
+    return bool(first_names and second_names) and not (
+        first_names.keys() & second_names.keys()
+        or any(
+            get_close_matches(n, candidates, 1, 0.8) for n in islice(first_names, MAX_VALUE_COUNT)
+        )
+    )
 
 
 def get_further_text(row: Document) -> str:
@@ -90,14 +100,17 @@ def list_specific_values(text: str) -> list[str]:
     """Return some of the identifiers, names, numbers and sentences of a retracted `text`.
 
     Beside an identifier, a number is an amount that others share, and a short sentence may be a
-    template's. That counts only in a text that has no identifier of its own.
+    template's. Either counts only in a text that has no identifier of its own.
     """
     identifiers = list(find_identifiers(text))
     sentences = [
         _TEMPLATE_PREFIX * (bool(identifiers) and each.count(" ") < MAX_TEMPLATE_WORDS) + each
         for each in sorted(_split_sentences(text), key=len, reverse=True)
     ]
-    words = [w for w in _list_specific_words(text) if not (identifiers and w.isdigit())]
+    words = [
+        _TEMPLATE_PREFIX * (bool(identifiers) and word.isdigit()) + word
+        for word in sorted(_list_specific_words(text), key=str.isdigit)
+    ]
     groups = identifiers, words, sentences
     return [value for group in groups for value in islice(dict.fromkeys(group), MAX_VALUE_COUNT)]
 
@@ -105,8 +118,9 @@ def list_specific_values(text: str) -> list[str]:
 def list_values(text: str) -> set[str]:
     """Return what `text` may share with the `list_specific_values` of another."""
     identifiers, sentences = set(find_identifiers(text)), _split_sentences(text)
-    templates = [] if identifiers else [_TEMPLATE_PREFIX + each for each in sentences]
-    return identifiers.union(normalize_words(text).split(), sentences, templates)
+    words = normalize_words(text).split()
+    shared = [] if identifiers else [*sentences, *filter(str.isdigit, words)]
+    return identifiers.union(words, sentences, (_TEMPLATE_PREFIX + each for each in shared))
 
 
 def _split_sentences(text: str) -> list[str]:
@@ -129,7 +143,8 @@ def is_comment_edit(stored: Document, row: Document) -> bool:
     if _is_label(first):  # The next paragraph is then the narrative.
         narrative = further.partition(PARAGRAPH_SEPARATOR)[0]
         is_same = narrative == get_further_text(row).partition(PARAGRAPH_SEPARATOR)[0]
-        return keeps_names and is_same and any(find_identifiers(narrative))
+        is_main = any(find_identifiers(narrative)) and 2 * len(narrative) > len(further)
+        return keeps_names and is_same and is_main
     return keeps_names and len(further) < len(first)
 
 
