@@ -184,6 +184,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [earlier-start-fences-standby](bug-earlier-start-fences-standby.md) | An earlier start fenced the later standby |
 | [early-stop-loses-upgrade-baseline](bug-early-stop-loses-upgrade-baseline.md) | A stop just after an upgrade left the ledger without its baseline |
 | [edited-comment-undoes-row-retraction](bug-edited-comment-undoes-row-retraction.md) | An edited comment undid a row's retraction |
+| [edited-copy-without-identifier-survives-marking](bug-edited-copy-without-identifier-survives-marking.md) | Open: an edited row's earlier copy survives its marking |
 | [edited-row-of-old-release-is-not-replaced](bug-edited-row-of-old-release-is-not-replaced.md) | An edited row of 0.3.0 was kept beside its new version |
 | [edited-rows-exchange-ids](bug-edited-rows-exchange-ids.md) | Edited rows of one template exchanged their IDs |
 | [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |

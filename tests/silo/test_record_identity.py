@@ -771,3 +771,17 @@ def test_edited_rows_of_one_template_keep_their_ids(import_file, later_indexes):
 
     first, later = import_calls((0, 1), "Open."), import_calls(later_indexes, "Closed.")
     assert (first <= later, len(later)) == (True, len({0, 1, *later_indexes}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No identifier links the two files")
+def test_marking_leaves_no_edited_copy_of_a_row_without_an_identifier(import_file):
+    for name, comment, marking in [
+        ("1", "Open", "no"),
+        ("2", "Closed", "no"),
+        ("2", "Closed", "yes"),
+    ]:
+        row = "Call logged", "Wire transfer", f"Zqrac paid for a car. {comment}.", marking
+        stored = import_file(
+            f"day{name}.csv", format_table("Notes,Details,Summary,Restricted", row)
+        )
+    assert stored == {}
