@@ -297,6 +297,25 @@ SAR = "SAR filed on this customer"
             [EMAIL, "b@mail.example"],
             False,
         ),
+        *(
+            ("a.csv", f"Username,Ref\n{user}{password},1\n", [user], True)
+            for user in ("mule77", "@mule77", "jsmith")
+            for password in (":sunshine", ":p@ssw0rd", " / Tulip492", "|Tulip492", " Tulip492")
+        ),
+        ("a.csv", "Phone,Ref\n+14155550134:Tulip492,1\n", ["+14155550134"], True),
+        *(
+            ("a.csv", f"Username,Ref\n{cell},1\n", expected, False)
+            for cell, expected in (
+                ("telegram:mule77", ["mule77"]),
+                ("IG/mule77", ["mule77", "IG/mule77"]),
+                ("mule77 / mule78", ["mule77", "mule78", "mule77 / mule78"]),
+                ("Device:Ab12Cd34", ["Ab12Cd34"]),
+                ("5501288170 Checking#2", ["5501288170"]),
+                ("fe80::1ff:fe23:4567:890a", ["fe80::1ff:fe23:4567:890a"]),
+                ("203.0.113.7:8080", ["203.0.113.7:8080"]),
+                ("shop.example/Ab12cd", ["shop.example/Ab12cd"]),
+            )
+        ),
         ("a.csv", "IP\n198.51.100.9 - 203.0.113.7\n", ["198.51.100.9", "203.0.113.7"], True),
         ("a.csv", f"Email,Ref\n{EMAIL} / N/A,1\n{EMAIL} (work),2\n", [EMAIL], False),
         ("a.csv", "Account,BSA Identifier\n0055012,31000123456789\n", ["0055012"], True),

@@ -17,8 +17,10 @@ from fedanswer.member.screening.identifiers import (
     MIN_IDENTIFIER_LENGTH,
     Reading,
     check_remainder,
+    is_placeholder,
     read_identifier_text,
 )
+from fedanswer.member.screening.logins import remove_passwords
 from fedanswer.member.screening.names import has_proper_name, is_company, read_names
 from fedanswer.member.screening.results import Notice
 from fedanswer.member.text.grids import CellKind, classify_cell, has_heading_words
@@ -30,11 +32,6 @@ MIN_BIRTH_YEAR = 1901  # Databases write 1900-01-01 or 0001-01-01 for an unknown
 # JSON or markup within a cell.
 NESTED_DATA = re.compile(r"""[{\[]\s*['"{\[]|</\w+>""")
 
-# "Null", "Na" and "Nan" are also names, so their letter case counts.
-_PLACEHOLDER = re.compile(
-    r"[\W_]*(?:(?:NULL|null|NA|na|NaN|nan|NaT|NIL|nil|\\N|0[-0 ./()]*"
-    r"|(?i:n[/.]a|none|unk|unknown|tbd|not (?:known|available|applicable|provided)))[\W_]*)?"
-)
 # "(02) 9374 4000" and "415. 555. 0134" are no items of a list.
 _LIST_MARKER = re.compile(
     r"^(?:\d{1,4}[.)]|\(\d{1,3}\)(?! +\d)|\(?[a-z]\)|[-*\u2022\u00b7]) +(?!\d+\. )(?=\S)", re.M
@@ -42,18 +39,6 @@ _LIST_MARKER = re.compile(
 _DISPLAY_NAME = re.compile(r"[^<\d]*<[^<>@]+@[^<>]+>\s*")  # As a mail client copies an address.
 # Under such a heading, "Checks Cashed For Less" is no note.
 _COMPANY_PHRASE = re.compile(r"[A-Z][A-Za-z]*(?: (?:[A-Z][A-Za-z]*|[a-z]{2,3})){0,4}")
-# Phishing kits and leaked lists write a password after its e-mail address.
-_LOGIN = re.compile(
-    r"(?<![\w.+/-])(?P<email>[\w.+-]+@[\w-]+(?:\.[\w-]+)+)"
-    r"(?: *[:/|\t] *| +(?=\S*\d)(?=\S*[a-zA-Z])(?=\S+$))(?P<rest>\S.*)",
-    re.MULTILINE,
-)
-# Another address, or a phone number with its punctuation, is no password.
-_CONTACT = re.compile(
-    r"(?:[A-Za-z]{3,6}\.?: +)?"
-    r"(?:[\w.+-]+@[\w-]+\.\w|https?://|\+\d ?\d{6}|[+(]?\d+(?:[-.() ]+\d+){2})"
-)
-_LISTED_NUMBER = re.compile(r"\S+ / \d{10,}")  # Leaked lists put no spaces around their separator.
 _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 # What a cell of exact dates has besides them: punctuation, a weekday, an age or a time of day.
@@ -73,10 +58,6 @@ _PARTIAL_DATE = re.compile(
 )
 
 
-def is_placeholder(cell: str) -> bool:
-    return _PLACEHOLDER.fullmatch(cell) is not None
-
-
 def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
     """Return the reading of a `cell` that is not empty. A part of a name is returned unsplit."""
     if len(cell) > MAX_PART_LENGTH:
@@ -92,10 +73,10 @@ def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
     if NESTED_DATA.search(cell):
         return [], Notice("rejected", "The cell has nested fields; give each a column of its own")
     text, private_notice = _remove_private_text(cell)
-    if "@" in text and text != (text := _LOGIN.sub(_remove_password, text)):
-        message = "The text after an e-mail address may be its password, and is not sent"
-        private_notice = Notice("rejected", message)
     text = _LIST_MARKER.sub("", text)
+    if text != (text := remove_passwords(text, role not in (*NAME_ROLES, "address"))):
+        message = "The text after an e-mail address, a user name or a number may be its password"
+        private_notice = Notice("rejected", f"{message}, and is not sent")
     parts, notice = _read_text(text, role) if text else ([], None)
     return parts, private_notice or notice
 
@@ -122,13 +103,6 @@ def _remove_private_text(cell: str) -> tuple[str, Notice | None]:
         "rejected", "A restricted statement, a secret or a health condition is not sent"
     )
     return "" if is_masked or list_private_offsets(head) else head, notice
-
-
-def _remove_password(login: re.Match[str]) -> str:
-    rest = login["rest"]
-    if _CONTACT.match(rest) or _LISTED_NUMBER.fullmatch(login[0]) or is_placeholder(rest):
-        return login[0].removesuffix(rest) + _LOGIN.sub(_remove_password, rest)
-    return login["email"]
 
 
 def _read_text(text: str, role: Role) -> Reading:

@@ -21,6 +21,11 @@ MIN_TAX_ID_DIGITS, TAX_ID_DIGITS = 7, 9  # An SSN starts with at most two zeros.
 # The parts that are searched, and what the asker must know about the rest of the cell.
 Reading = tuple[list[Part], Notice | None]
 
+# "Null", "Na" and "Nan" are also names, so their letter case counts.
+_PLACEHOLDER = re.compile(
+    r"[\W_]*(?:(?:NULL|null|NA|na|NaN|nan|NaT|NIL|nil|\\N|0[-0 ./()]*"
+    r"|(?i:n[/.]a|none|unk|unknown|tbd|not (?:known|available|applicable|provided)))[\W_]*)?"
+)
 _FORMATTED_INTEGER = re.compile(r"(\d{1,3}(?:,\d{3})+|\d+)(?:\.0+)?|(\d{1,3}(?:\.\d{3})+|\d+),00")
 _DOTTED_INTEGER = re.compile(r"\d{1,3}(?:\.\d{3}){2,}")
 _ENCLOSING_CHARACTERS = "'\"=<>"  # A spreadsheet or a mail client adds them.
@@ -40,8 +45,14 @@ _AFFIXED_ACCOUNT = re.compile(
     re.IGNORECASE,
 )
 _ADJACENT_NUMBERS = re.compile(r"\d{7,}(?:[ /]+\d{7,})+")
+# The scanner joins these as one code: "mule77 / mule78", "IG/mule77".
+_JOINED_USER_NAMES = re.compile(r"[A-Za-z]\w*(?: ?/ ?[a-z][a-z_.]+\d\w*)+")
 _URL_PATH = re.compile(r"\.[a-z]{2,}[/?]")
 _YEAR = re.compile(r"\b(?:19|20)\d\d\b")
+
+
+def is_placeholder(cell: str) -> bool:
+    return _PLACEHOLDER.fullmatch(cell) is not None
 
 
 def read_identifier_text(text: str, kind: PartKind) -> tuple[Reading, str]:
@@ -92,6 +103,9 @@ def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple
     """Return the `values` of `text`, or all of it if it is one code, as `KH 6902387` is."""
     if _ADJACENT_NUMBERS.fullmatch(text):
         return [Part(kind, each) for each in (*re.findall(r"\d+", text), text)], ""
+    if kind == "identifier" and _JOINED_USER_NAMES.fullmatch(text):
+        names = [each for each in re.split(" ?/ ?", text) if not each.isalpha()]
+        return [Part(kind, each) for each in (*names, text)], ""
     if kind == "card" and (cards := [each for each in find_redactions(text) if each.rule == kind]):
         # The scanner may join a card with the expiry date and the security code that follow it.
         values = [
@@ -99,6 +113,8 @@ def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple
         ]
         return _convert_values(text, values, kind)
     parts, remainder = _convert_values(text, values, kind)
+    if len(parts) == 1 and re.fullmatch(r"[A-Za-z]+:", remainder.strip()):  # "telegram:mule77"
+        return parts, ""
     is_one_code = (len(parts) == 1 and has_masked_shape(text) and not has_proper_name(text)) or (
         parts and not re.search("[ ,/&]", text)
     )
