@@ -1,11 +1,11 @@
-"""Write release-VERSION.tar.xz with a release's interpreter:
+"""Write release-NAME.tar.xz with a release's interpreter:
 
-    RELEASE/.venv/bin/python -m tests.compatibility.write_fixture
+    RELEASE/.venv/bin/python -m tests.compatibility.write_fixture NAME
 
-0.1.0 is commit 28f1b5c, 0.2.0 is 5182248, 0.3.0 is c38a45d, and 0.4.0 is 9de34c4. The cluster's
-first run uses a copy of the release with SOURCE_OVERRIDES, and the second uses the unmodified
-release. From 0.3.0, a third writes release-VERSION-recovering.tar.xz. All keys and documents are
-generated test data.
+0.1.0 is commit 28f1b5c, 0.2.0 is 5182248, 0.3.0 is c38a45d, and 0.4.0 is 9de34c4. Other names are
+commits. The cluster's first run uses a copy of the release with SOURCE_OVERRIDES, and the second
+uses the unmodified release. From 0.3.0, a third writes release-NAME-recovering.tar.xz. All keys and
+documents are generated test data.
 Never write the archive with later code to make a test pass.
 """
 
@@ -13,6 +13,7 @@ import json
 import os
 import secrets
 import shutil
+import sys
 import tarfile
 import tempfile
 import time
@@ -260,7 +261,7 @@ def write_archive(directory, archive_file):
     Deployment(directory).relocate_paths(DIRECTORY_PLACEHOLDER, directory)
 
 
-def main():
+def main(release_name):
     with tempfile.TemporaryDirectory() as name:
         directory, source_directory = Path(name, "cluster"), Path(name, "source")
         copy_release_with_overrides(source_directory)
@@ -275,7 +276,7 @@ def main():
                 write_state(deployment)
             finally:
                 deployment.run_cluster_command("down")
-        write_archive(directory, Release(VERSION).fixture_file)
+        write_archive(directory, Release(release_name).fixture_file)
         if HAS_RECOVERY_FIXTURE:
             from tests.compatibility.additions_0_3_0 import write_recovery_in_progress
 
@@ -283,8 +284,8 @@ def main():
                 write_recovery_in_progress(deployment)
             finally:
                 deployment.run_cluster_command("down")
-            write_archive(directory, Release(f"{VERSION}-recovering").fixture_file)
+            write_archive(directory, Release(f"{release_name}-recovering").fixture_file)
 
 
 if __name__ == "__main__":
-    main()
+    main(*sys.argv[1:])
