@@ -6,8 +6,11 @@
 
 **Cause:** The reader derived only the ID of the whole run of messages that 0.3.0 would have merged.
 
-**Fix:** It derives that ID for each prefix of the run, and a message has those of the prefixes that contain it as former IDs.
+**Fix:** It derives that ID for each prefix of the run from one running hash, and asks the silo which of them it has stored or retracted. Only those
+are sent, with the messages that they contain. A stored one is replaced, as it is by an unchanged mailbox.
 
-**Cost:** The IDs grow with the square of the run's length, so prefixes end at 500 messages. A longer retracted document blocks only its unchanged mailbox, which an expected failure in the same file shows.
+**Failed attempt:** Sending each message with the IDs of all prefixes that contain it grows with the square of the run's length, so it had to end at 500 messages.
 
-**Test:** `test_merged_messages_keep_their_former_id_in_a_grown_mailbox` in `tests/importers/test_accounting.py`.
+**Cost:** One more administration call for each run of three or more messages. A run's first 32 MiB are held in memory.
+
+**Test:** `tests/importers/test_merged_mailbox.py`, and `test_mailbox_that_grew_before_its_import_replaces_the_merged_messages` in `tests/silo/test_record_identity.py`.

@@ -220,19 +220,9 @@ def test_merged_messages_keep_their_former_id_in_a_grown_mailbox(tmp_path, added
     texts += [f"Later message {index}." for index in range(added_count)]
     messages = (f"From \nFrom: ann@bank.example\nSubject: Wire\n\n{text}\n" for text in texts)
     (path := tmp_path / "a.mbox").write_text("\n".join(messages))
-    documents = read_files(list_files([path]))
-    is_blocked = [merged_id in each.former_ids for each in documents]
+    documents = read_files(list_files([path]), find_known_ids={merged_id}.intersection)
+    is_blocked = [merged_id in (*each.former_ids, *each.alias_ids) for each in documents]
     assert is_blocked == [True, True] + [False] * added_count
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="prefixes end at 500 messages")
-def test_over_500_merged_messages_keep_their_former_id_in_a_grown_mailbox(tmp_path):
-    def read_former_ids(count):
-        messages = (f"From \nSubject: Wire\n\nMessage {index}.\n\n" for index in range(count))
-        (path := tmp_path / "a.mbox").write_text("".join(messages))
-        return set(list(read_files(list_files([path])))[500].former_ids)
-
-    assert read_former_ids(501) & read_former_ids(502)
 
 
 def test_messages_with_cr_line_ends_keep_their_merged_id(tmp_path):

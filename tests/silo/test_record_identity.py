@@ -34,12 +34,20 @@ def machine(tmp_path):
 def import_file(machine, tmp_path):
     """Return a function that imports a file, and returns the searched texts by ID."""
 
+    def find_known_ids(ids):
+        references = list(map(machine.collection.get_reference, ids))
+        return {
+            *machine.imports.find_expected_ids(ids),
+            *machine.collection.resolve_references(references),
+        }
+
     def write_and_import(name, content, *columns):
         (path := tmp_path / name).write_bytes(
             content.encode() if isinstance(content, str) else content
         )
         options = ImportOptions(column_map=parse_column_map(columns))
-        machine.import_documents(name, list(read_files(list_files([path]), options)))
+        rows = read_files(list_files([path]), options, find_known_ids=find_known_ids)
+        machine.import_documents(name, list(rows))
         return {
             key: each.text
             for key, each in machine.read_documents().items()
@@ -316,6 +324,21 @@ def test_split_message_is_stored_once_after_its_mailbox_has_grown(
     machine.retract_documents([MERGED_ID] if is_merged_id_retracted else first_ids)
     assert len(import_file("a.mbox", "\n".join(MESSAGES))) == 2 - is_merged_id_retracted
     assert not any(FIRST in each.text for each in machine.read_documents().values())
+
+
+@pytest.mark.parametrize("outdated_source", [None, "a.mbox"])
+def test_mailbox_that_grew_before_its_import_replaces_the_merged_messages(
+    machine, import_file, outdated_source
+):
+    store_merged_messages(machine, outdated_source)
+    texts = import_file("a.mbox", "\n".join(MESSAGES))
+    assert (len(texts), machine.collection.outdated_count) == (3, 0)
+    machine.replace_disk()
+    assert import_file("a.mbox", "\n".join(MESSAGES)) == texts
+    assert machine.imports.is_complete
+    machine.retract_documents([MERGED_ID])
+    [text] = import_file("a.mbox", "\n".join(MESSAGES)).values()
+    assert text.endswith("It was closed.")
 
 
 def test_import_counts_only_the_messages_of_a_split_mailbox(machine, tmp_path):

@@ -32,6 +32,7 @@ from fedanswer.importers.plain_text import is_table
 from fedanswer.importers.source import (
     MAX_BUFFERED_BYTES,
     ExpansionBudget,
+    FindKnownIds,
     InputError,
     RejectedRow,
     ReportNotice,
@@ -104,10 +105,12 @@ def read_files(
     report_progress: Callable[[int], object] = lambda byte_count: None,
     report_notice: ReportNotice = lambda notice: None,
     skipped_formats: Collection[FileFormat] = (),
+    find_known_ids: FindKnownIds | None = None,
 ) -> Rows:
     """Read the result of `list_files`, with the fields that guide an import.
 
-    A file of `skipped_formats` is rejected unread.
+    A file of `skipped_formats` is rejected unread. `find_known_ids` selects the IDs that the
+    silo has stored or retracted, where a record has too many former IDs to send.
     """
     with closing(IdRegistry()) as id_registry:
         for root, path in files:
@@ -116,6 +119,7 @@ def read_files(
             marking = read_path_marking(root, path)
             source = Source(name, io.BytesIO(), options, id_registry, marking=marking)
             source.skipped_formats, source.report_notice = skipped_formats, report_notice
+            source.find_known_ids = find_known_ids
             rows = _read_file(path, source, report_progress)
             yield from _report_failure(name, rows)
 

@@ -2,7 +2,7 @@
 
 import hashlib
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from itertools import count
 from unicodedata import normalize
@@ -20,9 +20,31 @@ def derive_id(prefix: str, text: str, title: str | None, created_at: datetime | 
     A retracted record therefore stays retracted when a later export repeats it, even with other
     white space or in another Unicode normal form.
     """
-    texts = [" ".join(normalize("NFC", value or "").split()) for value in (text, title)]
-    content = msgspec.json.encode([*texts, created_at and created_at.isoformat()])
+    content = _encode_content(text, title, created_at)
     return f"{prefix}-{hashlib.sha256(content).hexdigest()[:24]}"
+
+
+def derive_prefix_ids(
+    prefix: str, texts: Iterable[str], title: str | None, created_at: datetime | None
+) -> Iterator[str]:
+    """Yield `derive_id` of each prefix of `texts`, joined by spaces, in linear time."""
+    empty_content = _encode_content("", title, created_at)
+    digest, separator = hashlib.sha256(empty_content[:2]), b""  # The text follows `["`.
+    for text in texts:
+        if encoded := msgspec.json.encode(_normalize_text(text))[1:-1]:
+            digest.update(separator + encoded)
+            separator = b" "
+        (final_digest := digest.copy()).update(empty_content[2:])
+        yield f"{prefix}-{final_digest.hexdigest()[:24]}"
+
+
+def _encode_content(text: str, title: str | None, created_at: datetime | None) -> bytes:
+    texts = _normalize_text(text), _normalize_text(title or "")
+    return msgspec.json.encode([*texts, created_at and created_at.isoformat()])
+
+
+def _normalize_text(text: str) -> str:
+    return " ".join(normalize("NFC", text).split())
 
 
 def compute_fingerprint(document: Document) -> bytes:

@@ -13,7 +13,7 @@ import mimetypes
 import quopri
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC
 from email.message import EmailMessage
@@ -30,7 +30,7 @@ from fedanswer.importers.fields import build_document
 from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
 from fedanswer.importers.flat_text import flatten_message, list_fragment_ids, list_message_ids
 from fedanswer.importers.html_file import parse_html, read_html
-from fedanswer.importers.identity import add_former_ids, derive_id
+from fedanswer.importers.identity import add_former_ids, derive_id, derive_prefix_ids
 from fedanswer.importers.markings import (
     UNMARKED,
     Marking,
@@ -56,7 +56,6 @@ from fedanswer.importers.source import (
 MAX_MESSAGE_LINES = 2_000_000
 MAX_MESSAGE_PARTS = 1000
 MAX_HEADER_LENGTH = 50_000
-MAX_MERGED_MESSAGES = 500
 
 _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
 _MARKING_HEADER = re.compile(r"classification|keywords|marking|sensitivity", re.I)
@@ -73,16 +72,13 @@ _TRANSFER_ENCODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable
 def read_rows(source: Source) -> Rows:
     numbers = count(1)
     for group in _read_messages(source):
-        merged_ids = _list_merged_ids(source, group)
-        prefix_ids = _list_prefix_ids(source, group)
+        whole_ids, prefix_counts = _list_merged_ids(source, group), _find_prefix_ids(source, group)
         for index, (message, number) in enumerate(zip(group, numbers, strict=False)):
+            merged_ids = whole_ids + [name for name, size in prefix_counts.items() if index < size]
             try:
                 for row in _convert_message(source, number, message.content):
                     if merged_ids and isinstance(row, Document):
-                        add_ids = _add_merged_ids if message is group[0] else add_former_ids
-                        row = add_ids(row, merged_ids)
-                    if prefix_ids and isinstance(row, Document):
-                        row = add_former_ids(row, prefix_ids[max(index - 1, 0) :])
+                        row = (add_former_ids if index else _add_merged_ids)(row, merged_ids)
                     yield row
             except InputError as error:
                 yield source.reject_row(number, error)
@@ -112,37 +108,43 @@ def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
     return []
 
 
-def _list_prefix_ids(source: Source, group: list[Message]) -> list[str]:
-    """Return the IDs that release 0.3.0 gave to the first 2, 3 and so on of `group`'s messages.
+def _find_prefix_ids(source: Source, group: list[Message]) -> dict[str, int]:
+    """Return the silo's IDs for the first messages of `group`, with the number of those messages.
 
-    It may have been retracted before the mailbox grew.
+    Release 0.3.0 may have stored them as one document before the mailbox grew.
     """
+    if not source.find_known_ids or len(group) < 3:
+        return {}
+    ids: list[str] = []
+    with suppress(InputError), report_damage("e-mail"), use_earlier_labels(Reading.RELEASE_0_3):
+        if not (first := _parse_message(group[0].content)).is_multipart():
+            title, date = str(first["Subject"] or ""), first["Date"]
+            fields = {"text": "-", "title": title, "created_at": date and (date.datetime or date)}
+            created_at = build_document(fields, source.options, "mail").created_at
+            # `extend` keeps the IDs that precede a text that is invalid or too long.
+            ids.extend(
+                derive_prefix_ids("mail", _read_merged_texts(source, group), title, created_at)
+            )
+    known_ids = source.find_known_ids(ids[1:])
+    return {name: size for size, name in enumerate(ids, 1) if name in known_ids}
+
+
+def _read_merged_texts(source: Source, group: list[Message]) -> Iterator[str]:
+    """Yield the text that each message had in release 0.3.0, as a part of the first one's body."""
 
     def read_text(content: bytes) -> str:
         reader = _MessageReader(_copy_as_legacy(source), 0)
         reader.read_message(_parse_message(content), source.marking, is_forwarded=False)
         return " ".join(" ".join(reader.all_texts).split())
 
-    ids: list[str] = []
-    with suppress(InputError), report_damage("e-mail"), use_earlier_labels(Reading.RELEASE_0_3):
-        if len(group) > 2 and not (first := _parse_message(group[0].content)).is_multipart():
-            header = _BLANK_LINE.split(group[0].content, 1)[0] + b"\n\n"
-            text, header_length, date = (
-                read_text(group[0].content),
-                len(read_text(header)),
-                first["Date"],
-            )
-            fields = {
-                "title": str(first["Subject"] or ""),
-                "created_at": date and (date.datetime or date),
-            }
-            for message in group[1:MAX_MERGED_MESSAGES]:
-                text += (
-                    " "
-                    + read_text(header + message.missed_separator + message.content)[header_length:]
-                )
-                ids.append(build_document(fields | {"text": text}, source.options, "mail").id)
-    return ids
+    header = _BLANK_LINE.split(group[0].content, 1)[0] + b"\n\n"
+    header_length = len(read_text(header))
+    yield (text := read_text(group[0].content))
+    length = len(text)
+    for message in group[1:]:
+        text = read_text(header + message.missed_separator + message.content)[header_length:]
+        check_text_length(length := length + len(text))
+        yield text
 
 
 def _add_merged_ids(document: Document, ids: Iterable[str]) -> Document:

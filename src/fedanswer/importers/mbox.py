@@ -7,11 +7,12 @@ from collections.abc import Iterable, Iterator
 from itertools import islice, takewhile
 from typing import BinaryIO, NamedTuple, cast
 
+from fedanswer.importers.source import MAX_MARKUP_BYTES
+
 MAX_MESSAGE_BYTES = 64 * 2**20
 KNOWN_HEADER = re.compile(rb"(?:From|To|Date|Subject|Received|[A-Z]\w*-[\w-]+):", re.IGNORECASE)
 
 _LOOKAHEAD_LINE_COUNT = 50
-_MAX_GROUP_BYTES = 8 * 2**20
 _TIME_AND_YEAR = re.compile(rb"\d:\d\d.*\d{4}|\d{4}.*\d:\d\d")
 _CTIME_ENVELOPE = re.compile(rb"From \S+ .*\d:\d\d.*\d{4}")
 _HEADER_LINE = re.compile(rb"[!-9;-~]+:|[ \t]")
@@ -31,13 +32,16 @@ class Message(NamedTuple):
 
 
 def group_messages(stream: BinaryIO) -> Iterator[list[Message]]:
-    """Yield the messages that release 0.3.0 read as one, as far as a document could hold them."""
+    """Yield the messages that release 0.3.0 read as one, as far as a document could hold them.
+
+    Past that size, each further message is a group of its own.
+    """
     group: list[Message] = []
     size = 0
     for message in _split_messages(stream):
-        if group and (not message.missed_separator or size > _MAX_GROUP_BYTES):
+        if group and (not message.missed_separator or size > MAX_MARKUP_BYTES):
             yield group
-            group, size = [], 0
+            group, size = [], size if message.missed_separator else 0
         group.append(message)
         size += len(message.content)
     if group:
@@ -46,9 +50,11 @@ def group_messages(stream: BinaryIO) -> Iterator[list[Message]]:
 
 def _read_lines(stream: BinaryIO, has_cr_lines: bool) -> Iterator[bytes]:
     if not has_cr_lines:
-        return iter(lambda: stream.readline(MAX_MESSAGE_BYTES), b"")
+        yield from iter(lambda: stream.readline(MAX_MESSAGE_BYTES), b"")
+        return
     text = io.TextIOWrapper(stream, "latin-1")
-    return iter(lambda: text.readline(MAX_MESSAGE_BYTES).encode("latin-1"), b"")
+    yield from iter(lambda: text.readline(MAX_MESSAGE_BYTES).encode("latin-1"), b"")
+    text.detach()  # The wrapper would close `stream`, whose position gives the progress.
 
 
 def _split_messages(stream: BinaryIO) -> Iterator[Message]:

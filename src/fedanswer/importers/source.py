@@ -59,6 +59,7 @@ class RejectedRow(msgspec.Struct, frozen=True):
 
 Rows = Iterator[Document | RejectedRow]
 ReportNotice = Callable[[RejectedRow], object]
+FindKnownIds = Callable[[list[str]], Collection[str]]
 
 
 def mark_rows(rows: Rows, marking: Marking) -> Rows:
@@ -101,6 +102,7 @@ class Source:
     reading: Reading = Reading.CURRENT
     skipped_formats: Collection[str] = ()
     report_notice: ReportNotice = lambda notice: None
+    find_known_ids: FindKnownIds | None = None  # Of the silo that will store the documents.
     reread_content: Callable[[], BinaryIO] = io.BytesIO
     table_number: int = 0  # Distinguishes two readings of one path.
     section: str = ""  # Names the table or array, in a file that has several.

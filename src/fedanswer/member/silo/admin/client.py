@@ -170,7 +170,9 @@ class SiloAdmin:
 
         def select_documents() -> Iterator[Document]:
             files = list_files(paths)
-            rows = read_files(files, options, report_progress, report_notice)
+            rows = read_files(
+                files, options, report_progress, report_notice, find_known_ids=self.find_known_ids
+            )
             for row in rows:
                 if isinstance(row, Document):
                     yield row
