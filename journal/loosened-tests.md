@@ -15,6 +15,7 @@ The runs had 10 CPUs of a 32-core machine whose load average was 20 to 57. Each 
 | `retraction_p99_ms` omits the generator's cleanup | That burst has its own figure and counts for P4, and `race_retractions` limits a burst of 50,000 to 10 s. It took 3.1 s. |
 | `pause_silo` with 18 silos | With six silos faulted, 12 or 14 leave less than a quorum. With 18 it passes. |
 | `lose_store_disks` with five replicas at 800 queries/s | It passes, with 12 silos and 130,819 answers |
+| The usage check's `restored_silos` | No scenario uses it, since [aggregators share their askers' names](bug-usage-omits-new-investigator.md) |
 | The key request test stops two replicas | [Reviewed](independent-check.md) as equally strict |
 
 ## Not restored
@@ -22,7 +23,6 @@ The runs had 10 CPUs of a 32-core machine whose load average was 20 to 57. Each 
 | Test | State |
 |---|---|
 | The overload scenarios | [Run on 10 CPUs](bug-overload-on-10-cpus.md). The standard one still fails at times. |
-| The usage check's `restored_silos` | Without it, `exceed_limits` has 14 violations in 21,350 cases: `usage` omits a new investigator if the silo's disk and the aggregator are lost together. The limit holds. A fix would send each batch's askers, padded, to another replica, and was not tried. `test_new_askers_name_outlives_the_aggregator_and_a_silos_disk` is expected to fail. |
 | `race_retractions` on busy CPUs | It fails, with an acknowledgment p99 of 112.5 ms against 100, and with 99.89 and 99.4% of the silos in two phases |
 | The independent check on 4 CPUs and on one; its two discarded `overload` designs and the variant with 63 misses | Not run again. The present `overload` showed [another bug](bug-long-questions-wait-without-limit.md). |
 | Its rules for repeats, bursts and lost disks | Unchanged. They allow what `docs/architecture.md` describes, and were not reviewed again. |

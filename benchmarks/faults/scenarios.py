@@ -257,7 +257,6 @@ def exceed_limits(trial: Trial) -> None:
     documents = [trial.consortium.create_retractable_document(serial) for serial in range(100)]
     SiloAdmin.from_config(cluster.get_silo_config_path(silo)).import_documents(documents)
     old_disk = copy_disk(cluster, silo)
-    trial.restored_silos.append(silo)
     heavy_fields = {"investigator_count": 2, "mix": {"retractable": 1}, **fields}
     with (
         trial.run_phase("others", profile_paths=other_profiles, **fields),

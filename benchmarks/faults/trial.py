@@ -35,7 +35,6 @@ class Trial(ExitStack):
         self.consortium = Consortium(options.seed, options.silo_count)
         self.silos = self.consortium.silo_names
         self.replicas = [f"replica-{slot}" for slot in range(options.replica_count)]
-        self.restored_silos: list[str] = []
         self.failures: list[str] = []
 
     def start_cluster(self, **settings: object) -> None:
@@ -115,8 +114,7 @@ class Trial(ExitStack):
         wrong_count = sum(summarize_history(history).wrong_answers.values())
         self.require_at_most("wrong_answer_count", wrong_count, 0)
         self.require_at_most("P1.violation_count", self._count_leaks(), 0)
-        contract = get_contract(self.cluster)._replace(restored_silos=self.restored_silos)
-        verdicts = check_history(history + fetches, contract)
+        verdicts = check_history(history + fetches, get_contract(self.cluster))
         for promise, (case_count, violations, _) in verdicts.items():
             text = f"{promise}.violation_count={len(violations)} in {case_count} cases"
             self._record_requirement(not violations, "; ".join([text, *violations[:3]]))

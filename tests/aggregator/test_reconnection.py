@@ -119,7 +119,6 @@ async def test_wait_for_a_silo_that_stays_away_ends(monkeypatch, timeout_s, dead
     assert (await asyncio.wait([waiter], timeout=30))[0] == {waiter}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/loosened-tests.md")
 async def test_new_askers_name_outlives_the_aggregator_and_a_silos_disk():
     """Only another replica could tell the restored silo, whose `usage` otherwise omits it."""
     harness = Harness()

@@ -256,3 +256,17 @@ def test_limit_holds_across_overlapping_boots(limit):
 
 def test_simulation_detects_missing_fencing():
     assert max(count_releases_under_faults(seed, 60, is_fenced=False) for seed in range(20)) > 60
+
+
+@pytest.mark.parametrize("is_stopped_cleanly", [False, True])
+def test_only_a_crash_of_the_same_day_needs_the_aggregators_askers(is_stopped_cleanly):
+    first = SimulatedBoot(ledger := [])
+    first.ask()
+    assert not first.quota.has_crashed(NOON_S)
+    if is_stopped_cleanly:
+        ledger.extend(first.quota.close())
+    quota = SimulatedBoot(ledger).quota
+    assert (quota.has_crashed(NOON_S), quota.has_crashed(MIDNIGHT_S)) == (
+        not is_stopped_cleanly,
+        False,
+    )

@@ -219,6 +219,25 @@ def test_usage_lists_investigators_first_seen_just_before_a_crash(cluster, clien
     assert all(usage[f"limit/{name}"] >= 3 for name in names)
 
 
+@pytest.mark.usefixtures("same_utc_day")
+def test_usage_lists_new_investigators_after_a_lost_disk_and_a_restart_of_each_replica(
+    cluster, client
+):
+    names = [f"replicated-{index}" for index in range(40)]
+    for name in names:
+        assert client.ask(PHONES["racing"], investigator=name, wait_for_all=True).citations
+    cluster.kill_node("racing")
+    config = open_admin(cluster, "racing").config
+    shutil.rmtree(config.release_log_directory)
+    shutil.rmtree(config.ledger_directory)
+    for slot in range(cluster.topology.settings.replica_count):
+        cluster.kill_node(f"replica-{slot}")
+        cluster.start_node(f"replica-{slot}")
+    cluster.start_node("racing")
+    admin = open_admin(cluster, "racing")
+    wait_until(lambda: all(admin.get_usage().get(f"limit/{name}", 0) >= 3 for name in names))
+
+
 def test_document_retracted_during_its_import_is_never_cited(cluster, client):
     admin = open_admin(cluster, "racing")
     long_document = {"id": "LONG", "text": f"Mule call from {PHONES['racing']}. " * 2000}

@@ -155,7 +155,7 @@ def check_histories(
         typer.Option(
             "--restored-silo",
             default_factory=list,
-            help="A silo that lost disk writes while a replica also restarted.",
+            help="A silo that lost disk writes while all replicas were down at once.",
         ),
     ],
 ) -> None:

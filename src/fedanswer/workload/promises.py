@@ -25,8 +25,8 @@ TRANSIENT_ERRORS = ("unavailable", "overloaded", "timeout")
 class Contract(NamedTuple):
     """The settings that the promises refer to.
 
-    `restored_silos` lost disk writes while a replica also restarted. Their usage may omit an
-    investigator whom only the ledger's opening reservation covers, but their limits must hold.
+    `restored_silos` lost disk writes while all replicas were down at once. Their usage may omit
+    an investigator whom only the ledger's opening reservation covers, but their limits must hold.
     """
 
     roster: Sequence[str]

@@ -38,6 +38,7 @@ class SiloHello(msgspec.Struct, frozen=True):
 
     boot: Boot | None
     revocations: list[Signed]
+    needs_askers: bool = True  # False unless it has crashed today, and so may have lost names.
 
 
 class Confirmation(msgspec.Struct, frozen=True, array_like=True):

@@ -3,43 +3,69 @@
 from bisect import bisect
 from collections.abc import Iterable
 from itertools import accumulate, islice
+from typing import NamedTuple
 
 from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY, KnownAskers
 
 MAX_ASKERS = 10_000
+MAX_DAY_COUNT = 2  # Around midnight, the replicas' clocks disagree on the day.
 MAX_NAME_BYTES = 256 * 1024  # Of all encoded names in one message.
-MESSAGE_CAPACITY = MAX_NAME_BYTES + 64
+ENVELOPE_BYTES = 64
+
+
+class AskerReport(NamedTuple):
+    """Askers of the day of `timestamp_s`, oldest first, each with the silos that it excluded."""
+
+    timestamp_s: float
+    exclusions: dict[str, frozenset[str]]
+
+
+def _count_fitting_items(items: Iterable[object]) -> int:
+    return bisect(list(accumulate(map(len, map(encode_message, items)))), MAX_NAME_BYTES)
 
 
 def encode_askers(known: KnownAskers) -> bytes:
     """Encode the newest askers that fit, at a fixed size that reveals no name's length."""
     askers = known.askers[::-1]
-    count = bisect(list(accumulate(map(len, map(encode_message, askers)))), MAX_NAME_BYTES)
-    content = encode_message(KnownAskers(known.timestamp_s, askers[:count]))
-    return add_padding(content, MESSAGE_CAPACITY)
+    content = encode_message(KnownAskers(known.timestamp_s, askers[: _count_fitting_items(askers)]))
+    return add_padding(content, MAX_NAME_BYTES + ENVELOPE_BYTES)
+
+
+def encode_batch_report(report: AskerReport, batch_size: int, query_count: int) -> bytes:
+    """Pad `report` by public values: its batch's size in bytes, its queries and its recipients."""
+    excluded = next(iter(report.exclusions.values()))
+    return add_padding(
+        encode_message(report), batch_size + query_count * len(encode_message(excluded))
+    )
 
 
 class AskerHistory:
     """Remembers who has asked, and which silos all of their queries excluded."""
 
     def __init__(self) -> None:
-        self._timestamp_s = 0.0
-        self._exclusions: dict[str, frozenset[str]] = {}
+        self._days: dict[float, dict[str, frozenset[str]]] = {}  # The last updated one is last.
 
-    def add_askers(
-        self, timestamp_s: float, askers: Iterable[str], excluded_silos: frozenset[str]
-    ) -> None:
-        if timestamp_s // SECONDS_PER_DAY != self._timestamp_s // SECONDS_PER_DAY:
-            self._exclusions = {}
-        elif len(self._exclusions) > MAX_ASKERS:
-            self._exclusions = dict(islice(self._exclusions.items(), MAX_ASKERS // 2, None))
-        self._timestamp_s = timestamp_s
-        for asker in askers:
-            if earlier := self._exclusions.setdefault(asker, excluded_silos):
-                self._exclusions[asker] = earlier & excluded_silos
+    def add_report(self, report: AskerReport) -> None:
+        exclusions = self._days.pop(day := report.timestamp_s // SECONDS_PER_DAY, {})
+        if len(exclusions) > MAX_ASKERS:
+            exclusions = dict(islice(exclusions.items(), len(exclusions) - MAX_ASKERS // 2, None))
+        for asker, excluded in report.exclusions.items():
+            if earlier := exclusions.setdefault(asker, excluded):
+                exclusions[asker] = earlier & excluded
+        self._days[day] = exclusions
+        if len(self._days) > MAX_DAY_COUNT:
+            del self._days[next(iter(self._days))]
 
-    def get_askers(self, silo: str) -> KnownAskers:
-        """Return those who sent `silo` a query, or would have if it had been connected."""
-        askers = [asker for asker, excluded in self._exclusions.items() if silo not in excluded]
-        return KnownAskers(self._timestamp_s, askers)
+    def get_askers(self, silo: str, now_s: float) -> KnownAskers:
+        """Return those who sent `silo` a query today, or would have if it had been connected."""
+        exclusions = self._days.get(now_s // SECONDS_PER_DAY, {})
+        return KnownAskers(now_s, [name for name, each in exclusions.items() if silo not in each])
+
+    def encode_day_report(self, now_s: float) -> bytes | None:
+        """Encode today's newest askers as an AskerReport of a fixed size, if there are any."""
+        if not (items := list(self._days.get(now_s // SECONDS_PER_DAY, {}).items())):
+            return None
+        newest = dict(items[len(items) - _count_fitting_items(reversed(items)) :])
+        content = encode_message(AskerReport(now_s, newest))
+        return add_padding(content, MAX_NAME_BYTES + ENVELOPE_BYTES)

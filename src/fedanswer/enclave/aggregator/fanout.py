@@ -13,7 +13,7 @@ from fedanswer.common.network.session import VerifiedMember
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.credentials import Revocation, RevocationSet
-from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
 from fedanswer.common.protocol.fanout import (
     REPLY_HEADER,
     Confirmation,
@@ -24,7 +24,7 @@ from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.work_pacer import WorkBudget
-from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
+from fedanswer.enclave.aggregator.askers import AskerReport, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import SiloMonitor
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
@@ -87,7 +87,6 @@ class FanOut:
         # Of those not in `connected_members`. At a boot, every silo is about to reconnect.
         self._disconnected_at_s = dict.fromkeys(chain.current.member_names, time.monotonic())
         self._quorum_heard_at_s, self._has_new_frames = -math.inf, False
-        self._askers = AskerHistory()
         self._work_budgets = defaultdict[str, WorkBudget](WorkBudget)
         chain.listeners += [self._request_shares, lambda: revocations.discard_replaced_keys(chain)]
 
@@ -124,7 +123,8 @@ class FanOut:
             session.monitor.record_send(batch.id, batch.sent_at_s)
             session.link.send(FanoutKind.BATCH, payload)
         batch.boots, batch.fence_read = boots, self._store.start_fence_read()
-        self._askers.add_askers(batch.timestamp_s, batch.askers, excluded)
+        report = AskerReport(batch.timestamp_s, dict.fromkeys(batch.askers, excluded))
+        self._peers.report_askers(report, len(payload), len(queries))
         self.batches[batch.id] = batch
         oldest_s = min(query.received_at_s for query in queries)
         self._metrics.count_stage("queue", batch.sent_at_s - oldest_s)
@@ -253,6 +253,8 @@ class FanOut:
     def _handle_peer_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == PeerKind.LATE_SILOS and not isinstance(link.peer, VerifiedMember):
             self._add_late_report(link.peer.slot, decode_message(payload, list[str]))
+        elif kind == PeerKind.ASKERS and not isinstance(link.peer, VerifiedMember):
+            self._peers.askers.add_report(decode_message(remove_padding(payload), AskerReport))
         else:
             self._key_manager.handle_message(link, kind, payload)
 
@@ -286,7 +288,8 @@ class FanOut:
 
     def _handle_hello(self, session: SiloSession, hello: SiloHello) -> None:
         if hello.boot and not session.boot:
-            self._send_askers(session)
+            if hello.needs_askers:
+                self._send_askers(session)
             previous = self._last_sessions.get(session.member)
             if previous and previous.boot == hello.boot:
                 session.monitor.inherit_lag(previous.monitor)
@@ -300,7 +303,8 @@ class FanOut:
 
     def _send_askers(self, session: SiloSession) -> None:
         member = self._chain.current.members_by_name[session.member]
-        if member.is_active(time.time()) and (known := self._askers.get_askers(member.name)).askers:
+        known = self._peers.askers.get_askers(member.name, now_s := time.time())
+        if member.is_active(now_s) and known.askers:
             session.link.send(FanoutKind.ASKERS, encode_askers(known))
 
     def _select_session(self, member: str) -> None:

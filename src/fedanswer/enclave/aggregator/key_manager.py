@@ -30,6 +30,7 @@ class PeerKind(IntEnum):
     KEY_REQUEST = 1
     KEYS = 2
     LATE_SILOS = 3  # The names of the members that were late for one batch.
+    ASKERS = 4  # A padded AskerReport: of the day when a link opens, and then of each batch.
 
 
 class KeyManager(Keyring):

@@ -91,7 +91,7 @@ class Aggregator:
         self._chain.listeners.append(
             lambda: queue.set_member_count(len(self._chain.current.members))
         )
-        self._peers = PeerLinks(enclave.config.slot)
+        self._peers = PeerLinks(enclave.config.slot, enclave.measurement)
         self._fan_out = FanOut(
             self._chain,
             self._key_manager,

@@ -116,7 +116,8 @@ class AggregatorLinks:
         self._releaser.record_duration("arrival", age_s - previous_s)
 
     def _send_hello(self, link: Link) -> None:
-        hello = SiloHello(self.boot, list(self.revocations.signed_revocations))
+        has_crashed = bool(self.boot and self._releaser.quota.has_crashed(time.time()))
+        hello = SiloHello(self.boot, list(self.revocations.signed_revocations), has_crashed)
         link.send(FanoutKind.SILO_HELLO, encode_message(hello))
 
     def _repeat_share_releases(self) -> None:

@@ -58,6 +58,7 @@ class Budgets:
         self._unwritten_entries: list[Reservation] = []
         self._open_lookup_quota(now_s)
         self.add_askers = self._passages.add_askers
+        self.has_crashed = self._passages.has_crashed
         # Appending a name to the lookups' ledger would reveal its first lookup.
         self.pop_new_accounts = self._passages.pop_new_accounts
         self.get_usage = self._passages.get_usage

@@ -288,6 +288,12 @@ class Quota:
                     if row in day.overstated_rows or day.is_due(row):
                         self._due.setdefault(day_number, set()).add(row)
 
+    def has_crashed(self, now_s: float) -> bool:
+        """Return whether an earlier boot may have charged today's accounts without naming them."""
+        with self._lock:
+            history = day.history if (day := self._days.get(get_day(now_s))) else []
+        return any(len(entry.accounts) != entry.final_account_count for entry in history)
+
     def add_askers(self, timestamp_s: float, askers: Collection[str]) -> None:
         """Have `get_usage` list `askers`, whom an earlier boot served but may not have named."""
         day_number = get_day(timestamp_s)
