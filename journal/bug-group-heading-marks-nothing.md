@@ -11,8 +11,7 @@
 marks by a plain "yes" only, since a CSV file does not say how far the heading spans. A label and a flag above the header are read like a
 column.
 
-**Cost:** A group heading that can also be a title, such as `Privileged`, still marks every record, with a notice. An unrelated column of
-yes and no to the right of a marking's group, with no heading of its own, restricts too.
+**Cost:** A group heading that can also be a title, such as `Privileged`, still marks every record, with a notice.
 
 **Test:** `test_group_heading_marks_the_rows_of_its_columns` and `test_flag_above_the_header_marks_by_its_value` in
 `tests/importers/test_marking_spellings.py`.

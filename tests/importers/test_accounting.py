@@ -249,12 +249,41 @@ def test_merged_group_heading_marks_only_its_columns(read_file, flags, expected)
     assert read_file("a.xlsx", content)[0][0].is_restricted == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the heading's span is unknown")
-def test_unmerged_word_above_the_header_is_no_group_heading(read_file):
-    [document], _ = read_file(
-        "a.csv", f"Alder Bank,,Confidential,\nID,Notes,Branch,Closed\n1,{A},Elm,Y"
-    )
-    assert not document.is_restricted
+@pytest.mark.parametrize("name", ["a.csv", "a.xlsx"])
+@pytest.mark.parametrize(
+    ("above", "names", "values", "expected"),
+    [
+        ("Alder Bank,,Confidential", "Branch,Closed", "Elm,Y", False),
+        ("Alder Bank,,Restricted", "Branch,Closed", "Elm,Y", False),
+        ("Alder Bank,,Restricted", "Branch,Chargeback", "Elm,Y", False),
+        ("Alder Bank,,Restricted", "Closed", "Y", False),
+        ("Alder Bank,,CONFIDENTIAL", "Elder Victim", "Y", False),
+        ("Alder Bank,,Confidential", "Reported,Branch", "Y,1", False),
+        (",,Confidential", "Chargeback", "Y", False),
+        ("Case,,Restricted", "Legal,HR,Closed", "N,N,Y", False),
+        ("Case,,Restricted", "Legal,HR,Analyst,Chargeback", "N,N,Bo,Y", False),
+        ("Case,,Restricted", "Legal,Insider", "Pending,Y", True),
+        ("Case,,Restricted", "Reason,Subpoena", "Lawsuit,Y", True),
+        ("Case,,Restricted", "Officer,Legal", "Bo,Y", True),
+        ("Case,,Restricted", "Legal,HR", "Yes - lawsuit,N", True),
+        ("Case,,Confidential", "Legal,HR", "N,Y", True),
+        ("Case,,Confidential", "Flag,Reason", "Y,Lawsuit", True),
+        (",,Confidential", "Legal,HR", "N,Y", True),
+    ],
+)
+def test_unmerged_word_above_the_header_marks_only_its_flags(
+    read_file, name, above, names, values, expected
+):
+    lines = above, f"ID,Notes,{names}", f"1,{A},{values}"
+    write = writers.write_csv if name == "a.csv" else writers.write_xlsx
+    [document], _ = read_file(name, write([line.split(",") for line in lines]))
+    assert document.is_restricted == expected
+
+
+def test_merged_heading_marks_each_of_its_columns(read_file):
+    rows = [["Case", None, "Confidential"], ["ID", "Notes", "Owner", "VIP"], [1, A, "Bo", "Y"]]
+    content = writers.edit_workbook(rows, lambda sheet: sheet.merge_cells("C1:D1"))
+    assert read_file("a.xlsx", content)[0][0].is_restricted
 
 
 def test_mapped_id_column_replaces_the_record_of_another_sheet(read_file):

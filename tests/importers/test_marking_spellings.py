@@ -3,6 +3,7 @@
 import io
 import json
 import zipfile
+from decimal import Decimal
 
 import pypdf
 import pytest
@@ -140,6 +141,15 @@ def test_status_in_the_last_row_of_a_page_marks_nothing(read_file):
 
 def test_database_bit_marks_its_row(read_file):
     assert read_marking(read_file, "a.tsv", f"text\tis_restricted\n{TEXT}\t\x01\n") == RESTRICTED
+
+
+@pytest.mark.parametrize(
+    "values", [[Decimal("0.00"), Decimal("1.00")], [float("nan"), 1.0], [0.0, -1.0], [None, 0.5]]
+)
+def test_numeric_flag_of_zero_or_nan_is_unset(read_file, values):
+    """pandas holds the empty cells of a numeric column as NaN."""
+    content = writers.write_parquet({"text": [OTHER, TEXT], "is_restricted": values})
+    assert list(map(get_marking, read_file("a.parquet", content)[0])) == [UNMARKED, RESTRICTED]
 
 
 def write_spaced_header(text):

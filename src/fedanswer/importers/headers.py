@@ -10,9 +10,10 @@ from fedanswer.importers.marking_columns import (
     ImpliedValue,
     Subheading,
     find_marking_columns,
+    is_false_value,
     is_flag_value,
 )
-from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.marking_words import find_marking_words, normalize_name, split_name
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.source import InputError, Source
 
@@ -24,6 +25,22 @@ Cells = Sequence[object]
 _NARRATIVE = re.compile(r"\S \S+ \S+ \S*(?:[.!?]|\d{7})|\w\.$")
 _DIGIT = re.compile(r"\d")
 _SENTENCE_END = re.compile(r" \S+ \S+[.!]$")
+_REPORT_STAMP = re.compile(r"confidential|internal", re.I)  # Any report's title may have one.
+_AUTHORITY = re.compile(
+    r"\b(?:aml|attorney|audit|bsa|compliance|counsel|court|enforcement|hr|human resources|legal"
+    r"|police|regulator|security)\b",
+    re.I,
+)
+_MARKING_DETAIL = re.compile(
+    r"\b(?:approv|authori|basis|by\b|code|comment|date|expir|from|ground|level|note|reason|ref"
+    r"|scope|since|status|type|until)",
+    re.I,
+)
+_CASE_STATE = re.compile(
+    r"\b(?:assigned|blocked|closed|completed?|contacted|escalated|frozen|notified|open|paid"
+    r"|recovered|refunded|reimbursed|resolved|reviewed|verified|fraud confirmed|confirmed fraud)\b",
+    re.I,
+)
 
 
 def find_header(
@@ -106,9 +123,19 @@ class GroupEnd(str):
     """An empty cell to the right of a workbook's merged cell, which ends that heading's group."""
 
 
-def complete_header(header: Cells, above: Cells, column_map: ColumnMap) -> tuple[Cells, Cells]:
-    """Return `header` with the headings of the row `above` for its gaps, and that row's rest."""
+class MergedHeading(str):
+    """A workbook's cell that is merged over the columns of its group."""
+
+
+def complete_header(
+    header: Cells, above: Cells, column_map: ColumnMap, records: Sequence[Cells]
+) -> tuple[Cells, Cells]:
+    """Return `header` with the headings of the row `above` for its gaps, and that row's rest.
+
+    `records` are the first rows below `header`.
+    """
     is_header_row = sum(not is_blank(cell) for cell in above) > 1
+    is_indented = bool(above) and is_blank(above[0])
     flags = set(chain(*find_marking_columns(above))) if is_header_row else set()
     cells, rest = list(header), list(above)
     for index, cell in enumerate(above):
@@ -116,26 +143,42 @@ def complete_header(header: Cells, above: Cells, column_map: ColumnMap) -> tuple
         if is_blank(own) and (index in flags or isinstance(own, ImpliedValue)):
             cells += [None] * (index + 1 - len(cells))
             cells[index], rest[index] = cell or getattr(own, "value", None), None
-    has_groups = is_header_row and not any(map(is_flag_value, above))
-    return (_attach_groups(cells, above, column_map) if has_groups else cells), rest
+    has_groups = (is_header_row or is_indented) and not any(map(is_flag_value, above))
+    return (_attach_groups(cells, above, column_map, records) if has_groups else cells), rest
 
 
-def _attach_groups(header: Cells, groups: Cells, column_map: ColumnMap) -> Cells:
+def _attach_groups(
+    header: Cells, groups: Cells, column_map: ColumnMap, records: Sequence[Cells]
+) -> Cells:
     """Give each unused column of `header` the nearest heading of `groups` at or before its index.
 
-    A delimited file does not say how many columns a merged heading spans.
+    Without a merge, a heading's span is unknown, and it may be a word of a title. Its flags are
+    then the columns that name an authority, and the others up to one of other values in `records`.
     """
     unused_names = find_layout(header, column_map).unused_names
-    cells, group = list(header), ""
+    cells, group, is_merged, is_in_span = list(header), "", False, False
     for index, (cell, heading) in enumerate(zip_longest(header, groups[: len(header)])):
         if cell not in unused_names or isinstance(heading, GroupEnd):  # A field ends one too.
             group = ""
         elif not is_blank(heading):
             is_group = _is_heading(heading) and heading != cell
             group = str(heading) if is_group and not str(heading).endswith(":") else ""
+            is_merged = isinstance(heading, MergedHeading)
+            is_in_span = any(find_marking_words(group)) or not _REPORT_STAMP.search(group)
         if group:
-            cells[index] = Subheading(str(cell), group)
+            name = split_name(str(cell))
+            is_member = is_merged or bool(_AUTHORITY.search(name))
+            if not (is_member or _MARKING_DETAIL.search(name)):
+                is_in_span &= not _has_other_values(records, index)
+            is_flag = is_merged or ((is_member or is_in_span) and not _CASE_STATE.search(name))
+            cells[index] = Subheading(str(cell), group, is_flag)
     return cells
+
+
+def _has_other_values(records: Sequence[Cells], index: int) -> bool:
+    """Return whether most `records` have a value that is no flag in column `index`."""
+    values = (row[index] for row in records if index < len(row) and not is_blank(row[index]))
+    return 2 * sum(not (is_flag_value(v) or is_false_value(v)) for v in values) > len(records)
 
 
 def merge_subheadings(header: Cells, row: Cells, column_map: ColumnMap) -> Cells | None:
@@ -146,7 +189,7 @@ def merge_subheadings(header: Cells, row: Cells, column_map: ColumnMap) -> Cells
     if has_text or not text_indexes or len(names) < 2 or not all(map(_is_heading, names)):
         return None
     merged = [cell or heading for cell, heading in zip_longest(row, header)]
-    merged_header = _attach_groups(merged, header, column_map)
+    merged_header = _attach_groups(merged, header, column_map, ())
     if any(find_marking_columns(row)):
         return merged_header
     # A record without text has values only where the header has names, or has flags.

@@ -18,6 +18,7 @@ from fedanswer.importers.marking_columns import (
 )
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
+    RESTRICTED_SUBJECT,
     RESTRICTED_VALUE,
     SAR_VALUE,
     UNMARKED,
@@ -31,11 +32,13 @@ MAX_LEGEND_VALUE_LENGTH = 80
 _RECORD_NOUN = re.compile(
     r"(?:alert|call|case|comment|document|file|investigation|matter|memo|note|record|report)s?"
 )
+_PLURAL = re.compile(r"(?!communications|contents|details|materials)\w{3,}[^isu]s")
 _OTHER_SUBJECT = re.compile(
     r"acc(?:oun)?t|ach$|address|agent|agreement|amount|amt|atm|balance|banking|business|caller|card"
     r"|cash|check$|countr|credit|currenc|customer|debit|deposit|device|e?mail|entit|fee|fund"
     r"|industr|informant|jurisdiction|licen|list|loan|login|match|mcc|member$|merchant|number|online"
     r"|overdraft|part[iy]|payee|payment|phone|stock|trading|transaction|transfer|user|wire|withdrawal"
+    rf"|{RESTRICTED_SUBJECT}$"
 )
 # Of Microsoft Dynamics and of Hungarian notation.
 _SYSTEM_PREFIX = re.compile(r"^(?:(?:new|msdyn|cr[\da-f]{3})_(?:is)?|(?:b|bln|chk|fld)(?=[A-Z_]))")
@@ -48,12 +51,15 @@ _PERMISSION = re.compile(
     r"|shar(?:e|ing) (?:approved|externally|permitted)"
 )
 _ACCESS_NAME = re.compile(
-    r"\b(?:access|classification|designation|disclosure|dissemination|distribution|flags?|handling"
-    r"|keywords?|marking|privacy|privilege|restrictions|security|sensitivity|sharing|visibility)\b"
+    r"\b(?:access|audience|caveats?|classification|designation|disclosure|dissemination"
+    r"|distribution|flags?|handling|keywords?|legal status|legend|marking|privacy|privilege"
+    r"|restrictions?|security|sensitivity|sharing|visibility)\b"
 )
 _TYPE_NAME = re.compile(r"(?:document|record|report)?(?:type|form)")
 _LEGEND_WORDS = r"(?:and|communication|confidential|highly|legally|privilege|strictly|\W)*"
 _LEGEND_VALUE = re.compile(rf"(?:{_LEGEND_WORDS}{RESTRICTED_VALUE.pattern})+{_LEGEND_WORDS}", re.I)
+# Unlike `Restricted` or `Privileged` alone, this describes no account or user, in any column.
+_PRIVILEGE_LEGEND = re.compile(r"(?=.*privileg).*(?:attorney|confidential|legal)", re.I)
 _NAME_KEYS = ("name", "key", "label", "field", "title", "fieldname", "displayname", "attributename")
 # The objects whose own `restricted` is a status, and not the record's marking.
 _STATUS_FIELD = re.compile(r"(?:account|assignee|author|card|customer|user)s? (?:is)?restricted")
@@ -74,9 +80,15 @@ def _is_record(word: str) -> bool:
 
 
 def _search_own_word(pattern: re.Pattern[str], name: str) -> bool:
-    """An unknown word before the match is its subject, as in `Overdraft Privilege`."""
+    """An unknown word before the match is its subject, as in `Overdraft Privilege`.
+
+    So is an unknown plural after it, as in `Restricted Items`, since a row is one record.
+    """
     words = list_name_words(name) if len(name) <= MAX_NAME_LENGTH else []
     if not (match := pattern.search(text := " ".join(words))) or has_other_subject(words):
+        return False
+    following, *_ = *text[match.end() :].split(), "record"
+    if _PLURAL.fullmatch(following) and not _is_record(following) and match[0] == "restricted":
         return False
     *_, previous = "record", *text[: match.start()].split()
     return _is_record(previous) or previous in RECORD_WORDS or previous in ("of", "under")
@@ -117,6 +129,9 @@ def read_cell_marking(name: str, cell: object) -> Marking:
     if cell.startswith(("{", "[{")):
         with suppress(ValueError, RecursionError):
             return read_nested_marking({name: json.loads(cell)})
+    is_legend = name and len(cell) <= MAX_LEGEND_VALUE_LENGTH and _PRIVILEGE_LEGEND.match(cell)
+    if is_legend and _LEGEND_VALUE.fullmatch(cell):
+        return Marking(is_restricted=True)
     return read_value_marking(name, cell)
 
 

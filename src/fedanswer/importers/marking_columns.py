@@ -31,15 +31,19 @@ _SAR_FLAG = re.compile(
     r"(?:report|filing|filed|related|case|document|record)?" + _FLAG_SUFFIX
 )
 _CATEGORY = re.compile(
-    r"(?!u?acc(?:oun)?t|u?card|.*currency).*(?:type|kind|form|category|class|classification"
-    r"|sensitivity|marking|confidentiality|visibility|handling|level|label|tag|source|system|module"
-    r"|queue)(?:s|name|code|cd|desc|description|file|table|value)?c?"
+    r"(?!u?acc(?:oun)?t|u?card|.*currency|(?:industry|mcc|merchant|product)(?:category|type))"
+    r".*(?:type|kind|form|category|class|classification|sensitivity|marking|confidentiality"
+    r"|visibility|handling|level|label|tag|source|system|module|queue)"
+    r"(?:s|name|code|cd|desc|description|file|table|value)?c?"
 )
 _PROHIBITION = re.compile(
-    _PREFIX + r"(?:is)?(?:(?:and|or)?(?:restricted|confidential|internalonly"
+    _PREFIX + r"(?:is)?(?:(?:and|or)?(?:restricted|confidential|internal(?:use)?only"
     r"|(?:legal(?:ly)?|attorneyclient)?privileged?|(?:attorney)?workproduct)){1,3}"
     r"(?:case|document|note|record)?" + _FLAG_SUFFIX + "|" + _PREFIX + r"(?:is)?"
-    r"(?:donot|dont|not?|notfor)(?:shar|disclos|releas)\w*"
+    r"(?:(?:donot|dont|not?|notfor)(?:shar|disclos|releas)\w*|(?:non|un)share?able"
+    r"|(?:donotdistribute|notfordistribution|restrictsharing|withholdfromsharing)"
+    + _FLAG_SUFFIX
+    + ")"
 )
 _PERMISSION = re.compile(
     _PREFIX + r"(?:is|can|may|okto)?(?:share|share?able|sharingallowed)" + _FLAG_SUFFIX
@@ -57,17 +61,18 @@ _MENTIONED_PROHIBITION = re.compile(
 _MENTIONED_PERMISSION = re.compile(
     r"\b(?:share?able|(?:can|may|to|allow) shar(?:e|ing)|sharing allowed|share with)\b", re.I
 )
-_RECORD_TEXT = """a access activity allow allowed an and any are as attorney be been bool boolean
+_RECORD_TEXT = """a access activity allow allowed an and any are as attorney b be been bool boolean
 bsa by c call can case cf checkbox client communication compliance confidential confidentiality
 consortium contains content counsel custom data disclose disclosure distribution do doc document
 dont enabled external externally f false field fields file filed filing fincen fl flag flagged flg
-for from has highly ind indicator info information internal is it item label legal legally mark
-marked material may member members n narrative no not note notes ok only or other others outside
-privilege privileged product record related release report restricted sar sars sensitive sharable
-share shareable shared sharing should status strictly submitted suspicious t tag text the this to
-transcript true u value was with work x y yes yn"""
+for from has highly ind indicator info information internal is it item label legal legally linked
+mark marked material may member members n narrative no not note notes ok on only or other others
+outside privilege privileged product record related release report reported restricted sar sars
+sensitive sharable share shareable shared sharing should status str strictly submitted suspicious t
+tag text the this to transcript true u value was with work x y yes yn"""
 RECORD_WORDS = frozenset(_RECORD_TEXT.split())
-_OBJECT = re.compile(r" (?:with|by) .*", re.I)  # Who may see the record, or who marked it.
+# Who may see the record, who marked it, or how to fill in the column.
+_OBJECT = re.compile(r" (?:with|by) .*|^(?:check|mark|select|tick|x|yes) if ", re.I)
 _PLAIN_MARKING = re.compile(r"\b(?:do not (?:share|disclose)|sar filed|attorney client)\b", re.I)
 _NAMESPACE = re.compile(r"^.*(?:\.|:|__)(?=[^\W_]{3})")  # As in `acme__Restricted__c`.
 _OTHER_SUBJECT = re.compile(
@@ -75,6 +80,7 @@ _OTHER_SUBJECT = re.compile(
     r"|price|stock|suffix|total|user)",
     re.I,
 )
+_ACCOUNT_STATUS = re.compile(r"(?:account|banking|card|debit)[ _-]?restricted", re.I)
 # The keys of an object that wraps one value.
 VALUE_KEYS = ("value", "displayvalue", "attributevalue", "bool", "checked", "checkbox")
 _WRAPPED_KEYS = (*VALUE_KEYS, "name", "label")
@@ -85,6 +91,7 @@ _VALUE_BY_SYMBOL = {
     **dict.fromkeys("\x01\u2713\u2714\u2611\u2705\u221a", "yes"),
 }
 _CODED_FLAG = re.compile(r"[0n]\W+(no|false)|[1y]\W+(yes|true)", re.I)  # As in `0 - No`.
+_REMARKED_YES = re.compile("^yes.+")
 _INTEGRAL_NUMBER = re.compile(r"(\d+)[.,]0+")
 _NEGATIVE_VALUES = ("0", "n", "no", "f", "false", "off", "unchecked")
 _NULL_VALUES = ("", "none", "null", "na", "nan", "nat", "blank", "notset", "notapplicable")
@@ -109,13 +116,17 @@ class ImpliedValue(str):
 
 
 class Subheading(str):
-    """The name of a column whose `group` heading, in the row above, may make it a marking."""
+    """The name of a column whose `group` heading, in the row above, may make it a marking.
+
+    Only if it `is_group_flag` can it say who marked a row, as `Legal` does below `Restricted`.
+    """
 
     group: str
+    is_group_flag: bool
 
-    def __new__(cls, name: str, group: str) -> Self:
+    def __new__(cls, name: str, group: str, is_group_flag: bool) -> Self:
         heading = super().__new__(cls, name)
-        heading.group = group
+        heading.group, heading.is_group_flag = group, is_group_flag
         return heading
 
 
@@ -180,14 +191,14 @@ class MarkingColumns(NamedTuple):
             return "yes" if index in self.shares and _SHARE_ACCOUNT.fullmatch(value) else value
 
         def has_value(indexes: list[int], values: tuple[str, ...]) -> bool:
-            return any(get_value(index) in values for index in indexes)
+            """A remark may follow a "yes", as in `Yes - litigation`."""
+            return any(_REMARKED_YES.sub("yes", get_value(index)) in values for index in indexes)
 
         def has_other_value(indexes: list[int], values: tuple[str, ...]) -> bool:
             return any(get_value(index) not in values for index in indexes)
 
-        category = find_marking_words(
-            " | ".join(str(unwrap_value(cells[index])) for index in self.categories)
-        )
+        categories = " | ".join(str(unwrap_value(cells[index])) for index in self.categories)
+        category = find_marking_words(_ACCOUNT_STATUS.sub("", categories))
         flagged_values = (*_FLAGGED_VALUES, "restricted", "privileged")
         markings: dict[str, object] = {
             "is_restricted": category.is_restricted
@@ -229,18 +240,22 @@ def _classify_name(name: str) -> tuple[bool, ...]:
         return *kinds, is_share, False, False, False
     marking = find_marking_words(words)
     is_prohibition = marking.is_restricted or bool(_MENTIONED_PROHIBITION.search(words))
-    is_permission = not is_prohibition and bool(_MENTIONED_PERMISSION.search(words))
+    is_permission = not (is_prohibition or kinds[patterns.index(_PROHIBITION)]) and bool(
+        _MENTIONED_PERMISSION.search(words)
+    )
     return *kinds, is_share, marking.is_sar, is_prohibition, is_permission
 
 
 def _classify_heading(heading: str) -> tuple[bool, ...]:
-    """`Filed` below `SAR` is read as one name. `Legal` below `Restricted` says who marked a row."""
+    """`Filed` below `SAR` is read as one name."""
     kinds = _classify_name(str(heading))
     if any(kinds) or not isinstance(heading, Subheading):
         return kinds
-    if any(kinds := _classify_name(f"{heading.group} {heading}")):
-        return kinds
-    return _classify_name(f"{heading.group} by {heading}")
+    kinds = _classify_name(f"{heading.group} {heading}")
+    if not heading.is_group_flag:
+        names = MarkingColumns._fields
+        return tuple(k and n != "possible_prohibitions" for n, k in zip(names, kinds, strict=True))
+    return kinds if any(kinds) else _classify_name(f"{heading.group} by {heading}")
 
 
 def find_marking_columns(header: Sequence[object], column_map: ColumnMap = ()) -> MarkingColumns:

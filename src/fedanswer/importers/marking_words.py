@@ -12,12 +12,21 @@ SAR_VALUE = re.compile(
     r"|suspicious.?activity.?(?:report|filing|narrative)s?|fincen|(?<![a-z])fin cen(?![a-z])",
     re.I,
 )
+# What a bank restricts besides records. `Restricted Business Information` is still a record.
+RESTRICTED_SUBJECT = (
+    r"(?:business(?:es)?|callers?|currenc(?:y|ies)|delivery|endorsements?|entit(?:y|ies)"
+    r"|funds?|goods|industr(?:y|ies)|jurisdictions?|licen[cs]es?|list match|mccs?|merchandise"
+    r"|merchants?|numbers?|payees?|products?|securities|stocks?|substances?)"
+)
 RESTRICTED_VALUE = re.compile(
-    r"(?<![a-z])(?:(?:restricted|privileged)(?!.?(?:account|card|part[iy]|countr|user))"
+    r"(?<![a-z])(?:(?:restricted"
+    rf"(?![ -]?{RESTRICTED_SUBJECT}(?![a-z]|.?(?:data|doc|info|only|use)))"
+    r"|privileged(?!.access.(?:abuse|management|misuse|review)))"
+    r"(?![ _-]?(?:account|card|part[iy]|countr|user))"
     r"|do.?not.?(?:share|disclose)(?!\W+(?:your|(?:th\w+ |an?y? )?(?:code|otp|pin|pass))\b)"
     r"(?: outside .*| externally)?"
     r"|not.?(?:for.?sharing|to.?be.?shared)|legal.?(?:professional.?)?privilege"
-    r"|attorney.?client(?!.?trust)|work.?product)",
+    r"|attorney(?:.?| [/\u2013] )client(?!.?trust)|work.?product)",
     re.I,
 )
 NEGATED_VALUE = re.compile(

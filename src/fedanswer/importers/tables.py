@@ -100,14 +100,16 @@ def _read_whole_header(
     source: Source, header: Cells, preamble: list[Cells], rows: Iterator[NumberedRow]
 ) -> tuple[Cells, list[Cells], Iterator[NumberedRow], int]:
     """Join a header of two rows. The last result is the number of a row that it takes, or 0."""
+    column_map = source.options.column_map
+    first_rows = list(islice(rows, MAX_HEADER_ROW if preamble else 1))
     if preamble:
-        header, preamble[-1] = complete_header(header, preamble[-1], source.options.column_map)
-    first_rows = list(islice(rows, 1))
-    for number, row in first_rows:
+        records = [row for _, row in first_rows if not isinstance(row, InputError) and any(row)]
+        header, preamble[-1] = complete_header(header, preamble[-1], column_map, records)
+    for number, row in first_rows[:1]:
         if not isinstance(row, InputError) and (
-            merged := merge_subheadings(header, row, source.options.column_map)
+            merged := merge_subheadings(header, row, column_map)
         ):
-            return merged, preamble, rows, number
+            return merged, preamble, chain(first_rows[1:], rows), number
     return header, preamble, chain(first_rows, rows), 0
 
 

@@ -25,7 +25,7 @@ from openpyxl.xml.constants import ARC_WORKBOOK, DRAWING_NS, REL_NS, SHEET_MAIN_
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import LinkedText, format_link
 from fedanswer.importers.dates import SPREADSHEET_SERIAL
-from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, GroupEnd, find_header
+from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, GroupEnd, MergedHeading, find_header
 from fedanswer.importers.marking_columns import ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import UNMARKED, read_legends, read_name_marking
@@ -57,7 +57,7 @@ class SheetView(NamedTuple):
     `formula_indexes` has the columns of each row whose formulas were saved without a result.
     `merged_ranges` has the column index and last row of each merge of rows, by its first row.
     `links` has the column index and the target of each hyperlink, by row.
-    `merge_ends` has the index of the column after each merge, by its first row.
+    `merged_columns` has the column indexes of each merge of columns, by its first row.
     """
 
     hidden_row_numbers: set[int]
@@ -66,7 +66,7 @@ class SheetView(NamedTuple):
     formula_indexes: dict[int, list[int]]
     merged_ranges: dict[int, list[tuple[int, int]]]
     links: dict[int, list[tuple[int, str]]]
-    merge_ends: dict[int, list[int]]
+    merged_columns: dict[int, list[range]]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -216,7 +216,7 @@ def read_sheet_view(worksheet: Any) -> SheetView:
         elif tag == _MERGE_TAG:
             column, first_number, end, last_number = range_boundaries(attributes["ref"])
             if column and first_number and end and end > column:
-                view.merge_ends.setdefault(first_number, []).append(end)
+                view.merged_columns.setdefault(first_number, []).append(range(column - 1, end))
             if column and first_number and last_number and last_number > first_number:
                 view.merged_ranges.setdefault(first_number, []).append((column - 1, last_number))
         elif tag == _MARGINS_TAG:  # It follows all cells.
@@ -264,11 +264,8 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     index = _find_header_index(source, first_rows)
     *preamble, header = (cells for _, cells in first_rows[: index + 1])
     if preamble:
-        ends = view.merge_ends.get(first_rows[index - 1][0], ())
-        preamble[-1] = [
-            GroupEnd() if cell is None and i in ends else cell
-            for i, (cell, _) in enumerate(zip_longest(preamble[-1], header))
-        ]
+        merges = view.merged_columns.get(first_rows[index - 1][0], [])
+        preamble[-1] = _mark_groups([cell for cell, _ in zip_longest(preamble[-1], header)], merges)
     incomplete_numbers = _find_incomplete_rows(source, header, view, first_rows[index][0])
     for number in sorted(incomplete_numbers):
         yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))
@@ -293,6 +290,15 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     check_header = partial(_check_hidden_columns, source, view=view)
     documents = read_table(source, header, body, preamble, reread_rows, check_header)
     yield from mark_rows(documents, marking)
+
+
+def _mark_groups(cells: list[object], merges: list[range]) -> Cells:
+    for merge in merges:
+        if merge.start < len(cells) and type(heading := cells[merge.start]) is str:
+            cells[merge.start] = MergedHeading(heading)
+        if merge.stop < len(cells) and cells[merge.stop] is None:
+            cells[merge.stop] = GroupEnd()
+    return cells
 
 
 def _convert_serials(cells: Cells, indexes: list[int], epoch: datetime) -> Cells:
