@@ -133,7 +133,7 @@ def get_symbols(text: str) -> str:
     return symbol + (symbol + (opener if text.istitle() else symbol)).upper()
 
 
-def _is_cased(sentence: list[Token]) -> bool:
+def has_marking_capitals(sentence: list[Token]) -> bool:
     """Return whether capitals mark names, as they do not in a heading or in upper-case prose."""
     has_prose = False
     for token in sentence[1:]:
@@ -148,7 +148,7 @@ def _is_cased(sentence: list[Token]) -> bool:
 
 def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]:
     """Yield the first and last token, and the symbols, of each run that can be a name."""
-    is_cased = _is_cased(sentence)
+    is_cased = has_marking_capitals(sentence)
     symbols, indexes = ["/"], [0]
     for token, following in zip(sentence, [*sentence[1:], sentence[0]], strict=True):
         index = token.index
@@ -158,7 +158,7 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             indexes.append(index)
         if token.is_consumed:
             symbol = _revise_value_symbol(symbol, symbols[-1], token, sentence[index - 1])
-        elif following.gap[:1] in (":", "=") or len(token.text) == 1:
+        elif _is_field_label(sentence, token, following) or len(token.text) == 1:
             symbol = _revise_symbol(symbol, symbols[-1], token, following)
         elif token.word.frequencies.given_name and symbol in "fFWQY":
             is_first = following.gap == " " and token.word.is_given_name_of(following.word)
@@ -171,6 +171,19 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             shape = match[0].rstrip(".")
             first, last = indexes[match.start()], indexes[match.start() + len(shape) - 1]
             yield sentence[first], sentence[last], shape
+
+
+def _is_field_label(sentence: list[Token], token: Token, following: Token) -> bool:
+    """A colon in prose follows no label: "a loan for Karadag Stoneworks: the invoice is false"."""
+    if following.gap[:1] != ":":
+        return following.gap[:1] == "="
+    if token.index < 2 or any(":" in each.gap for each in sentence if each is not following):
+        return True
+    opener = sentence[token.index - 2].word
+    is_second = not (opener.is_capitalized and opener.is_content)
+    is_head = "business" in token.tags or (is_second and not (token.tags or token.word.noun))
+    is_clause = following.text.islower() and following.word.word_class == "grammar"
+    return not (is_head and is_clause and token.gap == " " and token.text.istitle())
 
 
 def _revise_value_symbol(symbol: str, previous_symbol: str, token: Token, previous: Token) -> str:

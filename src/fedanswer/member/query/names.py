@@ -27,6 +27,7 @@ _QUOTATION = re.compile(
 )
 _REGISTRY_NUMBER = re.compile(r"(?<![\w-])\d{4}-\d{4} $")  # "9377-0862 Quebec Inc"
 _PATRONYMIC = re.compile(r"\w{2,}(?:[oe]vich|[oe]vna|ichna)")  # Records often omit it.
+_FINAL_LEGAL_FORMS = frozenset(["inc", "llc", "ltd", "corp"])  # "BEAULAC INC MONTREAL"
 _NAME_LABELS = WORDS["naming"] | {"dob", "born", "ending", "last", "acct"}
 _PHRASE_LABELS = WORDS["reference"] | {"phrase", "wording", "line", "exact", "username"}
 _REFERENCE_OPENERS = frozenset(["the", "with", "payment", "wire"])
@@ -114,7 +115,21 @@ def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
         is_surname = surname.gap == " " and surname.word.word_class in ("name", "rare")
         if given.word.is_given_name and is_surname:
             span.values, span.confidence = (f"{value} {surname.text}",), Confidence.CERTAIN
+    else:
+        _add_inner_names(question, span)
     return span
+
+
+def _add_inner_names(question: Question, span: Span) -> None:
+    """Search the parts of what may be two names: "Paddy Gorman of Tri-County Roofing"."""
+    for index, token in enumerate(span.tokens[1:-1], 1):
+        left, right = span.tokens[:index], span.tokens[index + 1 :]
+        if token.key == "of" and any(t.word.word_class in ("name", "rare") for t in left):
+            span.partial_reading = [Part("name", question.text[span.start : left[-1].end])]
+            if right[1:] and right[0].word.is_content:
+                span.other_reading = Part("name", question.text[right[0].start : span.end])
+        elif token.key in _FINAL_LEGAL_FORMS and not right[-1].word.is_legal_form:
+            span.partial_reading = [Part("organization", question.text[span.start : token.end])]
 
 
 def extend_name(question: Question, span: Span) -> None:

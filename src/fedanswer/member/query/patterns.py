@@ -96,7 +96,7 @@ def list_terms(tokens: list[Token]) -> list[str]:
     return [term for token in tokens for term in token.word.terms]
 
 
-def _is_typing_error(token: Token) -> bool:
+def is_typing_error(token: Token) -> bool:
     is_unknown = token.word.word_class == "rare" and not token.word.frequencies.name
     return is_unknown and token.text.islower() and is_misspelling(token.key)
 
@@ -109,7 +109,7 @@ def select_terms(question: Question, terms: list[str]) -> list[str]:
     if len(distinct := list(dict.fromkeys(terms))) <= MAX_PATTERN_TERMS:
         return distinct
     weights = {t: (1 + math.log(n) / 2) * get_word(t).rarity for t, n in Counter(terms).items()}
-    for term in weights.keys() & list_terms(list(filter(_is_typing_error, question.tokens))):
+    for term in weights.keys() & list_terms(list(filter(is_typing_error, question.tokens))):
         weights[term] *= _MISSPELLING_FACTOR  # It is rare, but no other record repeats it.
     cues = [token for token in question.tokens if token.word.category in ("PARTY.s", "PARTY.m")]
     indexes = {cue.sentence_index for cue in cues if cue.key.endswith(("ed", "ing"))}  # "posing"

@@ -13,6 +13,7 @@ from fedanswer.member.query.alternatives import report_remainder, select_alterna
 from fedanswer.member.query.periods import resolve_periods
 from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.purposes import find_purpose_names
+from fedanswer.member.query.remaining_names import report_remaining_names
 from fedanswer.member.query.selection import is_pattern_requested, select_spans
 from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
 from fedanswer.member.query.subjects import create_subjects, list_subjects
@@ -49,6 +50,7 @@ def resolve_query(question: Question, today: date | None = None) -> Query:
     _report_omissions(question, set(spans).difference(selected), terms, is_ranking_only)
     if is_ranking_only:
         report_remainder(question, selected)
+    report_remaining_names(question, selected)
     return Query(
         subjects=subjects,
         pattern=" ".join(terms),

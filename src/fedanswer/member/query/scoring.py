@@ -26,10 +26,15 @@ def grade_names(question: Question, spans: list[Span], names: set[Span]) -> None
         elif span.confidence or _has_name_form(span):
             span.confidence = Confidence.CERTAIN
         else:
-            values = _describe_form(span) | _describe_context(question, span, content)
-            span.confidence = _grade_features(span, set(filter(values.get, values)))
+            span.confidence = _grade_features(span, list_features(question, span, content))
         if span.confidence >= Confidence.LIKELY and not question.is_narrative:
             extend_name(question, span)
+
+
+def list_features(question: Question, span: Span, content: set[Token]) -> set[str]:
+    """Return the inputs of the score of names."""
+    values = _describe_form(span) | _describe_context(question, span, content)
+    return set(filter(values.get, values))
 
 
 def _grade_features(span: Span, features: set[str]) -> Confidence:

@@ -90,6 +90,7 @@ class Question:
         self.text = normalize_question(text)
         self.private_terms: set[str] = set()  # Of the withheld spans.
         self._notices: list[tuple[int, NotSearched]] = []
+        self.noticed_tokens: set[Token] = set()
         self.addressed_indexes: set[int] = set()  # Of the sentences that explicitly ask members.
         self.sentences: list[list[Token]] = []
         for start, end in split_sentences(self.text):
@@ -175,6 +176,7 @@ class Question:
     def add_notice(self, start: int, end: int, reason: str, subject: Subject | None = None) -> None:
         """Report `text[start:end]` as not searched. `subject` is what would search it."""
         self._notices.append((start, NotSearched(self.text[start:end], str(reason), subject)))
+        self.noticed_tokens.update(self.get_tokens(start, end))
 
     def has_notice(self, start: int, end: int) -> bool:
         """Return whether a notice overlaps `text[start:end]`."""
