@@ -25,6 +25,7 @@ from fedanswer.enclave.store.file_log import RETAINED_PREFIX, FileLog
 from fedanswer.enclave.store.replica import BatchOutput, Replica
 from fedanswer.enclave.store.request_queue import RequestQueue
 from fedanswer.enclave.store.storage import Storage
+from fedanswer.enclave.store.write_quota import WriteQuota
 
 TICK_INTERVAL_S = 0.05
 # Members' requests wait this long to share a batch. Answers never wait.
@@ -61,6 +62,7 @@ class StoreService:
         self._slot_count = len(replica.storage.vector)
         self._dialed_slots: dict[Link, int] = {}
         self._queue = RequestQueue[Link]()
+        self._quota = WriteQuota()
         self._overloaded_count = 0
         self._wakeup = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
@@ -77,7 +79,12 @@ class StoreService:
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         sender = _get_sender(link.peer)
         message = messages.decode_store_message(payload, sender, self._slot_count)
-        if self._queue.add_message(link, sender, message, len(payload)):
+        is_write = isinstance(message, messages.AppendLedger | messages.FenceAndRead)
+        is_over_quota = is_write and self._quota.is_exceeded(sender.member)
+        if not is_over_quota and self._queue.add_message(link, sender, message, len(payload)):
+            if is_write:
+                entries = message.entries if isinstance(message, messages.AppendLedger) else []
+                self._quota.add_write(sender.member, len(payload), len(entries) + 1)
             if not (sender.member and self._replica.is_verified):
                 self._wakeup.set()
             elif self._queue.member_request_count == 1:
@@ -98,7 +105,8 @@ class StoreService:
             shortage = f"more disk space ({disk.free >> 20:,} of {size_bytes >> 20:,} MiB free)"
         damaged_count = len(self._archiver.damaged_digests) if self._archiver else 0
         replica_cause, archive_cause = self._causes
-        causes = replica_cause, shortage, archive_cause
+        members = ", ".join(self._quota.list_exceeding_members())
+        causes = replica_cause, shortage, archive_cause, members and f"{members} to write less"
         return EnclaveStatus(
             state="ready" if self._replica.is_ready else "recovering",
             waiting_for=" and ".join(filter(None, causes)),
@@ -143,7 +151,9 @@ class StoreService:
         self._timer = asyncio.get_running_loop().call_later(delay_s, self._wakeup.set)
 
     def _send_heartbeats(self) -> None:
-        has_free_space = shutil.disk_usage(self._data_directory).free >= RESERVED_DISK_BYTES
+        free_bytes = shutil.disk_usage(self._data_directory).free
+        self._quota.update_quota(free_bytes, time.monotonic())
+        has_free_space = free_bytes >= RESERVED_DISK_BYTES
         heartbeat = encode_message((self._replica.is_operational, has_free_space))
         for link in self._aggregator_links:
             link.send(messages.HEARTBEAT_KIND, heartbeat)
