@@ -4,7 +4,9 @@ import asyncio
 import logging
 import ssl
 import time
+from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import prometheus_client
@@ -13,12 +15,15 @@ from aiohttp.typedefs import Handler, Middleware
 
 from fedanswer.common.config import parse_address, read_config
 from fedanswer.common.errors import UsageError
+from fedanswer.common.http_connection import PooledConnection
 from fedanswer.common.logs import log_event
+from fedanswer.common.protocol.connection_pool import ConnectionPool, get_descriptor_limit
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.profile import Profile
 from fedanswer.member.gateway.api import Api
 from fedanswer.member.gateway.config import GatewayConfig
 from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.handshake import PooledHandshake
 from fedanswer.member.gateway.openapi import build_openapi
 from fedanswer.member.gateway.people import People
 from fedanswer.member.gateway.responses import (
@@ -30,6 +35,7 @@ from fedanswer.member.gateway.sign_in import SignIn, create_sign_in
 
 # An access token that lists many groups exceeds aiohttp's default of 8 KiB.
 MAX_HEADER_BYTES = 2**15
+MAX_CONNECTIONS = 32_768
 SHUTDOWN_TIMEOUT_S = 10
 IDLE_TIMEOUT_S = 30  # Until the headers of a connection's next request are complete.
 
@@ -55,27 +61,32 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
             people = People(database)
             sign_in = create_sign_in(config, people)
             api = Api(client, database, people, sign_in)
-            runner = web.AppRunner(
-                _create_application(api, sign_in, client.member),
-                access_log=None,
-                shutdown_timeout=SHUTDOWN_TIMEOUT_S,
-                max_field_size=MAX_HEADER_BYTES,
-                keepalive_timeout=IDLE_TIMEOUT_S,
-                # aiohttp would also inflate the body of a refused request, on the event loop.
-                auto_decompress=False,
-            )
+            pool = ConnectionPool(min(MAX_CONNECTIONS, get_descriptor_limit() // 2))
+            application = _create_application(api, sign_in, client.member, pool)
+            runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
             await runner.setup()
             schedule = asyncio.create_task(api.watches.run_schedule())
             try:
-                host, port = parse_address(config.listen_address)
-                await web.TCPSite(runner, host, port, ssl_context=_load_tls_context(config)).start()
-                log_event("gateway_started", url=config.origin, sign_in=sign_in.method)
-                await stop.wait()
+                with closing(await _start_listener(config, runner, pool)):
+                    log_event("gateway_started", url=config.origin, sign_in=sign_in.method)
+                    await stop.wait()
             finally:
                 schedule.cancel()
                 await runner.cleanup()
                 await api.screenings.close()
     log_event("gateway_stopped")
+
+
+async def _start_listener(
+    config: GatewayConfig, runner: web.AppRunner, pool: ConnectionPool
+) -> asyncio.Server:
+    options = {"max_field_size": MAX_HEADER_BYTES, "keepalive_timeout": IDLE_TIMEOUT_S}
+    create_protocol: Callable[[], asyncio.Protocol]
+    create_protocol = partial(PooledConnection, runner, pool, **options)
+    if context := _load_tls_context(config):
+        create_protocol = partial(PooledHandshake, create_protocol, pool, context)
+    loop = asyncio.get_running_loop()
+    return await loop.create_server(create_protocol, *parse_address(config.listen_address))
 
 
 def _load_tls_context(config: GatewayConfig) -> ssl.SSLContext | None:
@@ -90,7 +101,9 @@ def _load_tls_context(config: GatewayConfig) -> ssl.SSLContext | None:
     return context
 
 
-def _create_application(api: Api, sign_in: SignIn, member: str) -> web.Application:
+def _create_application(
+    api: Api, sign_in: SignIn, member: str, pool: ConnectionPool
+) -> web.Application:
     registry = prometheus_client.CollectorRegistry()
 
     async def get_metrics(request: web.Request) -> web.Response:
@@ -107,7 +120,7 @@ def _create_application(api: Api, sign_in: SignIn, member: str) -> web.Applicati
         for path in _CONSOLE_DIRECTORY.rglob("*")
         if path.suffix in _CONTENT_TYPES
     }
-    application = web.Application(middlewares=[_create_middleware(registry)])
+    application = web.Application(middlewares=[_create_middleware(registry, pool)])
     application.add_routes(
         [
             *api.get_routes(),
@@ -136,7 +149,9 @@ def _create_file_handler(path: Path) -> Handler:
     return get_file
 
 
-def _create_middleware(registry: prometheus_client.CollectorRegistry) -> Middleware:
+def _create_middleware(
+    registry: prometheus_client.CollectorRegistry, pool: ConnectionPool
+) -> Middleware:
     durations = prometheus_client.Histogram(
         "fedanswer_gateway_request_duration_seconds",
         "Time from a request's headers to its response.",
@@ -148,6 +163,7 @@ def _create_middleware(registry: prometheus_client.CollectorRegistry) -> Middlew
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         started_at_s = time.monotonic()
+        pool.mark_active(request.transport)
         try:
             response = await handler(request)
         except Exception as exception:

@@ -6,7 +6,7 @@ import sys
 import time
 from collections.abc import Callable
 from functools import cache, partial
-from typing import TypeVar, cast
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -16,6 +16,7 @@ from prometheus_client.aiohttp import make_aiohttp_handler
 
 from fedanswer.common.config import parse_address
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.http_connection import PooledConnection
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.connection_pool import ConnectionPool, get_descriptor_limit
 from fedanswer.common.protocol.credentials import VetoRegistry
@@ -51,30 +52,6 @@ def _respond_with_json(value: object, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, content_type="application/json")
 
 
-class _PooledConnection(web.RequestHandler):
-    """aiohttp itself neither limits connections nor times out one that sends no request."""
-
-    def __init__(self, server: web.Server, pool: ConnectionPool) -> None:
-        loop = asyncio.get_running_loop()
-        super().__init__(
-            server,
-            loop=loop,
-            access_log=None,  # type: ignore[arg-type]
-            auto_decompress=False,
-        )
-        self._pool = pool
-        self._pooled_transport: asyncio.Transport | None = None
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        self._pooled_transport = self.transport  # aiohttp clears `transport` before it is closed.
-        self._pool.mark_active(self.transport)
-
-    def connection_lost(self, exc: BaseException | None) -> None:
-        self._pool.discard(self._pooled_transport)
-        super().connection_lost(exc)
-
-
 class Coordinator:
     """Serves the directory and relays ciphertext. Clients and silos trust nothing that it says."""
 
@@ -105,7 +82,7 @@ class Coordinator:
         runner = web.AppRunner(self._create_application(), shutdown_timeout=0.5)
         await runner.setup()
         listener = await asyncio.get_running_loop().create_server(
-            partial(_PooledConnection, cast(web.Server, runner.server), self._pool),
+            partial(PooledConnection, runner, self._pool),
             *parse_address(self._config.listen_address),
             backlog=4096,
         )
