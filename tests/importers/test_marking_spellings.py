@@ -167,6 +167,7 @@ def write_light_watermark(text):
     return writers.draw_pdf([(72, 250, TEXT), rotate_canvas, (100, 100, text)])
 
 
+LEGENDS = ["PRIVILEGED", "Privileged and Confidential", "Attorney-Client Privileged 12-May-2026"]
 LEGEND_WRITERS = {
     "title.csv": lambda text: writers.write_csv([[text], *ROWS]),
     "footer.csv": lambda text: writers.write_csv([*ROWS, [], [text, "Page 1 of 1"]]),
@@ -196,10 +197,7 @@ LEGEND_WRITERS = {
 
 
 @pytest.mark.parametrize("name", LEGEND_WRITERS)
-@pytest.mark.parametrize(
-    "legend",
-    ["PRIVILEGED", "Privileged and Confidential", "Attorney-Client Privileged 12-May-2026"],
-)
+@pytest.mark.parametrize("legend", LEGENDS)
 def test_every_placement_of_a_legend_marks_its_file(read_file, name, legend):
     assert read_marking(read_file, name, LEGEND_WRITERS[name](legend)) == RESTRICTED
 

@@ -9,6 +9,7 @@ from openpyxl.comments import Comment
 
 from fedanswer.importers import RejectedRow, read_documents
 from tests.importers import writers
+from tests.importers.test_formats import SUBJECT, create_batch, create_block
 from tests.importers.test_markup import write_docx_xml
 from tests.importers.test_pdf import annotate_pdf
 
@@ -70,6 +71,31 @@ WORD_PARTS = [
     "<w:p><w:fldSimple w:instr='HYPERLINK \"https://pay.example/{}\"'><w:r><w:t>page</w:t></w:r>"
     "</w:fldSimple></w:p>",
 ]
+SAR_SUBJECT_PATHS = [
+    *(f"PartyName/Raw{name}" for name in (
+        "PartyFullName", "IndividualFirstName", "IndividualMiddleName", "EntityIndividualLastName",
+        "IndividualNameSuffixText",
+    )),
+    *(f"Address/Raw{name}" for name in (
+        "StreetAddress1Text", "CityText", "StateCodeText", "ZIPCode", "CountryCodeText",
+    )),
+    "PhoneNumber/PhoneNumberText",
+    "PhoneNumber/PhoneNumberExtensionText",
+    "ElectronicAddress/ElectronicAddressText",
+    "PartyIdentification/PartyIdentificationNumberText",
+    "PartyAccountAssociation/Party/Account/AccountNumberText",
+    "IndividualBirthDateText",
+    "PartyOccupationBusiness/OccupationBusinessText",
+]  # fmt: skip
+SAR_ACTIVITY_PATHS = [
+    "ActivityNarrativeInformation/ActivityNarrativeText",
+    "ActivityIPAddress/IPAddressText",
+    "CyberEventIndicators/EventValueText",
+    "Party/PartyName/RawPartyFullName",
+    "AssetsAttribute/AssetAttributeDescriptionText",
+    "ActivitySupportDocument/OriginalAttachmentFileName",
+    "FilingInstitutionNotetoFinCEN",
+]
 MAIL_HEADERS = ["From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Subject"]
 
 
@@ -121,6 +147,17 @@ def write_forwarded_mail(token):
     return bytes(message)
 
 
+def write_sar_element(path):
+    def write(token):
+        for tag in reversed(path.split("/")):
+            token = f"<{tag}>{token}</{tag}>"
+        if path in SAR_SUBJECT_PATHS:
+            token = f"<Party><ActivityPartyTypeCode>33</ActivityPartyTypeCode>{token}</Party>"
+        return create_batch(create_block(1, BODY) + token)
+
+    return write
+
+
 def fill_template(template, write=str):
     return lambda token: write(template.format(token))
 
@@ -147,6 +184,10 @@ PARTS = {
     **{
         f"{name}.docx": write_word_margin(name)
         for name in ("header", "footer", "first_page_header", "first_page_footer")
+    },
+    **{
+        f"part {i}.xml": write_sar_element(path)
+        for i, path in enumerate(SAR_SUBJECT_PATHS + SAR_ACTIVITY_PATHS)
     },
     "comment.docx": write_word_comment,
     "comment.xlsx": edit_sheet("comment", lambda token: Comment(token, "Bo")),
@@ -195,3 +236,12 @@ def test_token_is_stored_or_reported(tmp_path, index, name, container):
     reports = [row.code for row in (*rows, *notices) if isinstance(row, RejectedRow)]
     is_stored = any(token in text for text in stored.values())
     assert is_stored or (stored and reports)
+
+
+def test_notice_of_a_sar_batch_names_only_its_unread_elements(tmp_path):
+    (path := tmp_path / "a.xml").write_text(create_batch(*[SUBJECT + create_block(1, BODY)] * 2))
+    notices = []
+    assert len(list(read_documents([path], report_notice=notices.append))) == 2
+    assert [notice.cause for notice in notices] == [
+        "elements ['Party other than a subject', 'FilingDateText'] are not imported"
+    ]

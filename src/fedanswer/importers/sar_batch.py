@@ -1,7 +1,8 @@
 """FinCEN SAR batch XML: one document per Activity element.
 
 The text is the narrative. The subjects' identifiers are the title, which is quoted in the layout
-of a table's party columns. The filer and filing date are unread.
+of a table's party columns. The filer and filing date are unread, and a notice names
+them with the other unread elements.
 """
 
 from collections.abc import Iterator
@@ -12,7 +13,7 @@ from defusedxml.ElementTree import iterparse
 
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.parties import format_party
-from fedanswer.importers.source import InputError, Rows, Source
+from fedanswer.importers.source import MAX_REPORTED_COLUMNS, InputError, Rows, Source
 
 MAX_ACTIVITY_ELEMENTS = 1_000_000
 _NARRATIVE_BLOCK_LENGTH = 4000
@@ -29,12 +30,19 @@ _ADDRESS_TAGS = ("RawStreetAddress1Text", "RawCityText", "RawStateCodeText", "Ra
 
 
 def read_rows(source: Source) -> Rows:
+    unread_names: dict[str, None] = {}
     try:
         for number, activity in enumerate(_read_activities(source), 1):
+            subjects = [party for party in activity.iterfind("Party") if _is_subject(party)]
             try:
-                yield build_document(_get_fields(activity), source.options, id_prefix="sar")
+                fields = _get_fields(activity, subjects)
+                if len(unread_names) < MAX_REPORTED_COLUMNS:
+                    unread_names |= dict.fromkeys(_list_unread_names(activity, set(subjects)))
+                yield build_document(fields, source.options, id_prefix="sar")
             except InputError as error:
                 yield source.reject_row(number, error)
+        if names := list(unread_names)[:MAX_REPORTED_COLUMNS]:
+            source.add_notice("unused_column", f"elements {names} are not imported")
     except ParseError as error:
         line, column = error.position
         raise InputError("malformed_file", f"invalid XML at line {line}, column {column}") from None
@@ -65,12 +73,20 @@ def _read_activities(source: Source) -> Iterator[Element]:
             element_count = 0
 
 
-def _get_fields(activity: Element) -> dict[str, object]:
-    sentences = [
-        format_party(_list_party_fields(party))
-        for party in activity.iterfind("Party")
-        if _join_texts(party, "ActivityPartyTypeCode") == _SUBJECT_PARTY_CODE
-    ]
+def _is_subject(party: Element) -> bool:
+    return _join_texts(party, "ActivityPartyTypeCode") == _SUBJECT_PARTY_CODE
+
+
+def _list_unread_names(activity: Element, subjects: set[Element]) -> Iterator[str]:
+    """Yield the tags of the elements that still have text. The filer's parties share one name."""
+    for child in activity:
+        tags = [element.tag for element in child.iter() if (element.text or "").strip()]
+        is_other_party = child.tag == "Party" and child not in subjects
+        yield from ["Party other than a subject"] if tags and is_other_party else tags
+
+
+def _get_fields(activity: Element, subjects: list[Element]) -> dict[str, object]:
+    sentences = [format_party(_list_party_fields(party)) for party in subjects]
     indicators = _find_texts(activity, ".//IPAddressText", ".//EventValueText")
     sentences.append(format_party(("ip_address", value) for value in indicators))
     # Date filters can be bisected, so created_at is the date of the activity, not of the filing.
@@ -92,7 +108,8 @@ def _join_narrative(activity: Element) -> str:
     )
     narrative, is_continued = "", True
     for block in blocks:
-        text = block.findtext("ActivityNarrativeText", "")
+        element = block.find("ActivityNarrativeText")
+        text = "" if element is None else _pop_text(element)
         has_space = narrative[-1:].isspace() or text[:1].isspace()
         narrative += text if is_continued or has_space else f" {text}"
         # A full block was cut at a fixed offset, possibly inside a word or an account number.
@@ -120,8 +137,14 @@ def _list_party_fields(party: Element) -> Iterator[tuple[str, str]]:
         yield "tax_id" if is_tax_id else "identity_document", number
 
 
+def _pop_text(element: Element) -> str:
+    """Each text is read once, so what remains in an Activity is unread."""
+    text, element.text = element.text, None
+    return text or ""
+
+
 def _find_texts(parent: Element, *paths: str) -> list[str]:
-    texts = ((element.text or "").strip() for path in paths for element in parent.iterfind(path))
+    texts = (_pop_text(element).strip() for path in paths for element in parent.iterfind(path))
     return [text for text in texts if text]
 
 
