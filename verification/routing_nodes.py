@@ -254,6 +254,7 @@ class Coordinator(Node):
         )
         aggregator = self._world.aggregators[name]
         is_misdirected = health.is_misdirected(name, self._sent_reports[client], report)
+        is_misdirected &= not request.attempt.is_last
         if is_misdirected or aggregator.fault == "killed":
             error = MISDIRECTED if is_misdirected else TIMED_OUT
             self.send_response(client, now_s, client.handle_response, request, error)

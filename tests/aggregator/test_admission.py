@@ -213,3 +213,28 @@ def test_lagging_event_loop_shrinks_the_window_to_one_full_batch(
         queue._is_window_full = True
         queue.record_duration(0.1, 64)
     assert expected_range[0] <= queue._window <= expected_range[1]
+
+
+def create_stalled_queue():
+    """Return a queue whose whole window of 64 awaits a silent quorum, and that holds 200 more."""
+    queue = AdmissionQueue(1)
+    for _ in range(264):
+        queue.add_entry(create_query())
+    assert len(queue.pop_batch(0, 0, 120)) == 64
+    queue.set_stalled(True, 0.1)
+    return queue
+
+
+def test_stall_sends_beyond_the_window_only_what_has_waited():
+    queue = create_stalled_queue()
+    assert [len(queue.pop_batch(now_s, 64, 120)) for now_s in (0.5, 0.7)] == [0, 64]
+
+
+def test_batches_that_met_a_stall_do_not_shrink_the_window_but_later_ones_do():
+    queue, sizes = create_stalled_queue(), []
+    queue.pop_batch(0.5, 64, 120)
+    queue.set_stalled(False, 1.5)
+    for _ in range(2):
+        queue.record_duration(1.5, 64)
+        sizes.append(len(queue.pop_batch(1.5, 0, 120)))
+    assert sizes[0] == 64 > sizes[1]

@@ -88,6 +88,29 @@ def test_idle_aggregator_searches_a_late_failover(timeout_s, waited_s):
     assert (queue.pop_expired(waited_s), queue.pop_batch(waited_s, 0, 120)) == ([], [entry])
 
 
+def test_only_the_attempt_after_a_third_loss_is_the_last():
+    harness, flags = Harness(), []
+    harness.add_calls(1)
+    while not harness.refused:
+        for attempt in [harness.attempts.pop() for _ in range(len(harness.attempts))]:
+            flags.append(attempt.is_last)
+            attempt.record_send(harness.now_s)
+            harness.scheduler.handle_failure(attempt, Cause.LOST, calls.TIMED_OUT, harness.now_s)
+        harness.advance_time(calls.TICK_INTERVAL_S)
+        harness.send_reports()
+    assert flags == [False, False, False, True]
+
+
+@pytest.mark.parametrize("is_last_attempt", [False, True])
+def test_coordinator_returns_no_last_attempt(monkeypatch, is_last_attempt):
+    monkeypatch.setattr(relay, "is_misdirected", lambda *_: True)
+    upstreams = SimpleNamespace(health=HealthTracker("a"), by_address={"a": mock.Mock()})
+    request = encode_message(RelayRequest("a", b"", is_last_attempt=is_last_attempt))
+    header = bytes([HostKind.ENCRYPTED_REQUEST]) + REQUEST_ID.pack(7)
+    relay.Relay(None, upstreams, 8, None, mock.Mock())._handle_request(header + request)
+    assert upstreams.by_address["a"].send_request.called is is_last_attempt
+
+
 @pytest.mark.parametrize("waits_for_all", [False, True])
 async def test_coordinator_sends_heartbeats_only_while_a_request_waits(monkeypatch, waits_for_all):
     monkeypatch.setattr(relay, "HEARTBEAT_DELAY_S", 0)

@@ -99,7 +99,6 @@ def test_overload_ends_calls_in_time_although_its_onset_saturates_the_clients_cp
     assert find_violations("overload", 930_381) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-routing-seeds.md")
 @pytest.mark.parametrize(
     ("scenario", "seed"),
     [("slow_silos", 9_001_152), ("slow_silos", 9_001_272), ("lost_batches", 9_001_248)],

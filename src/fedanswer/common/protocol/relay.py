@@ -72,6 +72,7 @@ class RelayRequest(msgspec.Struct, frozen=True, array_like=True, gc=False):
     aggregator: str
     payload: bytes
     waits_for_all: bool = False
+    is_last_attempt: bool = False  # Its client could not send it elsewhere, so it is not returned.
 
 
 class RelayResponse(msgspec.Struct, frozen=True, array_like=True, gc=False):

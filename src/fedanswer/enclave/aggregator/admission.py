@@ -57,6 +57,7 @@ class AdmissionQueue(Generic[E]):
         self._light_interval_s = aggregator_count / LIGHT_COST_PER_S
         self._light_until_s: dict[str, float] = {}  # Each member's leaky bucket.
         self._is_stalled = False
+        self._stalled_cost = 0  # The part of the outstanding cost that has met a stall.
         self._stalled_at_s = self._overflowed_at_s = self._scanned_at_s = -math.inf
         self._max_window = MAX_SERVICE_COST / aggregator_count
         self._window = max(INITIAL_SERVICE_COST / aggregator_count, MIN_WINDOW)
@@ -128,7 +129,7 @@ class AdmissionQueue(Generic[E]):
         return next((now_s - entry.received_at_s for entry in self.entries), 0.0)
 
     def set_stalled(self, is_stalled: bool, now_s: float) -> None:
-        """A silent quorum is no sign of load, so the window neither applies nor shrinks then."""
+        """A silent quorum is no sign of load, so its batches do not resize the window."""
         self._is_stalled = is_stalled
         self._stalled_at_s = now_s if is_stalled else self._stalled_at_s
 
@@ -163,7 +164,12 @@ class AdmissionQueue(Generic[E]):
     def pop_batch(self, now_s: float, outstanding_cost: int, silo_count: int) -> list[E]:
         """Return the entries to send now, if any. `outstanding_cost` awaits a quorum."""
         batch: list[E] = []
-        free_cost = self._window - (0 if self._is_stalled else outstanding_cost)
+        if self._is_stalled or outstanding_cost < self._stalled_cost:
+            self._stalled_cost = outstanding_cost
+        # Silos that resume read their links in no fixed order, so a stall's newest queries wait
+        # here, where they cannot delay its oldest.
+        is_overdue = self._is_stalled and self.get_wait_s(now_s) > STALL_TIMEOUT_S
+        free_cost = self._window - (0 if is_overdue else outstanding_cost)
         if self._should_wait_for_more(now_s, outstanding_cost):
             return batch
         # Filling every small gap in the window would split a backlog into many small batches.
@@ -204,7 +210,9 @@ class AdmissionQueue(Generic[E]):
 
     def record_duration(self, duration_s: float, cost: int) -> None:
         """Resize the window by a batch's time to a quorum. Only a full window grows."""
-        if self._is_stalled:
+        is_stalled = self._is_stalled or self._stalled_cost > 0
+        self._stalled_cost = max(self._stalled_cost - cost, 0)
+        if is_stalled:
             return
         has_met_stall = self._sent_at_s < self._stalled_at_s + BACKLOG_S
         self._last_duration_s = min(

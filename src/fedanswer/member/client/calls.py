@@ -123,6 +123,7 @@ class Attempt:
     sent_at_s: float
     transit_s: float  # The expected round trip, without the time that the aggregator works.
     in_flight_count: int  # The started calls, with its own.
+    is_last: bool = False  # No other may follow if it is lost.
     is_sent: bool = False  # The aggregator may first have to be verified.
     overdue_since_s: float = math.inf
 
@@ -348,7 +349,8 @@ class CallScheduler:
             call.overdue_attempts.add(attempt)
             self._record_failure(attempt, Cause.LOST, call.refusal, now_s)
         can_send = call.deadline_s - now_s > MIN_ATTEMPT_S - 2 * call.extension_s
-        can_send &= call.lost_count + call.quorum_refusal_count < MAX_LOST_ATTEMPTS
+        remaining_count = MAX_LOST_ATTEMPTS - call.lost_count - call.quorum_refusal_count
+        can_send &= remaining_count > 0
         if not call.attempt and can_send and (routes := self._list_candidates(call, now_s)):
             self._retry_tokens[call.retry_budget] -= bool(call.tried_at_s) and not call.is_follow_up
             self._window.update_class(call, now_s)
@@ -361,7 +363,13 @@ class CallScheduler:
             transit_s = link.transit_s - self._get_link_backlog_s(call, link, now_s)
             transit_s = link.min_transit_s if uses_minimum else max(transit_s, 0)
             call.attempt = Attempt(
-                call, route, turn_ends_at_s, now_s, transit_s, len(self._started)
+                call,
+                route,
+                turn_ends_at_s,
+                now_s,
+                transit_s,
+                len(self._started),
+                remaining_count == 1,
             )
             self._start_attempt(call.attempt)
         elif self._is_expired(call, now_s) or not self._can_succeed(call, can_send, now_s):

@@ -63,13 +63,18 @@ class Connection:
             self._timeout.reschedule(asyncio.get_running_loop().time() + CONNECTION_TIMEOUT_S)
 
     async def send_request(
-        self, aggregator: str, kind: HostKind, payload: bytes, waits_for_all: bool = False
+        self,
+        aggregator: str,
+        kind: HostKind,
+        payload: bytes,
+        waits_for_all: bool = False,
+        is_last_attempt: bool = False,
     ) -> bytes:
         """Return the unauthenticated response, or raise FedanswerError."""
         request_id, future = next(self._request_ids), asyncio.Future[bytes | None]()
         self._pending[request_id] = future, self._read_clock()
         try:
-            request = RelayRequest(aggregator, payload, waits_for_all)
+            request = RelayRequest(aggregator, payload, waits_for_all, is_last_attempt)
             is_sent = await self._send_message(kind, request_id, request)
             response = await future if is_sent else None
         finally:

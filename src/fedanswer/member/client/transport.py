@@ -291,7 +291,11 @@ class Transport:
             return Refusal(error.code, error.message)
         attempt.record_send(now_s)
         ciphertext = await self._connections[route.coordinator].send_request(
-            route.aggregator, HostKind.ENCRYPTED_REQUEST, payload, attempt.call.waits_for_all
+            route.aggregator,
+            HostKind.ENCRYPTED_REQUEST,
+            payload,
+            attempt.call.waits_for_all,
+            attempt.is_last,
         )
         result = None
         with contextlib.suppress(VerificationError):

@@ -134,7 +134,8 @@ class Relay:
         ):
             respond(HostKind.ERROR, _FULL)
         elif kind == HostKind.ENCRYPTED_REQUEST:
-            if is_misdirected(request.aggregator, self._sent_report, self._upstreams.health.report):
+            reports = self._sent_report, self._upstreams.health.report
+            if not request.is_last_attempt and is_misdirected(request.aggregator, *reports):
                 respond(HostKind.ERROR, _MISDIRECTED)
             else:
                 if request.waits_for_all:
