@@ -13,4 +13,4 @@ client's first bytes too early.
 
 **Cost:** One `dup` for each TLS connection.
 
-**Test:** `tests/gateway/test_largest_requests.py`
+**Test:** `tests/gateway/test_largest_requests.py`. The archive proxy had the same bug and has the same fix: `tests/archive/test_proxy_connections.py`

@@ -6,7 +6,7 @@ import signal
 import ssl
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from shutil import rmtree
 
@@ -20,6 +20,7 @@ from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.operator.replica import launch_replica
 from fedanswer.platform.config import PlatformConfig, ReplicaConfig
 from fedanswer.platform.connection import connect_to_platform, is_platform_listening
+from fedanswer.platform.messages import MAX_MESSAGE_BYTES, LaunchResponse
 from tests.platform.images import write_altered_image
 from tests.support import COMMAND, wait_until
 
@@ -169,6 +170,18 @@ def test_invalid_launch_requests_are_refused(directory):
     assert get_launch_error(directory, volume="..") == "malformed_message"
     not_an_image = directory / "policy.json"
     assert get_launch_error(directory, volume="other", image_file=not_an_image) == "invalid_image"
+
+
+def test_largest_and_missing_requests_stop_no_launch(directory):
+    with ExitStack() as stack:
+        for size in (0, 1, MAX_MESSAGE_BYTES, 4 * MAX_MESSAGE_BYTES) * 8:
+            connection = stack.enter_context(connect_to_platform(directory / "platform.sock"))
+            if size:
+                connection.send(b"\x91" * size)
+                response = decode_message(connection.recv(MAX_MESSAGE_BYTES), LaunchResponse)
+                assert response.error_code == "malformed_message"
+        with start_replica(directory) as (_, reports):
+            assert list(map(is_running, reports)) == [True, True]
 
 
 def test_init_keeps_an_existing_key(directory):
