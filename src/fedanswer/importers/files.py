@@ -48,6 +48,7 @@ MIN_MEMBER_BYTES = 4096  # What a member costs of the expansion budget, even if 
 _STANDARD_INPUT = Path("-")
 _ROWS_PER_PROGRESS_REPORT = 1000
 _RANDOM_ACCESS_SUFFIXES = (".zip", ".docx", ".xlsx", ".parquet")
+_UNTYPED_FORMATS = ("docx", "eml", "html", "mbox", "pdf", "txt", "vtt")
 # Each module defines `read_rows(source)`, and is imported on first use to keep start-up short.
 _MODULE_BY_FORMAT: dict[FileFormat, str] = {
     "csv": "delimited",
@@ -248,12 +249,17 @@ def _read_source(source: Source) -> Rows:
     source.options = replace(source.options, file_format=file_format)
     source.table_number = next(source.id_registry.table_numbers)
     rows = import_module(f"{__package__}.{_MODULE_BY_FORMAT[file_format]}").read_rows(source)
-    restricted_count = 0
+    restricted_count = sar_count = 0
     for row in mark_rows(rows, source.marking):
         if isinstance(row, Document) and not source.is_attachment:
             row = source.id_registry.combine_markings(row)
         restricted_count += isinstance(row, Document) and row.is_restricted
+        sar_count += isinstance(row, Document) and row.type == "sar"
         yield row
+    is_stated = source.marking.is_sar or source.options.default_type == "sar"
+    if sar_count and file_format in _UNTYPED_FORMATS and not (is_stated or source.is_attachment):
+        cause = f"a subject, heading, header or footer marks {sar_count=} records as SARs"
+        source.add_notice("marked_sar", cause)
     if restricted_count:
         source.add_notice("restricted", f"{restricted_count=} records are never searched")
 

@@ -28,6 +28,7 @@ from fedanswer.importers.html_structure import (
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
 from fedanswer.importers.identity import derive_id
 from fedanswer.importers.legacy_html_styles import LegacyStyleSheet
+from fedanswer.importers.markings import read_legends
 from fedanswer.importers.properties import read_property_marking
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
@@ -115,6 +116,10 @@ def read_html(tree: LexborHTMLParser, reading: Reading) -> Content:
         content.marking = read_property_marking(
             ((each["name"] or "").rpartition(".")[2], each["content"] or "") for each in properties
         )
+        if tree.css_first("head > title:not(:empty)"):  # It precedes the page's first line.
+            content.marking = content.marking.combine(
+                read_legends((), "".join(content.paragraphs[1:2]))
+            )
         roots = (node.html or "" for node in tree.css("template[shadowrootmode]"))
         if any(_SHADOW_MARKUP.sub("", markup).strip() for markup in roots):
             cause = "the content of a shadow root is not read; print the page to PDF"

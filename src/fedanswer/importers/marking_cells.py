@@ -147,6 +147,8 @@ def _list_leaves(root: object) -> Iterator[tuple[object, object]]:
     pending: list[tuple[tuple[object, ...], object]] = [(("",), root)]
     while pending:
         names, value = pending.pop()
+        if isinstance(value, Mapping) and normalize_name(names[0]) == "currency":
+            continue  # Its label may be SAR.
         if isinstance(value, Mapping):
             keys = {key: normalize_name(key) for key in value}
             own_names = [item for key, item in value.items() if keys[key] in _NAME_KEYS]

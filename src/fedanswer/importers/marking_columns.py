@@ -7,6 +7,7 @@ from typing import NamedTuple, Self
 
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
+    SAR_HOMONYM,
     Marking,
     find_marking_words,
     normalize_name,
@@ -198,7 +199,7 @@ class MarkingColumns(NamedTuple):
             return any(get_value(index) not in values for index in indexes)
 
         categories = " | ".join(str(unwrap_value(cells[index])) for index in self.categories)
-        category = find_marking_words(_ACCOUNT_STATUS.sub("", categories))
+        category = find_marking_words(SAR_HOMONYM.sub("", _ACCOUNT_STATUS.sub("", categories)))
         flagged_values = (*_FLAGGED_VALUES, "restricted", "privileged")
         markings: dict[str, object] = {
             "is_restricted": category.is_restricted

@@ -12,6 +12,18 @@ SAR_VALUE = re.compile(
     r"|suspicious.?activity.?(?:report|filing|narrative)s?|fincen|(?<![a-z])fin cen(?![a-z])",
     re.I,
 )
+_AMOUNT = r"\d{1,3}(?:,\d{3}|\.\d\d){1,4}"
+# Words of a subject, a footer or a category that name no filing. A path's marking has a notice.
+SAR_HOMONYM = re.compile(
+    r"\b(?:(?:hong kong|maca[ou]),? sar|(?:by|from|to|dr|mrs?|ms)\.? (?-i:Sar))\b"
+    r"(?!\W*(?:draft|fil|narrative|report|review))"
+    r"|\b(?:deposit|payment|remittance|transfer|wire) (?:of )?"
+    rf"(?:sar ?{_AMOUNT}|{_AMOUNT} sar)\b"
+    r"|\b(?:fake|spoofed|impersonating|pos\w+ as|(?:claim|pretend)\w* to be(?: from)?) fincen\b"
+    r"|\bfincen (?:advisory|guidance|imperson|impost|scam|(?:section )?314\W?b)"
+    r"|\bdo not (?:mention|reference|refer to) (?:an? |any )?sars?\b",
+    re.I,
+)
 # What a bank restricts besides records. `Restricted Business Information` is still a record.
 RESTRICTED_SUBJECT = (
     r"(?:business(?:es)?|callers?|currenc(?:y|ies)|delivery|endorsements?|entit(?:y|ies)"

@@ -4,7 +4,8 @@ In doubt, it is marked. A container's marking holds for everything inside it.
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from itertools import islice
 from urllib.parse import unquote
 
 from fedanswer.common.protocol.document import Document
@@ -18,6 +19,7 @@ from fedanswer.importers.marking_fields import extract_fields
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
     RESTRICTED_VALUE,
+    SAR_HOMONYM,
     SAR_VALUE,
     UNMARKED,
     Marking,
@@ -29,6 +31,7 @@ from fedanswer.importers.marking_words import (
 __all__ = ["UNMARKED", "Marking", "get_marking"]
 
 MAX_LEGEND_LENGTH = 200
+MAX_HEADING_LINE = 8
 
 _MARKING_STEMS = ("sar", "suspicious", "fincen", "restricted", "privileged", "attorney", "not shar")
 _PRINT_WORDS = (
@@ -61,12 +64,22 @@ _SPACED_LETTERS = re.compile(r"(?<!\S)(?:\S {1,3}){5,200}\S(?!\S)")
 _LEGEND_WORD = re.compile(
     "privileged|restricted|confidential|attorney.?client|workproduct|donot(?:share|disclose)", re.I
 )
-# The form's name may follow a letterhead, and a narrative's heading may name its subject.
+# A report's heading may have a number, a status or its subject, and no further words.
 _SAR_HEADING = re.compile(
-    r"SAR narrative(?::| - | for )|.{0,60}\b(?:bank|credit union|financial|savings)\b.{0,60}\n+"
-    r"(?:.{1,80}\n+){0,3}Suspicious Activity Report(?: \(SAR\))?$",
-    re.I | re.M,
+    r"[#* ]*(?:(?:amended|confidential|continuing|draft|fincen|initial)\W+){0,3}"
+    r"(?:(?:SAR|Suspicious Activity(?: Report)?(?: \(SAR\))?) narrative"
+    r"(?:(?::| [-\u2013\u2014] | for )(?!\s*(?:n/?a|no|none|not|pending|tbd)\b).*)?"
+    r"|Suspicious Activity Report(?: \((?:SAR|FinCEN[^)]*)\))?)"
+    r"(?:[-\u2013\u2014\d\s#()*./]|draft|final|form|fincen)*",
+    re.I,
 )
+# A sentence, or the start of a list or menu that may have such a heading as an item.
+_BODY_LINE = re.compile(
+    r"(?-i:[a-z] [a-z]+ [a-z]+\b).*[.!?]$|:$|^(?:dashboard|home|menu)$"
+    r"|\b(?:agenda|attached|attachments|checklist|contents|documents|enclosures|exhibits|steps)\b",
+    re.I,
+)
+_PRINT_HEADER = re.compile(r"[\d/.-]{6,10},? \d\d?:\d\d\b")  # Of a browser.
 
 
 def read_name_marking(name: str) -> Marking:
@@ -95,7 +108,7 @@ def read_whole_marking(name: str) -> Marking:
 
 def read_title_marking(title: str) -> Marking:
     """Return the marking of a subject, header or footer."""
-    marking, texts = extract_fields(title)
+    marking, texts = extract_fields(SAR_HOMONYM.sub("", title))
     title = "|".join(texts).replace("=", " ")
     legends = map(read_whole_marking, _LEGEND_SEPARATOR.split(re.sub(r"[][():\t]", "|", title)))
     return marking.combine(read_name_marking(_STATUS_WORD.sub("", title)), *legends)
@@ -137,16 +150,29 @@ def read_legends(margins: Iterable[str], body: str = "") -> Marking:
     """Return the marking of a document with `margins` (headers, footers, stamps) and `body`.
 
     A line of `body` must be only a legend, or have a marking field. Below the first line, `SAR` is
-    a section's heading.
+    a section's heading, and only a report's whole heading before any sentence counts.
     """
     markings = list(map(_read_margin_marking, margins))
-    is_sar = bool(_SAR_HEADING.match(body))
-    for index, line in enumerate(dict.fromkeys(body.splitlines())):
+    lines = list(dict.fromkeys(body.splitlines()))
+    first_lines = list(islice(filter(None, map(str.strip, lines)), MAX_HEADING_LINE))
+    if len(first_lines) > 1 and _PRINT_HEADER.match(first_lines[0]):
+        markings.append(_read_line_marking(first_lines[1], is_first=True)._replace(is_sar=False))
+    for index, line in enumerate(lines):
         # `SAR filed: Yes` is a statement about a filing, which the disclosure rules withhold.
         marking, texts = extract_fields(line, reads_sar_flags=False)
         markings.append(marking)
         markings += [_read_line_marking(text, is_first=index == 0) for text in texts]
-    return Marking(is_sar=is_sar).combine(*set(markings))
+    return Marking(is_sar=_has_sar_heading(first_lines)).combine(*set(markings))
+
+
+def _has_sar_heading(first_lines: list[str]) -> bool:
+    """A letterhead, a stamp, a case number or a page's title may precede the heading."""
+    for line in first_lines:
+        if _SAR_HEADING.fullmatch(line[:MAX_LEGEND_LENGTH]):
+            return True
+        if len(line) > MAX_LEGEND_LENGTH or _BODY_LINE.search(line):
+            break
+    return False
 
 
 def _read_line_marking(line: str, is_first: bool) -> Marking:
@@ -167,6 +193,20 @@ def read_row_marking(cells: Iterable[object]) -> Marking:
     line = "".join(f"{': ' if is_flag_value(v) and v.isalpha() else '  '}{v}" for v in values)
     marking, texts = extract_fields(line.lstrip(": "))
     return read_legends(map(str.strip, texts)).combine(marking)
+
+
+def read_cover_marking(rows: Iterable[Sequence[object]]) -> Marking:
+    """Return the marking of a sheet that has no records.
+
+    It may also count or list the classes of records, so one word marks only as its first line.
+    """
+    lines, markings = list[str](), []
+    for cells in ([str(cell).strip() for cell in row if cell] for row in rows):
+        if len(cells) == 1 and (not lines or " " in cells[0]):
+            lines += cells
+        elif len(cells) == 2 and not cells[1].isdigit():
+            markings.append(extract_fields(": ".join(cells), reads_sar_flags=False)[0])
+    return read_legends((), "\n".join(lines)).combine(*markings)
 
 
 def _has_privilege_cell(line: str) -> bool:

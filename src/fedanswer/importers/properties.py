@@ -10,7 +10,7 @@ from fedanswer.importers.marking_cells import read_nested_marking
 from fedanswer.importers.markings import Marking
 
 _PROPERTY_PATHS = frozenset(("docProps/custom.xml", "docProps/core.xml"))
-_PROPERTY_TAGS = ("{*}property", "{*}category", "{*}keywords")
+_PROPERTY_TAGS = ("{*}property", "{*}category", "{*}keywords", "{*}subject", "{*}title")
 _PURVIEW_LABEL = re.compile(r"MSIP_Label_.*_Name")
 
 
@@ -24,7 +24,7 @@ def read_property_marking(properties: Iterable[tuple[str, str]]) -> Marking:
 def read_office_marking(archive: zipfile.ZipFile) -> Marking:
     parser = etree.XMLParser(resolve_entities=False)
     return read_property_marking(
-        (item.get("name", "keywords"), "".join(item.itertext()))
+        (item.get("name") or etree.QName(item).localname, "".join(item.itertext()))
         for path in _PROPERTY_PATHS.intersection(archive.namelist())
         for item in etree.fromstring(archive.read(path), parser).iterchildren(*_PROPERTY_TAGS)
     )

@@ -64,7 +64,8 @@ def read_table(
     if tracker.layout is not layout:  # The table has further headers.
         source.section = source.section or "table"
     legend_numbers.pop(UNMARKED, None)
-    title_marking = UNMARKED.combine(*map(read_row_marking, preamble))
+    side_marking, rows = _read_side_legend(header, rows)
+    title_marking = side_marking.combine(*map(read_row_marking, preamble))
     marking = title_marking.combine(*legend_numbers)
     if source.is_attachment:
         return mark_rows(read_attached_table(source, titles, header, rows), marking)
@@ -80,6 +81,19 @@ def read_table(
         records = mark_rows(_read_records(source, header, rows, check_header), marking)
         return chain(_reject_skipped_table(source, preamble), records)
     return mark_rows(_read_transposed_records(source, header, rows), marking)
+
+
+def _read_side_legend(
+    header: Cells, rows: Iterator[NumberedRow]
+) -> tuple[Marking, Iterator[NumberedRow]]:
+    """A legend after a gap at the header's end names no column, unless `rows` have values."""
+    *others, gap, last = "-", "-", *_trim_cells(header)
+    if not (is_blank(gap) and " " in str(last) and is_restricting_legend(str(last))):
+        return UNMARKED, rows
+    first_rows = list(islice(rows, MAX_HEADER_ROW))
+    records = (row for _, row in first_rows if not isinstance(row, InputError))
+    has_values = any(len(_trim_cells(row)) >= len(others) for row in records)
+    return Marking(is_restricted=not has_values), chain(first_rows, rows)
 
 
 def _reject_skipped_table(source: Source, preamble: Iterable[Cells]) -> Rows:

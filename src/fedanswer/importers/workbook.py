@@ -28,7 +28,13 @@ from fedanswer.importers.dates import SPREADSHEET_SERIAL
 from fedanswer.importers.headers import MAX_HEADER_ROW, Cells, GroupEnd, MergedHeading, find_header
 from fedanswer.importers.marking_columns import ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
-from fedanswer.importers.markings import UNMARKED, read_legends, read_name_marking
+from fedanswer.importers.markings import (
+    UNMARKED,
+    Marking,
+    read_cover_marking,
+    read_legends,
+    read_name_marking,
+)
 from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
@@ -74,17 +80,33 @@ class SheetView(NamedTuple):
 
 def read_rows(source: Source) -> Rows:
     with open_worksheets(source) as worksheets:
+        marking = _read_cover(source, worksheets[0]) if len(worksheets) > 1 else UNMARKED
         for number, worksheet in enumerate(worksheets, 1):
             sheet_source = replace(source, sheet_number=number)
             sheet_source.section = f"sheet {number}" if len(worksheets) > 1 else ""
             try:
-                yield from _read_worksheet(sheet_source, worksheet)
+                yield from mark_rows(_read_worksheet(sheet_source, worksheet), marking)
             except InputError as error:
                 yield sheet_source.reject_row(None, error)
     with zipfile.ZipFile(source.stream) as archive:
         if any(name.startswith("xl/comments") for name in archive.namelist()):
             cause = "the comments of cells are not read; move them to a column, or delete them"
             yield source.reject_row(None, InputError("unsupported_format", cause))
+
+
+def _read_cover(source: Source, worksheet: Any) -> Marking:
+    """Return the marking that a first sheet without a table of records gives its workbook."""
+    rows: list[tuple[int, Cells]] = []
+    try:
+        rows += islice(read_cells(worksheet), MAX_HEADER_ROW)
+        _find_header_index(replace(source, is_attachment=False), rows)
+    except InputError:
+        marking = read_cover_marking(cells for _, cells in rows)
+        if any(marking):
+            name = "restricted" if marking.is_restricted else "a SAR"
+            source.add_notice("marked_table", f"the first sheet marks every record as {name}")
+        return marking
+    return UNMARKED
 
 
 @contextmanager
