@@ -20,6 +20,7 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SiloHello
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import Ask, AuditRecord, SavedAnswer
+from fedanswer.enclave.aggregator.askers import AskerHistory
 from fedanswer.enclave.aggregator.completion import Completer, Completion
 from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.key_manager import PeerKind
@@ -36,7 +37,7 @@ class Harness:
         quorum = 2 * member_count // 3
         policy = replace(policy, members=tuple(members), quorum=quorum, grace_period_ms=60_000)
         self.chain = SimpleNamespace(current=policy, listeners=[], get_policy=lambda _: policy)
-        self.peers = mock.Mock(slot=0)
+        self.peers = mock.Mock(slot=0, askers=AskerHistory())
         dependencies = mock.Mock(), mock.Mock(), mock.Mock(), self.peers, mock.Mock()
         self.fan_out = FanOut(self.chain, mock.Mock(), RevocationSet(), *dependencies)
         self.links = [self.open_link(member.name) for member in policy.members]
@@ -211,6 +212,28 @@ def send_outcomes(harness, batch, silo, outcomes):
 def create_query(exclude_silos=()):
     ask = Ask(Query(pattern="mule"), exclude_silos=frozenset(exclude_silos))
     return AdmittedQuery("a", "b", 1, 0, 0, time.monotonic() + 120, None, ask)
+
+
+async def test_replies_that_wait_for_the_stores_hold_no_window_and_give_no_quorum():
+    harness, costs = Harness(member_count=6), []
+    batch = harness.send_batch()
+    for silo in (0, 1, 2, 2, 3):
+        header = REPLY_HEADER.pack(batch.id)
+        harness.fan_out.handle_message(harness.links[silo], FanoutKind.DEFERRAL, header)
+        harness.send_replies(batch, 0)  # A silo counts once.
+        costs.append(harness.fan_out.outstanding_cost)
+    assert (costs, batch.is_answerable.is_set()) == ([1, 1, 1, 1, 0], False)
+    harness.send_replies(batch, 1, 2, 3, 4, 5)
+    assert batch.is_answerable.is_set()
+
+
+@pytest.mark.parametrize(("recovering_count", "expected_cost"), [(2, 1), (3, 0)])
+async def test_batch_that_cannot_reach_a_quorum_holds_no_window(recovering_count, expected_cost):
+    harness = Harness(member_count=6)
+    batch = harness.send_batch()
+    for silo in range(recovering_count):
+        send_outcomes(harness, batch, silo, Outcome.RECOVERING)
+    assert harness.fan_out.outstanding_cost == expected_cost
 
 
 async def test_exclusion_that_needs_a_paused_silo_holds_no_window_and_is_no_stall():

@@ -120,3 +120,16 @@ def test_lasting_rise_of_latency_is_no_backlog(harness, round_trip_s):
         harness.table.record_response(link, response, sent_at_s, harness.now_s)
     harness.add_calls(1, waits_for_all=True)
     assert harness.attempts[0].get_timeout_s(harness.now_s) + round_trip_s < window.DEADLINE_S
+
+
+@pytest.mark.parametrize("round_trip_s", [0.3, 0.6, 1.2])
+@pytest.mark.parametrize("waits_for_all", [False, True])
+def test_gradual_rise_of_latency_leaves_a_call_its_deadline(harness, round_trip_s, waits_for_all):
+    link = harness.table.coordinators[0]
+    for index in range(40):
+        sent_at_s = 0.25 * index
+        harness.now_s = sent_at_s + round_trip_s * min(index / 20, 1)
+        response = RelayResponse(sent_at_s, sent_at_s, link.report, b"")
+        harness.table.record_response(link, response, sent_at_s, harness.now_s)
+    harness.add_calls(1, waits_for_all=waits_for_all)
+    assert 2.5 < harness.attempts[0].get_timeout_s(harness.now_s) + round_trip_s < window.DEADLINE_S

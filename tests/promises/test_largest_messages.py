@@ -72,6 +72,7 @@ SHORT_PAYLOADS = {
     SessionKind.POLICIES: encode_message([]),
     SessionKind.POLICY_VERSION: encode_message(0),
     FanoutKind.ACKNOWLEDGMENT: bytes(8),
+    FanoutKind.DEFERRAL: bytes(8),
     FanoutKind.REPLY: bytes(8),
     FanoutKind.REVOCATIONS: encode_message([]),
     FanoutKind.CONFIRMATION: encode_message([0, 0, 0.0]),

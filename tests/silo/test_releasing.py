@@ -55,7 +55,7 @@ class Harness:
             lambda: self._commits_top_ups and self.commit_top_up(),
         )
         self._log_directory = log_directory
-        self._pending = {}
+        self._pending, self.sent_kinds = {}, []
         self.set_limit(10**6)
 
     def set_limit(self, limit, commits_top_ups=False):
@@ -85,7 +85,8 @@ class Harness:
         return self.submit_batch(create_batch(*questions, **fields))
 
     def send(self, kind, payload):
-        if kind == FanoutKind.ACKNOWLEDGMENT:
+        self.sent_kinds.append(kind)
+        if kind != FanoutKind.REPLY:
             return
         future, dtype = self._pending[REPLY_HEADER.unpack_from(payload)[0]]
         assert len(payload) == REPLY_HEADER.size + dtype.itemsize
@@ -237,6 +238,13 @@ async def test_reply_whose_top_up_never_commits_expires_and_costs_nothing(harnes
     assert_is_blank(await harness.ask(HIT, HIT, timeout_s=0.2), Outcome.EXPIRED)
     assert harness.get_usage() == {}
     assert not harness.read_releases()
+
+
+@pytest.mark.parametrize("limit", [60, 10**6])
+async def test_only_a_reply_that_waits_for_its_top_up_is_deferred(harness, limit):
+    harness.set_limit(limit, commits_top_ups=True)
+    await harness.ask(HIT, HIT)
+    assert harness.sent_kinds.count(FanoutKind.DEFERRAL) == (limit == 60)
 
 
 async def test_acknowledgment_waits_for_a_reply_that_waits_for_its_top_up(harness):

@@ -29,6 +29,7 @@ class FanoutKind(IntEnum):
     REVOCATIONS = 6  # Either side: list[Signed] that are new to the sender.
     ASKERS = 7  # Aggregator: padded KnownAskers, after the link's first SiloHello with a `boot`.
     ACKNOWLEDGMENT = 8  # Silo: REPLY_HEADER, for each batch that it does not answer at once.
+    DEFERRAL = 9  # Silo: REPLY_HEADER, for a searched batch whose reply waits for the stores.
     CHALLENGE = 16  # Aggregator: an integer that is greater than the last.
     CONFIRMATION = 17  # Silo: Confirmation.
 

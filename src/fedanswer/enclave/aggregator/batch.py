@@ -57,6 +57,7 @@ class Batch:
         self.outstanding_cost = sum(query.cost for query in queries)
         # Silos that would serve it, but for its exclusions. Their absence is no sign of load.
         self.excluded_count = 0
+        self.deferring_silos: set[int] = set()  # Their replies wait for the stores, not for a CPU.
         self.short_queries: dict[int, asyncio.Event] = {}  # Those without a quorum, by index.
         self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
         self.is_answerable = asyncio.Event()
@@ -75,6 +76,16 @@ class Batch:
         self._reply_size = dtype.itemsize
         outcomes_offset = dict(dtype.fields or {})["outcomes"][1]
         self._outcomes = slice(outcomes_offset, outcomes_offset + len(queries))
+
+    @property
+    def is_served(self) -> bool:
+        """Whether its quorum awaits no silo's search, which frees its share of the window."""
+        count, pending = self.collector.served_count, self.collector.pending_silos
+        required_count = self.policy.quorum - self.excluded_count
+        is_unreachable = count + len(pending) + len(self.unreached_silos) < required_count
+        return is_unreachable or count + len(self.deferring_silos & pending) >= max(
+            required_count, 1
+        )
 
     async def wait_for_query(self, query: AdmittedQuery, timeout_s: float) -> DeadlineRule:
         """Wait until `query`, whose client allows `timeout_s`, is due. Return why it is."""

@@ -36,7 +36,9 @@ from fedanswer.enclave.aggregator.query import AdmittedQuery
 MAX_SESSIONS_PER_MEMBER = 4
 MAX_QUEUED_PLAN_BYTES = 2**20
 RECONNECTION_TIMEOUT_S = 1.0
-_BATCH_RESPONSE_KINDS = frozenset({FanoutKind.ACKNOWLEDGMENT, FanoutKind.REPLY})
+_BATCH_RESPONSE_KINDS = frozenset(
+    {FanoutKind.ACKNOWLEDGMENT, FanoutKind.DEFERRAL, FanoutKind.REPLY}
+)
 
 
 @dataclass(slots=True, eq=False)
@@ -45,12 +47,6 @@ class SiloSession:
     member: str
     boot: Boot | None = None  # None while the silo recovers.
     monitor: SiloMonitor = field(default_factory=SiloMonitor)
-
-
-def _is_served(batch: Batch) -> bool:
-    """Whether the silos have kept up with `batch`, which frees its share of the window."""
-    count = batch.collector.served_count
-    return count > 0 and count + batch.excluded_count >= batch.policy.quorum
 
 
 class FanOut:
@@ -166,7 +162,7 @@ class FanOut:
         return len(self.connected_members) - len(monitors), lagging_count
 
     def list_short_queries(self) -> set[AdmittedQuery]:
-        """Return the queries that lack a quorum only by their askers' exclusions or blocks."""
+        """Return the queries that lack a quorum only by exclusions, blocks or deferred replies."""
         queries: set[AdmittedQuery] = set()
         for batch in self.batches.values():
             if not (batch.outstanding_cost or batch.collector.has_quorum):
@@ -337,7 +333,11 @@ class FanOut:
         if kind == FanoutKind.REPLY:
             batch.record_reply(silo, memoryview(payload)[REPLY_HEADER.size :], now_s)
             batch.wake_short_queries()
-            if batch.collector.needs_review or (batch.outstanding_cost and _is_served(batch)):
+            if batch.collector.needs_review or (batch.outstanding_cost and batch.is_served):
+                self._update_batch(batch)
+        elif kind == FanoutKind.DEFERRAL:
+            batch.deferring_silos.add(silo)
+            if batch.outstanding_cost and batch.is_served:
                 self._update_batch(batch)
 
     def _handle_timeout(self, batch_id: int) -> None:
@@ -349,7 +349,7 @@ class FanOut:
         """Only the timer passes `read_until_s`, so frames already received are never late."""
         collector, now_s = batch.collector, time.monotonic()
         is_closed = read_until_s >= batch.expires_at_s or not collector.pending_silos
-        if batch.outstanding_cost and (_is_served(batch) or is_closed):
+        if batch.outstanding_cost and (batch.is_served or is_closed):
             self.outstanding_cost -= batch.outstanding_cost
             self._record_duration(now_s - batch.sent_at_s, batch.outstanding_cost)
             batch.outstanding_cost = 0

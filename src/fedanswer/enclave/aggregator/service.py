@@ -343,7 +343,7 @@ class Aggregator:
         is_cut_short = (
             rule == "maximum"
             and not batch.collector.has_quorum
-            and batch.collector.served_count + batch.excluded_count < policy.quorum
+            and not batch.is_served
             and (
                 query.deadline_s - batch.sent_at_s
                 < policy.max_deadline_ms / 1000 - STALL_TIMEOUT_S / 2

@@ -360,7 +360,9 @@ class CallScheduler:
             # A backlog or a past pause inflates the mean, which could leave the aggregator no time.
             uses_minimum = self._allows_backlog(call, now_s) or call.is_urgent(now_s)
             link = route.coordinator
-            transit_s = link.transit_s - self._get_link_backlog_s(call, link, now_s)
+            transit_s = link.transit_s
+            if transit_s > DEADLINE_S / 2:  # A shorter backlog may be latency, and leaves time.
+                transit_s -= self._get_link_backlog_s(call, link, now_s)
             transit_s = link.min_transit_s if uses_minimum else max(transit_s, 0)
             call.attempt = Attempt(
                 call,

@@ -224,7 +224,8 @@ class Releaser:
         """Send the reply. If `result` is None, hold the job until its top-up or its deadline."""
         if result is None:
             self._unreserved_jobs.append(job)
-            self._acknowledge_batch(job)
+            job.is_acknowledged = True
+            job.link.send(FanoutKind.DEFERRAL, REPLY_HEADER.pack(job.batch.batch_id))
             if len(self._unreserved_jobs) > self._max_queued_batches:
                 self._finish_job(self._unreserved_jobs.popleft(), Outcome.OVERLOADED)
             timeout_s = job.deadline_s - time.monotonic()
