@@ -177,6 +177,22 @@ def test_veto_of_a_stopped_silo_is_published_at_its_start(cluster):
     cluster.start_node("cedar")
 
 
+def test_veto_of_a_stopped_silo_reaches_its_standby(start_cluster, tmp_path):
+    corpus = dict.fromkeys(("birch", "cedar"), ({"id": "1", "text": f"A call from {PHONE}."},))
+    cluster = start_cluster(corpus, quorum=1, coordinator_count=1, replica_count=1)
+    admin, config_file = open_admin(cluster, "cedar"), cluster.get_silo_config_path("cedar")
+    answer = ask_question(cluster.get_profile_path("birch"), investigator="bob")
+    cluster.stop_node("cedar")
+    standby_file = copy_machine(admin.config, tmp_path)
+    admin.set_veto(answer.audit.measurement)
+    with run_silo(config_file):
+        wait_until(lambda: not TrustDirectory(admin.config.trust_directory).read_controls().pending)
+        wait_until(lambda: all(link.error for link in admin.get_status().links))
+    with run_silo(standby_file):
+        wait_until(lambda: (status := find_status(standby_file)) and status.vetoed_measurements)
+        assert get_outcome(cluster, "cedar") != "contributed"
+
+
 def test_revocation_covers_a_profile_from_a_faster_clock_and_not_a_later_one(cluster, tmp_path):
     config_file = cluster.get_silo_config_path("alder")
     with mock.patch("time.time", return_value=time.time() + 60):

@@ -72,6 +72,11 @@ class Identity:
     member: str | None = None
     evidence: bytes = b""
     vetoed_measurements: set[str] = field(default_factory=set)
+    # These vetoes spare the stores, which have yet to record them.
+    pending_vetoes: set[str] = field(default_factory=set)
+
+    def get_vetoes(self, role: str) -> set[str]:
+        return self.vetoed_measurements - (self.pending_vetoes if role == "store" else set())
 
 
 class Hello(msgspec.Struct, frozen=True):
@@ -185,14 +190,15 @@ class Session:
     def _check_approval(self, peer: Peer, now_s: float) -> None:
         policy = self._chain.get_unexpired(now_s)
         if isinstance(peer, VerifiedEnclave):
-            peer.check_approval(policy, self._identity.vetoed_measurements, now_s)
+            peer.check_approval(policy, self._identity.get_vetoes(peer.role), now_s)
         elif _find_member(policy, peer.name) != peer:
             raise VerificationError("unknown_member", "The member's signing_key was replaced")
 
     def _verify_enclave(self, evidence: bytes, now_s: float) -> VerifiedEnclave:
         policy = self._chain.get_unexpired(now_s)
-        vetoed = self._identity.vetoed_measurements
-        return verify_enclave(evidence, self._chain.service_id, policy, now_s, vetoed)
+        peer = verify_enclave(evidence, self._chain.service_id, policy, now_s)
+        self._check_approval(peer, now_s)
+        return peer
 
     def _handle_control(self, kind: int, payload: bytes, now_s: float) -> None:
         if kind == SessionKind.POLICIES:

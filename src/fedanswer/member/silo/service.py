@@ -167,7 +167,7 @@ class Silo:
         """
         is_ledger_open = self.ledger.recovered.is_set()
         self._load_controls()
-        self._apply_controls(defers_vetoes=is_ledger_open)
+        self._apply_controls()
         await self.releaser.wait_for_releases()
         async with self._controls_lock:
             try:
@@ -176,7 +176,7 @@ class Silo:
                         return
                     state = self.ledger.session.state
                     entries = merge_controls(controls, state, self.config.member)
-                self._apply_controls(defers_vetoes=True)
+                self._apply_controls()
                 await self.ledger.append_entries(entries)
                 with self._edit_controls() as confirmed:
                     confirmed.confirm_changes(controls.pending)
@@ -214,7 +214,7 @@ class Silo:
                 except FedanswerError as error:
                     log_error("controls_unreadable", error)
                 else:
-                    self._apply_controls(defers_vetoes=self.ledger.recovered.is_set())
+                    self._apply_controls()
                     self._controls_changed.set()
 
     async def _store_control_changes(self) -> None:
@@ -248,15 +248,14 @@ class Silo:
         duration_s = LEASE_INTERVAL_COUNT * self._stretch_interval(MAINTENANCE_INTERVAL_S)
         self.gate.lease_end_s = confirmed_at_s + duration_s
 
-    def _apply_controls(self, defers_vetoes: bool = False) -> None:
-        """A new veto may close the store links. While it is deferred, it acts as a pause."""
+    def _apply_controls(self) -> None:
+        """A veto closes the store links only once the ledger has it, or no standby would."""
         controls = self._controls
-        vetoes = controls.vetoed_measurements
-        deferred = vetoes - self.identity.vetoed_measurements if defers_vetoes else set()
-        self.gate.is_paused = controls.is_paused or bool(deferred)
+        self.gate.is_paused = controls.is_paused
         self.gate.awaits_import = controls.awaits_import
         self.gate.blocked_members = controls.blocked_members
-        self.identity.vetoed_measurements = vetoes - deferred
+        self.identity.vetoed_measurements = set(controls.vetoed_measurements)
+        self.identity.pending_vetoes = controls.vetoed_measurements & controls.pending.keys()
         self._network.review_links()
         self.aggregators.add_revocations(controls.revocations)
 
