@@ -186,6 +186,8 @@ def test_unreadable_row_is_named_and_the_others_are_kept(row):
         ),
         ("First,Last,Alias\nLena,Marchetti,Bo Ray\n", [NAME, "Bo Ray"]),
         ("Account,Routing\n0055012,21000021\n", ["0055012 + 021000021"]),
+        ("Account,Routing\n5.50128817E9,2.1000021E7\n", ["5501288170 + 021000021"]),
+        ("Phone\n1.4155550134E10\n", ["14155550134"]),
         ("Account,Routing,Account 2\n0055012,021000021,7731004599\n", ["0055012", "7731004599"]),
     ],
 )
@@ -584,3 +586,19 @@ def test_remark_is_not_sent_in_any_letter_case(remark):
         ["ANN LEE"],
         [(2, "rejected")],
     )
+
+
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        *(
+            ("Account,Routing", f"0055012,{number}")
+            for number in ("02100002", "12100035", "999999999", "021000022", "111111111")
+        ),
+        *(("Name,DOB", f"{NAME},{day}") for day in ("1970-01-01", "12/31/1969")),
+    ],
+)
+def test_invalid_or_placeholder_qualifier_excludes_no_record(header, row):
+    subject_list = read_content(f"{header}\n{row}\n")
+    assert list_values(subject_list) == [row.split(",")[0]]
+    assert list_notices(subject_list) == [(2, "ignored")]

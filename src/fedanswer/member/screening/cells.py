@@ -4,7 +4,10 @@ import re
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
+from decimal import Decimal
 from typing import cast
+
+from stdnum.us import rtn
 
 from fedanswer.common.protocol.query import MASKED_KINDS, MAX_PART_LENGTH, Part, PartKind
 from fedanswer.importers import DateOrder
@@ -28,6 +31,7 @@ from fedanswer.member.text.values import find_values
 
 MAX_SERIAL_DATE_LENGTH = 5
 MIN_BIRTH_YEAR = 1901  # Databases write 1900-01-01 or 0001-01-01 for an unknown date.
+_UNIX_EPOCH_DATES = frozenset(["1970-01-01", "1969-12-31"])  # Likewise, in any time zone.
 
 # JSON or markup within a cell.
 NESTED_DATA = re.compile(r"""[{\[]\s*['"{\[]|</\w+>""")
@@ -39,6 +43,8 @@ _LIST_MARKER = re.compile(
 _DISPLAY_NAME = re.compile(r"[^<\d]*<[^<>@]+@[^<>]+>\s*")  # As a mail client copies an address.
 # Under such a heading, "Checks Cashed For Less" is no note.
 _COMPANY_PHRASE = re.compile(r"[A-Z][A-Za-z]*(?: (?:[A-Z][A-Za-z]*|[a-z]{2,3})){0,4}")
+# Unlike a spreadsheet's "5.5E+09", it has every digit below 2**53.
+_JAVA_DOUBLE = re.compile(r"[1-9]\.\d{1,14}E(?:[7-9]|1[0-4])")
 _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 # What a cell of exact dates has besides them: punctuation, a weekday, an age or a time of day.
@@ -64,6 +70,8 @@ def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
         return [], Notice("rejected", f"The cell has more than {MAX_PART_LENGTH} characters")
     if is_placeholder(cell) and not (role in (*NAME_ROLES, "subject") and "??" in cell):
         return [], Notice("ignored", f'"{cell}" is read as an empty cell')
+    if _JAVA_DOUBLE.fullmatch(cell) and (number := Decimal(cell)) == int(number):
+        cell = str(int(number))
     if role == "birth_date":
         return _read_birth_dates(cell, date_order)
     if role == "routing_number":
@@ -163,8 +171,10 @@ def _read_remainder(piece: str, remainder: str, reads_names: bool) -> Reading:
 
 
 def _read_routing_number(cell: str) -> Reading:
+    """A wrong number would exclude the account's records. A spreadsheet drops leading zeros."""
     digits = re.sub(r"\.0$|\D", "", cell)
-    if 7 <= len(digits) <= 9:  # A spreadsheet drops leading zeros.
+    is_whole = len(digits) == 9 or (len(digits) in (7, 8) and digits[0] != "0")
+    if is_whole and len(set(digits)) > 1 and rtn.is_valid(digits.zfill(9)):
         return [Part("routing_number", digits.zfill(9))], None
     return [], Notice("ignored", f'The account is searched without the routing number "{cell}"')
 
@@ -202,6 +212,6 @@ def _read_birth_dates(cell: str, date_order: DateOrder | None) -> Reading:
         dates = _YEAR.findall(cell)
         if dates != [cell]:
             notice = Notice("ignored", f'Only the year of the birth date "{cell}" is compared')
-    if not (dates and all(map(_is_birth_year, dates))):
+    if not (dates and all(map(_is_birth_year, dates)) and _UNIX_EPOCH_DATES.isdisjoint(dates)):
         return [], Notice("ignored", f'The name is searched without the birth date "{cell}"')
     return [Part("birth_date", each) for each in dates], notice
