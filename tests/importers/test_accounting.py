@@ -4,8 +4,10 @@ import base64
 import binascii
 import json
 import re
+from functools import partial
 
 import pytest
+from openpyxl.styles import Color, Font, GradientFill, PatternFill
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
@@ -59,10 +61,29 @@ def write_sheets(*tables):
     return writers.edit_workbook(tables[0], add_sheet)
 
 
+def write_styled_cell(coordinate="B3", **style):
+    def set_style(sheet):
+        for name, value in style.items():
+            setattr(sheet[coordinate], name, value)
+
+    return writers.edit_workbook([["ID", "Notes", "Owner"], [1, A], [2, B, "Bo"]], set_style)
+
+
+BLACK_FILL = PatternFill("solid", fgColor="FF000000")
+CONCEALING_STYLES = [
+    {"fill": BLACK_FILL},
+    {"fill": PatternFill("solid", fgColor=Color(theme=1))},
+    {"font": Font(color="FFFFFF")},
+    {"font": Font(color=Color(theme=0))},
+    {"number_format": ";;;"},
+]
 SEPARATORS = [
     "From \n",
     "From \r\n",
     "From - Sat Mar 14 09:30:00 2026\n",
+    "From - Sat Mar 14 2026\n",
+    "From ann@bank.example 2026-03-14\n",
+    "From ann@bank.example 1773480600\n",
     "From  Sat Mar 14 09:30:00 2026\n",
     "From ann@bank.example Sat, 14 Mar 2026 09:30:00 GMT\n",
     'From "Ann Lee" Sat Mar 14 09:30:00 2026\nStatus: RO\n',
@@ -84,6 +105,11 @@ STORED_FILES = {
         f"{HEADERS}Content-Transfer-Encoding: base64\n\n"
         + encode_base64(f"{A} {B}")
         + f"\n-- \nFraud list, call {C}\n"
+    ),
+    "bounce.eml": lambda: write_multipart(
+        f"\n{A} {B}",
+        "Content-Type: message/delivery-status\n\nReporting-MTA: dns; bank.example\n\n"
+        f"Final-Recipient: rfc822; {C}@mail.example\n",
     ),
     "uuencoded.eml": lambda: (
         f"{HEADERS}\n{A}\n\nbegin 644 note.txt\n"
@@ -147,6 +173,14 @@ STORED_FILES = {
 }
 REJECTED_FILES = {
     "box.xlsx": (lambda: writers.write_text_box([["text"], [A]], B), "unsupported_format"),
+    **{
+        f"concealed-{index}.xlsx": (partial(write_styled_cell, **style), "hidden_cells")
+        for index, style in enumerate(CONCEALING_STYLES)
+    },
+    "shifted.csv": (
+        lambda: f"ID,Notes,Branch,Restricted,Owner\n1,{A},Elm,N,Bo\n2,{B}, paid,,Y,\n",
+        "malformed_row",
+    ),
     "unseparated.mbox": (
         lambda: ENVELOPE + write_multipart(f"\n{A}") + write_multipart(f"\n{B}"),
         "malformed_file",
@@ -204,6 +238,32 @@ def test_unread_part_is_rejected_and_the_rest_is_stored(read_file, name):
     create_content, expected_code = REJECTED_FILES[name]
     documents, [rejection] = read_file(name, create_content())
     assert (list_stored_tokens(documents), rejection.code) == ([A], expected_code)
+
+
+@pytest.mark.parametrize(
+    "style",
+    [
+        {"fill": BLACK_FILL, "font": Font(color="FFFFFF")},
+        {"fill": PatternFill("solid", fgColor="FFFF00")},
+        {"fill": PatternFill("solid", fgColor=Color(theme=1, tint=0.5))},
+        {"fill": PatternFill("solid", fgColor=Color(theme=4)), "font": Font(color="FFFFFF")},
+        {"fill": PatternFill("gray125")},
+        {"fill": GradientFill(stop=("000080", "0000FF")), "font": Font(color="FFFFFF")},
+        {"font": Font(color="999999")},
+        {"font": Font(color=Color(auto=True))},
+        {"font": Font(color="FFFFFF"), "coordinate": "B1"},
+        {"fill": BLACK_FILL, "coordinate": "C3"},
+    ],
+)
+def test_legible_or_unused_cell_is_not_rejected(read_file, style):
+    documents, rejections = read_file("a.xlsx", write_styled_cell(**style))
+    assert (list_stored_tokens(documents), rejections) == ([A, B], [])
+
+
+def test_trailing_delimiter_shifts_no_marking(read_file):
+    content = f"ID,Notes,Restricted,Closed\n1,{A},,Y,\n2,{B},,Y,\n"
+    documents, rejections = read_file("a.csv", content)
+    assert ([each.is_restricted for each in documents], rejections) == ([False, False], [])
 
 
 @pytest.mark.parametrize("separator", SEPARATORS)
@@ -404,3 +464,8 @@ def test_identifier_that_is_held_as_a_number_keeps_its_digits_or_is_rejected(rea
     assert read_file("a.parquet", content, ["account=dda"])[0][0].title == f"account {A}."
     documents, [rejection] = read_file("a.csv", "text,dda\nPaid.,5.511E+11", ["account=dda"])
     assert (documents, rejection.code) == ([], "invalid_document")
+
+
+def test_identifier_in_the_notation_of_a_java_double_keeps_its_digits(read_file):
+    [document], _ = read_file("a.csv", "text,dda\nPaid.,5.50128817E9", ["account=dda"])
+    assert document.title == "account 5501288170."

@@ -13,7 +13,15 @@ MARCH_14 = datetime(2026, 3, 14, tzinfo=UTC)
 
 @pytest.mark.parametrize(
     ("value", "date_order"),
-    [("26-03-14", None), ("26-03-14", "mdy"), ("260314", None), ("20526", None)],
+    [
+        ("26-03-14", None),
+        ("26-03-14", "mdy"),
+        ("260314", None),
+        ("20526", None),
+        ("26073", None),
+        ("25/03/14", None),
+        ("25.03.14 09:30", None),
+    ],
 )
 def test_date_with_two_readings_is_rejected(read_file, value, date_order):
     documents, [rejection] = read_file(

@@ -5,6 +5,7 @@ import io
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import chain, islice
+from operator import gt
 
 from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
 from fedanswer.importers.columns import Layout, find_layout
@@ -37,7 +38,8 @@ def read_rows(source: Source) -> Rows:
     rows, reread_rows = (
         _split_rows(each, delimiter, header_lines.stop, len(header)) for each in (body, reread_body)
     )
-    rows = _reject_fragments(find_layout(header, source.options.column_map), rows)
+    layout = find_layout(header, source.options.column_map)
+    rows = _reject_shifted_rows(layout, _reject_fragments(layout, rows))
     note = "".join(first_lines[: header_lines.start])
     has_note = is_text_file and not source.is_attachment and has_own_content(note)
     marking = UNMARKED
@@ -134,6 +136,26 @@ def _reject_fragments(layout: Layout, rows: Iterable[NumberedRow]) -> Iterator[N
         elif len(pieces) > _MAX_FRAGMENT_COUNT:
             yield pieces.pop(0)
     yield from pieces
+
+
+def _reject_shifted_rows(layout: Layout, rows: Iterator[NumberedRow]) -> Iterator[NumberedRow]:
+    """Reject a row whose marking an unquoted delimiter has moved into an empty, later column.
+
+    Its surplus cells are empty, as are those of a file that ends each row with a delimiter.
+    """
+    column_count, first_rows = len(layout.names), list(islice(rows, MAX_HEADER_ROW))
+    widths = [len(row) for _, row in first_rows if not isinstance(row, InputError) and any(row[1:])]
+    row_width = max(min(widths) if len(widths) > 1 else 0, column_count)
+    start = min(layout.list_text_indexes(), default=0) + 1
+    for number, row in chain(first_rows, rows):
+        if not isinstance(row, InputError) and (surplus := len(row) - row_width) > 0:
+            cells = [*row[:start], *row[start + surplus :]]
+            flags = (cells[index] for index in chain(*layout.markings))
+            markings = map(layout.markings.read_marking, (cells, row))
+            if any(map(_is_marking_value, flags)) and any(map(gt, *markings)):
+                yield number, InputError("malformed_row", "a cell has a delimiter and no quotes")
+                continue
+        yield number, row
 
 
 def _is_marking_value(cell: object) -> bool:

@@ -31,6 +31,7 @@ from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
 from fedanswer.importers.flat_text import flatten_message, list_fragment_ids, list_message_ids
 from fedanswer.importers.html_file import parse_html, read_html
 from fedanswer.importers.identity import add_former_ids, derive_id, derive_prefix_ids
+from fedanswer.importers.marking_columns import find_marking_columns
 from fedanswer.importers.markings import (
     UNMARKED,
     Marking,
@@ -281,9 +282,12 @@ class _MessageReader:
             *map(read_whole_marking, str(message["X-Gmail-Labels"] or "").split(",")),
             read_legends(self._legends, "\n".join([body, *outer_texts])),
             self._body_marking,
+            _read_flag_headers(message),
             *map(read_title_marking, headers),
         )
         self.additions[marking] += outer_texts
+        recipients = message.get_all("Final-Recipient", ())  # Of a report of a failed delivery.
+        self.additions[marking] += [f"To: {each.rpartition(';')[2].strip()}" for each in recipients]
         names = (*_ADDRESS_HEADERS, "Subject") if is_forwarded else _ADDRESS_HEADERS
         fields = [(name, value) for name in names for value in message.get_all(name, ())]
         self._add_texts(marking, *(f"{name}: {value}" for name, value in fields if value), body)
@@ -397,6 +401,14 @@ class _MessageReader:
             else:
                 location = f"row {row.row}: " if row.row else ""
                 self._reject_part(part_number, row.code, location + row.cause)
+
+
+def _read_flag_headers(message: Any) -> Marking:
+    """Return the marking of a header such as `X-Restricted: Yes`."""
+    names = [name for name in message.keys() if name[:2] in ("X-", "x-")]  # noqa: SIM118
+    columns = find_marking_columns(names)
+    flags = [names[index] for index in (*columns.prohibitions, *columns.sar_flags)]
+    return find_marking_columns(flags).read_marking([str(message[name]) for name in flags])
 
 
 def _get_transfer_encoding(part: Any) -> str:

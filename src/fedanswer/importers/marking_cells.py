@@ -23,6 +23,7 @@ from fedanswer.importers.marking_words import (
     SAR_VALUE,
     UNMARKED,
     Marking,
+    find_marking_words,
     normalize_name,
     split_name,
 )
@@ -60,6 +61,13 @@ _LEGEND_WORDS = r"(?:and|communication|confidential|highly|legally|privilege|str
 _LEGEND_VALUE = re.compile(rf"(?:{_LEGEND_WORDS}{RESTRICTED_VALUE.pattern})+{_LEGEND_WORDS}", re.I)
 # Unlike `Restricted` or `Privileged` alone, this describes no account or user, in any column.
 _PRIVILEGE_LEGEND = re.compile(r"(?=.*privileg).*(?:attorney|confidential|legal)", re.I)
+_HOLD_NAME = re.compile(r"(?:block|freeze|hold)(?:category|type)")
+_FILING_NAME = re.compile(
+    r"sar(?:fil(?:ed|ing)|submi(?:tted|ssion))(?:at|date|dt|on)|datesar(?:filed|submitted)"
+    r"|sartracking(?:id|no|number)"
+)
+_NULL_DATE = r"0001-01-01|1899-12-3|19[07]0-01-01|9999-12-31|0?1/0?[01]/1900|12/31/9999"
+_FILING_VALUE = re.compile(rf"(?!{_NULL_DATE}).*\d.*[1-9]")
 _NAME_KEYS = ("name", "key", "label", "field", "title", "fieldname", "displayname", "attributename")
 # The objects whose own `restricted` is a status, and not the record's marking.
 _STATUS_FIELD = re.compile(r"(?:account|assignee|author|card|customer|user)s? (?:is)?restricted")
@@ -91,6 +99,8 @@ def _search_own_word(pattern: re.Pattern[str], name: str) -> bool:
     if _PLURAL.fullmatch(following) and not _is_record(following) and match[0] == "restricted":
         return False
     *_, previous = "record", *text[: match.start()].split()
+    if match[0] == "privileged" and "/" in name:  # As in `Legal Hold / Privileged`.
+        return True
     return _is_record(previous) or previous in RECORD_WORDS or previous in ("of", "under")
 
 
@@ -111,12 +121,25 @@ def _is_access_name(name: str) -> bool:
     return _search_own_word(_ACCESS_NAME, name)
 
 
+@lru_cache(maxsize=4096)
+def _is_filing_name(name: str) -> bool:
+    """Only a filed SAR has such a date or number."""
+    return bool(_FILING_NAME.fullmatch(normalize_name(name)))
+
+
+@lru_cache(maxsize=4096)
+def _is_hold_name(name: str) -> bool:
+    return bool(_HOLD_NAME.fullmatch(normalize_name(name)))
+
+
 def read_value_marking(name: str, value: str) -> Marking:
     """Return the marking of a `value` that is only a legend or a type, if its `name` suits that."""
     if len(value) > MAX_LEGEND_VALUE_LENGTH:
         return UNMARKED
     if _is_access_name(name):
         return Marking(is_restricted=any(map(_LEGEND_VALUE.fullmatch, re.split("[;,|]", value))))
+    if _is_hold_name(name):  # There, `Restricted` describes an account.
+        return find_marking_words(re.sub("(?i)restricted", "", value))
     is_sar = SAR_VALUE.fullmatch(value.strip()) and _TYPE_NAME.fullmatch(normalize_name(name))
     return Marking(is_sar=True) if is_sar else UNMARKED
 
@@ -124,6 +147,8 @@ def read_value_marking(name: str, value: str) -> Marking:
 def read_cell_marking(name: str, cell: object) -> Marking:
     """Return the marking of a scalar `cell` that `find_marking_columns` does not read."""
     marking = columns.read_marking([cell]) if (columns := _find_mention(name)) else UNMARKED
+    if _is_filing_name(name) and _FILING_VALUE.match(str(cell)[:MAX_LEGEND_VALUE_LENGTH]):
+        return marking._replace(is_sar=True)
     if any(marking) or not isinstance(cell, str):
         return marking
     if cell.startswith(("{", "[{")):

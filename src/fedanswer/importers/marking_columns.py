@@ -32,7 +32,8 @@ _SAR_FLAG = re.compile(
     r"(?:report|filing|filed|related|case|document|record)?" + _FLAG_SUFFIX
 )
 _CATEGORY = re.compile(
-    r"(?!u?acc(?:oun)?t|u?card|.*currency|(?:industry|mcc|merchant|product)(?:category|type))"
+    r"(?!u?acc(?:oun)?t|u?card|.*currency"
+    r"|(?:block|freeze|hold|industry|mcc|merchant|product)(?:category|type))"
     r".*(?:type|kind|form|category|class|classification|sensitivity|marking|confidentiality"
     r"|visibility|handling|level|label|tag|source|system|module|queue)"
     r"(?:s|name|code|cd|desc|description|file|table|value)?c?"

@@ -63,11 +63,12 @@ def _split_messages(stream: BinaryIO) -> Iterator[Message]:
     lines = _read_lines(stream, has_cr_lines := bool(_CR_LINE.match(start)))
     following: deque[bytes] = deque()
     message, is_first = bytearray(), True
-    missed_separator = b""
+    missed_separator = envelope = b""
     while line := following.popleft() if following else next(lines, b""):
         if may_separate := line.startswith(b"From ") or line.rstrip() == b"From":
             following.extend(islice(lines, _LOOKAHEAD_LINE_COUNT - len(following)))
-        if may_separate and (is_first or _is_separator(line, following)):
+            envelope = line[:_MAX_ENVELOPE_LENGTH] if is_first else envelope
+        if may_separate and (is_first or _is_separator(line, following, envelope)):
             if message:
                 yield Message(bytes(message), missed_separator, has_cr_lines)
             message.clear()
@@ -82,14 +83,23 @@ def _split_messages(stream: BinaryIO) -> Iterator[Message]:
         yield Message(bytes(message), missed_separator, has_cr_lines)
 
 
-def _is_separator(line: bytes, following: Iterable[bytes]) -> bool:
-    """`mailbox` would also split at a sentence that starts with "From", if it is not escaped."""
+def _is_separator(line: bytes, following: Iterable[bytes], envelope: bytes) -> bool:
+    """`mailbox` would also split at a sentence that starts with "From", if it is not escaped.
+
+    `envelope` is the file's first line, which shows the form of a separator that has no time.
+    """
     line = line[:_MAX_ENVELOPE_LENGTH]
     block = [each for each in takewhile(bytes.strip, following) if not each.startswith(b">From ")]
-    if not block or not (len(line.split()) <= 2 or _TIME_AND_YEAR.search(line)):
+    is_similar = _get_shape(line) == _get_shape(envelope) and not _TIME_AND_YEAR.search(envelope)
+    if not block or not (len(line.split()) <= 2 or _TIME_AND_YEAR.search(line) or is_similar):
         return False
     headers = takewhile(_HEADER_LINE.match, block)
     return _is_plain_separator(line, block[0]) or any(map(KNOWN_HEADER.match, headers))
+
+
+def _get_shape(line: bytes) -> list[bool]:
+    """Return whether each word of `line` is only letters."""
+    return [word.isalpha() for word in line.split()]
 
 
 def _is_plain_separator(line: bytes, next_line: bytes) -> bool:

@@ -1,6 +1,7 @@
 """Identifiers that a spreadsheet or a database holds as numbers."""
 
 import re
+from decimal import Decimal
 from typing import Self
 
 from fedanswer.importers.source import InputError
@@ -8,6 +9,7 @@ from fedanswer.importers.source import InputError
 ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+")
 
 _DIGIT_FORMAT = re.compile(r'[-0 ()\\"]+')  # Such as 000-00-0000.
+_JAVA_DOUBLE = re.compile(r"[1-9]\.\d+E(?:[7-9]|1[0-4])")  # It keeps all its digits.
 _MAX_EXACT_FLOAT = 2**53
 
 
@@ -26,6 +28,8 @@ def restore_digits(cell: object) -> object:
     """Return `cell` with the leading zeros that its format shows, and without a float's `.0`."""
     if isinstance(cell, FormattedNumber) and _DIGIT_FORMAT.fullmatch(cell.number_format):
         return cell.zfill(cell.number_format.count("0"))
+    if isinstance(cell, str) and _JAVA_DOUBLE.fullmatch(cell):
+        return f"{Decimal(cell):f}"
     return int(cell) if isinstance(cell, float) and cell.is_integer() else cell
 
 

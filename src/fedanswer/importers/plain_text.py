@@ -18,6 +18,8 @@ from fedanswer.member.text.grids import is_header
 _DATE_OR_TIME = re.compile(r"\b(?:\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\d\d?:\d\d(?::\d\d)?)\b")
 # A sentence, a label with a value, an identifier or an e-mail address.
 _CONTENT = re.compile(r" [a-z]+ \S+\.\s|:[ \t]*\w|\d(?:[-. ]?\d){6}|\d{5}|@")
+_CELL_DELIMITERS = [*map(re.compile, ("\t", ",", ";", r"\|", r"(?<=\S) {2,}(?=\S)"))]
+_RULE = re.compile(r" *[-=][-=+ ]*")
 _MAX_TITLE_WORDS = 12
 
 
@@ -57,10 +59,12 @@ def is_table(source: Source) -> bool:
 def _list_row_markings(text: str) -> Iterator[Marking]:
     """Yield the markings of the rows of any table in `text`, which cannot be kept apart."""
     lines = text.splitlines()
-    for delimiter in "\t,;|":
+    for delimiter in _CELL_DELIMITERS:
         columns, width = None, 0
         for line in lines:
-            cells = line.split(delimiter)
+            if _RULE.fullmatch(line):
+                continue
+            cells = delimiter.split(line)
             if len(cells) != width:
                 width = len(cells)
                 is_start = width > 1 and is_header([cell.strip() for cell in cells])

@@ -39,6 +39,7 @@ from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import read_table
+from fedanswer.importers.workbook_styles import CellStyles
 
 # openpyxl streams worksheets, but keeps the other parts, such as shared strings, in memory.
 MAX_RESIDENT_BYTES = 2**30
@@ -64,6 +65,7 @@ class SheetView(NamedTuple):
     `merged_ranges` has the column index and last row of each merge of rows, by its first row.
     `links` has the column index and the target of each hyperlink, by row.
     `merged_columns` has the column indexes of each merge of columns, by its first row.
+    `read_cells` adds the columns of each row whose values are concealed to `concealed_indexes`.
     """
 
     hidden_row_numbers: set[int]
@@ -73,6 +75,7 @@ class SheetView(NamedTuple):
     merged_ranges: dict[int, list[tuple[int, int]]]
     links: dict[int, list[tuple[int, str]]]
     merged_columns: dict[int, list[range]]
+    concealed_indexes: dict[int, set[int]]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -131,11 +134,16 @@ def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[
     # Some exporters declare dimensions that omit rows.
     worksheet.reset_dimensions()
     merges: dict[int, tuple[int, ImpliedValue]] = {}  # The last row and the value, by column.
-    for number, row in enumerate(worksheet.iter_rows(), 1):
+    styles = CellStyles()
+    for number, row in enumerate(map(_trim_row, worksheet.iter_rows()), 1):
         cells = [
             ImpliedValue(cell.value) if view and cell.data_type == "e" else _get_value(cell)
-            for cell in _trim_row(row)
+            for cell in row
         ]
+        if view and (
+            indexes := {i for i, c in enumerate(row) if cells[i] and styles.is_concealed(c)}
+        ):
+            view.concealed_indexes[number] = indexes
         merges = {index: merge for index, merge in merges.items() if number <= merge[0]}
         for index, (_, value) in merges.items():
             cells += [None] * (index + 1 - len(cells))
@@ -192,7 +200,7 @@ def _read_text_boxes(worksheet: Any) -> list[str]:
 
 def read_sheet_view(worksheet: Any) -> SheetView:
     """Parse the worksheet again, because openpyxl discards these elements when it streams."""
-    view = SheetView(set(), [], [], {}, {}, {}, {})
+    view = SheetView(set(), [], [], {}, {}, {}, {}, {})
     targets = {item.Id: item.Target for item in _list_relationships(worksheet)}
     formula: list[str] = []
     row_number = column_number = 0
@@ -291,16 +299,15 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     incomplete_numbers = _find_incomplete_rows(source, header, view, first_rows[index][0])
     for number in sorted(incomplete_numbers):
         yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))
-    error = InputError("hidden_cells", "the row is hidden or filtered; show it to import it")
     epoch = worksheet.parent.epoch
     layout = find_layout(header, source.options.column_map)
     date_indexes = layout.indexes.get("created_at", []) if epoch != WINDOWS_EPOCH else []
+    text_indexes = range(len(header)) if source.is_attachment else layout.list_text_indexes()
     body = (
         (
             number,
-            error
-            if cells and number in view.hidden_row_numbers
-            else _convert_serials(cells, date_indexes, epoch),
+            (cells and _find_concealment(view, number, text_indexes))
+            or _convert_serials(cells, date_indexes, epoch),
         )
         for number, cells in _mark_gaps(chain(first_rows[index + 1 :], rows))
         if number not in incomplete_numbers
@@ -312,6 +319,16 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     check_header = partial(_check_hidden_columns, source, view=view)
     documents = read_table(source, header, body, preamble, reread_rows, check_header)
     yield from mark_rows(documents, marking)
+
+
+def _find_concealment(view: SheetView, number: int, indexes: Iterable[int]) -> InputError | None:
+    """Return the rejection of row `number` if the sheet hides it or its cells at `indexes`."""
+    if number in view.hidden_row_numbers:
+        return InputError("hidden_cells", "the row is hidden or filtered; show it to import it")
+    if not view.concealed_indexes.pop(number, set()).isdisjoint(indexes):
+        cause = "a cell's color or format conceals its text; show it, or delete it"
+        return InputError("hidden_cells", cause)
+    return None
 
 
 def _mark_groups(cells: list[object], merges: list[range]) -> Cells:

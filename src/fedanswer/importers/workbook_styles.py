@@ -1,0 +1,44 @@
+"""The formatting that conceals a cell of a workbook."""
+
+from typing import Any
+
+from openpyxl.styles.colors import COLOR_INDEX
+
+from fedanswer.importers.colors import BLACK, WHITE, Color, has_contrast
+
+_THEME_COLORS = {0: WHITE, 1: BLACK}  # Of the background and the text.
+_FIXED_INDEXES = range(10)  # A workbook may redefine the other colors of the palette.
+
+
+class CellStyles:
+    """Judges each style of one workbook once."""
+
+    def __init__(self) -> None:
+        self._is_concealing: dict[int, bool] = {}
+
+    def is_concealed(self, cell: Any) -> bool:
+        """Return whether `cell` is blacked out, has its fill's color, or is formatted as `;;;`."""
+        if cell._style_id not in self._is_concealing:
+            color = _parse_color(cell.font.color) if cell.font.color else BLACK
+            pattern = getattr(cell.fill, "patternType", "gradient")
+            fill = _parse_color(cell.fill.fgColor) if pattern == "solid" else None
+            background = fill if pattern else WHITE
+            self._is_concealing[cell._style_id] = cell.number_format == ";;;" or bool(
+                color and background and not has_contrast(color, background)
+            )
+        return self._is_concealing[cell._style_id]
+
+
+def _parse_color(color: Any) -> Color | None:
+    """Return None for a color that depends on the workbook's theme or on the system."""
+    if color.tint:
+        return None
+    if color.type == "theme":
+        return _THEME_COLORS.get(color.theme)
+    if color.type == "indexed":
+        return (
+            bytes.fromhex(COLOR_INDEX[color.indexed][-6:])
+            if color.indexed in _FIXED_INDEXES
+            else None
+        )
+    return bytes.fromhex(color.rgb[-6:]) if color.type == "rgb" else None
