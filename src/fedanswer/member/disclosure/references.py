@@ -3,6 +3,7 @@
 import re
 
 from fedanswer.member.disclosure.concepts import TOPICAL, encode_concepts
+from fedanswer.member.disclosure.disclaimers import is_disclaimer
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence
 from fedanswer.member.disclosure.turns import match_turn
@@ -15,7 +16,7 @@ MAX_SUBJECT_WORDS = 3
 MAX_INTERRUPTING_LINES = 3  # Of a page's footer and the next page's header.
 MAX_INTERRUPTING_WORDS = 12
 
-_LEGEND, _DISCLAIMER, _OFFICIAL = map(encode_concepts, ("legend", "disclaimer", "official"))
+_LEGEND, _OFFICIAL = map(encode_concepts, ("legend", "official"))
 _ANAPHOR, _PRONOUN, _CONTACT = map(encode_concepts, ("anaphor", "personal_pronoun", "contact"))
 _DOCUMENT = encode_concepts("document_reference")
 _FACT = encode_concepts("transaction ordinary")
@@ -34,10 +35,6 @@ _INTRODUCTION = re.compile(r"\b(?:following|follows|these|below)\b|:\Z")
 _CLASSIFICATION = re.compile(
     r"(?i)(?:(?:suspicious |activity |filing |report )*(?:category|classification|typology)"
     r"|(?:activity|filing|report) type|type of (?:activity|filing|report)): [^\d:]{1,60}"
-)
-_FOOTER = re.compile(r"This (?:e-?mail|message|communication)\b[\w ]{0,40} confidential\.", re.I)
-_EARLIER_MESSAGE = re.compile(
-    r"\s[-_ ]*(?:(?:original|forwarded) message|from: |on .{9,99} wrote:)", re.I
 )
 # The next caption's number may have been joined to the line.
 _OPEN_END = re.compile(
@@ -80,15 +77,9 @@ def add_references(text: str, sentences: list[ScoredSentence], verdicts: dict[in
             ):
                 verdicts[index] = "back_reference"
         is_under_legend |= concepts & _LEGEND != 0 and not (
-            index not in verdicts or is_disclaimer(text, sentence)
+            index not in verdicts or is_disclaimer(text, sentences, index)
         )
         has_speaker = index in verdicts and (has_speaker or bool(concepts & _OFFICIAL))
-
-
-def is_disclaimer(text: str, sentence: ScoredSentence) -> bool:
-    """Return whether `sentence` is a mail's footer, to which nothing refers."""
-    is_footer = _FOOTER.match(text, sentence.start) and _EARLIER_MESSAGE.match(text, sentence.end)
-    return bool(sentence.concepts & _DISCLAIMER or is_footer)
 
 
 def add_replies(text: str, sentences: list[ScoredSentence], verdicts: dict[int, str]) -> None:

@@ -6,9 +6,10 @@ from bisect import bisect_right
 from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
 from fedanswer.member.disclosure.clauses import add_margins, divide_sentences
 from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS, choose_topic, encode_concepts
+from fedanswer.member.disclosure.disclaimers import is_disclaimer
 from fedanswer.member.disclosure.form_numbers import find_form_numbers
 from fedanswer.member.disclosure.homonyms import PLACEHOLDER, replace_homonyms
-from fedanswer.member.disclosure.references import add_references, add_replies, is_disclaimer
+from fedanswer.member.disclosure.references import add_references, add_replies
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence, ScoredText, score_text
@@ -113,7 +114,7 @@ def _list_restricted_spans(
         score = sentence.score + sentence.prior
         if score >= 0:
             score = _score_without_names(text[sentence.start : sentence.end], sentence)
-        if score >= 0 and is_disclaimer(text, sentence):
+        if score >= 0 and is_disclaimer(text, sentences, index):
             disclaimers[index] = choose_topic(sentence.concepts)
         elif score >= 0:
             verdicts.setdefault(index, choose_topic(sentence.concepts))

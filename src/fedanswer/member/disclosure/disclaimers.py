@@ -1,0 +1,84 @@
+"""Tells a mail's stock footer from a privilege legend, which withholds everything after it."""
+
+import re
+from functools import partial
+from itertools import takewhile
+
+from fedanswer.member.disclosure.concepts import encode_concepts
+from fedanswer.member.disclosure.topics import ScoredSentence
+
+MAX_FOOTER_SENTENCES = 12  # On each side of the one that claims privilege.
+MAX_SIGNATURE_LINES = 20
+
+_DISCLAIMER = encode_concepts("disclaimer")
+_OTHER_TOPICS = encode_concepts("suspicious_activity_report legal_process")
+
+_CLAIM = re.compile(r"(?i)privileg|confidential|work product")
+_OWN_MESSAGE = re.compile(
+    r"(?i)\bthis (?:\w+ ){0,2}(?:e-?mail|mail|message|communication|transmission)\b"
+    r"(?! thread| chain)|\binformation (?:transmitted|(?:contained )?herein)"
+)
+_WARNING = re.compile(
+    r"(?i)\b(?:(?:not|by|for|of|than) (?:the|an|its) (?:intended|named|designated) recipient"
+    r"|intended (?:solely|only|exclusively|for the (?:sole )?use)|addressee"
+    r"|(?:it|this) \w+ misdirected"
+    r"|(?:received?|got) (?:this|it)\b.{0,40}\b(?:in error|by mistake)"
+    r"|(?:use|disclosure|distribution|copying|review|access)\b.{0,120} "
+    r"(?:prohibited|forbidden|unlawful))"
+)
+_FOOTER_OPENING = re.compile(rf"{_WARNING.pattern}|privileg|confidential|work product")
+_FOOTER_CLOSING = re.compile(
+    rf"{_FOOTER_OPENING.pattern}|\A[\W_]+\Z|\Athank you\.\Z|\b(?:this (?:e-?mail|message)|sender"
+    r"|by e-?mail|virus|no liability|fdic|ncua|equal housing|nmls|unsubscribe|not intended for)"
+)
+_CASE_DETAIL = re.compile(r"\$\d|(?<![#\d])\d{6}")
+_EARLIER_MESSAGE = re.compile(
+    r"(?i)\s[-_\s]{0,200}(?:(?:original|(?:begin )?forwarded) message|from: |on .{9,99}\swrote:)"
+)
+_HEADER = re.compile(r"(?i)(?:from|to|b?cc|sent|date|subject|re|fwd?): |on .{9,99} wrote:\Z")
+_BODY_END = re.compile(r"(?i)[a-z\d)][.!?]\Z|\A(?:thanks|thank you|fyi|(?:\w+ )?regards)\b")
+
+
+def is_disclaimer(text: str, sentences: list[ScoredSentence], index: int) -> bool:
+    """Return whether `sentences[index]` is in a mail's footer, to which nothing refers.
+
+    A footer speaks of its own mail, and ends it. A legend with the same words precedes the body.
+    """
+    sentence = sentences[index]
+    if sentence.concepts & _DISCLAIMER:
+        return True
+    if sentence.concepts & _OTHER_TOPICS or not _CLAIM.search(text, sentence.start, sentence.end):
+        return False
+    first, last = _find_footer_indexes(text, sentences, index)
+    bounds = sentences[first].start, sentences[last].end
+    if not _WARNING.search(text, *bounds):
+        is_own = _OWN_MESSAGE.search(text, sentence.start, sentence.end)
+        return bool(is_own and _EARLIER_MESSAGE.match(text, sentence.end))
+    is_at_end = _EARLIER_MESSAGE.match(text, bounds[1]) or _follows_body(text, sentences, first)
+    return bool(is_at_end and _OWN_MESSAGE.search(text, *bounds))
+
+
+def _find_footer_indexes(text: str, sentences: list[ScoredSentence], index: int) -> tuple[int, int]:
+    """Return the first and last of the sentences around `index` that say how to handle a mail."""
+
+    def is_boilerplate(pattern: re.Pattern[str], sentence: ScoredSentence) -> bool:
+        words = text[sentence.start : sentence.end]
+        is_boundary = _HEADER.match(words) or _EARLIER_MESSAGE.match(f" {words}")
+        return bool(pattern.search(words)) and not (is_boundary or _CASE_DETAIL.search(words))
+
+    before = reversed(sentences[max(0, index - MAX_FOOTER_SENTENCES) : index])
+    after = sentences[index + 1 : index + 1 + MAX_FOOTER_SENTENCES]
+    opening = list(takewhile(partial(is_boilerplate, _FOOTER_OPENING), before))
+    closing = list(takewhile(partial(is_boilerplate, _FOOTER_CLOSING), after))
+    return index - len(opening), index + len(closing)
+
+
+def _follows_body(text: str, sentences: list[ScoredSentence], index: int) -> bool:
+    """Return whether prose or a closing phrase is between the latest header and `index`."""
+    for sentence in reversed(sentences[max(0, index - MAX_SIGNATURE_LINES) : index]):
+        words = text[sentence.start : sentence.end]
+        if _HEADER.match(words):
+            break
+        if _BODY_END.search(words):
+            return True
+    return False

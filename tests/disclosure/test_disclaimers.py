@@ -1,0 +1,79 @@
+"""A mail's footer withholds only itself. A legend in the same words withholds what follows."""
+
+import textwrap
+
+import pytest
+
+from fedanswer.member.disclosure import disclose_text
+from tests.disclosure.test_linear_time import count_calls
+
+NOTE = "The mule account 5501288170 received three wires."
+CLAIM = "This email and any attachments are privileged and confidential."
+WARNING = "If you are not the intended recipient, please delete it."
+ADVICE = "Close 5501288170 and do not refund."
+EARLIER_MESSAGE = "-----Original Message-----\nFrom: Bo\nSent: Monday\n\n"
+FOOTERS = [
+    f"{CLAIM} {WARNING}",
+    "Privileged/Confidential Information may be contained in this message. If you are not the "
+    "addressee indicated in this message, you may not copy or deliver this message to anyone.",
+    "NOTICE: This message is privileged and confidential. Any unauthorized review, use or "
+    "disclosure is prohibited.",
+    "This transmission is privileged and confidential.\nIf you received it by mistake, tell us."
+    "\n\nMember FDIC",
+    "This message is intended only for the addressee. It contains information that is privileged "
+    "and confidential. If you got it by mistake, please notify the sender and destroy all copies.",
+    "This message contains information which is privileged, confidential and exempt from "
+    "disclosure. Any use by others is strictly prohibited. E-mail may carry viruses. First Bank "
+    "accepts no liability for any damage. Equal Housing Lender. NMLS #401234",
+    "*** Privileged & Confidential ***\nThis e-mail is intended only for the person to whom it is "
+    "addressed. If you received it in error, notify the sender.",
+    "Disclaimer: The information transmitted is privileged and confidential. Any review or other "
+    "use by persons other than the intended recipient is prohibited.",
+    "This email may be subject to the attorney-client privilege or be attorney work product. "
+    f"Unintended transmission shall not constitute waiver of any privilege. {WARNING}",
+]
+
+
+@pytest.mark.parametrize("footer", FOOTERS)
+@pytest.mark.parametrize(
+    ("body", "separator"),
+    [
+        ("See the email below.\n\nAnn Ruiz", EARLIER_MESSAGE),
+        ("", "________________________________\nFrom: Bo Ek <bo@email.example>\n\n"),
+        ("Ann Ruiz", "On Tue, Mar 3, 2026 at 9:14 AM Bo Ek <bo@bank.example> wrote:\n> "),
+        ("Ann Ruiz", "Begin forwarded message:\n\nFrom: Bo\n\n"),
+        ("See the attached notes.", ""),  # An attachment's text has no separator.
+        ("Notes attached\nThanks,\nAnn Ruiz\nFraud Analyst", ""),
+    ],
+)
+def test_footer_withholds_no_later_text(footer, body, separator):
+    wrapped = "\n".join(textwrap.fill(line, 72) for line in footer.split("\n"))
+    for each in (footer, wrapped):
+        disclosed = disclose_text(f"FW: wire\nFrom: Ann\n{body}\n\n{each}\n\n{separator}{NOTE}")
+        assert NOTE in disclosed.text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{CLAIM} {WARNING}\n{ADVICE}\n{EARLIER_MESSAGE}Any news?",
+        f"RE: wire\nHi Bob,\n{CLAIM} {WARNING}\n{ADVICE}",
+        f"Is it ours?\nFrom: a@bank.example\nTo: b@bank.example\n{CLAIM} {WARNING}\n{ADVICE}",
+        f"MEMORANDUM\nThis memo is privileged and confidential. {WARNING}\nFrom: Bo\n{ADVICE}",
+        f"See the attached memo.\nPrivileged and confidential\n{WARNING}\n{ADVICE}",
+        f"FYI.\n{CLAIM} {WARNING}\n{EARLIER_MESSAGE}Privileged and confidential\n{ADVICE}",
+        f"Thanks for the call.\nThe rest of this email is privileged and confidential.\n{ADVICE}",
+        f"FYI.\nThe message below is privileged and confidential.\n{EARLIER_MESSAGE}{ADVICE}",
+        f"FYI.\nThis email thread is privileged and confidential.\n{EARLIER_MESSAGE}{ADVICE}",
+        f"{CLAIM} The wire from 5501288170 was unauthorized.\n{EARLIER_MESSAGE}Any news?",
+        f"We spoke.\n{CLAIM} The wire did not reach the intended recipient.\n{ADVICE}",
+    ],
+)
+def test_legend_withholds_later_text(text):
+    assert "5501288170" not in disclose_text(text).text
+
+
+def test_repeated_footers_take_linear_time():
+    small, large = (f"FYI.\n{FOOTERS[0]}\n" * count + NOTE for count in (100, 400))
+    disclose_text(small)
+    assert count_calls(large) < 6 * count_calls(small)
