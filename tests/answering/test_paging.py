@@ -11,6 +11,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.answers.expansion import expand_answer
+from fedanswer.member.query.parsing import prepare_query
 from tests.answers.replies import Replies, get_chain
 from tests.index.support import open_collection, search_plans
 
@@ -75,3 +76,20 @@ def test_last_page_says_that_more_records_exist(tmp_path, record_count, expected
         *_, last = list_pages(collection, create_query(ACCOUNTS[:1]))
     assert (last.page, len(last.not_searched)) == (MAX_PAGE, expected_notice_count)
     assert ("records after page 10" in last.text) == bool(expected_notice_count)
+
+
+@pytest.mark.parametrize("account_count", range(4))
+@pytest.mark.parametrize("decoy_count", [4, 9, 40])
+def test_short_passages_do_not_end_the_pages_of_the_exact_phrase(
+    tmp_path, account_count, decoy_count
+):
+    holder = "The branch reviewed routine paperwork. " * 20 + "We confirmed check washing."
+    cited_texts = [f"{holder} Account {ACCOUNTS[0]} was paid."] * account_count + [holder] * 12
+    texts = [*cited_texts, *["Washing."] * decoy_count, *["The check was paid."] * 900]
+    query = prepare_query(create_query(ACCOUNTS[: min(account_count, 1)], "check washing"))
+    with open_collection(tmp_path) as collection:
+        import_texts(collection, texts)
+        citations = [each for answer in list_pages(collection, query) for each in answer.citations]
+        cited_ids = collection.resolve_references([bytes.fromhex(c.reference) for c in citations])
+    assert len(set(cited_ids)) == len(cited_ids)
+    assert set(map(int, cited_ids)) >= set(range(len(cited_texts)))

@@ -39,6 +39,17 @@ def test_short_passages_do_not_hide_the_exact_phrase(question, decoy, decoy_coun
     assert get_grades(answer) == {0: "match"}
 
 
+def test_short_passages_do_not_hide_all_words_of_a_long_pattern(tmp_path):
+    words = """greenhouse aquarium trampoline welder notary scholarship surgeon courier ledger voucher
+        pharmacy harbor lantern saddle orchard violin compass blanket ladder kettle anchor pillow
+        tractor canoe helmet""".split()
+    holder = f"{FILLER * 30}Lavozak {' '.join(words[:12])}. Then {' '.join(words[12:])}."
+    texts = [holder, *["Lavozak, lavozak."] * 20, *[" ".join(words)] * 900, *["Open."] * 2000]
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(create_documents(texts))
+        assert "1-0" in find_ids(collection, " ".join(["lavozak", *words]), top_k=3)
+
+
 @pytest.mark.parametrize("background_count", [0, 2000])  # Only then do the terms have postings.
 def test_promoted_passage_is_on_one_page_only(tmp_path, background_count):
     texts = [HOLDER, *["Washing."] * 7, *["The check was paid."] * 7, *["Open."] * background_count]

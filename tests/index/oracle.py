@@ -10,7 +10,8 @@ from fedanswer.member.index.kernels.collector import (
     write_page,
 )
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields
-from fedanswer.member.index.kernels.layout import ABSENT, MAX_RANKING_TERMS
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MAX_RANKING_TERMS
+from fedanswer.member.index.kernels.promotion import MAX_COMPLETE_PASSAGES
 from fedanswer.member.index.kernels.query import bind_query, load_query, prepare_batch
 from fedanswer.member.index.kernels.scoring import (
     rescore_results,
@@ -29,36 +30,63 @@ def has_all_terms(workspace, first_sentence, stop_sentence):
 
 
 @numba.njit(_nrt=False)
-def promote_passage(segments, saturations, workspace, top_k):
+def is_complete(segments, saturations, workspace, passage):
+    if passage == ABSENT:
+        return False
+    segment = segments[passage >> 32]
+    bind_query(workspace.query, segment)
+    score_passage(workspace, segment, passage & INDEX_MASK, workspace.query.weights, saturations)
+    return has_all_terms(workspace, 0, workspace.passage.sentence_count)
+
+
+@numba.njit(_nrt=False)
+def find_best_complete_passage(segments, saturations, workspace, skipped_count):
     query, results = workspace.query, workspace.collector.results
-    best_score, best_passage, best_document = 0, ABSENT, ABSENT
+    best_key, best_passage, best_document, count = (False, 0), ABSENT, ABSENT, 0
     for segment in segments:
         bind_query(query, segment)
         for index in range(segment.passage_count):
-            if not find_eligible_passages(query, segment, index >> 6) >> (index & 63) & 1:
+            document = segment.location | get_columns(segment).passage_documents[index]
+            is_candidate = find_eligible_passages(query, segment, index >> 6) >> (index & 63) & 1
+            for rank in range(skipped_count):
+                is_candidate &= results[rank].document != document
+            if not is_candidate or count == MAX_COMPLETE_PASSAGES:
                 continue
             score = score_passage(workspace, segment, index, query.weights, saturations)
-            sentence_count, passage = workspace.passage.sentence_count, segment.location | index
-            if not has_all_terms(workspace, 0, sentence_count):
+            if not has_all_terms(workspace, 0, workspace.passage.sentence_count):
                 continue
-            for rank in range(top_k):
-                if results[rank].passage == passage:
-                    return
-            for sentence in range(sentence_count):
-                if score > best_score and has_all_terms(workspace, sentence, sentence + 1):
-                    best_score, best_passage = score, passage
-                    best_document = segment.location | get_columns(segment).passage_documents[index]
-    if best_passage == ABSENT:
-        return
-    passage, document = best_passage, best_document
-    for rank in range(workspace.collector.capacity):
-        result = results[rank]
-        is_replaced = result.document == best_document
-        if is_replaced or rank >= top_k - 1:
-            result.passage, passage = passage, result.passage
-            result.document, document = document, result.document
-        if is_replaced:
+            count += 1
+            is_together = query.term_count > MAX_RANKING_TERMS
+            for sentence in range(workspace.passage.sentence_count):
+                is_together |= has_all_terms(workspace, sentence, sentence + 1)
+            if (is_together, score) > best_key:
+                best_key, best_document = (is_together, score), document
+                best_passage = segment.location | index
+    is_found = best_key[0] or count == MAX_COMPLETE_PASSAGES
+    return best_passage if is_found else ABSENT, best_document
+
+
+@numba.njit(_nrt=False)
+def promote_passages(segments, saturations, workspace, top_k, page):
+    results = workspace.collector.results
+    for last in range(top_k - 1, page * top_k):
+        first, has_complete = 0 if last < top_k else last, False
+        for rank in range(first, last + 1):
+            has_complete |= is_complete(segments, saturations, workspace, results[rank].passage)
+        if has_complete:
+            continue
+        best = find_best_complete_passage(segments, saturations, workspace, first)
+        passage, document = best
+        if passage == ABSENT:
             return
+        for rank in range(workspace.collector.capacity):
+            result = results[rank]
+            is_replaced = result.document == best[1]
+            if is_replaced or rank >= last:
+                result.passage, passage = passage, result.passage
+                result.document, document = document, result.document
+            if is_replaced:
+                break
 
 
 @numba.njit(_nrt=False)
@@ -80,6 +108,6 @@ def rank_passages(batch, query_count, segments, saturations, workspaces):
             rescore_results(workspace, segments, saturations)
             is_searching = start_cue_search(workspace, batch)
         load_query(query, batch, query_index)
-        if collector.capacity and query.term_count <= MAX_RANKING_TERMS:
-            promote_passage(segments, saturations, workspace, get_fields(batch).top_k)
+        fields = get_fields(batch)
+        promote_passages(segments, saturations, workspace, fields.top_k, fields.pages[query_index])
         write_page(collector, batch)

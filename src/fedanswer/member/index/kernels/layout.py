@@ -170,6 +170,7 @@ WORKSPACE_DTYPE = define_struct(
         complete_count="i8",
         complete_score="i8",
         complete_passage="i8",
+        fixed_count="i8",  # Of the first results, whose documents it ignores.
         results=(
             define_struct(score="i8", passage="i8", document="i8"),
             MAX_PAGE * MAX_TOP_K + RESCORING_BLOCK,

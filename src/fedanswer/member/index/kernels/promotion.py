@@ -1,7 +1,8 @@
-"""Puts a passage with the whole pattern in one sentence on the first page, if BM25 has not.
+"""Puts a passage with the whole pattern in one sentence on the first page, and all others next.
 
 Short passages that repeat the rarest word can outscore a long one with the exact phrase, whose
-member would then not be listed. Only the enclave knows the order of the words.
+member would then not be listed, or whose page not announced. Only the enclave knows the order of
+the words. A pattern of over MAX_RANKING_TERMS is a narrative's, so it needs no single sentence.
 """
 
 from fedanswer.member.index.kernels.candidates import (
@@ -18,6 +19,7 @@ from fedanswer.member.index.kernels.layout import (
     INDEX_MASK,
     LENGTH_CLASS_COUNT,
     MAX_RANKING_TERMS,
+    MAX_SCORE,
     Array,
     Struct,
 )
@@ -70,13 +72,26 @@ def _find_first_class(query: Struct, saturations: Array, max_score: int) -> int:
 
 
 @subroutine
+def _find_rank(collector: Struct, document: int, stop: int) -> int:
+    """Return the rank of `document`, or `stop` if it has none before that."""
+    rank = 0
+    while rank < stop and collector.results[rank].document != document:
+        rank += 1
+    return rank
+
+
+@subroutine
 def _offer_passages(
     workspace: Struct, segment: Struct, saturations: Array, word: int, bits: int
 ) -> None:
     collector = workspace.collector
-    while bits:
+    while bits and collector.complete_count < MAX_COMPLETE_PASSAGES:
         index, bits = 64 * word + find_lowest_bit(bits), bits & bits - 1
+        document = segment.location | get_columns(segment).passage_documents[index]
+        if _find_rank(collector, document, collector.fixed_count) < collector.fixed_count:
+            continue
         score = score_passage(workspace, segment, index, workspace.query.weights, saturations)
+        score |= _SENTENCE_BONUS * (workspace.query.term_count > MAX_RANKING_TERMS)
         for sentence in range(workspace.passage.sentence_count):
             score |= _SENTENCE_BONUS * _has_terms(workspace, sentence, sentence + 1)
         collector.complete_count += 1
@@ -107,46 +122,58 @@ def _search_segment(workspace: Struct, segment: Struct, saturations: Array, firs
 
 
 @subroutine
-def _insert_result(collector: Struct, segment: Struct, top_k: int) -> None:
-    """Give `complete_passage` the rank of its document on the first page, or else the last."""
-    results, passage, rank = collector.results, collector.complete_passage, 0
+def _insert_result(collector: Struct, segment: Struct, max_rank: int) -> None:
+    """Give `complete_passage` the rank of its document, or `max_rank` if that is less."""
+    results, passage = collector.results, collector.complete_passage
     document = segment.location | get_columns(segment).passage_documents[passage & INDEX_MASK]
-    while rank < collector.capacity - 1 and results[rank].document != document:
-        rank += 1
-    while rank >= top_k:
+    rank = _find_rank(collector, document, collector.capacity - 1)
+    while rank > max_rank:
         results[rank] = results[rank - 1]
         rank -= 1
     results[rank].passage, results[rank].document = passage, document
 
 
 @subroutine
-def promote_complete_passage(
-    batch: Array, segments: Array, saturations: Array, workspace: Struct
-) -> None:
-    """Change the finished ranking, unless its first page has a passage with all the words."""
-    query, collector, top_k = workspace.query, workspace.collector, get_fields(batch).top_k
-    if not collector.capacity or collector.results[0].passage == ABSENT:
-        return
-    load_query(query, batch, collector.query_index)
-    if query.term_count > MAX_RANKING_TERMS:
-        return
-    max_score = 0
-    for rank in range(top_k):
-        passage = collector.results[rank].passage
-        if passage != ABSENT:
-            segment = segments[passage >> 32]
-            bind_query(query, segment)
-            index = passage & INDEX_MASK
-            max_score = max(
-                max_score, score_passage(workspace, segment, index, query.weights, saturations)
-            )
-            if _has_terms(workspace, 0, workspace.passage.sentence_count):
-                return
-    length_class = _find_first_class(query, saturations, max_score)
+def _find_complete_passage(
+    workspace: Struct, segments: Array, saturations: Array, max_score: int
+) -> bool:
+    """Set `complete_passage`, or return False if the documents after `fixed_count` have none."""
+    collector = workspace.collector
+    length_class = _find_first_class(workspace.query, saturations, max_score)
     collector.complete_count = collector.complete_score = 0
     for segment in segments[: len(segments) * (length_class < LENGTH_CLASS_COUNT)]:
         first = get_columns(segment).class_offsets[length_class]
         _search_segment(workspace, segment, saturations, first)
     is_limited = collector.complete_count >= MAX_COMPLETE_PASSAGES
-    if collector.complete_score & _SENTENCE_BONUS or is_limited:
-        _insert_result(collector, segments[collector.complete_passage >> 32], top_k)
+    return bool(collector.complete_score & _SENTENCE_BONUS or is_limited)
+
+
+@subroutine
+def promote_complete_passages(
+    batch: Array, segments: Array, saturations: Array, workspace: Struct
+) -> None:
+    """Give the first page, and each later rank, a passage with all words while one is left."""
+    query, collector, top_k = workspace.query, workspace.collector, get_fields(batch).top_k
+    if not collector.capacity or collector.results[0].passage == ABSENT:
+        return
+    load_query(query, batch, collector.query_index)
+    # Only a rescored ranking can have passed over a higher score than its own.
+    max_score, has_complete = MAX_SCORE * query.is_rescored, False
+    for rank in range(get_fields(batch).pages[collector.query_index] * top_k):
+        passage = collector.results[rank].passage
+        if passage != ABSENT:
+            segment = segments[passage >> 32]
+            bind_query(query, segment)
+            score = score_passage(
+                workspace, segment, passage & INDEX_MASK, query.weights, saturations
+            )
+            max_score = max(max_score, score)
+            has_complete |= _has_terms(workspace, 0, workspace.passage.sentence_count)
+        if rank < top_k - 1:
+            continue
+        if not has_complete:
+            collector.fixed_count = rank * (rank >= top_k)
+            if not _find_complete_passage(workspace, segments, saturations, max_score):
+                return
+            _insert_result(collector, segments[collector.complete_passage >> 32], rank)
+        has_complete = False

@@ -6,7 +6,7 @@ from fedanswer.member.index.kernels.findings import list_findings
 from fedanswer.member.index.kernels.intrinsics import get_fields
 from fedanswer.member.index.kernels.layout import ABSENT, Array, Struct
 from fedanswer.member.index.kernels.patterns import fill_pattern_features
-from fedanswer.member.index.kernels.promotion import promote_complete_passage
+from fedanswer.member.index.kernels.promotion import promote_complete_passages
 from fedanswer.member.index.kernels.query import claim_query, prepare_batch
 from fedanswer.member.index.kernels.reply import fill_passages, prefetch_passages
 from fedanswer.member.index.kernels.scoring import rank_passages
@@ -49,7 +49,7 @@ def search_batch(
         start_query(workspace, batch, query_index)
         if not rank_passages(batch, segments, saturations, workspace):
             break
-        promote_complete_passage(batch, segments, saturations, workspace)
+        promote_complete_passages(batch, segments, saturations, workspace)
         write_page(workspace.collector, batch)
         has_subjects = get_fields(batch).subject_counts[query_index] > 0
         if has_subjects and not search_subjects(batch, query_index, segments, workspace):
