@@ -12,6 +12,8 @@ A word before a colon in prose can end a name. The two sides of a name with `of`
 
 **Failed attempts:** Listing every unfamiliar word of a short question gave 37 of 892 their first notice, for brands such as `McAfee`. Dividing a name at `of` in the grammar changed which other names were sent.
 
+Unknown words in lower case gave 65 of the workload's narratives a notice, so more than four in a text with capitals are jargon.
+
 **Cost:** 1,289 narratives have 414 more notices, mostly of brands and towns. 3 of them, and 7 of 892 short questions, had none before.
 
 **Open:** A name of only English words in lower case (`blessed hands circle`) has no form that tells it from a description. That is 1 of the 3,054 parties of all sets.

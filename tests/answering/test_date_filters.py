@@ -116,3 +116,37 @@ def test_refusal_names_given_dates_that_exclude_those_of_the_question():
     message = r"question's dates \(since 2026-03-01\) and the given dates \(until 2025-01-31\)"
     with pytest.raises(RefusalError, match=message):
         prepare_query("account 66120993415 since March 2026", until=date(2025, 1, 31))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "DOB 1983 to 1985",
+        "DOB 1983-1985",
+        "YOB 1983-1985",
+        "DOB before 1990",
+        "DOB 01 Jan 1983 to 31 Dec 1985",
+        "DOB March 2011",
+        "birth year 1983-1985",
+        "born between 1983 and 1985",
+        "(1984-2024)",
+    ],
+)
+def test_range_of_birth_dates_is_listed_and_is_no_filter(text):
+    query = parse_text(f"Mara Quillon {text}")
+    assert (query.since, query.until, len(query.not_searched)) == (None, None, 1)
+
+
+@pytest.mark.parametrize(
+    ("question", "is_filtered"),
+    [
+        ("Does anyone have account 6612099341 on file today?", False),
+        ("Has anyone seen Mara Quillon DOB 02/17/1984 since March?", True),
+        ("Has anyone seen Mara Quillon born 1984 in 2025?", True),
+        ("Has anyone seen Mara Quillon 2024-2025?", True),
+        ("Has anyone seen Mara Quillon from 1999 to 2005?", True),
+        ("Does anyone have wires to account 6612099341 this month?", True),
+    ],
+)
+def test_only_a_date_of_the_records_filters(question, is_filtered):
+    assert bool(parse_text(question).since) == is_filtered

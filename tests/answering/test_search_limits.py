@@ -40,9 +40,33 @@ def test_short_passages_do_not_hide_the_exact_phrase(question, decoy, decoy_coun
 
 
 def test_short_passages_do_not_hide_all_words_of_a_long_pattern(tmp_path):
-    words = """greenhouse aquarium trampoline welder notary scholarship surgeon courier ledger voucher
-        pharmacy harbor lantern saddle orchard violin compass blanket ladder kettle anchor pillow
-        tractor canoe helmet""".split()
+    words = [
+        "greenhouse",
+        "aquarium",
+        "trampoline",
+        "welder",
+        "notary",
+        "scholarship",
+        "surgeon",
+        "courier",
+        "ledger",
+        "voucher",
+        "pharmacy",
+        "harbor",
+        "lantern",
+        "saddle",
+        "orchard",
+        "violin",
+        "compass",
+        "blanket",
+        "ladder",
+        "kettle",
+        "anchor",
+        "pillow",
+        "tractor",
+        "canoe",
+        "helmet",
+    ]
     holder = f"{FILLER * 30}Lavozak {' '.join(words[:12])}. Then {' '.join(words[12:])}."
     texts = [holder, *["Lavozak, lavozak."] * 20, *[" ".join(words)] * 900, *["Open."] * 2000]
     with open_collection(tmp_path) as collection:

@@ -1,20 +1,62 @@
-"""A second reading of a spaced code, since a question does not mark where one starts or ends."""
+"""Further readings of a code, since a question does not mark where one starts or ends."""
 
 import re
 from itertools import takewhile
+from typing import cast
 
-from fedanswer.common.protocol.query import Part
-from fedanswer.member.query.spans import Span
+from fedanswer.common.protocol.query import Part, PartKind, Subject
+from fedanswer.member.query.lexicon import get_word
+from fedanswer.member.query.spans import Reason, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 
 MAX_GROUP_LETTERS, MAX_ADDED_GROUPS = 4, 2
 _MIN_CODE_LENGTH = 6
 _MIN_WORD_FREQUENCY = 5e-7
+_ITEM_SEPARATOR = re.compile(r" ?[/|] ?| - | (?i:aka) ")
+# A long number that is no date, a user name, or a serial number.
+_WHOLE_VALUE = re.compile(r"(?!20\d\d[01]\d[0-3]\d$)\d{8,}|[a-z]{4,}\d{2,4}|[A-Za-z]{1,4}\d{5,}")
+_PERIOD = re.compile(r"(?i)(?:q[1-4]|h[12]|fy\d{2,4}|x\d\d?)\b")
+_SUFFIXED_NUMBER = re.compile(r"(\d{7,})(?:[-/._][A-Za-z]?| [SL])\d{2,4}")
 _COUNT = re.compile(r"\d\d?x")
 
 
-def find_other_bounds(question: Question, span: Span) -> Part | None:
+def list_other_readings(question: Question, span: Span) -> list[Part]:
+    """Return the values that the asker may mean by `span`, whose holders are possible matches."""
+    if span.kind not in ("identifier", "account"):
+        return []
+    is_starred = question.text.startswith("*", span.end) and question.text.count("*") == 1
+    if is_starred and span.value.isdigit():  # The star can also mark a footnote.
+        return [Part("prefix", span.value)]
+    if span.is_masked:
+        return []
+    items = _ITEM_SEPARATOR.split(span.value)
+    values = [item for item in items if not item.isalpha()]  # "IG/mule77" has a label.
+    if items[1:] and all(map(_WHOLE_VALUE.fullmatch, values)):
+        return [Part("identifier", value) for value in values]
+    first, *rest = span.value.split(" ")
+    if rest and _WHOLE_VALUE.fullmatch(first) and _is_field(rest[0]):
+        return [Part(cast(PartKind, span.kind), first)]
+    return [part] if (part := _find_other_bounds(question, span)) else []
+
+
+def report_suffixes(question: Question, spans: list[Span]) -> None:
+    """Give notice of the number before a suffix, which would also find every other suffix."""
+    for span in spans:
+        match = _SUFFIXED_NUMBER.fullmatch(span.value)
+        if match and span.kind in ("identifier", "account") and not span.is_masked:
+            subject = Subject(identifiers=[Part(cast(PartKind, span.kind), match[1])])
+            question.add_notice(span.start, span.start + match.end(1), Reason.SUFFIXED, subject)
+
+
+def _is_field(group: str) -> bool:
+    """Return whether `group` opens another field: "exp 03/2027", "Q1 2025"."""
+    if group.isalpha():
+        return len(group) > 1 and get_word(group).frequencies.word >= _MIN_WORD_FREQUENCY
+    return bool(_PERIOD.match(group))
+
+
+def _find_other_bounds(question: Question, span: Span) -> Part | None:
     """Return `span` without the question's own words, or with the groups that it may have lost.
 
     Those are "PLS" in "KR#34761 PLS", and "ofn" in "zc 4514 ofn".

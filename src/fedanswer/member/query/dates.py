@@ -69,7 +69,7 @@ _EXPRESSION = rf"""(?aix)(?<![\w$#/.-])(?:
     )"""
 # A date after one of these words describes an event, and not the record.
 _EVENT_WORDS = parse_words(
-    """born opened issued expired expires expiring registered incorporated formed founded dormant
+    """opened issued expired expires expiring registered incorporated formed founded dormant
     active inactive customer client died deceased"""
 )
 _SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity appeared")
@@ -79,7 +79,7 @@ _RESTRICTING_WORDS = _SEARCH_WORDS | parse_words(
 )
 _BOUND_GROUPS = ("since", "after", "until", "before", "unit", "open", "earlier", "now", "ytd")
 _BIRTH_LABEL = re.compile(
-    r"(?i)(?:birth\w*|born|dob|yob|\bd\W?o\W?b|\bb)\W*(?:(?:is|was|on|in|of|sometime)\W+)*$"
+    r"(?i)(?:birth\w*|born|dob|yob|\bd\W?o\W?b|\bb)\W*(?:(?:is|was|on|in|of|sometime|year|range)\W+)*$"
 )
 # After a date, these make it a range or a timestamp.
 _APPROXIMATION = re.compile(
@@ -113,6 +113,10 @@ def find_dates(question: Question, values: list[Value], today: date | None) -> I
             yield span
 
 
+def _follows_birth_label(text: str, start: int) -> bool:
+    return bool(_BIRTH_LABEL.search(text, max(start - 30, 0), start))
+
+
 def _read_birth_date(question: Question, value: Value) -> Sequence[str]:
     """Read an exact, labelled birth date or year, or a bare date that is too old for a record."""
     text = question.text
@@ -126,7 +130,7 @@ def _read_birth_date(question: Question, value: Value) -> Sequence[str]:
     words = [token.word for token in before if token.word.word_class not in ("rare", "number")]
     is_described = any(not w.may_be_name and (w.is_english or not w.is_capitalized) for w in words)
     is_described &= not any(t.key in ("and", "or") for t in before) or not is_labelled
-    if is_described and not _BIRTH_LABEL.search(text, max(value.start - 30, 0), value.start):
+    if is_described and not _follows_birth_label(text, value.start):
         return []
     if value.kind == "birth_date" or (year and is_labelled and value.kind == "identifier"):
         return [year[1]] if year else value.readings
@@ -160,6 +164,9 @@ def _is_date(span: Span, match: re.Match[str]) -> bool:
 def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     """Return whether the date bounds the requested records, and does not date a described event."""
     first, before = span.tokens[0], [token.key for token in span.before]
+    is_lifetime = match["last"] and re.match(r"19\d\d\b", match[0])  # "Ann Lee (1984-2024)"
+    if is_lifetime or _follows_birth_label(question.text, span.start):
+        return False
     others = [token.word for token in span.before + span.after]
     keys = {word.key for word in others}
     is_bound = any(match.group(*_BOUND_GROUPS))

@@ -24,6 +24,7 @@ from fedanswer.member.query.vocabulary import WEEKDAYS, WORDS
 
 _KEY_SYMBOLS = {"and": "a", "&": "&", "or": "c", "of": "o", "the": "e", "in": "m", "all": "q"}
 _KEY_SYMBOLS |= dict.fromkeys(["jr", "sr", "ii", "iii"], "j") | dict.fromkeys(["will", "may"], "h")
+_KEY_SYMBOLS |= dict.fromkeys(["fbo", "itf", "obo"], "x")  # They divide an account's title.
 _KEY_SYMBOLS |= dict.fromkeys(WEEKDAYS[:5], "v")
 _TAG_SYMBOLS = {"label": "x", "naming": "x", "field": "x", "business": "b", "introducing": "t"}
 _GAP_SYMBOLS = {" ": "", ".": ".", ". ": ".", ",": ",", ", ": ",", "., ": ",", " (": "(", ") ": ")"}

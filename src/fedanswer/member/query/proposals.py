@@ -2,13 +2,15 @@
 
 import re
 from datetime import date
+from typing import cast
 
-from fedanswer.common.protocol.query import Part
+from fedanswer.common.protocol.query import Part, PartKind
 from fedanswer.member.query.dates import find_dates
 from fedanswer.member.query.identifiers import find_identifiers
 from fedanswer.member.query.names import MAX_REFERENCE_WORDS, find_names, find_phrases
 from fedanswer.member.query.own_names import withhold_own_surnames
 from fedanswer.member.query.parties import decide_parties
+from fedanswer.member.query.qualifiers import NARROWING_KINDS
 from fedanswer.member.query.roles import assign_roles
 from fedanswer.member.query.scoring import grade_names
 from fedanswer.member.query.spans import NO_CUE, STATED_WEIGHT, Confidence, Span
@@ -75,14 +77,23 @@ def _separate_quoted_names(
         is_message |= " " not in phrase.value  # "tel:+1-415-555-0134"
         has_name = any(s.is_name and s.tokens[1:] and not s.value.islower() for s in inner)
         has_value = any(s.confidence == Confidence.CERTAIN and s.kind != "date" for s in inner)
+        is_message |= has_value and phrase.confidence == Confidence.TENTATIVE
         if whole and whole in names:
             quoted_names[whole] = phrase.confidence
         elif not (whole or (is_message and (has_name or has_value))):
             phrases.append(phrase)
-            is_titled = phrase.confidence < Confidence.CERTAIN and "title" in phrase.tokens[0].tags
-            for span in [s for s in inner if is_titled and s in names and s.tokens == words[1:]]:
-                phrase.partial_reading = [Part("name", span.value)] * span.is_person
+            if phrase.confidence < Confidence.CERTAIN:  # A record can quote it in other words.
+                phrase.partial_reading = _list_quoted_subjects(inner, names)
     return phrases, quoted_names
+
+
+def _list_quoted_subjects(spans: list[Span], names: set[Span]) -> list[Part]:
+    """Return the persons and the identifying values among the `spans` of a quotation."""
+    values = [s for s in spans if s.confidence == Confidence.CERTAIN and s not in names]
+    values = [span for span in values if span.kind not in (*NARROWING_KINDS, "date", "amount")]
+    persons = [s for s in spans if s in names and s.is_person and not s.value.islower()]
+    persons.sort(key=lambda span: span.start)
+    return [Part(cast(PartKind, span.kind), span.value) for span in values[:1] or persons[:1]]
 
 
 def _remove_overlaps(question: Question, proposals: list[Span]) -> list[Span]:

@@ -17,6 +17,7 @@ from fedanswer.member.query.scoring import list_features
 from fedanswer.member.query.spans import Reason, Span
 from fedanswer.member.query.tokens import Question, Token
 
+MAX_UNKNOWN_WORDS = 4  # More in lower case, in a text with capitals, are its jargon.
 _PARTY_PREPOSITIONS = frozenset(["to", "from", "for", "by", "via", "with", "re"])
 # The features of a place, a public body, a well-known brand or a scheme.
 _DESCRIBING_FEATURES = frozenset(
@@ -28,9 +29,13 @@ def report_remaining_names(question: Question, selected: list[Span]) -> None:
     """Give notice of each run of words that has a name's form, and is at most pattern terms."""
     covered = {token for span in selected for token in span.tokens}.union(question.noticed_tokens)
     known_keys = {token.key for token in covered}
+    unknown_count = sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens)
     for sentence in question.sentences:
         is_cased = has_marking_capitals(sentence) and not is_caseless(sentence)
         for run in _list_runs(sentence, covered, is_cased):
+            is_unknown = all(t.text.islower() and t.word.word_class != "name" for t in run)
+            if is_cased and is_unknown and unknown_count > MAX_UNKNOWN_WORDS:
+                continue
             span = question.create_span(run[0].start, run[-1].end, "name")
             is_known = span.keys <= known_keys
             if covered.isdisjoint(span.after[:1]):

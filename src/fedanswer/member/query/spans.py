@@ -46,6 +46,7 @@ class Reason(StrEnum):
     SECRET = "Secrets and health conditions are never sent."
     PARTIAL_VALUE = "A tax ID or identity number matches only whole."
     FRAGMENT = "Such a part of a longer value cannot be searched."
+    SUFFIXED = f"It is searched only with its suffix. {_SELECTION_HINT}"
     IN_RESTRICTED = f"It is in a restricted statement. {_SELECTION_HINT}"
     MASKED = f"Cards, tax IDs and identity numbers in a description are not sent. {_SELECTION_HINT}"
     CUSTOMER = f"It appears to identify your own customer. {_SELECTION_HINT}"

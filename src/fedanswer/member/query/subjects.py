@@ -20,7 +20,11 @@ from fedanswer.common.protocol.query import (
     PartKind,
     Subject,
 )
-from fedanswer.member.query.code_bounds import MAX_GROUP_LETTERS, find_other_bounds
+from fedanswer.member.query.code_bounds import (
+    MAX_GROUP_LETTERS,
+    list_other_readings,
+    report_suffixes,
+)
 from fedanswer.member.query.exclusions import (
     RELATING_WORDS,
     find_excluding_token,
@@ -78,6 +82,7 @@ def list_subjects(question: Question, spans: list[Span]) -> list[Subject]:
     asked = [span for span in spans if span not in exclusions]
     exclusions = remove_inapplicable(question, exclusions, asked)
     groups = attach_qualifiers(question, asked)
+    report_suffixes(question, asked)
     for span in [] if groups else exclusions:
         start = (find_excluding_token(span) or span).start
         question.add_notice(start, span.end, Reason.LONE_EXCLUSION)
@@ -177,13 +182,19 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[_Readin
         )
         for group in groups
         for span in group
-        if (part := span.other_reading or (is_brief and find_other_bounds(question, span)))
+        for part in _list_other_readings(question, span, is_brief)
     ]
     return readings + [
         ([replace(head, kind=p.kind, values=(p.value,)) for p in head.partial_reading] + rest, True)
         for head, *rest in groups
         if head.partial_reading
     ]
+
+
+def _list_other_readings(question: Question, span: Span, is_brief: bool) -> list[Part]:
+    if span.other_reading:
+        return [span.other_reading]
+    return list_other_readings(question, span) if is_brief else []
 
 
 def _fits_subject(spans: list[Span]) -> bool:

@@ -1,0 +1,76 @@
+"""A value or a name that is quoted, or that touches another field, finds its holder."""
+
+import pytest
+
+from tests.answering.support import grade_record
+from tests.query.support import format_subjects, parse_text
+
+ACCOUNT_RECORD = "Account 6612099341 received two wires."
+
+
+@pytest.mark.parametrize(
+    ("question", "record"),
+    [
+        ('The text said "call us at 415-555-0134". Who has seen it?', "He used 415-555-0134."),
+        ('The scammer wrote "text me at 415-555-0134"', "He used 415-555-0134."),
+        ('Who has seen "phone 415-555-0134"?', "He used 415-555-0134."),
+        ('The text said "send it to 6612099341". Who has seen it?', ACCOUNT_RECORD),
+        ('Who has seen "acct no. 6612099341"?', ACCOUNT_RECORD),
+        ('The text said "write to j.doe@pay.example". Anyone?', "From j.doe@pay.example."),
+        ('Who has seen "refund desk, Mara Quillon"?', "We paid Mara Quillon."),
+    ],
+)
+def test_short_quotation_finds_the_holder_of_its_subject(question, record):
+    assert grade_record(record, question)
+
+
+@pytest.mark.parametrize("phrase", ["invoice 6612099341", "rent for Mara Quillon"])
+def test_labelled_phrase_is_searched_only_whole(phrase):
+    assert format_subjects(f'Who has seen the memo "{phrase}"?') == phrase
+
+
+@pytest.mark.parametrize(
+    "field", ["exp 03/2027", "Q2-Q3 2025", "FY25", "x3", "ACH 03/14", "seq 12", "br 12"]
+)
+def test_account_before_another_field_finds_its_holder(field):
+    assert grade_record(ACCOUNT_RECORD, f"Who has seen account 6612099341 {field}?")
+    assert not grade_record(ACCOUNT_RECORD, f"Who has seen account 6612099342 {field}?")
+
+
+@pytest.mark.parametrize(
+    "text", ["mule77 / mule78", "mule78/mule77", "mule78|mule77", "mule78 aka mule77", "IG/mule77"]
+)
+def test_joined_user_names_find_the_holder_of_each(text):
+    assert grade_record("Telegram user mule77 recruited him.", f"Who has seen {text}?")
+
+
+@pytest.mark.parametrize("number", ["661209934", "66120993"])
+def test_long_number_with_a_star_is_also_a_prefix(number):
+    assert grade_record(ACCOUNT_RECORD, f"Who has seen {number}*?") == "possible"
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["ZX/4471/KQ", "zx 4471 kq", "4839 2017 4455", "INV-48392017", "2026/48392017"],
+)
+def test_one_code_of_several_groups_has_no_further_reading(value):
+    query = parse_text(f"Who has seen {value}?")
+    assert ([each.label for each in query.subjects], query.not_searched) == ([value], [])
+
+
+def test_emphasized_number_is_no_prefix():
+    assert format_subjects("Who has seen *6612099341*?") == "6612099341"
+
+
+@pytest.mark.parametrize("suffix", ["-01", "-S01", " S01", "/01"])
+def test_account_without_its_suffix_is_listed(suffix):
+    question = f"Who has seen account 6612099341{suffix}?"
+    (notice,) = parse_text(question).not_searched
+    assert (notice.text, notice.subject.label) == ("6612099341", "6612099341")
+    assert grade_record(f"Account 6612099341{suffix} was paid.", question) == "match"
+    assert not grade_record(f"Account 6612099341{suffix[:-1]}2 was paid.", question)
+
+
+@pytest.mark.parametrize("link", ["FBO", "ITF"])
+def test_account_title_has_two_names(link):
+    assert format_subjects(f"Devon Pike {link} Mara Quillon") == "Devon Pike | Mara Quillon"
