@@ -60,6 +60,7 @@ def test_first_policy_has_word_vectors_by_default():
         (["--population=0"], "invalid_policy"),
         (["--word-vector-digest=abc"], "invalid_policy"),
         (["--new-storage-key"], "missing_option"),
+        ([f"--approve-measurement={'b' * 96}", "--retire-old-code=2020-01-01"], "invalid_change"),
     ],
 )
 def test_invalid_change_writes_no_proposal(flags, expected_code):
@@ -118,6 +119,18 @@ def test_member_signs_only_a_policy_that_lists_its_keys_and_that_it_has_joined()
     invoke_command("policy", "propose", "next", chain=CHAIN_FILE)
     with expect_error("not_joined"):
         sign_proposal("next", "c")
+
+
+def test_join_takes_the_next_keys_that_the_policy_lists():
+    listed_keys = Path("c/member.key").read_bytes()
+    Path("c/member.key").rename("c/member.key.next")
+    create_member("replaced", "c")
+    Path("replaced/member.key").rename("c/member.key")
+    options = {"service_id": PolicyChain.read(CHAIN_FILE).service_id, "policy": CHAIN_FILE}
+    invoke_command(
+        "silo", "join", config="c/silo.toml", coordinator="http://unused.invalid", **options
+    )
+    assert Path("c/member.key").read_bytes() == listed_keys
 
 
 def test_output_never_replaces_a_chain_or_a_key():

@@ -285,6 +285,14 @@ def test_summary_is_written_after_its_answers():
     assert payloads == [b"first answer", b"second answer", b"summary"]
 
 
+@pytest.mark.parametrize("digests", [[], [b"digest"]])
+def test_store_without_archives_reports_that_its_peers_have_them(tmp_path, digests):
+    replica = ScriptedGroup(3).replicas[0]
+    replica.storage.manifests = Mock(digests=digests)
+    status = StoreService(replica, tmp_path, None).get_status()
+    assert ("`archives`" in status.waiting_for) == bool(digests)
+
+
 def test_store_that_repairs_an_answer_tells_aggregators_that_it_votes(tmp_path):
     replica = ScriptedGroup(3).replicas[0]
     replica.is_repairing = True

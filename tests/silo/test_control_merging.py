@@ -1,6 +1,7 @@
 """How two machines' controls merge through one ledger, whatever their clocks say."""
 
 import copy
+import errno
 import random
 from unittest import mock
 
@@ -20,6 +21,7 @@ from fedanswer.member.silo.ledger import LedgerState
 from fedanswer.member.silo.ledger_controls import merge_controls
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
+from tests.support import expect_error
 
 NOW_S = 1_800_000_000
 
@@ -177,3 +179,12 @@ def test_copied_controls_enter_an_empty_ledger():
     for each, state in ((controls, LedgerState()), (controls, new_state), (standby, new_state)):
         synchronize_controls(each, state)
     assert standby.blocked_members == {"bank-2"}
+
+
+def test_failed_read_of_a_trust_file_is_no_corruption(tmp_path):
+    trust = TrustDirectory(tmp_path)
+    trust.set_control("pause", True)
+    error = OSError(errno.EMFILE, "Too many open files")
+    with mock.patch("pathlib.Path.read_text", side_effect=error), expect_error("unavailable"):
+        trust.read_controls()
+    assert trust.read_controls().is_paused

@@ -237,6 +237,8 @@ def test_rolled_back_stores_and_disk_undo_no_retraction(cluster, tmp_path):
     alder.retract_documents(["CASE-0"])
     alder.set_paused(False)
     wait_until(lambda: find_cited_ids(cluster, "alder") == ["CASE-1"])
+    assert "may be missing" in run_silo_command(cluster, "alder", "export-log", exit_code=1).stderr
+    run_silo_command(cluster, "alder", "export-log", "--since", "2200-01-01")
 
 
 def test_doctor_and_metrics_warn_before_the_registration_lapses(cluster):

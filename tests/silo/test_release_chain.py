@@ -7,6 +7,7 @@ import pytest
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.member.silo.backup import _add_log_files
 from fedanswer.member.silo.record_log import list_log_files
 from fedanswer.member.silo.release_chain import ChainedLog
 from fedanswer.member.silo.release_log import read_releases
@@ -85,3 +86,18 @@ def test_record_after_the_deletion_of_the_open_file_reaches_a_new_file(tmp_path)
         log.append_records([encode_record(2)])
     releases = read_releases(tmp_path / "log", 0, 9, log.get_anchors(), [tmp_path / "archive"])
     assert len(list(releases)) == 2
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_backup_repairs_a_record_of_a_file_that_has_grown(tmp_path, is_restored):
+    directory, backup = tmp_path / "log", tmp_path / "backup"
+    with closing(ChainedLog(directory)) as log:
+        log.append_records(map(encode_record, range(3)))
+        shutil.copytree(directory, backup)
+        log.append_records(map(encode_record, range(3, 6)))
+    [path] = list_log_files(directory)
+    path.write_bytes(path.read_bytes().replace(b"fraud", b"frAud", 1))
+    if is_restored:
+        _add_log_files(backup, directory)
+    archives = [] if is_restored else [backup]
+    assert len(list(read_releases(directory, 0, math.inf, log.get_anchors(), archives))) == 6

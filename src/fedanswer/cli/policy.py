@@ -198,6 +198,10 @@ def propose_changes(
         silence_margin_ms=silence_margin_ms,
         expires_at_s=_compute_expiry(valid_days),
     )
+    retired_at_s = int(retire_old_code.replace(tzinfo=UTC).timestamp()) if retire_old_code else None
+    if retired_at_s is not None and retired_at_s <= time.time():
+        message = "--retire-old-code is not in the future. To end an approval at once, revoke it"
+        raise UsageError("invalid_change", message)
     changes = PolicyChanges(
         added_members=_read_members(add_member),
         updated_members=_read_members(update_member),
@@ -206,9 +210,7 @@ def propose_changes(
         reinstated_members=reinstate_member or (),
         approved_measurements=approve_measurement or (),
         revoked_measurements=revoke_measurement or (),
-        retired_at_s=int(retire_old_code.replace(tzinfo=UTC).timestamp())
-        if retire_old_code
-        else None,
+        retired_at_s=retired_at_s,
         added_roots=list(map(_read_root, add_platform_root or ())),
         removed_roots=list(map(_read_root, remove_platform_root or ())),
         values=values,

@@ -101,6 +101,7 @@ def join_consortium(
 ) -> None:
     """Verify that the service's policy lists this member, and pin the service ID."""
     from fedanswer.member.client.directory import CoordinatorApi
+    from fedanswer.member.silo.key_rotation import activate_next_keys
     from fedanswer.member.silo.membership import join_service
 
     if policy:
@@ -109,6 +110,7 @@ def join_consortium(
         api = CoordinatorApi(coordinator, read_config(config, SiloConfig).https_proxy)
         signed_policies = api.fetch_directory(timeout_s=30).policies
     chain = PolicyChain(service_id.lower(), signed_policies)
+    activate_next_keys(read_config(config, SiloConfig), chain.current)
     join_service(config, chain, coordinator)
     print(f"Joined service {chain.service_id} at policy version {chain.version}.")
 

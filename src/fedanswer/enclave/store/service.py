@@ -196,7 +196,10 @@ class StoreService:
             reads[key].add_done_callback(lambda _: reads.pop(key))
 
     def _list_causes(self) -> tuple[str, str]:
-        return self._describe_wait(), self._archiver.describe_wait() if self._archiver else ""
+        if self._archiver:
+            return self._describe_wait(), self._archiver.describe_wait()
+        has_archived = bool(self._replica.storage.manifests.digests)
+        return self._describe_wait(), "its peers' `archives` in replica.toml" * has_archived
 
     def _describe_wait(self) -> str:
         replica = self._replica

@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING, Literal
 import msgspec
 
 from fedanswer.common.config import (
+    PRIVATE_MODE,
     create_directory,
     read_json,
     sync_directory,
@@ -31,7 +32,7 @@ from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.ledger_files import HEAD_DIRECTORY_NAME, SEGMENT_SUFFIX, LedgerFiles
 from fedanswer.member.silo.locks import lock_data_directory
-from fedanswer.member.silo.record_log import list_log_files, parse_records
+from fedanswer.member.silo.record_log import list_log_files, merge_copies
 
 if TYPE_CHECKING:
     from fedanswer.member.index.collection import Collection
@@ -206,11 +207,10 @@ def _add_log_files(source: Path, destination: Path) -> None:
     for path in source.glob(f"*{SEGMENT_SUFFIX}"):
         path.replace(destination / path.name)
     for path in list_log_files(source):
-        if _count_records(path) > _count_records(destination / path.name):
-            path.replace(destination / path.name)
+        if (existing := destination / path.name).exists():
+            content = existing.read_bytes()
+            if (merged := merge_copies([content, path.read_bytes()])) != content:
+                write_file(existing, merged, PRIVATE_MODE)
+        else:
+            path.replace(existing)
     sync_directory(destination)
-
-
-def _count_records(path: Path) -> int:
-    """Two copies of a log file differ only in how many of its records they hold."""
-    return sum(map(bool, parse_records(path.read_bytes()))) if path.exists() else 0

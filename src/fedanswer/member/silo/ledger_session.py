@@ -30,6 +30,7 @@ from fedanswer.member.silo.ledger import (
     Checkpoint,
     Entry,
     LedgerState,
+    LogAnchor,
     Manifest,
     Retraction,
     Segment,
@@ -44,6 +45,7 @@ from fedanswer.member.silo.ledger_replay import (
     describe_segment,
     is_segment,
 )
+from fedanswer.member.silo.release_chain import create_gap
 
 RETRY_DELAY_S = 0.2
 MIN_CHECKPOINT_BYTES = 256 * 1024
@@ -176,6 +178,8 @@ class LedgerSession:
         for segment in unsafe:  # No record is written until nothing can fail.
             yield from self.read_segments([segment])
         yield from self._restore_segments(unsafe)
+        if self.is_loss_accepted:
+            self.state.apply_entry(create_gap(self.state.get_entries(LogAnchor), unix_time_s))
         yield from self.write_checkpoint()
         self._audited_vector, self.is_loss_accepted = listing.vector, False
 

@@ -14,7 +14,7 @@ import threading
 import time
 import zlib
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -44,16 +44,35 @@ def parse_records(content: bytes) -> Iterator[bytes | None]:
 
     Damage after the last valid record is a write that never completed, and is not reported.
     """
-    offset = valid_end = 0
+    valid_end = 0
+    for offset, payload in _locate_records(content):
+        if offset > valid_end:
+            yield None
+        yield payload
+        valid_end = offset + HEADER.size + len(payload)
+
+
+def merge_copies(contents: Sequence[bytes]) -> bytes:
+    """Return a file with each record that is intact in any copy. The most complete one wins."""
+    merged = bytearray(max(contents, key=len))
+    copies = [(content, list(_locate_records(content))) for content in reversed(contents)]
+    for content, records in sorted(copies, key=lambda copy: len(copy[1])):
+        for offset, payload in records:
+            end = offset + HEADER.size + len(payload)
+            merged[offset:end] = content[offset:end]
+    return bytes(merged)
+
+
+def _locate_records(content: bytes) -> Iterator[tuple[int, bytes]]:
+    """Yield the offset and the payload of each intact record."""
+    offset = 0
     while 0 <= (offset := content.find(MAGIC, offset)) <= len(content) - HEADER.size:
         _, size, checksum = HEADER.unpack_from(content, offset)
         start = offset + HEADER.size
         payload = content[start : start + size]
         if size and len(payload) == size and zlib.crc32(payload) == checksum:
-            if offset > valid_end:
-                yield None
-            yield payload
-            offset = valid_end = start + size
+            yield offset, payload
+            offset = start + size
         else:
             offset += 1
 

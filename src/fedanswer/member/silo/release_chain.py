@@ -18,6 +18,8 @@ from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.member.silo.ledger import LogAnchor
 from fedanswer.member.silo.record_log import RecordLog, list_log_files, parse_records
 
+GAP_PREFIX = "-gap-"  # It sorts before every file name.
+
 
 class _RecordHeader(msgspec.Struct, array_like=True, gc=False):
     format_version: int
@@ -26,6 +28,12 @@ class _RecordHeader(msgspec.Struct, array_like=True, gc=False):
 
 def create_empty_anchor(file_name: str) -> LogAnchor:
     return LogAnchor(file_name, 0, b"", math.inf, -math.inf)
+
+
+def create_gap(anchors: Iterable[LogAnchor], end_s: float) -> LogAnchor:
+    """Return an anchor without records, for the time since `anchors` whose ledger is lost."""
+    start_s = max((anchor.end_s for anchor in anchors), default=-math.inf)
+    return LogAnchor(f"{GAP_PREFIX}{end_s}", 0, b"", start_s, end_s)
 
 
 def extend_anchor(anchor: LogAnchor, payloads: Iterable[bytes]) -> LogAnchor:

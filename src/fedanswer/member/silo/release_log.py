@@ -14,8 +14,8 @@ from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.grades import REFERENCE_BYTES, create_query_id
 from fedanswer.member.index.types import NO_SUBJECT, Finding, FindingFlag, decode_findings
 from fedanswer.member.silo.ledger import LogAnchor
-from fedanswer.member.silo.record_log import list_log_files, parse_records
-from fedanswer.member.silo.release_chain import create_empty_anchor, extend_anchor
+from fedanswer.member.silo.record_log import list_log_files, merge_copies, parse_records
+from fedanswer.member.silo.release_chain import GAP_PREFIX, create_empty_anchor, extend_anchor
 
 _CITED, _SKIPPED = FindingFlag.CITED.value, FindingFlag.SKIPPED.value
 
@@ -82,9 +82,9 @@ def decode_record(payload: bytes) -> ReleaseRecord:
     return ReleaseRecord(**header, batch_key=b"", findings=findings, waived_indexes=b"")
 
 
-def _read_copy(path: Path, anchor: LogAnchor) -> tuple[str, list[bytes]]:
+def _read_copy(content: bytes, anchor: LogAnchor) -> tuple[str, list[bytes]]:
     """Return what is wrong with a copy of the file of `anchor`, if anything, and its records."""
-    payloads = list(parse_records(path.read_bytes()))
+    payloads = list(parse_records(content))
     intact = list(filter(None, payloads))
     if len(intact) < anchor.record_count:
         return f"has {len(intact)} of record_count={anchor.record_count} records", intact
@@ -107,10 +107,13 @@ def read_releases(
         for path in list_log_files(each):
             paths[path.name].append(path)
     expected = {a.file_name: a for a in sorted(anchors) if a.start_s < end_s and start_s <= a.end_s}
+    gaps = [expected.pop(name) for name in list(expected) if name.startswith(GAP_PREFIX)]
     problems = dict.fromkeys(expected.keys() - paths.keys(), "is missing")
     for name, copy_paths in sorted(paths.items()):
         anchor = expected.get(name) or create_empty_anchor(name)
-        copies = (_read_copy(path, anchor) for path in copy_paths)
+        contents = [path.read_bytes() for path in copy_paths]
+        contents += [merge_copies(contents)] if len(contents) > 1 else []
+        copies = (_read_copy(content, anchor) for content in contents)
         problem, intact = max(copies, key=lambda copy: (len(copy[1]), not copy[0]))
         if problem:
             problems[name] = problem
@@ -121,6 +124,11 @@ def read_releases(
         listed = "; ".join(f"{name} {problem}" for name, problem in sorted(problems.items()))
         message = f"The report is incomplete: {listed}. Restore them from a backup or an archive"
         raise ProtocolError("corrupt_release_log", message)
+    if gaps:
+        time = datetime.fromtimestamp(max(gap.end_s for gap in gaps), UTC)
+        message = f"Releases before {time:%Y-%m-%d %H:%M} UTC may be missing, since the loss of"
+        remedy = "A report that starts on a later day is complete"
+        raise ProtocolError("unverified_release_log", f"{message} a ledger was accepted. {remedy}")
 
 
 def read_last_records(directory: Path, interval_s: float) -> Iterator[ReleaseRecord]:

@@ -213,6 +213,8 @@ class Silo:
                     self._load_controls()
                 except FedanswerError as error:
                     log_error("controls_unreadable", error)
+                    if isinstance(error, RefusalError):
+                        stamp = object()  # The next poll reads the file again.
                 else:
                     self._apply_controls()
                     self._controls_changed.set()

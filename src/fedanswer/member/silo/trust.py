@@ -16,7 +16,7 @@ import msgspec
 
 from fedanswer.common.config import create_directory, read_json, write_file, write_json
 from fedanswer.common.directories import lock_directory
-from fedanswer.common.errors import FedanswerError, ProtocolError, UsageError, VerificationError
+from fedanswer.common.errors import FedanswerError, ProtocolError, RefusalError, VerificationError
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.common.protocol.signatures import Signed
@@ -46,14 +46,14 @@ def _read_checked_file(path: Path, file_type: type[FileType]) -> FileType | None
     if not path.exists():
         return None
     try:
-        content = read_json(path, dict[str, object])
+        content = msgspec.json.decode(path.read_text("utf-8-sig"), type=dict[str, object])
         value = msgspec.convert(content, file_type)
         if value.checksum == (_compute_checksum(content) if value.format_version > 1 else None):
             return value
         cause = f"{path} differs from its checksum"
-    except UsageError as error:
-        cause = error.message
-    except msgspec.ValidationError as error:
+    except OSError as error:  # The file may be intact.
+        raise RefusalError("unavailable", f"Cannot read {path}: {error.strerror}") from None
+    except (UnicodeDecodeError, msgspec.DecodeError) as error:
         cause = f"Cannot read {path}: {error}"
     remedy = "Restore the file, or delete it to have the silo take its content from the ledger"
     raise FedanswerError("corrupt_trust_file", f"{cause}. {remedy}")
