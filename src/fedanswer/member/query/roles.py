@@ -31,6 +31,7 @@ _LOGIN_WORDS = {"online", "banking", "user"}
 _OWN_ROLES = (Role.CUSTOMER, Role.VICTIM)
 _SEARCH_VERBS = {"check", "search", "screen", "run", "find", "seen"}
 _SUBORDINATORS = {"after", "before", "when", "while", "once", "having", "by"}
+_ALLEGATIONS = {("a", "suspected"), ("an", "alleged")}
 _CONTACT_VERBS = {"called", "phoned", "texted", "emailed", "messaged", "contacted"}
 _INSTRUCTION = re.compile(
     r",? and (?:told|asked|instructed|convinced|ordered) (?:her|him) to "
@@ -299,6 +300,8 @@ def _list_following_cues(span: Span, before: list[Token]) -> Iterator[Cue]:
             yield from () if is_title else _list_head_cues(span, after[index::-1])
         elif word.key in ("who", "which"):
             is_subject, is_apposition = True, False
+        elif is_apposition and index and (after[index - 1].key, word.key) in _ALLEGATIONS:
+            continue  # It is no verb in "X, a suspected mule".
         elif (position, word.stem) in CUES or not (
             "verb_prefix" in word.tags
             or ((is_apposition or is_owner) and (word.is_nominal or word.key in ("of", "in")))

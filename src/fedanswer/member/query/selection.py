@@ -1,14 +1,20 @@
 """Decides which spans are sent as subjects, and why each other one stays with the asker."""
 
 import re
-from collections.abc import Callable
 from itertools import pairwise
 
 from fedanswer.common.protocol.query import MASKED_KINDS, QUALIFIER_KINDS
 from fedanswer.member.query.patterns import list_content_tokens
 from fedanswer.member.query.qualifiers import NARROWING_KINDS
+from fedanswer.member.query.referents import (
+    REFERENT_TESTS,
+    is_incidental,
+    is_referent,
+    is_target,
+    is_victim,
+)
 from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
-from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.tokens import MIN_NARRATIVE_WORDS, Question, Token
 from fedanswer.member.query.vocabulary import GENDERS, OFFENDERS, REFERENTS, WORDS, get_cue
 from fedanswer.member.text.words import compact_text
 
@@ -16,16 +22,6 @@ from fedanswer.member.text.words import compact_text
 MAX_AMOUNT_CONTEXT = 2
 MAX_LOOKUP_WORDS = 4  # More content words around a code may be a statement about something else.
 
-# Which spans a request means by each class of `REFERENTS`.
-_REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
-    "organization": lambda span: span.is_name and span.is_organization,
-    "person": lambda span: span.is_name and not span.is_organization,
-    "customer": lambda span: span.is_name and span.cue.role is Role.CUSTOMER,
-    "payee": lambda span: any(cue.position == "to" for cue in span.cues),
-    "account": lambda span: span.kind in ("account", "last_four"),
-    "value": lambda span: not span.is_name,
-    "everything": lambda span: True,
-}
 _SPECIFIC_KINDS = ("organization", "person", "customer", "value")
 _OWNERS = {"customer", "victim", "member"}
 _SUBORDINATORS = {"who", "which", "after", "when", "because"}
@@ -76,7 +72,8 @@ def _is_requested(question: Question, span: Span, is_alone: bool) -> bool:
         is_open = get_cue("noun", span.noun).role <= Role.BYSTANDER and not span.cue.is_binding
         return is_open and span.noun in " ".join(roles).split()
     is_detail = span.cue.position in ("form", "home") and not is_alone
-    is_own = {"our", "my"}.intersection(span.list_keys_before(6))
+    is_own = not {"our", "my"}.isdisjoint(span.list_keys_before(6))
+    is_own |= span.cue.position == "own" and span.get_key_before() in ("that", "which", "whom")
     return span.tokens[0].is_request and not (is_detail or is_own or _is_described(span))
 
 
@@ -184,7 +181,7 @@ def _list_referents(question: Question, reference: Token, spans: list[Span]) -> 
     noun, kind = reference.word.noun, REFERENTS.get(reference.key, "everything")
     is_defined = noun and any(t.key == reference.key and not t.is_request for t in question.tokens)
     called = [span for span in spans if is_defined and span.noun == noun]
-    return called or list(filter(_REFERENT_TESTS[kind], spans))
+    return called or list(filter(REFERENT_TESTS[kind], spans))
 
 
 def _list_pasted_fields(spans: list[Span], requested: set[Span]) -> set[Span]:
@@ -221,25 +218,35 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
 def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> list[Span]:
     """Return the `withheld` spans that a question without any other subject is about."""
     spans = [span for span in withheld if span.confidence >= Confidence.LIKELY]
-    customers = [span for span in spans if withheld[span] in (Reason.CUSTOMER, Reason.UNSTATED)]
-    names = [span for span in customers if span.is_name or span.kind == "birth_date"] or customers
     # With two genders, the requested person can be one whom the question does not name.
     has_genders = len({GENDERS[key] for key in question.keys.intersection(GENDERS)}) > 1
-    is_referent = _is_subject_requested(question) and not has_genders
+    is_referring = _is_subject_requested(question) and not has_genders
+    content = list_content_tokens(question.sentences)
+    references = list({t.key: t for t in _list_references(question)}.values())
+    if len(question.tokens) < MIN_NARRATIVE_WORDS:  # Else it is a narrative, or a list to search.
+        spans = [s for s in spans if not (s.tokens[0].is_request and is_incidental(question, s))]
+        if is_referring and content:
+            spans = [s for s in spans if any(is_referent(question, t, s) for t in references)]
+    customers = [span for span in spans if withheld[span] in (Reason.CUSTOMER, Reason.UNSTATED)]
+    names = [span for span in customers if span.is_name or span.kind == "birth_date"] or customers
     if question.is_narrative:  # The first that "him" or "this email" can mean, with its attributes.
-        words = [t for t in _list_references(question) if REFERENTS.get(t.key) in _SPECIFIC_KINDS]
-        asked = _list_referents(question, words[0], customers)[:1] if is_referent and words else []
+        words = [token for token in references if REFERENTS.get(token.key) in _SPECIFIC_KINDS]
+        asked = _list_referents(question, words[0], customers)[:1] if is_referring and words else []
+        asked = [
+            s for s in asked if not is_target(question, s) or is_referent(question, words[0], s)
+        ]
         asked = asked if question.keys.isdisjoint({"suspect", *OFFENDERS}) else []
         return asked + [span for span in customers if span.owner in asked and not span.is_name]
-    content = list_content_tokens(question.sentences)
     # A bare "Anyone else?" asks about whomever the text names without a stated role.
     is_bare = question.request and question.request_keys.isdisjoint({"this", *WORDS["scheme"]})
     is_bare = is_bare and not any(token.is_request for token in content)
     is_open = is_bare and all(span.cue.weight < STATED_WEIGHT for span in spans)
-    if is_open or not content or is_referent:
+    if is_referring and any(REFERENTS.get(token.key) == "account" for token in references):
+        names += [s for s in customers if s not in names and REFERENT_TESTS["account"](s)]
+    if is_open or not content or is_referring:
         return names or [span for span in spans if withheld[span] is not Reason.STAFF] or spans
     is_lookup = len(question.sentences) == 1 and "our" not in question.keys  # "cust Ann Lee kiting"
-    return [span for span in names if is_lookup or span.tokens[0].is_request]
+    return [s for s in names if s.tokens[0].is_request or (is_lookup and not is_victim(s))]
 
 
 def _is_subject_requested(question: Question) -> bool:
