@@ -1,11 +1,11 @@
-# Open: a marked row without an identifier replaces another file's
+# A marked row without an identifier replaces another file's
 
 **Found by:** a second independent, model-written test of the fixes of record identity.
 
 **How it showed:** A restricted `Call logged` row replaced a distinct one with the same time, with exit code 0. So did 0.3.0.
 
-**Cause:** A marked row replaces one with its hash unless both have identifiers, and other ones.
+**Cause:** A marked row replaced one with its hash unless both had identifiers, and other ones.
 
-**Fix:** None. The same bytes may be that row with its account redacted, and keeping both would then leave restricted text quoted.
+**Fix:** It replaces only a row that [may be its version](../docs/retrieval.md#rows-without-an-id), as a redacted copy is, and a notice names that row.
 
-**Test:** `test_marked_row_without_an_identifier_replaces_no_row_of_another_file` in `tests/silo/test_record_identity.py`, expected to fail.
+**Test:** `test_marked_row_keeps_distinct_rows_of_another_file` and `test_marked_row_replaces_and_names_its_possible_version` in `tests/silo/test_row_versions.py`.

@@ -8,20 +8,32 @@ loses a document silently. One that changes lets the next export undo a retracti
 
 ## Rules
 
-`tests/silo/test_identity_model.py` checks these after each step of seeded histories: exports in five containers and any order, edited and dropped comments,
+`tests/silo/test_identity_model.py` and `test_row_histories.py` check these after each step of seeded histories: exports in five containers and any order, edited and dropped comments,
 markings, retractions, lost disks and upgrades.
 
 1. No import makes a retracted record searchable, also with another comment.
-2. A record leaves the search only by its retraction, its marking, its own correction or an explicit ID. An import that cannot keep both records fails.
+2. A record leaves the search only by its retraction, its marking, its own correction or an explicit ID. If the silo must guess, it names the row.
    If a file changes one row of a hash, in place or between two others, and no other, that is a correction whatever its text.
-3. A marked version leaves no unmarked one under its hash.
+3. A marked row leaves no unmarked row that may be its version.
 4. A row's ID names one record for good, and an unchanged record is stored once.
 5. A repeated import changes nothing, and a dry run gives the counts and the error of the import.
 6. After a lost disk, the imports that `status` names restore the same texts under the same IDs.
 
-A reader knows only its command, so the silo decides (`member/index/row_ids.py`). Of the stored rows with its hash, a row takes the ID of the one with its
-words, then of the one that it edits, and then a free one. Structure alone cannot tell an edited row from a distinct one with the same first column, so
-identifiers do (`row_text.py`). In doubt, a retraction and a marking hold.
+A reader knows only its command, so the silo decides (`member/index/row_ids.py`), by the table in [docs/retrieval.md](../docs/retrieval.md#rows-without-an-id).
+No text shows for certain whether a row is an edit or another record, so two questions are kept apart (`row_versions.py`):
+
+| Question | Answer | A wrong answer |
+|---|---|---|
+| Does the row supersede that one? | Only if no identifier, name or narrative is lost | Keeps both |
+| May it be a version of that one? | Unless more than a template tells them apart | Withholds a row of another file when a similar one is marked, and names it |
+
+| Design | Result |
+|---|---|
+| One predicate for both questions, and one replaced row for each marked one | Regressed in three rounds of tests. 51 of 282 histories left a marked or retracted row searchable. |
+| Numbers derived from a row's text, where its own is taken | A marked row could not list its versions. Stored IDs of that form are still found by the row's text. |
+| Restricting a doubtful row's own text | The ledger would name the marking file for a text that it lacks, so no recovery could end. The row becomes a copy of the marked one instead. |
+| Withholding in each batch | It withheld and named rows that a later batch of the same file had. The import does it after its last batch. |
+| Failing the import in doubt | Every later export would fail again, for as long as it has the row. |
 
 ## Options
 
@@ -81,7 +93,7 @@ Matching rows by content costs CPU time. For 30,000 rows of 60 words with two te
 | Retracting 10,000 | 0.2 s, 0.4 s | 0.5 s, 0.9 s |
 | That export again, with the retracted rows | 0.3 s, 5.0 s | 0.5 s, 16.5 s |
 
-An edited record is a new document, and the old one stays until it is retracted. A derived ID does
+A record whose first text column is edited is a new document, and the old one stays until it is retracted. A derived ID does
 not say where its row is. Only a real ID column fixes both.
 
 An inferred column such as `case_id` may not be a key. Its repeats with other text are rejected instead of replacing each other.

@@ -84,10 +84,13 @@ class Machine:
 
     def run_import(self, source, documents, batch_size=BATCH_DOCUMENT_COUNT, **options):
         """Yield after each commit. The import is acknowledged once the generator has ended."""
+        self.blocked_ids, self.guessed_ids = [], []
         with open_session(self.imports, source, **options) as session:
             for start in range(0, len(documents), batch_size):
                 encoded = encode_message(documents[start : start + batch_size])
-                yield self.collection.import_batch(session.create_batch(encoded, list))
+                batch = session.create_batch(encoded, self.blocked_ids.extend)
+                yield self.collection.import_batch(batch)
+        self.guessed_ids = list(session.guessed_ids)
         self.record_imports()
         session.check_result()
 

@@ -11,7 +11,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers import ImportOptions, parse_column_map
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.identity import derive_id
-from fedanswer.member.index import row_ids
+from fedanswer.member.index import row_assignment
 from fedanswer.member.index.importing import Importer
 from fedanswer.member.silo.admin import batching
 from fedanswer.member.silo.ledger import encode_entry
@@ -742,7 +742,7 @@ def test_large_reversed_group_is_recovered(machine, tmp_path, monkeypatch, max_t
     stored = import_calls(numbers)
     machine.replace_disk()
     if max_trials:  # Each import then recovers a part, and stores no row under another ID.
-        monkeypatch.setattr(row_ids, "MAX_RECOVERY_TRIALS", max_trials)
+        monkeypatch.setattr(row_assignment, "MAX_RECOVERY_TRIALS", max_trials)
         for _ in range(10):
             with suppress(FedanswerError):
                 import_calls(reversed(numbers))
@@ -764,7 +764,6 @@ def test_dated_exports_keep_one_version_of_a_labelled_row(import_file):
     assert list(stored.values()) == [f"Call logged\n\n{OTHER}\n\nOpen."]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the redacted row")
 def test_marked_row_without_an_identifier_replaces_no_row_of_another_file(import_file):
     for name, *cells in (("a.csv", FIRST, "no"), ("b.csv", SECOND, "yes")):
         stored = import_file(name, format_table(f"{RANKED},Restricted", ("Call logged", *cells)))
@@ -796,7 +795,6 @@ def test_edited_rows_of_one_template_keep_their_ids(import_file, later_indexes):
     assert (first <= later, len(later)) == (True, len({0, 1, *later_indexes}))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No identifier links the two files")
 def test_marking_leaves_no_edited_copy_of_a_row_without_an_identifier(import_file):
     for name, comment, marking in [
         ("1", "Open", "no"),

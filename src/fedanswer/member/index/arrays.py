@@ -24,6 +24,14 @@ def get_prefixes(references: Array) -> Array:
     return references[:, :2].copy().view("<u8")[:, 0]
 
 
+def find_sorted(sorted_keys: Array, keys: Array) -> tuple[Array, Array]:
+    """Return whether each of `keys` is in `sorted_keys`, and the positions of those that are."""
+    positions = np.searchsorted(sorted_keys, keys)
+    is_found = positions < len(sorted_keys)
+    is_found[is_found] = sorted_keys[positions[is_found]] == keys[is_found]
+    return is_found, positions[is_found]
+
+
 def get_workspace() -> Array:
     """Return the calling thread's workspace. Only the pages that kernels touch become resident."""
     if not hasattr(_thread_state, "workspace"):

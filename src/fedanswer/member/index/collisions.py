@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from itertools import compress
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,24 +10,9 @@ from fedanswer.common.protocol.document import NO_PARTY, SHARED_ID_NAMES, Docume
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.content_keys import ROW_ID, compute_text_key, find_labelled_ids
 from fedanswer.member.index.outdated import read_stored_documents
-from fedanswer.member.index.row_ids import ImportContext, match_rows
+from fedanswer.member.index.row_ids import ImportContext
 from fedanswer.member.index.row_text import is_edit, is_extension
 from fedanswer.member.index.store import DocumentStore, ImportPlan
-
-
-class Collisions(NamedTuple):
-    """`row_ids` has the ID that a row takes instead of its own."""
-
-    refused_ids: list[str]
-    row_ids: dict[str, str]
-
-    def apply_to_documents(self, documents: Sequence[Document]) -> list[Document]:
-        refused_ids = set(self.refused_ids)
-        return [
-            replace(item, id=self.row_ids[item.id]) if item.id in self.row_ids else item
-            for item in documents
-            if item.id not in refused_ids
-        ]
 
 
 def find_renamed_ids(
@@ -62,8 +46,8 @@ def find_renamed_ids(
     return set(ids).difference(read_stored_documents(store, ids), find_expected(ids))
 
 
-def find_collisions(store: DocumentStore, plan: ImportPlan, context: ImportContext) -> Collisions:
-    """Return the documents that must not be stored as `plan` has them."""
+def find_refused_ids(store: DocumentStore, plan: ImportPlan, context: ImportContext) -> list[str]:
+    """Return the inferred IDs under which `plan` would replace another record."""
     is_replacing = plan.was_stored & plan.is_changed & ~plan.selection.is_expected
     inferred = [
         item
@@ -71,8 +55,7 @@ def find_collisions(store: DocumentStore, plan: ImportPlan, context: ImportConte
         if item.id_column and not ROW_ID.fullmatch(item.id)
     ]
     stored = read_stored_documents(store, [item.id for item in inferred], plan.snapshot)
-    refused_ids = [item.id for item in inferred if not _may_replace(stored[item.id], item, context)]
-    return Collisions(refused_ids, match_rows(store, plan, context))
+    return [item.id for item in inferred if not _may_replace(stored[item.id], item, context)]
 
 
 def _may_replace(stored: Document, document: Document, context: ImportContext) -> bool:

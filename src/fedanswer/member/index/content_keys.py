@@ -30,6 +30,7 @@ ReferenceFunction = Callable[[str], bytes]
 
 ROW_ID = re.compile(r"(row-[0-9a-f]{24})(?:-(\d+))?")
 MAX_REPEATED_IDENTIFIER_ROWS = 2
+SIBLING_DISTANCE = 4  # From the first row of a hash, and from the retracted one.
 
 # No importable ID has a control character.
 _ENCODED_KEY = re.compile(r"\0([A-Za-z0-9+/]{16})")
@@ -48,6 +49,14 @@ class ContentKeys(NamedTuple):
     text_indexes: Array
     text_keys: Array
     rows: dict[int, str]
+
+
+def format_row_id(base_id: str, number: int) -> str:
+    return base_id if number == 1 else f"{base_id}-{number}"
+
+
+def get_row_number(base_id: str, row_id: str) -> int:
+    return int(row_id[len(base_id) + 1 :] or 1)
 
 
 def list_hash_keys(document_ids: Iterable[str], get_reference: ReferenceFunction) -> list[bytes]:
@@ -77,15 +86,39 @@ def _compute_value_keys(
     return [get_reference(f"\0value {base_id} {value}") for value in values]
 
 
-def list_retraction_keys(document: Document, get_reference: ReferenceFunction) -> list[bytes]:
-    """Return the keys that only the text of the stored `document` gives."""
+def list_sibling_ids(document: Document) -> list[str]:
+    """Return the IDs of some other rows that may have the hash of `document`."""
+    if not ((match := ROW_ID.fullmatch(document.id)) and row_text.get_further_text(document)):
+        return []
+    number = get_row_number(match[1], document.id)
+    numbers = {
+        *range(1, SIBLING_DISTANCE + 1),
+        *range(number - SIBLING_DISTANCE, number + SIBLING_DISTANCE + 1),
+    }
+    return [format_row_id(match[1], each) for each in sorted(numbers) if 0 < each != number]
+
+
+def list_retraction_keys(
+    document: Document, siblings: list[Document], get_reference: ReferenceFunction
+) -> list[bytes]:
+    """Return the keys that only the text of the stored `document` gives.
+
+    `siblings` have its hash, and stay searchable. What distinct ones have too is a template's.
+    """
     keys = [compute_text_key(document, get_reference)]
     if not (match := ROW_ID.fullmatch(document.id)):
         return keys
+    others = row_text.select_distinct_rows(document, siblings)
     columns = row_text.list_main_columns(document)
-    keys += (compute_text_key(replace(document, text=text), get_reference) for text in columns)
+    keys += (
+        compute_text_key(replace(document, text=text), get_reference)
+        for text in columns
+        if not any(text in other.text for other in others)
+    )
     further_text = row_text.get_further_text(document)
-    if row_text.has_label(document) and (values := row_text.list_specific_values(further_text)):
+    has_label = row_text.has_label(document) or (others and row_text.may_have_boilerplate(document))
+    other_texts = list(map(row_text.get_further_text, others))
+    if has_label and (values := row_text.list_specific_values(further_text, other_texts)):
         keys += _compute_label_keys([f"hash {match[1]}", document.id], get_reference)
         keys += _compute_value_keys(match[1], values, get_reference)
     return keys

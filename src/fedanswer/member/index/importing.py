@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack
+from functools import partial
 from itertools import compress
 from typing import Protocol
 
@@ -12,12 +13,12 @@ import numpy as np
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index.collisions import find_collisions, find_renamed_ids
+from fedanswer.member.index.collisions import find_refused_ids, find_renamed_ids
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import AliasResolver
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
 from fedanswer.member.index.repetitions import Repetition
-from fedanswer.member.index.row_ids import ImportContext, separate_marked_rows
+from fedanswer.member.index.row_ids import RowMatcher
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.store import (
     DocumentStore,
@@ -46,13 +47,22 @@ class ImportRecorder(Protocol):
         """The rows to skip, by either of `compute_row_keys`."""
 
     @property
-    def context(self) -> ImportContext: ...
+    def row_matcher(self) -> RowMatcher: ...
 
     @property
     def repetition(self) -> Repetition | None: ...
 
-    def record_refusals(self, refused_ids: list[str], kept_ids: set[str]) -> None:
-        """Receive the IDs that would have replaced other records, and newer versions."""
+    def record_exceptions(
+        self,
+        refused_ids: list[str],
+        kept_ids: set[str],
+        deferred_ids: list[str],
+        guessed_ids: list[str],
+    ) -> None:
+        """Receive the IDs that would have replaced other records, and newer versions.
+
+        The others are of `RowAssignment`.
+        """
 
     def select_versions(
         self, documents: list[Document], references: Array, digests: Array
@@ -82,27 +92,29 @@ class Importer:
         """Analyze `batch`, on `executor` if given, and commit it if `predecessor` succeeds."""
         originals, recorder, commit = decode_documents(batch.documents), batch.recorder, None
         select_versions = recorder.select_versions if recorder else select_all_versions
-        context = recorder.context if recorder else ImportContext()
-        find_expected, current = context.find_expected, originals
+        matcher = recorder.row_matcher if recorder else RowMatcher()
+        find_expected, current = matcher.context.find_expected, originals
         if recorder and (keys := recorder.superseded_keys):
             current = [d for d in originals if not any(k in keys for k in compute_row_keys(d))]
         renamed_ids = find_renamed_ids(self._store, current, find_expected)
         accepted = [item for item in current if item.id not in renamed_ids]
         aliases = AliasResolver(self._store) if batch.is_dry_run else self._aliases
-        documents = aliases.resolve_aliases(separate_marked_rows(accepted), find_expected)
+        documents = aliases.resolve_aliases(accepted, find_expected)
         own_ids = {item.id for item in current if item.has_own_id}
-        placeholder_ids = {item.id for item in documents[len(accepted) :]}
         while commit is None:
             self._wait_for_merges()
+            is_provisional = predecessor is not None and not predecessor.done()
             plan = self._store.plan_import(documents, select_versions, own_ids)
-            remaining, kept_ids = documents, set[str]()
-            if any(collisions := find_collisions(self._store, plan, context)):
-                remaining = collisions.apply_to_documents(documents)
+            assign_ids = partial(matcher.assign_ids, self._store, plan, documents)
+            rows = assign_ids(plan.snapshot, is_provisional)
+            refused_ids, kept_ids = find_refused_ids(self._store, plan, matcher.context), set[str]()
+            assigned = rows.apply_to_documents(documents)
+            if (remaining := _omit_documents(assigned, {*refused_ids})) != documents:
                 plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
             if recorder and recorder.repetition:
                 kept_ids = recorder.repetition.find_kept_ids(self._store, plan)
             if kept_ids:
-                remaining = [item for item in remaining if item.id not in kept_ids]
+                remaining = _omit_documents(remaining, kept_ids)
                 plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
             if batch.is_dry_run:
                 commit = _predict_commit(plan, recorder)
@@ -111,16 +123,26 @@ class Importer:
                 segments.extend(self._build_segments(plan, executor))
                 if predecessor:
                     predecessor.result()
-                commit = self._commit_plan(batch, plan, segments)
+                if is_provisional:
+                    rows = assign_ids(self._store.snapshot, False)
+                if not is_provisional or rows.apply_to_documents(documents) == assigned:
+                    commit = self._commit_plan(batch, plan, segments)
+        matcher.record_assignment(documents, rows)
         blocked_ids = compress(plan.document_ids, commit.is_retracted.tolist())
         batch.report_blocked([*sorted(renamed_ids), *blocked_ids])
+        deferred_ids = rows.list_deferred_ids(documents)
         if recorder:
-            recorder.record_refusals(collisions.refused_ids, kept_ids)
+            guessed_ids = [name for name in rows.guessed_ids if name not in kept_ids]
+            recorder.record_exceptions(refused_ids, kept_ids, deferred_ids, guessed_ids)
+        placeholder_ids = {
+            item.id for item in (*documents[len(accepted) :], *rows.recovered_copies)
+        }
         counts = _count_without_placeholders(plan, commit, placeholder_ids)
-        repeated_count = len(accepted) - len(collisions.refused_ids) - len(kept_ids) - sum(counts)
+        skipped_count = len(kept_ids) + len(deferred_ids)
+        repeated_count = len(accepted) - len(refused_ids) - skipped_count - sum(counts)
         return counts._replace(
             updated_count=counts.updated_count + repeated_count,
-            unchanged_count=counts.unchanged_count + len(originals) - len(current) + len(kept_ids),
+            unchanged_count=counts.unchanged_count + len(originals) - len(current) + skipped_count,
             retracted_count=counts.retracted_count + len(current) - len(accepted),
         )
 
@@ -170,6 +192,10 @@ class Importer:
             yield from build_segments(
                 self._store.builder, encoded, references, is_compressed, executor
             )
+
+
+def _omit_documents(documents: list[Document], ids: set[str]) -> list[Document]:
+    return [item for item in documents if item.id not in ids]
 
 
 def _predict_commit(plan: ImportPlan, recorder: ImportRecorder | None) -> ImportCommit:

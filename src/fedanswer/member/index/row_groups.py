@@ -1,95 +1,121 @@
 """The stored rows that share a hash. Their IDs are that of the first, and then `-2`, `-3`, ..."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.importers.identity import derive_variant_id
 from fedanswer.member.index import row_text
-from fedanswer.member.index.building import compute_digests
-from fedanswer.member.index.content_keys import ROW_ID
+from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.content_keys import format_row_id
+from fedanswer.member.index.kernels.layout import ABSENT
+from fedanswer.member.index.row_versions import Row, RowIndex
+from fedanswer.member.index.snapshot import Snapshot
+from fedanswer.member.index.store import DocumentStore
 
-MIN_GAP_LENGTH = 64  # A group ends where as many numbers are free, and as many as precede them.
-_READ_COUNT = 10_000
+FindExpected = Callable[[list[str]], dict[str, int]]
 
-
-class RowStates(NamedTuple):
-    """What the store has under some IDs, and the digests that a recovery expects."""
-
-    stored: dict[str, Document]
-    expected: dict[str, int]
-    retracted_ids: set[str]
-
-    def is_taken(self, name: str) -> bool:
-        return name in self.stored or name in self.expected or name in self.retracted_ids
-
-    def is_missing(self, name: str) -> bool:
-        if name not in self.expected or name in self.retracted_ids:
-            return False
-        return name not in self.stored or self.expected[name] != compute_digest(
-            self.stored[name], name
-        )
-
-
-def compute_digest(row: Document, name: str) -> int:
-    """Return the digest of `row` under the ID `name`."""
-    return int(compute_digests([msgspec.msgpack.encode(replace(row, id=name))])[0])
+MIN_GAP_LENGTH = 16  # A group ends where as many numbers are free, and as many as precede them.
 
 
 def find_matching_ids(row: Document, candidates: dict[str, tuple[bytes, int]]) -> Iterator[str]:
-    """Yield the `candidates`, each an encoded ID and a digest, for which `compute_digest` holds."""
-    encoded = msgspec.msgpack.encode(replace(row, id="", id_column=""))
+    """Yield the `candidates`, each an encoded ID and a digest, that `row` matches."""
+    encoded = msgspec.msgpack.encode(replace(row, id="", id_column="", column_spans=()))
     head, _, tail = encoded.partition(msgspec.msgpack.encode(""))  # The ID is the first field.
     for name, (encoded_id, digest) in candidates.items():
         if xxh3_64_intdigest(head + encoded_id + tail) == digest:
             yield name
 
 
-def format_row_id(base_id: str, number: int) -> str:
-    return base_id if number == 1 else f"{base_id}-{number}"
-
-
-def get_row_number(row_id: str) -> int:
-    match = ROW_ID.fullmatch(row_id)
-    return int(match[2]) if match and match[2] else 1
-
-
-def _compute_keys(row: Document) -> tuple[int | str | None, ...]:
+def list_variant_ids(base_id: str, row: Document, copy_count: int) -> list[str]:
+    """Return the IDs under which a pre-release of 0.4.0 stored a row whose own ID was taken."""
     further = row_text.get_further_text(row)
-    narrative_key = hash(further.partition(row_text.PARAGRAPH_SEPARATOR)[:1]) if further else None
-    related_key = next(row_text.find_identifiers(further), narrative_key)
-    return hash(row_text.normalize_words(row.text)), related_key
+    identifier = next(row_text.find_identifiers(further), None)
+    texts = identifier, further.partition(row_text.PARAGRAPH_SEPARATOR)[0], row.text
+    return [derive_variant_id(base_id, text, copy_count) for text in texts if text]
 
 
 class RowGroup:
-    """An index of a group's numbered rows, which one import reads once. It may become stale."""
+    """What the store had under a group's IDs at the last `refresh_groups`.
 
-    def __init__(self, base_id: str, read_states: Callable[[list[str]], RowStates]) -> None:
-        self.stored_ids: list[str] = []
+    `expected` has the digests that a recovery expects.
+    """
+
+    def __init__(self, base_id: str) -> None:
+        self.base_id, self.index = base_id, RowIndex()
+        self.digests: dict[str, int] = {}  # Of the stored rows.
         self.expected: dict[str, int] = {}
-        self.missing_ids: list[str] = []
-        self.recovered_number = 0  # Of the row that a recovery has found last.
-        self._ids: dict[int | str | None, list[str]] = defaultdict(list)
-        start, last_number = 1, 0
-        while start <= last_number + max(last_number, MIN_GAP_LENGTH):
-            stop = min(start + _READ_COUNT, last_number + max(last_number, MIN_GAP_LENGTH) + 1)
-            ids = [format_row_id(base_id, number) for number in range(start, stop)]
-            states = read_states(ids)
-            for number, name in enumerate(ids, start):
-                last_number = number if states.is_taken(name) else last_number
-                self.missing_ids += [name] * states.is_missing(name)
-                if stored := states.stored.get(name):
-                    self.stored_ids.append(name)
-                    for key in {*_compute_keys(stored)} - {None}:
-                        self._ids[key].append(name)
-            self.expected |= states.expected
-            start = stop
+        self.retracted_ids: set[str] = set()
+        self.references: dict[str, bytes] = {}  # Of the IDs to look up.
+        self._number_count = self._last_number = 0
 
-    def find_ids(self, row: Document) -> tuple[list[str], list[str]]:
-        """Return the IDs of the rows with the words of `row`, and its identifier or narrative."""
-        words_key, identifier = _compute_keys(row)
-        return self._ids.get(words_key, []), self._ids.get(identifier, [])
+    def is_taken(self, name: str) -> bool:
+        return name in self.digests or name in self.expected or name in self.retracted_ids
+
+    def list_missing_ids(self) -> list[str]:
+        return [
+            name
+            for name, digest in self.expected.items()
+            if name not in self.retracted_ids and self.digests.get(name) != digest
+        ]
+
+    def list_further_ids(self) -> list[str]:
+        """Return the numbered IDs that may belong to the group, and were not yet returned."""
+        numbers = range(self._number_count, self._last_number, -1)
+        taken = (n for n in numbers if self.is_taken(format_row_id(self.base_id, n)))
+        self._last_number = next(taken, self._last_number)
+        start = self._number_count + 1
+        self._number_count = self._last_number + max(self._last_number, MIN_GAP_LENGTH)
+        return [format_row_id(self.base_id, n) for n in range(start, self._number_count + 1)]
+
+
+def refresh_groups(
+    store: DocumentStore,
+    snapshot: Snapshot,
+    find_expected: FindExpected,
+    other_ids: dict[RowGroup, list[str]],
+) -> None:
+    """Read the rows that have changed: the numbered ones, and each group's `other_ids`."""
+    pending = {group: [*group.references, *group.list_further_ids()] for group in other_ids}
+    _read_ids(
+        store, snapshot, find_expected, {g: [*ids, *other_ids[g]] for g, ids in pending.items()}
+    )
+    for group, ids in other_ids.items():
+        for name in set(ids).difference(pending[group]):
+            if not group.is_taken(name):
+                del group.references[name]
+    while pending := {group: ids for group in pending if (ids := group.list_further_ids())}:
+        _read_ids(store, snapshot, find_expected, pending)
+
+
+def _read_ids(
+    store: DocumentStore,
+    snapshot: Snapshot,
+    find_expected: FindExpected,
+    ids_by_group: dict[RowGroup, list[str]],
+) -> None:
+    groups = {name: group for group, ids in ids_by_group.items() for name in ids}
+    for name, group in groups.items():
+        if name not in group.references:
+            group.references[name] = store.get_reference(name)
+    ids = list(groups)
+    references = pack_references(group.references[name] for name, group in groups.items())
+    locations, digests = store.find_documents(snapshot, references)
+    is_retracted, changed_indexes = store.retractions.find_blocked(references), []
+    for index in np.flatnonzero(is_retracted).tolist():
+        (group := groups[ids[index]]).retracted_ids.add(ids[index])
+        group.digests.pop(ids[index], None)
+        group.index.rows.pop(ids[index], None)
+    indexes = np.flatnonzero((locations != ABSENT) & ~is_retracted)
+    for index, digest in zip(indexes.tolist(), digests[indexes].tolist(), strict=True):
+        if (group := groups[ids[index]]).digests.get(ids[index]) != digest:
+            group.digests[ids[index]] = digest
+            changed_indexes.append(index)
+    for document in store.read_documents(snapshot, locations[changed_indexes]):
+        groups[document.id].index.add_row(document.id, Row(document))
+    for name, digest in find_expected(ids).items():
+        groups[name].expected[name] = digest

@@ -59,23 +59,27 @@ def is_edit(stored_text: str, text: str) -> bool:
     return 2 * len(words.intersection(normalize_words(text).split())) >= len(words)
 
 
-def have_other_names(first: str, second: str) -> bool:
-    """Return whether both texts have names, and share none. An amount or a letter is corrected."""
-    first_names, second_names = (
-        dict.fromkeys(word for word in _list_specific_words(each) if not word.isdigit())
-        for each in (first, second)
-    )
-    candidates = list(islice(second_names, MAX_VALUE_COUNT))
+def list_names(text: str) -> list[str]:
+    return [word for word in dict.fromkeys(_list_specific_words(text)) if not word.isdigit()]
+
+
+def have_other_names(first_names: list[str], second_names: list[str]) -> bool:
+    """Return whether there are names on both sides, and none is shared. A letter is corrected."""
+    candidates = second_names[:MAX_VALUE_COUNT]
     return bool(first_names and second_names) and not (
-        first_names.keys() & second_names.keys()
-        or any(
-            get_close_matches(n, candidates, 1, 0.8) for n in islice(first_names, MAX_VALUE_COUNT)
-        )
+        {*first_names} & {*second_names}
+        or any(get_close_matches(n, candidates, 1, 0.8) for n in first_names[:MAX_VALUE_COUNT])
     )
 
 
 def get_further_text(row: Document) -> str:
     return row.text.partition(PARAGRAPH_SEPARATOR)[2]
+
+
+def find_narrative(further_text: str) -> str:
+    """Return the first paragraph that is no label, such as a category, or else all the text."""
+    paragraphs = further_text.split(PARAGRAPH_SEPARATOR)
+    return next((each for each in paragraphs if not _is_label(each)), further_text)
 
 
 def has_label(row: Document) -> bool:
@@ -89,15 +93,31 @@ def has_label(row: Document) -> bool:
     )
 
 
-def are_distinct_rows(stored: Document, row: Document) -> bool:
-    """Return whether two rows with one hash share only a label, and have other identifiers."""
-    texts = get_further_text(stored), get_further_text(row)
-    has_identifiers = all(any(find_identifiers(text)) for text in texts)
-    return has_identifiers and has_label(stored) and not is_edit(*texts)
+def list_parties(text: str) -> set[str]:
+    return {*find_identifiers(text), *list_names(text)}
 
 
-def list_specific_values(text: str) -> list[str]:
-    """Return some of the identifiers, names, numbers and sentences of a retracted `text`.
+def may_have_boilerplate(row: Document) -> bool:
+    """Return whether the further text has a party, and the first paragraph no identifier."""
+    first, _, further = row.text.partition(PARAGRAPH_SEPARATOR)
+    return not any(find_identifiers(first)) and bool(list_parties(further))
+
+
+def select_distinct_rows(row: Document, siblings: list[Document]) -> list[Document]:
+    """Return the `siblings` with other parties, unless they may be versions of `row`.
+
+    They may be if `row` has no party of its own, or if the only one is from another file.
+    """
+    parties = list_parties(get_further_text(row)) if siblings else set()
+    pairs = [(each, list_parties(get_further_text(each))) for each in siblings if parties]
+    distinct = [(each, other) for each, other in pairs if parties - other and other - parties]
+    has_own_party = parties.difference(*(other for _, other in distinct))
+    is_certain = len(distinct) > 1 or any(each.id_column == row.id_column for each, _ in distinct)
+    return [each for each, _ in distinct] if has_own_party and is_certain else []
+
+
+def list_specific_values(text: str, other_texts: list[str]) -> list[str]:
+    """Return some identifiers, names, numbers and sentences of `text` that `other_texts` lack.
 
     Beside an identifier, a number is an amount that others share, and a short sentence may be a
     template's. Either counts only in a text that has no identifier of its own.
@@ -105,27 +125,31 @@ def list_specific_values(text: str) -> list[str]:
     identifiers = list(find_identifiers(text))
     sentences = [
         _TEMPLATE_PREFIX * (bool(identifiers) and each.count(" ") < MAX_TEMPLATE_WORDS) + each
-        for each in sorted(_split_sentences(text), key=len, reverse=True)
+        for each in sorted(split_sentences(text), key=len, reverse=True)
     ]
     words = [
         _TEMPLATE_PREFIX * (bool(identifiers) and word.isdigit()) + word
         for word in sorted(_list_specific_words(text), key=str.isdigit)
     ]
-    groups = identifiers, words, sentences
-    return [value for group in groups for value in islice(dict.fromkeys(group), MAX_VALUE_COUNT)]
+    shared = set[str]().union(*map(list_values, other_texts))
+    groups = (
+        dict.fromkeys(each for each in group if each.removeprefix(_TEMPLATE_PREFIX) not in shared)
+        for group in (identifiers, words, sentences)
+    )
+    return [value for group in groups for value in islice(group, MAX_VALUE_COUNT)]
 
 
 def list_values(text: str) -> set[str]:
     """Return what `text` may share with the `list_specific_values` of another."""
-    identifiers, sentences = set(find_identifiers(text)), _split_sentences(text)
+    identifiers, sentences = set(find_identifiers(text)), split_sentences(text)
     words = normalize_words(text).split()
     shared = [] if identifiers else [*sentences, *filter(str.isdigit, words)]
     return identifiers.union(words, sentences, (_TEMPLATE_PREFIX + each for each in shared))
 
 
-def _split_sentences(text: str) -> list[str]:
+def split_sentences(text: str, min_word_count: int = MIN_SENTENCE_WORDS) -> list[str]:
     sentences = map(normalize_words, _SENTENCE_END.split(text))
-    return [each for each in sentences if each.count(" ") + 1 >= MIN_SENTENCE_WORDS]
+    return [each for each in sentences if each.count(" ") + 1 >= min_word_count]
 
 
 def _list_specific_words(text: str) -> list[str]:

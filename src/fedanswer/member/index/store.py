@@ -280,10 +280,21 @@ class DocumentStore:
         """Return an item with its content keys for each of `document_ids` that `older` lacks."""
         references = pack_references(map(self.get_reference, document_ids))
         locations, _ = self.find_documents(snapshot, references, older)
-        items = [
-            content_keys.encode_item(content_keys.list_retraction_keys(d, self.get_reference), d.id)
-            for d in self.read_documents(snapshot, locations[locations != ABSENT])
-        ]
+        documents = list(self.read_documents(snapshot, locations[locations != ABSENT]))
+        sibling_ids = list(map(content_keys.list_sibling_ids, documents))
+        remaining_ids = set[str]().union(*sibling_ids).difference(document_ids)
+        references = pack_references(map(self.get_reference, remaining_ids))
+        locations, _ = self.find_documents(snapshot, references)
+        searched = {
+            item.id: item
+            for item in self.read_documents(snapshot, locations[locations != ABSENT])
+            if not (item.is_restricted or item.type == "sar")
+        }
+        items = []
+        for item, ids in zip(documents, sibling_ids, strict=True):
+            siblings = [searched[name] for name in ids if name in searched]
+            keys = content_keys.list_retraction_keys(item, siblings, self.get_reference)
+            items.append(content_keys.encode_item(keys, item.id))
         self.check_mappings(snapshot)
         return items
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedanswer.member.index.arrays import find_sorted
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import NO_VERSION
 from fedanswer.member.silo.ledger import Versions
@@ -17,14 +18,6 @@ PAIR_BYTES = 16
 
 def encode_pairs(keys: Array, digests: Array) -> bytes:
     return np.column_stack([keys, digests]).astype("<u8", copy=False).tobytes()
-
-
-def find_sorted(sorted_keys: Array, keys: Array) -> tuple[Array, Array]:
-    """Return whether each of `keys` is in `sorted_keys`, and the positions of those that are."""
-    positions = np.searchsorted(sorted_keys, keys)
-    is_found = positions < len(sorted_keys)
-    is_found[is_found] = sorted_keys[positions[is_found]] == keys[is_found]
-    return is_found, positions[is_found]
 
 
 def select_chain(entries: Iterable[Versions]) -> list[Versions]:

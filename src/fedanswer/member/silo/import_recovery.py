@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import SHARED_ID_NAMES, Document
 from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.member.index.arrays import find_sorted
 from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.content_keys import ROW_ID
 from fedanswer.member.index.kernels.layout import Array
@@ -17,7 +18,6 @@ from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
 from fedanswer.member.silo.import_history import (
     VersionTable,
     create_table,
-    find_sorted,
     list_versions,
 )
 from fedanswer.member.silo.ledger import Versions

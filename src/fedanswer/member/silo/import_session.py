@@ -20,7 +20,7 @@ from fedanswer.member.index.importing import decode_documents
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import is_link
 from fedanswer.member.index.repetitions import Repetition
-from fedanswer.member.index.row_ids import ImportContext
+from fedanswer.member.index.row_ids import ImportContext, RowMatcher
 from fedanswer.member.index.store import (
     ImportCommit,
     ImportPlan,
@@ -28,6 +28,7 @@ from fedanswer.member.index.store import (
     select_all_versions,
 )
 from fedanswer.member.index.types import ANY_VERSION, NO_VERSION, ImportBatch
+from fedanswer.member.silo.admin.batching import create_batches
 from fedanswer.member.silo.admin.messages import list_source_roots
 from fedanswer.member.silo.import_recovery import Origin, Recovery
 from fedanswer.member.silo.imports import TOKEN_BYTES, ImportTracker
@@ -64,9 +65,11 @@ def open_session(
     """
     origin = Origin(source, secrets.token_bytes(TOKEN_BYTES), options_digest)
     if is_dry_run:
-        yield ImportSession(
+        session = ImportSession(
             tracker, origin, tracker.get_recovery(source), copy(tracker.replay), True, modified_at_s
         )
+        yield session
+        session.withhold_versions()
         return
     with tracker.replay_lock:
         if replay := copy(tracker.replay):
@@ -77,7 +80,8 @@ def open_session(
                 tracker.record_baseline()
             return
     with tracker.use_recovery(source) as recovery:
-        yield ImportSession(tracker, origin, recovery, modified_at_s=modified_at_s)
+        yield (session := ImportSession(tracker, origin, recovery, modified_at_s=modified_at_s))
+        session.withhold_versions()
         tracker.add_repeated_source(source)
 
 
@@ -99,14 +103,18 @@ class ImportSession:
         self.skipped_ids: set[str] = set()
         self.refused_ids: list[str] = []
         self.kept_ids: deque[str] = deque()  # The caller removes those that it has reported.
+        self.guessed_ids: deque[str] = deque()  # Likewise. See `RowAssignment`.
         self.superseded_keys = tracker.collection.read_superseded_keys(list_source_roots(source))
         self.has_progressed = False
         self.confirmed_count = 0  # Of the expected versions in its committed batches.
-        self.context = ImportContext(
+        context = ImportContext(
             self._find_expected_digests,
             EarlierImports(tracker.legacy_entries, source, str).has_document,
             EarlierImports(tracker.legacy_entries, source, remove_numbers).has_document,
+            self.is_source_missing,
+            replay is not None,
         )
+        self.row_matcher = RowMatcher(context)
         self.repetition = None
         is_first = tracker.collection.outdated_count or source not in tracker.imported_sources
         if modified_at_s is not None and is_first and not (recovery or replay):
@@ -152,6 +160,16 @@ class ImportSession:
                 digests = map(compute_batch_digest, list_fingerprints(decode_documents(encoded)))
                 recorder.is_repetition = not self.tracker.legacy_digests.isdisjoint(digests)
         return ImportBatch(encoded, None, report_blocked, recorder, self.is_dry_run)
+
+    def withhold_versions(self) -> None:
+        """Replace the rows that may be versions of marked ones. Call this after the last commit."""
+        copies = list(self.row_matcher.withheld_copies.values())
+        for batch in create_batches(copies):
+            recorder = _BatchRecorder(self, self._import_digest)
+            self.tracker.collection.import_batch(
+                ImportBatch(batch.documents, recorder=recorder, is_dry_run=self.is_dry_run)
+            )
+        self.guessed_ids += (item.id for item in copies)
 
     def check_result(self) -> None:
         """Raise unless all documents are stored, or the import only repeats a missing one."""
@@ -201,7 +219,7 @@ class _BatchRecorder:
 
     def __init__(self, session: ImportSession, import_digest: bytes) -> None:
         self.lock, self.superseded_keys = session.tracker.lock, session.superseded_keys
-        self.context, self.repetition = session.context, session.repetition
+        self.row_matcher, self.repetition = session.row_matcher, session.repetition
         self.is_repetition = False  # Of a batch that an earlier release recorded.
         self.selected_ids: set[str] = set()  # What a replay may write.
         self.reordered_ids: set[str] = set()  # Of those, the ones whose last row it does not write.
@@ -209,7 +227,16 @@ class _BatchRecorder:
         self._import_digest = import_digest
         self._token = secrets.token_bytes(TOKEN_BYTES)
 
-    def record_refusals(self, refused_ids: list[str], kept_ids: set[str]) -> None:
+    def record_exceptions(
+        self,
+        refused_ids: list[str],
+        kept_ids: set[str],
+        deferred_ids: list[str],
+        guessed_ids: list[str],
+    ) -> None:
+        if not self.is_repetition:
+            self._session.skipped_ids.update(deferred_ids)
+        self._session.guessed_ids += guessed_ids
         self._session.refused_ids += refused_ids
         self._session.kept_ids += sorted(kept_ids)
 

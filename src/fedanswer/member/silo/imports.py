@@ -18,7 +18,7 @@ from itertools import compress
 import numpy as np
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.member.index.arrays import get_prefixes, pack_references
+from fedanswer.member.index.arrays import find_sorted, get_prefixes, pack_references
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
@@ -29,7 +29,6 @@ from fedanswer.member.silo.import_history import (
     create_table,
     encode_pairs,
     find_last_versions,
-    find_sorted,
     list_versions,
     select_chain,
 )

@@ -54,6 +54,17 @@ DEFAULT_SOURCE = "import_documents"
 MAX_CONCURRENT_CALLS = 32
 OPTIONS_DIGEST_BYTES = 8
 
+_NOTICES = {
+    "newer_version": (
+        "keeps its stored version, which was imported after this file; to replace it, import a "
+        "copy of the file under another name"
+    ),
+    "replaced_row": (
+        "replaces a row without an ID that may be its earlier version; if that was another "
+        "record, import it again with an ID column"
+    ),
+}
+
 
 def _convert_strings(name: str, values: Iterable[str], item_type: Any) -> list[str]:
     """Validate the argument `name`. A bare string is refused, not split into characters."""
@@ -179,12 +190,8 @@ class SiloAdmin:
                 else:
                     report_rejection(row)
 
-        def report_kept(document_id: str) -> None:
-            message = (
-                f"id={document_id!r} keeps its stored version, which was imported after this file; "
-                "to replace it, import a copy of the file under another name"
-            )
-            report_notice(RejectedRow(source, None, "newer_version", message))
+        def report_id(code: str, document_id: str) -> None:
+            report_notice(RejectedRow(source, None, code, f"id={document_id!r} {_NOTICES[code]}"))
 
         source = ", ".join(str(Path(path).absolute()) for path in paths)
         command = messages.StartImport(
@@ -195,7 +202,7 @@ class SiloAdmin:
             _find_last_modification(paths),
         )
         return self._send_documents(
-            select_documents(), command, report_blocked, report_withheld_parties, report_kept
+            select_documents(), command, report_blocked, report_withheld_parties, report_id
         )
 
     def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
@@ -306,7 +313,7 @@ class SiloAdmin:
         command: messages.StartImport,
         report_blocked: Callable[[str], object],
         report_withheld_parties: Callable[[str], object],
-        report_kept: Callable[[str], object] = lambda document_id: None,
+        report_id: Callable[[str, str], object] = lambda code, document_id: None,
     ) -> ImportCounts:
         source = command.source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
         totals = [ImportCounts()]
@@ -325,7 +332,9 @@ class SiloAdmin:
                 for document_id in result.withheld_party_ids:
                     report_withheld_parties(document_id)
                 for document_id in result.kept_ids:
-                    report_kept(document_id)
+                    report_id("newer_version", document_id)
+                for document_id in result.guessed_ids:
+                    report_id("replaced_row", document_id)
 
         with (
             open_call(self.config, msgspec.structs.replace(command, source=source), None) as call,

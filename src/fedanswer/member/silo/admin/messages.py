@@ -156,6 +156,7 @@ class BatchResult(msgspec.Struct, frozen=True):
     blocked_ids: list[str]
     withheld_party_ids: list[str]  # Their parties all occur in withheld text.
     kept_ids: list[str] = []  # Their stored versions are newer than the files.
+    guessed_ids: list[str] = []  # Of rows without an ID, that may have replaced another record.
 
 
 class RetractionResult(msgspec.Struct, frozen=True):

@@ -70,8 +70,9 @@ def _decode_reference(reference: str) -> bytes:
         return b""
 
 
-def _pop_kept_ids(session: ImportSession) -> list[str]:
-    return [session.kept_ids.popleft() for _ in range(len(session.kept_ids))]
+def _pop_reported_ids(session: ImportSession) -> list[list[str]]:
+    queues = session.kept_ids, session.guessed_ids
+    return [[ids.popleft() for _ in range(len(ids))] for ids in queues]
 
 
 class _Ids(msgspec.Struct, gc=False):
@@ -221,25 +222,30 @@ class _RequestHandler:
         )
         with open_session(self._silo.imports, *arguments) as session:
             if command.is_dry_run:
-                self._predict_import(session)
-                return
-            self._record_batches(command, session)
-        self._run_on_loop(self._silo.record_imports())
+                self._predict_batches(session)
+            else:
+                self._record_batches(command, session)
+        if not command.is_dry_run:
+            self._run_on_loop(self._silo.record_imports())
         if self._input_error:
             raise self._input_error
-        if self._silo.gate.awaits_import and self._silo.collection.get_statistics().document_count:
+        if session.guessed_ids:
+            self._send_result(
+                messages.BatchResult(ImportCounts(), [], [], *_pop_reported_ids(session))
+            )
+        is_first = self._silo.gate.awaits_import and not command.is_dry_run
+        if is_first and self._silo.collection.get_statistics().document_count:
             self._silo.trust.set_control(AWAIT_IMPORT, False)
             self._run_on_loop(self._reload_controls())
         session.check_result()
 
-    def _predict_import(self, session: ImportSession) -> None:
+    def _predict_batches(self, session: ImportSession) -> None:
         for batch in self._receive_batches(session):
             counts = self._silo.collection.import_batch(batch)
             blocked_ids = self._uncommitted.popleft()[1]
-            self._send_result(messages.BatchResult(counts, blocked_ids, [], _pop_kept_ids(session)))
-        if self._input_error:
-            raise self._input_error
-        session.check_result()
+            self._send_result(
+                messages.BatchResult(counts, blocked_ids, [], *_pop_reported_ids(session))
+            )
 
     def _record_batches(self, command: messages.StartImport, session: ImportSession) -> None:
         """A batch enters the ledger only after its commit, so a crash leaves none missing."""
@@ -265,7 +271,9 @@ class _RequestHandler:
         documents = decode_message(encoded, list[_Ids])
         ids = list(dict.fromkeys(name for item in documents for name in (item.id, *item.alias_ids)))
         withheld_party_ids = self._silo.collection.find_withheld_parties(ids)
-        return messages.BatchResult(counts, blocked_ids, withheld_party_ids, _pop_kept_ids(session))
+        return messages.BatchResult(
+            counts, blocked_ids, withheld_party_ids, *_pop_reported_ids(session)
+        )
 
     def _commit_batches(
         self, command: messages.StartImport, batches: Iterator[ImportBatch]

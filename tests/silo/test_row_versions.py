@@ -1,0 +1,210 @@
+"""What an import does with rows without an ID that may be versions of each other."""
+
+import csv
+
+import pytest
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.importers.files import list_files, read_files
+from fedanswer.importers.identity import derive_id, derive_variant_id
+from fedanswer.member.silo.import_session import open_session
+from tests.silo.machines import Machine, Stores
+
+LABEL, BASE_ID = "Call logged", derive_id("row", "Call logged", None, None)
+BOILERPLATE = "The monitoring system has raised this alert without any manual review."
+WIRE, OTHER_WIRE = (f"Account 7110005{n} got a wire." for n in range(2))
+CALL = "Marisol Quintero phoned about gift cards."
+STANDARD = "The second line has looked at this record today, and it asks for nothing more."
+
+
+@pytest.fixture
+def machine(tmp_path):
+    (machine := Machine(tmp_path / "collection", Stores())).start_silo()
+    yield machine
+    machine.stop_silo()
+
+
+def read_table(path, rows, marked_rows=(), first=LABEL):
+    with path.open("w", newline="") as file:
+        writer = csv.writer(file)
+        writer.writerow(["Restricted", "Notes", "Details", "Summary"])
+        for flag, group in (("no", rows), ("yes", marked_rows)):
+            writer.writerows([flag, first, *row.split("|"), ""][:4] for row in group)
+    return list(read_files(list_files([path])))
+
+
+def list_searched(machine):
+    documents = machine.read_documents().values()
+    return sorted("|".join(d.text.split("\n\n")[1:]) for d in documents if not d.is_restricted)
+
+
+@pytest.fixture
+def import_rows(machine, tmp_path):
+    """Return a function that imports a table, and returns the searched rows."""
+
+    def write_and_import(name, *arguments, batch_size=100, **options):
+        documents = read_table(tmp_path / name, *arguments, **options)
+        machine.import_documents(name, documents, batch_size=batch_size)
+        return list_searched(machine)
+
+    return write_and_import
+
+
+@pytest.mark.parametrize(
+    ("stored", "marked"),
+    [
+        (WIRE, "Account [REDACTED] got a wire."),
+        (WIRE, "Referred 7110-0050 to the legal team."),
+        (WIRE, ""),
+        (f"{CALL}|Open.", f"{CALL}|{STANDARD}"),
+        (f"{CALL}|{STANDARD}", "Quintero is now a suspect."),
+        ("Marisl phoned about gift cards.", "Marisol phoned about gift cards."),
+        ("The caller paid $500 for a car.", "The caller paid $550 for a car.|Closed."),
+        ("Under review by the team.", "Referred to our legal department."),
+        (f"Ticket 5512345|{WIRE}", f"Ticket 5512399|{WIRE}"),
+    ],
+)
+def test_marked_row_replaces_and_names_its_possible_version(machine, import_rows, stored, marked):
+    import_rows("a.csv", [stored])
+    assert (import_rows("b.csv", [], [marked]), machine.guessed_ids) == ([], [BASE_ID])
+
+
+@pytest.mark.parametrize(
+    ("stored", "marked"),
+    [
+        ([WIRE], OTHER_WIRE),
+        ([WIRE], "The caller ordered checks."),
+        ([WIRE], CALL),
+        ([CALL], "Thaddeus Lindqvist phoned about gift cards."),
+        ([f"{CALL}|{STANDARD}"], f"Thaddeus Lindqvist lost a card.|{STANDARD}"),
+        ([f"{WIRE}|Call 800-555-0142."], f"{OTHER_WIRE}|Call 800-555-0142."),
+        ([f"{WIRE}|Seen by Okafor."], f"{OTHER_WIRE}|Seen by Okafor."),
+        (
+            [f"The caller paid ${n}00 for a {x}." for n, x in enumerate(["boat", "car"], 1)],
+            "The caller paid $700 for a ring.",
+        ),
+        (
+            ["A member lost her card abroad.", "Someone asked for a new loan."],
+            "The teller saw a forged check.",
+        ),
+    ],
+)
+def test_marked_row_keeps_distinct_rows_of_another_file(machine, import_rows, stored, marked):
+    import_rows("a.csv", stored)
+    assert (import_rows("b.csv", [], [marked]), machine.guessed_ids) == (stored, [])
+
+
+@pytest.mark.parametrize("row_count", [0, 300])
+def test_marking_withholds_all_versions_and_is_recovered(machine, import_rows, row_count):
+    others = [f"Account {72200000 + n} was opened." for n in range(row_count)]
+    import_rows("others.csv", others)
+    for day, row in enumerate([f"{CALL}|Open.", f"{CALL}|{STANDARD}", "Quintero phoned again."]):
+        import_rows(f"{day}.csv", [row])
+    assert len(machine.read_documents()) == row_count + 3
+    assert import_rows("marked.csv", [], [f"{CALL}|Closed."]) == others
+    assert len(machine.guessed_ids) == 3
+    documents = machine.read_documents()
+    machine.replace_disk()
+    assert machine.list_missing_sources() == ["others.csv"] * bool(others) + ["marked.csv"]
+    import_rows("marked.csv", [], [f"{CALL}|Closed."])
+    import_rows("others.csv", others)
+    assert (machine.read_documents(), machine.imports.is_complete) == (documents, True)
+
+
+@pytest.mark.parametrize("name", ["a.csv", "b.csv"])
+def test_marked_row_keeps_a_similar_row_of_a_later_batch(machine, import_rows, tmp_path, name):
+    first, second = (f"Account 71100050|{text}" for text in (CALL, STANDARD))
+    import_rows("a.csv", [first, second])
+    documents = read_table(tmp_path / name, [second], [first])[::-1]
+    for _ in range(2):
+        machine.import_documents(name, documents, batch_size=1)
+        assert (list_searched(machine), machine.guessed_ids) == ([second], [])
+
+
+def test_dry_run_names_the_versions_that_it_would_withhold(machine, import_rows, tmp_path):
+    for name, comment in (("a.csv", STANDARD), ("b.csv", "Closed.")):
+        searched = import_rows(name, [f"{CALL}|{comment}"])
+    documents = read_table(tmp_path / "c.csv", [], [f"{CALL}|Closed."])
+    for is_dry_run in (True, False):
+        machine.import_documents("c.csv", documents, is_dry_run=is_dry_run)
+        assert (list_searched(machine), machine.guessed_ids) == (searched * is_dry_run, [BASE_ID])
+
+
+def test_overwritten_file_names_only_a_replacement_that_may_lose_a_record(machine, import_rows):
+    import_rows("a.csv", [f"{CALL}|Open.", f"{WIRE}|Open."])
+    import_rows("a.csv", [f"{WIRE}|Closed.", f"{CALL}|Closed."])
+    assert machine.guessed_ids == []
+    import_rows("a.csv", [f"{CALL}|Closed.", OTHER_WIRE])
+    assert machine.guessed_ids == [f"{BASE_ID}-2"]
+
+
+def test_directory_stores_one_version_of_each_row(machine, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    for day, comment in enumerate(["Open.", "Closed.", "Closed. Seen."]):
+        rows = [f"{text}|{comment}" for text in (WIRE, OTHER_WIRE)]
+        read_table(directory / f"{day}.csv", rows)
+        for batch_size in (100, 1):
+            documents = list(read_files(list_files([directory])))
+            machine.import_documents("in", documents, batch_size=batch_size)
+            assert list_searched(machine) == rows
+
+
+def test_row_under_a_variant_id_keeps_it(machine, import_rows):
+    """Pre-releases of 0.4.0 gave such IDs."""
+    variant_id = derive_variant_id(BASE_ID, "71100051")
+    documents = [
+        Document(BASE_ID, f"{LABEL}\n\n{WIRE}"),
+        Document(variant_id, f"{LABEL}\n\n{OTHER_WIRE}"),
+    ]
+    machine.import_documents("a.csv", documents[:1])
+    machine.import_documents("b.csv", [Document(variant_id, documents[1].text, has_own_id=True)])
+    for _ in range(2):
+        import_rows("b.csv", [OTHER_WIRE])
+        import_rows("a.csv", [WIRE])
+        assert {d.id: d.text for d in machine.read_documents().values()} == {
+            d.id: d.text for d in documents
+        }
+        machine.replace_disk()
+
+
+@pytest.mark.parametrize(
+    ("first", "template"),
+    [
+        (BOILERPLATE, "Account 7110005{} got a wire."),
+        (BOILERPLATE, "Zq{0}x phoned."),
+        (LABEL, "Account 7110005{} got a wire.|Call 800-555-0142."),
+        (LABEL, f"Account 7110005{{}} got a wire.|{STANDARD}"),
+        (LABEL, "Account 7110005{} got a wire.|Seen by Okafor."),
+    ],
+)
+def test_retraction_blocks_no_value_that_other_rows_share(machine, import_rows, first, template):
+    rows = list(map(template.format, range(4)))
+    import_rows("a.csv", rows[:3], first=first)
+    machine.retract_documents([n for n, d in machine.read_documents().items() if n.endswith("-2")])
+    for row in (rows[3], rows[1], f"Closed. {rows[1]}"):
+        assert import_rows("b.csv", [row], first=first) == [rows[0], *rows[2:]]
+
+
+def test_retraction_of_all_comments_blocks_their_narrative(machine, import_rows):
+    rows = [f"Seen by {name} today." for name in ("Okafor", "Lindqvist", "Quintero")]
+    import_rows("a.csv", rows[:2], first=CALL)
+    machine.retract_documents(list(machine.read_documents()))
+    assert import_rows("a.csv", rows, first=CALL) == []
+
+
+def test_batches_in_parallel_give_the_ids_of_batches_in_sequence(machine, tmp_path):
+    (directory := tmp_path / "in").mkdir()
+    rows = [f"Account {72200000 + n} was opened." for n in range(90)]
+    read_table(directory / "a.csv", rows[:60])
+    read_table(directory / "b.csv", [f"{row}|Closed." for row in rows[:29:-1]], [rows[0]])
+    documents = list(read_files(list_files([directory])))
+    with open_session(machine.imports, "in") as session:
+        parts = (documents[start : start + 20] for start in range(0, len(documents), 20))
+        batches = (session.create_batch(encode_message(part), list) for part in parts)
+        list(machine.collection.import_batches(batches, 2))
+    stored = machine.read_documents()
+    machine.stores = Stores()
+    machine.replace_disk()
+    machine.import_documents("in", documents, batch_size=20)
+    assert (stored, len(stored)) == (machine.read_documents(), 90)
