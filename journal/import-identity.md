@@ -80,7 +80,7 @@ mailbox grows. A restricted placeholder without content has it, and links it to 
 The ledger knows an import by the fingerprints of its documents. Each file therefore also carries the fingerprint of its flat
 document. Otherwise a silo that lost its disk would wait forever for text that no reader produces any more.
 
-A later correction of a reader also changes the new text's hash. So the readers keep the reading of 0.3.0 (`Source.is_legacy`), whose ID is an alias.
+A later correction of a reader also changes the new text's hash. So the readers keep each earlier reading (`Reading`), whose ID is an alias.
 
 ## Remaining costs
 

@@ -148,6 +148,9 @@ RESTRICTING_LINES = [
     "Privileged: Yes; Attachments: []; Owner: Al", "Account: 5521 Restricted: Yes",
     "Privileged: Yes \u2612 | No \u2610", "[x] Do not share",
     "\u25a1 PRIVILEGED AND CONFIDENTIAL", "Privileged \u2612 Yes \u2610 No",
+    "Privileged & Confidential, Do Not Copy", "Attorney Work Product / Do Not Distribute",
+    "Privileged and Confidential Monday, May 4th, 2026", "Privileged & Confidential Draft v2",
+    "This document is protected by the attorney-client privilege.",
 ]  # fmt: skip
 ORDINARY_LINES = [
     "\u2610 Privileged", "Privileged: \u2610", "Privileged: \u2610 Yes \u2612 No",
@@ -161,6 +164,10 @@ ORDINARY_LINES = [
     "Debit card\tRestricted\tYes", "Online Banking: Access: Restricted",
     "Alert type: Suspicious wire | SAR filed: Yes", "Privileged: Yes \u2610 | No \u2612",
     "Privileged \u2610 Yes | \u2612 No", "[x] Do not share PIN", "Debit card: Restricted: Yes",
+    "Privileged and confidential information was not discussed.",
+    "Privileged and Confidential Information may be contained in this message.",
+    "privileged and confidential. Delete it and tell the sender.",
+    "Attorney-Client Privileged? Ask Legal before sending.",
 ]  # fmt: skip
 
 

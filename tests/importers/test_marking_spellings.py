@@ -192,6 +192,12 @@ LEGEND_WRITERS = {
     "footer.pdf": lambda text: writers.draw_pdf(
         [(72, 600, TEXT), (72, 72, text), (450, 72, "Alder Bank")]
     ),
+    "faint.html": lambda text: f'<p style="color: #f3f3f3">{text}</p><p>{TEXT}',
+    "generated.html": lambda text: (
+        f'<style>p::before {{content: "{text}"}} .a::after {{content: "Do not share"}}</style>'
+        f"<p>{TEXT}"
+    ),
+    "page.html": lambda text: f'<style>@page {{@top-center {{content: "{text}"}}}}</style>{TEXT}',
     "note.vtt": lambda text: f"WEBVTT\n\nNOTE {text}\n\n00:00.000 --> 00:04.000\n{TEXT}\n",
 }
 

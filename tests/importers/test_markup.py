@@ -14,6 +14,23 @@ from PIL import Image
 from tests.importers.writers import create_mail, draw_pdf, serialize, write_docx, write_xlsx
 
 TEXT = "Funds went to account 71100050."
+CONCEALING_STYLES = [
+    "transform: scale(0)", "clip-path: inset(100%)", "position: absolute; clip: rect(0, 0, 0, 0)",
+    "content-visibility: hidden", "-webkit-text-fill-color: transparent", "color: hsl(0 0% 100%)",
+    "color: rgb(0 0 0 / 0)", "background: rgb(0 0 0)", "filter: opacity(0)", "opacity: 0.01",
+    "font-size: 0.01px", "max-height: 0; overflow-y: hidden", "max-height: 0; overflow: clip",
+    "transform: translateX(-9999px)", "-webkit-text-security: disc",
+    "position: absolute; left: -200px",
+]  # fmt: skip
+SHOWING_STYLES = [
+    "position: relative; top: -100px", "transform: scale(0.8)", "transform: translateX(-50%)",
+    "clip: rect(0, 0, 0, 0)", "clip-path: inset(5%)", "opacity: 0.1", "filter: opacity(0.5)",
+    "transform: scale(0); animation: pop 1s forwards", "margin-top: -120px",
+    "display: table-cell; max-width: 0; overflow: hidden", "flex: 1; width: 0; overflow-x: hidden",
+    "background: rgb(0 51 102); color: rgb(255 255 255)", "background: oklch(0.3 0 0); color: #fff",
+    "background: linear-gradient(red, blue); -webkit-text-fill-color: transparent",
+    "color-scheme: dark; color: #eee", "font-size: 0.5em", "color: rgb(none 0 0)",
+]  # fmt: skip
 
 
 @pytest.mark.parametrize(
@@ -28,6 +45,9 @@ TEXT = "Funds went to account 71100050."
         '<input type="hidden" value="CANARY"><input type="password" value="CANARY">',
         '<p style="visibility:hidden"><input value="CANARY"><a href="http://canary.example"></a>',
         "<!-- CANARY --><template>CANARY</template>",
+        "<p popover>CANARY</p>",
+        '<table><tr><td bgcolor="000000">CANARY</table>',
+        *(f'<p style="{style}">CANARY</p>' for style in CONCEALING_STYLES),
     ],
 )
 def test_concealed_html_is_not_imported(read_file, markup):
@@ -41,6 +61,9 @@ def test_concealed_html_is_not_imported(read_file, markup):
         ('<a href="https://a.example/b">Pay</a>', "Pay (https://a.example/b)"),
         ('<a href="mailto:a@b.example">a@b.example</a> <a href="#top">Up</a>', "a@b.example Up"),
         ("<html><body></body></html><p>After</p>", "After"),
+        *((f'<p style="{style}">Shown</p>', "Shown") for style in SHOWING_STYLES),
+        ("<body bgcolor=black text=white>Light", "Light"),
+        ('<b style="clip-path: inset(50%)">PIN</b> <input value="7294">', "PIN: 7294;"),
         ("<div>" * 1500 + "Deep", "Deep"),
         ('<p style="background: navy; color: white">Light</p>', "Light"),
         ('<div style="font-size: 0"><p style="font-size: 9pt">Sized</p></div>', "Sized"),

@@ -7,6 +7,7 @@ import pytest
 from PIL import Image
 from pypdf.generic import NameObject
 from reportlab.lib.utils import ImageReader
+from reportlab.pdfbase.pdfmetrics import stringWidth
 
 from fedanswer.member.disclosure import disclose_document
 from tests.importers.writers import draw_pdf, serialize, write_pdf
@@ -252,3 +253,19 @@ def test_small_text_keeps_every_character(read_file, size):
     lines = [(72 + index * 0.07, 700 - 12.03 * index, text) for index, text in enumerate(texts)]
     [document], _ = read_file("a.pdf", draw_pdf([lambda canvas: canvas.setFontSize(size), *lines]))
     assert document.text.split() == " ".join(texts).split()
+
+
+@pytest.mark.parametrize("spacing", [2, 3, 5])
+def test_spaced_letters_form_their_words(read_file, spacing):
+    line = "Wire to account 82200061 of Bo Lee"
+    content = draw_pdf([lambda canvas: canvas.drawString(72, 600, line, charSpace=spacing)])
+    assert read_file("a.pdf", content)[0][0].text == line
+
+
+def test_single_letters_without_drawn_spaces_stay_words(read_file):
+    """TeX separates words by position alone."""
+    line, items, x = "Plans a b c d e of the branch", [], 72
+    for word in line.split():
+        items.append((x, 600, word))
+        x += stringWidth(word, "Helvetica", 11) + 3.6
+    assert read_file("a.pdf", draw_pdf(items))[0][0].text == line

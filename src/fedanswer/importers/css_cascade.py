@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -18,7 +18,9 @@ SCREEN_SIZES = {"width": 1280, "height": 800}  # In CSS pixels.
 
 _PROPERTIES = """display visibility opacity font-size color background height max-height width
 background-image overflow left top text-indent margin-left padding-left vertical-align
-margin-right padding-right filter animation text-decoration grid-template-columns"""
+margin-right padding-right filter animation text-decoration grid-template-columns
+clip clip-path color-scheme content-visibility margin-top overflow-y position
+scale transform -webkit-text-fill-color -webkit-text-security"""
 _PROPERTY_NAMES = frozenset(_PROPERTIES.split())
 _PIXELS_BY_UNIT = {"": 1, "px": 1, "pt": 4 / 3, "em": 16, "rem": 16, "in": 96, "cm": 37.8}
 _LENGTH = re.compile(r"(-?(?:\d+\.?\d*|\.\d+))([a-z]*)")
@@ -26,6 +28,8 @@ _FONT_SIZE = re.compile(r"(?<![^ ])(?:0|[\d.]+[a-z%]+|[a-z-]*(?:small|medium|lar
 _SIZE_FEATURE = re.compile(r"\((min|max)-(?:device-)?(width|height): ?([^()]+)\)")
 _SIZE_RANGE = re.compile(r"\((width|height) ?([<>])=? ?")
 _LAST_FRAME = re.compile(r"\bto\b|100%", re.IGNORECASE)
+_CONTENT_STRING = re.compile(r"""(?<![\w-])content ?: ?["']([^"']{8,200})["']""")
+_PSEUDO_ELEMENT = re.compile(r"::?(?:after|before)\b")
 _TRUE_CONDITIONS = ("all", "screen", "(orientation: landscape)", "(prefers-color-scheme: light)")
 
 
@@ -61,6 +65,24 @@ class Cascade:
         if (matched := self._matches.get(node.mem_id)) is None:
             return inline.normal | inline.important
         return matched.normal | inline.normal | matched.important | inline.important
+
+
+def list_generated_texts(tree: LexborHTMLParser, is_selected: Callable[[str], bool]) -> list[str]:
+    """Return the selected `content` strings of the first rule of an element or a page with any."""
+    for source in (element.text() for element in tree.css("style")):
+        if not any(map(is_selected, _CONTENT_STRING.findall(source))):
+            continue
+        rules = tinycss2.parse_stylesheet(source, skip_comments=True)
+        pages = (r for r in rules if r.type == "at-rule" and r.lower_at_keyword == "page")
+        for rule in (*_list_rules(source, 0), *pages):
+            strings = _CONTENT_STRING.findall(tinycss2.serialize(rule.content or []))
+            selector = _PSEUDO_ELEMENT.sub("", tinycss2.serialize(rule.prelude))
+            with suppress(SelectolaxError):
+                if (own := [*filter(is_selected, strings)]) and (
+                    rule.type == "at-rule" or tree.css_first(selector)
+                ):
+                    return own
+    return []
 
 
 def parse_length(text: str) -> float:

@@ -18,6 +18,7 @@ from fedanswer.importers.content import (
     get_id_prefix,
     is_joined_number,
 )
+from fedanswer.importers.css_cascade import list_generated_texts
 from fedanswer.importers.flat_text import flatten_html
 from fedanswer.importers.html_structure import (
     FieldLabels,
@@ -28,7 +29,7 @@ from fedanswer.importers.html_structure import (
 from fedanswer.importers.html_styles import StyleSheet, TextStyle
 from fedanswer.importers.identity import derive_id
 from fedanswer.importers.legacy_html_styles import LegacyStyleSheet
-from fedanswer.importers.markings import read_legends
+from fedanswer.importers.markings import is_restricting_legend, read_legends
 from fedanswer.importers.properties import read_property_marking
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
@@ -111,7 +112,7 @@ def parse_html(markup: str | bytes) -> LexborHTMLParser:
 
 def read_html(tree: LexborHTMLParser, reading: Reading) -> Content:
     content = _TreeReader(tree, reading).read_content()
-    if reading == Reading.CURRENT:
+    if reading > Reading.PRERELEASE_0_4:
         properties = (node.attributes for node in tree.css("meta[name][content]"))
         content.marking = read_property_marking(
             ((each["name"] or "").rpartition(".")[2], each["content"] or "") for each in properties
@@ -120,6 +121,7 @@ def read_html(tree: LexborHTMLParser, reading: Reading) -> Content:
             content.marking = content.marking.combine(
                 read_legends((), "".join(content.paragraphs[1:2]))
             )
+        content.legends += list_generated_texts(tree, is_restricting_legend)
         roots = (node.html or "" for node in tree.css("template[shadowrootmode]"))
         if any(_SHADOW_MARKUP.sub("", markup).strip() for markup in roots):
             cause = "the content of a shadow root is not read; print the page to PDF"
@@ -181,7 +183,7 @@ class _TreeReader:
         )
         self._flows = [_Flow(self._content.paragraphs)]
         self._tables: list[_Table] = []
-        self._is_current = reading == Reading.CURRENT
+        self._is_current = reading > Reading.PRERELEASE_0_4
         self._labels = FieldLabels(tree)
         self._cell_rows: dict[int, int] = {}  # Of the cells that are no table tags, by node.
         self._table_ends: set[int] = set()
@@ -202,7 +204,11 @@ class _TreeReader:
         if self._is_current and self._labels.is_moved(node):
             return
         if node.is_text_node:
-            text = (node.text_content or "") if parent.is_visible else " "
+            text = node.text_content or ""
+            if not parent.is_visible:
+                is_faint = parent.has_size and parent.is_shown and is_restricting_legend(text)
+                self._content.legends += [text] * is_faint  # As a light watermark is.
+                text = " "
             self._add_text(text if is_preformatted else _WHITESPACE.sub(" ", text))
         elif node.is_element_node and node.tag not in _SKIPPED_TAGS:
             style = self._styles.compute_style(node, parent)

@@ -2,13 +2,15 @@
 
 import re
 from collections import ChainMap
+from functools import lru_cache
 from typing import NamedTuple
 
 from selectolax.lexbor import LexborHTMLParser, LexborNode
-from tinycss2.color3 import parse_color  # type: ignore[import-untyped]
+from tinycss2 import color3, color4  # type: ignore[import-untyped]
 
 from fedanswer.importers.colors import BLACK, WHITE, Color, has_contrast
 from fedanswer.importers.css_cascade import Cascade, parse_length
+from fedanswer.importers.html_concealment import MIN_DISPLACEMENT_PIXELS, ZERO, is_out_of_sight
 from fedanswer.importers.source import Reading
 
 MIN_OFF_SCREEN_PIXELS = 100
@@ -17,7 +19,8 @@ MIN_GAP_PIXELS = 2
 MAX_VARIABLE_DEPTH = 4
 MAX_VALUE_LENGTH = 1000
 
-_ZERO = re.compile(r"(?:0+\.?0*|\.0+)[a-z%]*")
+_BARE_HEX_COLOR = re.compile(r"^(?=[0-9a-f]{6}$)", re.I)  # An attribute may omit the "#".
+_TINY_SIZE = re.compile(r"0?\.\d+p[xt]")
 _RELATIVE_SIZE = re.compile(r"[\d.]+(?:em|%)|inherit|smaller|larger")
 _VARIABLE = re.compile(r"var\( ?(--[\w-]+) ?(?:,([^()]*(?:\([^()]*\))?))?\)")
 _BLUR = re.compile(r"blur\(([^)]*)")
@@ -52,7 +55,8 @@ class TextStyle(NamedTuple):
 
 class StyleSheet:
     def __init__(self, tree: LexborHTMLParser, tag_count: int, reading: Reading) -> None:
-        self._cascade, self._is_current = Cascade(tree, tag_count), reading == Reading.CURRENT
+        self._cascade, self._is_current = Cascade(tree, tag_count), reading > Reading.PRERELEASE_0_4
+        self._reading = reading
 
     def compute_style(self, node: LexborNode, parent: TextStyle) -> TextStyle | None:
         """Return the style of `node`, or None if neither it nor its descendants are displayed."""
@@ -73,31 +77,43 @@ class StyleSheet:
                 )
             return value.strip()
 
-        is_collapsed = any(_ZERO.fullmatch(get(name)) for name in ("height", "max-height", "width"))
+        is_collapsed = any(ZERO.fullmatch(get(name)) for name in ("height", "max-height", "width"))
         # A list item's negative indent only takes back its margin.
         indent = sum(parse_length(get(n)) for n in ("text-indent", "margin-left", "padding-left"))
         is_animated = self._is_current and not self._cascade.fade_in_names.isdisjoint(
             get("animation").replace(",", " ").split()
         )
         blur = _BLUR.search(get("filter")) if self._is_current else None
+        is_latest = self._reading == Reading.CURRENT
+        # An element that stays in the flow may overlap the one before it.
+        is_in_flow = is_latest and get("position") not in ("absolute", "fixed")
+        min_offset = MIN_DISPLACEMENT_PIXELS if is_in_flow else MIN_OFF_SCREEN_PIXELS
         if (
             "hidden" in attributes
+            or (is_latest and is_out_of_sight(node, get))
             or get("display") == "none"
-            or (_ZERO.fullmatch(get("opacity")) and not is_animated)
+            or (ZERO.fullmatch(get("opacity")) and not is_animated)
             or (blur and parse_length(blur[1]) >= MIN_BLUR_PIXELS)
             or (is_collapsed and get("overflow") == "hidden")
-            or min(parse_length(get("left")), parse_length(get("top"))) <= -MIN_OFF_SCREEN_PIXELS
+            or min(parse_length(get("left")), parse_length(get("top"))) <= -min_offset
             or max(indent, parse_length(get("text-indent"))) <= -MIN_OFF_SCREEN_PIXELS
         ):
             return None
         background = parent.background
-        fill = get("background") or attributes.get("bgcolor")
+        if is_latest and get("color-scheme") in ("dark", "only dark"):
+            background = None
+        fill = get("background") or self._get_color_attribute(node, "bgcolor")
         if fill and fill not in ("transparent", "none", "inherit", "initial"):
-            background = _parse_background(fill, background)
+            background = self._parse_background(fill, background)
         if "(" in get("background-image") or "background" in attributes:
             background = None
-        color, size = get("color") or attributes.get("color") or "", get("font-size")
-        own_color = parent.color if color in _INHERITED_COLORS else _parse_color(color, background)
+        color, size = get("color") or self._get_color_attribute(node, "color"), get("font-size")
+        if is_latest:
+            color = get("-webkit-text-fill-color") or color
+            color = color or self._get_color_attribute(node, "text") * (node.tag == "body")
+            size = "0" if _TINY_SIZE.fullmatch(size) else size
+        is_inherited = color in _INHERITED_COLORS
+        own_color = parent.color if is_inherited else self._parse_color(color, background)
         has_margin, has_padding = (
             max(parse_length(get(f"{name}-{side}")) for side in ("left", "right")) >= MIN_GAP_PIXELS
             for name in ("margin", "padding")
@@ -108,7 +124,7 @@ class StyleSheet:
         return TextStyle(
             own_color,
             own_color if fill == "currentcolor" and self._is_current else background,
-            not _ZERO.fullmatch(size)
+            not ZERO.fullmatch(size)
             and (parent.has_size or bool(size and not _RELATIVE_SIZE.fullmatch(size))),
             get("visibility") not in ("hidden", "collapse")
             and (parent.is_shown or get("visibility") == "visible"),
@@ -121,6 +137,33 @@ class StyleSheet:
             _count_columns(get("grid-template-columns")) if get("display").endswith("grid") else 0,
         )
 
+    def _get_color_attribute(self, node: LexborNode, name: str) -> str:
+        value = node.attributes.get(name) or ""
+        return _BARE_HEX_COLOR.sub("#", value) if self._reading == Reading.CURRENT else value
+
+    def _parse_background(self, text: str, backdrop: Color | None) -> Color | None:
+        """Return the color of the `background` shorthand, or None if it has an image."""
+        words = [text] if "(" in text else text.split()
+        return next(filter(None, (self._parse_color(word, backdrop) for word in words)), None)
+
+    def _parse_color(self, text: str, backdrop: Color | None) -> Color | None:
+        """Return the color that `text` has over `backdrop`."""
+        color = _parse_rgba(text) if self._reading == Reading.CURRENT else color3.parse_color(text)
+        if not isinstance(color, tuple) or (color[3] < 1 and backdrop is None):
+            return None
+        pairs = zip(color[:3], backdrop or WHITE, strict=True)
+        channels = (255 * own * color[3] + behind * (1 - color[3]) for own, behind in pairs)
+        return bytes(min(max(round(channel), 0), 255) for channel in channels)
+
+
+@lru_cache(maxsize=256)
+def _parse_rgba(text: str) -> tuple[float, ...] | None:
+    color = color4.parse_color(text)
+    if not isinstance(color, color4.Color) or color.space not in ("srgb", "hsl", "hwb"):
+        return None
+    channels = (*color.to("srgb").coordinates, color.alpha)
+    return tuple(min(max(channel or 0, 0), 1) for channel in channels)
+
 
 def _is_same_kind(node: LexborNode, other: LexborNode | None) -> bool:
     return other is not None and other.tag == node.tag
@@ -130,19 +173,3 @@ def _count_columns(tracks: str) -> int:
     """Return 0 if the number of columns depends on the window's width."""
     tracks = _REPEAT.sub(lambda match: " auto " * int(match[1]), tracks[:MAX_VALUE_LENGTH])
     return 0 if "repeat" in tracks else len(_TRACK.findall(tracks))
-
-
-def _parse_background(text: str, backdrop: Color | None) -> Color | None:
-    """Return the color of the `background` shorthand, or None if it has an image."""
-    words = [text] if "(" in text else text.split()
-    return next(filter(None, (_parse_color(word, backdrop) for word in words)), None)
-
-
-def _parse_color(text: str, backdrop: Color | None) -> Color | None:
-    """Return the color that `text` has over `backdrop`."""
-    color = parse_color(text)
-    if not isinstance(color, tuple) or (color[3] < 1 and backdrop is None):
-        return None
-    pairs = zip(color[:3], backdrop or WHITE, strict=True)
-    channels = (255 * own * color[3] + behind * (1 - color[3]) for own, behind in pairs)
-    return bytes(min(max(round(channel), 0), 255) for channel in channels)

@@ -241,7 +241,7 @@ def _list_earlier_ids(
 ) -> list[list[str]]:
     """Return the IDs of a message's documents for each earlier Reading that may differ."""
     results: list[list[str]] = []
-    for reading in (Reading.RELEASE_0_3, Reading.PRERELEASE_0_4):
+    for reading in list(Reading)[:-1]:
         with suppress(InputError), use_earlier_labels(reading):
             if current_ids not in results:
                 rows = _convert_message(_copy_as_legacy(source, reading), number, content)

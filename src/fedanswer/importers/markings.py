@@ -55,6 +55,13 @@ _CELL_SEPARATOR = re.compile(r"[\t;:]|  ")
 # In a bank's text, this usually describes an account.
 _STATUS_WORD = re.compile(r"[Rr]estricted|\b(?i:account|been|card|now|temporarily) RESTRICTED")
 _OWNED_LABEL = re.compile(r"(?:[A-Z&]\S* ){1,5}Restricted(?: (?:Page )?\d.*)?")
+# A line that starts so is a legend whatever follows, unless that continues a sentence.
+_LEADING_LEGEND = re.compile(
+    r"\W*(?=[A-Z])(?i:(?:privileged (?:and|&) confidential|confidential (?:and|&) privileged"
+    r"|attorney.client privileged|attorney work.product))(?! *(?:[a-z?]|[:=] *\S{0,5}$))"
+    r"|This (?:document|memo|memorandum|report) is (?:covered|protected) by (?:the )?"
+    r"attorney.client privilege"
+)
 _PRIVILEGE_WORD = re.compile("privilege|product|communication", re.I)
 # "May" before anything but a verb is the month.
 _DISCLAIMER = re.compile(
@@ -182,7 +189,8 @@ def _read_line_marking(line: str, is_first: bool) -> Marking:
     if not (is_first or RESTRICTED_VALUE.search(line)):
         return UNMARKED
     legends = map(read_whole_marking, _LEGEND_SEPARATOR.split(line.replace("=", " ")))
-    marking = Marking(is_restricted=_has_privilege_cell(line)).combine(*legends)
+    is_legend = bool(_LEADING_LEGEND.match(line)) and not _DISCLAIMER.search(line)
+    marking = Marking(is_restricted=is_legend or _has_privilege_cell(line)).combine(*legends)
     return marking if is_first else marking._replace(is_sar=False)
 
 

@@ -2,7 +2,7 @@
 
 import ctypes
 from collections import deque
-from itertools import repeat
+from itertools import pairwise, repeat
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,6 +12,12 @@ from numpy.typing import NDArray
 from fedanswer.importers.source import InputError
 
 MAX_PAGE_CHARACTERS = 100_000
+# In ems. Such a gap ends a word, unless five letters in a row are as far apart.
+MIN_LETTER_SPACING = 1 / 6
+MAX_LETTER_SPACING = 0.7
+MAX_KERNING = 0.12
+
+_LEADERS = ".\xb7_"  # A row of them leads to a value, and is no word.
 
 Boxes = NDArray[np.float64]  # The rows are left, bottom, right and top, in points.
 Indexes = NDArray[np.intp]
@@ -31,6 +37,7 @@ class Glyphs(NamedTuple):
     addresses: Indexes
     word_indexes: Indexes
     follows_space: NDArray[np.bool_]
+    has_letter_spacing: bool
 
 
 def rotate_boxes(boxes: Boxes, angles: Indexes | int) -> Boxes:
@@ -76,7 +83,7 @@ def _convert_character(handle: Any, index: int, character: str) -> str:
     return "-" if is_hyphen else "\ufffd"
 
 
-def read_glyphs(text_page: Any) -> Glyphs:
+def read_glyphs(text_page: Any, joins_spaced_letters: bool) -> Glyphs:
     """Return the glyphs of `text_page`. The caller holds PDFIUM_LOCK."""
     if (count := text_page.count_chars()) > MAX_PAGE_CHARACTERS:
         raise InputError("too_large", f"the page exceeds {MAX_PAGE_CHARACTERS} characters")
@@ -94,11 +101,26 @@ def read_glyphs(text_page: Any) -> Glyphs:
     ink_boxes = _read_outputs(pdfium.FPDFText_GetCharBox, ctypes.c_double, handle, indexes)
     is_drawn = _read_results(pdfium.FPDFText_IsGenerated, ctypes.c_int, handle, spaces) != 1
     follows_space = np.diff(np.searchsorted(spaces[is_drawn], indexes), prepend=-1) > 0
+    is_leader = np.fromiter(map(_LEADERS.__contains__, characters), np.bool_, len(characters))
+    is_leader &= np.roll(is_leader, 1)
+    spacings = (
+        _measure_letter_spacing(boxes, angles, follows_space | is_leader) * joins_spaced_letters
+    )
+    boxes[2] += spacings
     starts_word = follows_space.copy()
     starts_word[1:] |= ~_continues_word(boxes, angles)
     word_indexes = np.cumsum(starts_word) - 1
     ink_boxes = ink_boxes[[0, 2, 1, 3]]
-    return Glyphs(characters, boxes, ink_boxes, angles, addresses, word_indexes, follows_space)
+    return Glyphs(
+        characters,
+        boxes,
+        ink_boxes,
+        angles,
+        addresses,
+        word_indexes,
+        follows_space,
+        bool(spacings.any()),
+    )
 
 
 def _read_boxes(handle: int, indexes: Indexes, addresses: Indexes) -> tuple[Boxes, Indexes]:
@@ -117,6 +139,30 @@ def _read_boxes(handle: int, indexes: Indexes, addresses: Indexes) -> tuple[Boxe
     lefts, _, rights, _ = rotate_boxes(advances[[0, 3, 2, 1]], angles)
     bottoms = rotate_boxes(origins[[0, 1, 0, 1]], angles)[1] - sizes / 5
     return np.array([lefts, bottoms, rights, bottoms + sizes]), angles
+
+
+def _measure_letter_spacing(
+    boxes: Boxes, angles: Indexes, starts_word: NDArray[np.bool_]
+) -> NDArray[np.float64]:
+    """Return for each glyph the gap that separates all the letters of its word, or 0."""
+    lefts, bottoms, rights, tops = boxes
+    heights, spacings = tops - bottoms, np.zeros(len(angles))
+    gaps = (lefts[1:] - rights[:-1]) / np.maximum(heights[1:], 0.01)
+    is_level = (np.diff(angles) == 0) & (np.abs(np.diff(bottoms)) < heights[1:] / 4)
+    gaps[~is_level | starts_word[1:] | (gaps < -1)] = np.inf
+    is_spaced = (gaps >= MIN_LETTER_SPACING) & (gaps < MAX_LETTER_SPACING)
+    line_indexes = np.cumsum(~is_level)
+    has_run = is_spaced[:-3] & is_spaced[1:-2] & is_spaced[2:-1] & is_spaced[3:]
+    for line_index in np.unique(line_indexes[:-3][has_run]):
+        start, stop = np.searchsorted(line_indexes, [line_index, line_index + 1])
+        line_gaps = np.array([np.inf, *gaps[start:stop], np.inf])
+        spacing = np.median(gaps[start:stop][is_spaced[start:stop]])
+        edges = np.flatnonzero(line_gaps > spacing + MAX_KERNING)
+        for first, last in pairwise(edges.tolist()):
+            word_gaps = line_gaps[first + 1 : last]
+            if len(word_gaps) and word_gaps.min() >= max(spacing - MAX_KERNING, spacing / 2):
+                spacings[start + first : start + last] = spacing
+    return np.asarray(spacings * heights)
 
 
 def _continues_word(boxes: Boxes, angles: Indexes) -> NDArray[np.bool_]:

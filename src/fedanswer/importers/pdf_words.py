@@ -271,7 +271,7 @@ def _join_glyphs(glyphs: Glyphs, is_selected: Flags) -> dict[int, Word]:
 
 def read_page_text(page: Any, redactions: list[Box], reading: Reading) -> PageText:
     """Return the visible text of `page` outside `redactions`. The caller holds PDFIUM_LOCK."""
-    glyphs = read_glyphs(page.get_textpage())
+    glyphs = read_glyphs(page.get_textpage(), reading == Reading.CURRENT)
     rendering = _Rendering(page, glyphs, reading == Reading.RELEASE_0_3)
     image_area = sum((box[2] - box[0]) * (box[3] - box[1]) for box in rendering.images)
     has_large_image = image_area > MAX_LOGO_SHARE * rendering.area
@@ -328,8 +328,8 @@ def read_page_text(page: Any, redactions: list[Box], reading: Reading) -> PageTe
         angle,
         has_unread_image or (not visible and rendering.has_drawing()),
         _list_faint_texts(glyphs, is_kept, is_shown),
-        rendering.may_differ,
-        rendering.find_rules(angle) if reading == Reading.CURRENT else Rules([], []),
+        rendering.may_differ or glyphs.has_letter_spacing,
+        rendering.find_rules(angle) if reading > Reading.PRERELEASE_0_4 else Rules([], []),
     )
 
 

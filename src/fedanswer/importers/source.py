@@ -40,7 +40,8 @@ class Reading(IntEnum):
 
     RELEASE_0_3 = 0
     PRERELEASE_0_4 = 1
-    CURRENT = 2
+    SECOND_PRERELEASE_0_4 = 2
+    CURRENT = 3
 
 
 class RejectedRow(msgspec.Struct, frozen=True):

@@ -200,7 +200,7 @@ class _PackageReader:
             yield element.text or ""
         elif name in _CHARACTERS:
             yield _CHARACTERS[name]
-        elif name == "checkBox" and self._reading == Reading.CURRENT:
+        elif name == "checkBox" and self._reading > Reading.PRERELEASE_0_4:
             state = get_value(element, "checked")
             state = get_value(element, "default") if state is None else state
             yield " [ ] " if state in (None, "0", "false", "off") else " [x] "
