@@ -19,6 +19,7 @@ wrong matches of 150 patterns fell from 5 to 1, and no right one was lost.
 | It has all of at least four other words literally | 209; 135 | 185; 149 |
 | The model's log odds are below 0.5 | 357; 353 | 278; 310 |
 
+A demotion if another member holds all the words would let one silo lower another's grade.
 Such a record is still a full match, and `missing_terms` names the word.
 
 **Test:** `test_two_rare_names_do_not_outweigh_a_missing_word` in `tests/answering/test_spellings.py`. The open case is in `tests/answering/test_known_issues.py`.

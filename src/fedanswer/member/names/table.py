@@ -32,7 +32,7 @@ _LISTED_WORDS = {
     flags.VALUE_LABEL: "dob yob ssn acct aka dba fka",
     flags.ALIAS_LABEL: "aka fka alias knownas goesby",
     flags.CONNECTOR: "and the of for in et und",
-    flags.AND: "and",
+    flags.AND: "and or",
     flags.FREQUENT_LEGAL_FORM: "co company corp gmbh inc llc ltd plc",
 }
 _SEPARATORS = {

@@ -17,7 +17,7 @@ _REFERRING_WORDS = parse_words(
 )
 # What follows one of these is its object: "other than us seen", "not to mention".
 _MAIN_VERBS = parse_words("see seen saw know heard encountered mention")
-_CONDITIONAL_WORDS = parse_words("or if whether why maybe perhaps possibly probably")
+_CONDITIONAL_WORDS = parse_words("or if even whether why maybe perhaps possibly probably")
 _MEMBER_WORDS = parse_words("anyone anybody who else member members bank banks institutions")
 
 

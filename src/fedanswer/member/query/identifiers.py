@@ -80,9 +80,10 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
             yield question.create_span(*match.span(), "ip_range", *_list_networks(match))
     for match in _SORT_CODE.finditer(text) if "sort" in question.keys else ():
         yield question.create_span(*match.span(), "routing_number", match[1])
-    for match in _PREFIX.finditer(text) if _PREFIX_MARKS.search(folded) else ():
-        yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
     spans = list(_find_truncated_cards(question))
+    for match in _PREFIX.finditer(text) if _PREFIX_MARKS.search(folded) else ():
+        if all(span.start != match.start() for span in spans):  # "453914...6467"
+            yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
     codes = [m for m in _SPACED_CODE.finditer(text) if not _starts_with_word(m[0])]
     spans += [question.create_span(*match.span(), "identifier") for match in codes]
     values = [v for v in values if not any(s.start < v.end and v.start < s.end for s in spans)]
@@ -188,7 +189,8 @@ def _convert_value(question: Question, value: Value) -> Span | None:
     digit_count = len(span.value) if re.fullmatch(r"\d+", span.value) else 0
     if value.kind == "last_four" or (digit_count == 4 and span.get_key_before().startswith("acc")):
         keys = takewhile(lambda key: key not in ("or", "and"), span.list_keys_before(4))
-        is_card = get_label_words("card").intersection(keys)
+        is_card = bool({"bin", *get_label_words("card")}.intersection(keys))
+        is_card |= question.text[: span.start].lower().endswith("card no. ")
         span.kind, span.values = "card_last_four" if is_card else "last_four", (span.value[-4:],)
         is_certain = not question.is_narrative or span.tokens[0].is_request
     elif is_number and _QUANTITY.fullmatch(span.value) and not _is_labelled_code(question, span):

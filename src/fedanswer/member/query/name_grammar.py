@@ -180,8 +180,9 @@ def _is_field_label(sentence: list[Token], token: Token, following: Token) -> bo
         return following.gap[:1] == "="
     if token.index < 2 or any(":" in each.gap for each in sentence if each is not following):
         return True
-    opener = sentence[token.index - 2].word
+    opener, previous = (each.word for each in sentence[token.index - 2 : token.index])
     is_second = not (opener.is_capitalized and opener.is_content)
+    is_second &= previous.may_be_name or not previous.is_english
     is_head = "business" in token.tags or (is_second and not (token.tags or token.word.noun))
     is_clause = following.text.islower() and following.word.word_class == "grammar"
     return not (is_head and is_clause and token.gap == " " and token.text.istitle())

@@ -41,6 +41,7 @@ from fedanswer.member.query.qualifiers import (
 from fedanswer.member.query.spans import Confidence, Reason, Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.text.lexicon import parse_words
 
 MAX_RELATED_SUBJECTS = 3
 MIN_COMMON_NAME_FREQUENCY = 5e-7  # Of each of its words, in English text.
@@ -51,10 +52,10 @@ _SAME_RECORD = re.compile(
     r"|\b(?:links?|connections?) between\b|\bboth\W*$"
 )
 _EITHER = re.compile(
-    r"(?i)\b(?:either|any (?:one )?of|each|separately|individually|one or both"
+    r"(?i)\b(?:either|any (?:one )?of|each|separately|individually|or (?:alone|apart)|one or both"
     r"|or (?:just |only )?one)\b"
 )
-_TASK_VERBS = frozenset(["check", "search", "run", "screen"])  # "Check both" asks about each.
+_TASK_WORDS = parse_words("check search run screen info information details")  # Of each of "both".
 _CLAUSE_KEYS = frozenset(["who", "which", "that", "they", "all", "both", "we", "are", "were"])
 _CONDITION = re.compile(r" \+ |[a-z\d] AND [a-z]|(?i:\b(both(?=\W*$| .+ and )|only (if|whe\w+))\b)")
 _FRAGMENT = re.compile(
@@ -130,7 +131,7 @@ def _join_pairs(question: Question, groups: list[list[Span]]) -> list[list[Span]
         gap = question.text[max(span.end for span in joined[-1]) : group[0].start]
         is_pair = re.search(r"(?i)\band\b|&", gap) and not ALTERNATIVE.search(gap)
         keys = first.list_keys_before(5)
-        is_both = is_pair and is_requested and "both" in keys[:4] and _TASK_VERBS.isdisjoint(keys)
+        is_both = is_pair and is_requested and "both" in keys[:4] and _TASK_WORDS.isdisjoint(keys)
         joined.append(joined.pop() + group if is_both else group)
     return joined
 
@@ -150,7 +151,11 @@ def _find_shared_record(question: Question, spans: list[Span]) -> _Link:
         is_requested = False  # "X and Y, who work together"
     if not is_requested:
         return _Link.JOINED if phrase.tokens[0].key == "both" else _Link.LISTED
-    return _Link.JOINED if any(token.word.is_content for token in before) else _Link.REQUIRED
+    is_told = not question.request and any(
+        t.word.is_verb and "frame" in t.tags for t in before[-1:]
+    )
+    has_content = any(token.word.is_content for token in before)
+    return _Link.JOINED if has_content or is_told else _Link.REQUIRED
 
 
 def _list_readings(question: Question, groups: list[list[Span]]) -> list[_Reading]:

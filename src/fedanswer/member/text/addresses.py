@@ -95,11 +95,13 @@ _ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
     (?:{_CONTINUATION}(?:(?:{_UNIT_TYPE}|room|rm|pmb)\b\.?\ ?\#?|\#\ ?)
         (?P<unit>[a-z]?-?\d{{1,5}}(?:-?[a-z])?|[a-z])\b)?
     {_SECTION}
-    (?:(?P<break>{_CONTINUATION}|;\ )(?P<label>city:\ ?)?
+    (?:(?P<break>{_CONTINUATION}|;\ |(?P<aside>\ (?:\(|(?:in|[-|])\ )))
+        (?P<label>city:\ ?)?
         (?P<city>(?-i:[A-Z][\w.'-]{{1,24}}(?:\ [A-Z][\w.'-]{{1,24}}){{0,2}}?))
         (?P<state>(?:,\ |[,;]?\sstate:\ ?)(?:(?-i:[A-Z]{{2}})|{STATE_NAME})\b(?!\ (?-i:[A-Z][a-z]))
           | ,\ (?-i:[A-Z]{{2}})\b | (?(label)(?=[\n,;.]|$)|(?!))
           | \ (?:(?-i:[A-Z]{{2}})(?=[.,;?]|$)|(?:(?-i:[A-Z]{{2}})|{STATE_NAME})(?=\ [\d%*]{{5}}))
+          | (?:\ \|\ |\n)(?-i:{STATE_CODE})(?=(?:\ \|\ |\s)\d{{5}}\b)
           | (?-i:(?<=[a-z])\ {STATE_CODE}(?=\ [a-z]|[)\n]))))?
     (?:(?:{_CONTINUATION}|;\ (?=zip|postal))
         (?:(?:zip|postal)(?:\ code)?:\ ?|(?P<town>(?:[a-z]{{2,20}},?\ ){{1,3}})(?<=\ [a-z]{{2}}\ ))?
@@ -107,6 +109,7 @@ _ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
 _MAX_ADDRESS_LENGTH = 200
 _CITY_AND_STATE = re.compile(r"(?:\w,|[A-Z][\w.]+|[Ss]tate:)\s([A-Z]{2})\W{1,3}\Z")
 _NUMBERED_SENTENCE = re.compile(r"(?:\. |.\n)\d{5} [a-z]")  # Its number is no ZIP code.
+_OTHER_PLACE = re.compile(r"(?i)(?:to|from|and|or|then) ")  # "7 Elm St to Dayton, OH 45402"
 _NAME_AFTER_INITIAL = re.compile(r"\. [A-Z][a-z]")
 _ORDINAL_SUFFIX = re.compile(r"(?<=\d)(?:st|nd|rd|th)\b")
 
@@ -196,8 +199,11 @@ def _read_fields(match: re.Match[str]) -> tuple[dict[str, str], int]:
     is_label &= bool(fields["postal_code"]) or not (name.startswith(",") or fields["label"])
     is_ambiguous = state in _AMBIGUOUS_STATES or len(compact_text(name)) > 2
     is_prose = is_ambiguous and fields["break"] == ". " and not fields["postal_code"]
+    is_prose |= state in _AMBIGUOUS_STATES and bool(fields["aside"]) and not fields["postal_code"]
+    is_prose |= bool(_OTHER_PLACE.match(fields["town"]))
     is_prose |= bool(state and fields["city"]) and _is_other_text(fields, state)
-    if state and (is_label or is_prose or (state not in _STATE_CODES and name[0] != ",")):
+    is_foreign = name.startswith(",") and not fields["aside"]  # "Toronto, ON"
+    if state and (is_label or is_prose or not (state in _STATE_CODES or is_foreign)):
         end = match.start("break") if fields["city"] else match.start("town")
         fields |= {"city": "", "postal_code": ""}
         state = ""
@@ -224,7 +230,9 @@ def _is_other_text(fields: dict[str, str], state: str) -> bool:
         return words[-1] in _STATE_MODIFIERS
     if state == "OK":
         return words[-1].endswith("ed") and not fields["state"].startswith(",")
-    first, last = get_frequencies(words[0]), get_frequencies(words[-1])
+    if state == "NA":  # "Wells Fargo, NA"
+        return True
+    first, last = get_frequencies(words[-2:][0]), get_frequencies(words[-1])
     is_person = len(words) > 1 and min(first.given_name, last.surname) >= _MIN_NAME_SHARE
     return state == "MD" and fields["state"].startswith(",") and is_person and not last.is_word
 

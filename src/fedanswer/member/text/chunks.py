@@ -53,7 +53,7 @@ def _build_word_flags() -> dict[str, int]:
         (["ruled", "rules"], RULE),
         (["out"], OUT),
         (["or", "nor"], DISJUNCTION),
-        (["no", "none", "negative", "false"], NEGATIVE_REPLY),
+        (["no", "n", "nope", "none", "negative", "false"], NEGATIVE_REPLY),
         (["for"], FOR),
         (["the", "her", "his", "its", "my", "our", "their", "your"], DEFINITE),
         ([head for head, _ in lexicon.COMPOUNDS.values()], COMPOUND_HEAD),

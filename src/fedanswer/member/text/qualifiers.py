@@ -39,6 +39,8 @@ _PARTY_WORDS = parse_words(
     individual someone minor elder senior widow widower retiree decedent deceased other another
     second joint receiving sending originating paying intermediary correspondent destination"""
 )
+_STAFF_WORDS = parse_words("teller employee")
+_OBJECT_MARKERS = parse_words("to from about by paid")
 # Words that can stand between an owner and its qualifier: links, and the labels of attributes.
 _ATTRIBUTE_WORDS = parse_words(
     """s a an the and is was are were has have had with w of on in at as who whose he she his her
@@ -86,6 +88,13 @@ def is_impersonal_field(before: str) -> bool:
     return not _IMPERSONAL_LABELS.isdisjoint(words[-1:])
 
 
+def _is_counterparty(clause: str) -> bool:
+    """Return whether another party acts in the `clause` before a name: "Member sent $500 to"."""
+    words = _list_words(clause)
+    has_actor = list_party_words(clause) - _STAFF_WORDS or {"he", "she"}.intersection(words)
+    return bool(has_actor) and words[-1] in _OBJECT_MARKERS
+
+
 def is_plain_birth_date(before: str, name: str, gap: str, after: str) -> bool:
     """Return whether the date between `gap` and `after` is that of `name`, which `gap` follows."""
     if end := (_LOWER_CASE_NAME_END if name.islower() else _NAME_END).search(name):
@@ -96,6 +105,8 @@ def is_plain_birth_date(before: str, name: str, gap: str, after: str) -> bool:
     if _LISTED_DATE.match(after) or (relation and list_party_words(relation[1])):
         return False
     if not list_party_words(name + gap) <= list_party_words(role):
+        return False
+    if _is_counterparty(_get_last_clause(before)) and _CLAUSE_BREAK.search(name + gap):
         return False
     # In "Name: Ann Lee; Payee: Lena Marchetti; DOB:", an unowned field may be the first name's.
     if _LATER_PARTY_FIELD.search(before) and list_party_words(role) and not list_party_words(gap):

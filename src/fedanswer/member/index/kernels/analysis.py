@@ -12,6 +12,7 @@ NEGATION_SCOPE_CHUNKS = 14
 _MAX_ITEM_CHUNKS, _MAX_LIST_CHUNKS = 3, 24  # Of the list after a negation.
 _MAX_LABEL_CHUNKS = 4  # A longer question usually asks about a detail of what it names.
 _MAX_CHUNK_BYTES = 400
+_NO_BOX, _EMPTY_BOX, _MARKED_BOX = range(3)
 
 
 class Chunks(NamedTuple):
@@ -181,11 +182,39 @@ def mark_negations(flags: Array, sentence_offsets: Array, is_negated: Array) -> 
                 label_start, clause_start, scope_end = clause_start, index + 1, 0
 
 
+@subroutine
+def _get_box_state(text: Array, start: int) -> int:
+    """Return whether `text` has an _EMPTY_BOX, a _MARKED_BOX or _NO_BOX at `start`."""
+    if start + 3 > len(text):
+        return _NO_BOX
+    first, second, third = text[start], text[start + 1], text[start + 2]
+    if first == 0xE2 and second == 0x98 and 0x90 <= third <= 0x92:  # U+2610 to U+2612
+        return _EMPTY_BOX if third == 0x90 else _MARKED_BOX
+    if first == ord("[") and third == ord("]"):
+        return _EMPTY_BOX if second == ord(" ") else _MARKED_BOX
+    return _NO_BOX
+
+
+@subroutine
+def _mark_unchecked_items(text: Array, chunks: Chunks, offsets: Array, is_negated: Array) -> None:
+    """Mark the label after an empty box, up to the next box: "[ ] Check washing [x] Kiting"."""
+    for sentence in range(len(offsets) - 1):
+        scope_end = 0
+        for index in range(offsets[sentence], offsets[sentence + 1]):
+            state = _get_box_state(text, chunks.starts[index])
+            if state != _NO_BOX:
+                scope_end = (index + 2 + _MAX_LABEL_CHUNKS) * (state == _EMPTY_BOX)
+            is_negated[index] |= index < scope_end
+            if chunks.flags[index] & flag.CLAUSE_END:
+                scope_end = 0
+
+
 @kernel
 def mark_denied_questions(
     text: Array, chunks: Chunks, sentence_offsets: Array, document_offsets: Array, is_negated: Array
 ) -> None:
-    """Mark a short question that the next sentence denies: "Check washing? No."."""
+    """Mark an unchecked item, and a short question that is then denied: "Check washing? No."."""
+    _mark_unchecked_items(text, chunks, sentence_offsets, is_negated)
     flags, document = chunks.flags, 0
     for sentence in range(1, len(sentence_offsets) - 1):
         start, stop = sentence_offsets[sentence], sentence_offsets[sentence + 1]

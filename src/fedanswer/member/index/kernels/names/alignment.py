@@ -22,7 +22,7 @@ from fedanswer.member.names import flags as flag
 
 MAX_JOINED_WORDS = 4
 # Ordinary words that a record may have inside a name.
-INNER_WORD = IGNORED | flag.CONNECTOR | flag.LEGAL_FORM
+INNER_WORD = IGNORED | flag.CONNECTOR | flag.AND | flag.LEGAL_FORM
 
 _MAX_SKIPPED_WORDS = 4
 _MIN_ENGLISH_WORD_SHARE = 3e-6

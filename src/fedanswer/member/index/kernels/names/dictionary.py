@@ -103,7 +103,9 @@ def _write_partners(text: Struct, index: int, entries: Array) -> int:
             is_rarer = word.length == 1 < other.length and not other.flags & flag.FUNCTION_WORD
             if not (is_prose or is_rarer or other.flags & flag.CONNECTOR):
                 entries[count], count = other.signature, count + 1
-            position, distance = position + step, distance + (not other.flags & INNER_WORD)
+            is_initial = other.length == 1 < word.length  # "Jose L & Ana M Munoz"
+            distance += not (other.flags & INNER_WORD or is_initial)
+            position += step
     if not count and word.length > 1:
         entries[0], count = 0, 1
     return count

@@ -110,19 +110,40 @@ def _is_given_or_initial(text: Struct, index: int) -> bool:
 
 
 @subroutine
+def _skip_given_name(text: Struct, index: int, stop: int) -> int:
+    """Return the index after the given name at `index` and its initial, or `stop + 1` for none."""
+    if index >= stop or get_flags(text, index) & (flag.NON_NAME | flag.HONORIFIC | flag.AND):
+        return stop + 1
+    return index + 1 + int(index + 1 < stop and get_length(text, index + 1) == 1)
+
+
+@subroutine
+def _is_couple(text: Struct, left: Struct, right: Struct) -> bool:
+    """Return whether two people share the surname: "Jose & Ana Munoz", "MUNOZ, ANA OR JOSE"."""
+    index, stop, is_inverted = left.stop, right.start, left.index > right.index
+    if is_inverted:
+        index = _skip_given_name(text, index, stop)
+    elif index < stop and get_length(text, index) == 1:
+        index += 1
+    is_joined = index <= stop and get_flags(text, index) & (flag.AND | flag.AMPERSAND) != 0
+    while index < stop and get_flags(text, index) & flag.AND:  # "and/or"
+        index += 1
+    return is_joined and stop == (index if is_inverted else _skip_given_name(text, index, stop))
+
+
+@subroutine
 def _count_inner_names(text: Struct, left: Struct, right: Struct) -> int:
     """Return the further names between two links, or NO_MATCH if another word is there."""
     start, stop, count = left.stop, right.start, 0
-    if start < stop and get_flags(text, start) & flag.AND:  # "Jose and Ana Munoz"
-        is_couple = stop - start == 2 and not get_flags(text, start + 1) & flag.NON_NAME
-        return 0 if is_couple and left.index < right.index else NO_MATCH
+    if _is_couple(text, left, right):
+        return 0
     for index in range(start, stop):
         flags = get_flags(text, index)
         is_particle = flags & flag.LOWER_CASE and get_flags(text, index + 1) & flag.PERIOD  # "v.d."
         if flags & IGNORED & ~flag.HONORIFIC or (is_particle and get_length(text, index) == 1):
             continue
         if (
-            flags & (flag.HONORIFIC | flag.VALUE_LABEL)
+            flags & (flag.HONORIFIC | flag.VALUE_LABEL | flag.AND)
             or flags & ~get_flags(text, stop) & flag.LOWER_CASE
             or flags & (flag.NON_NAME | flag.TITLE_CASE) == flag.NON_NAME
         ):
@@ -141,7 +162,11 @@ def _get_order_cost(name: Struct, text: Struct, left: Struct, right: Struct) -> 
         is_abbreviation = get_length(text, index - 1) == 1 or get_flags(text, index - 1) & IGNORED
         flags |= get_flags(text, index) & ~(flag.FULL_STOP if is_abbreviation else 0)
         has_inner_name |= left.stop <= index < right.start and not get_flags(text, index) & IGNORED
-    if flags & (flag.TERMINATOR | flag.COLON | flag.AMPERSAND | flag.FULL_STOP):
+    if flags & (flag.TERMINATOR | flag.COLON | flag.FULL_STOP):
+        return NO_MATCH
+    if _is_couple(text, left, right) and not get_flags(text, right.start) & flag.DIVIDER:
+        return 0 if left.index < right.index else LOOSE  # It may be a list of three people.
+    if flags & flag.AMPERSAND:
         return NO_MATCH
     if left.index < right.index:  # With a divider, the question may have the surname first.
         return (NO_MATCH if has_inner_name else CLOSE) if flags & flag.DIVIDER else 0

@@ -1,0 +1,123 @@
+"""Forms that banks' records and questions use, each beside its ordinary neighbors."""
+
+import pytest
+
+from tests.answering.support import grade_record
+
+ADDRESS = "418 N Larkspur Ave, Tampa, FL 33602"
+PERSON = "Mara Quillon DOB 02/17/1984"
+
+
+@pytest.mark.parametrize(
+    ("record", "expected"),
+    [
+        ("Payable to Mara or Devon Quillon.", "match"),
+        ("MARA OR DEVON QUILLON", "match"),
+        ("MARA & DEVON QUILLON", "match"),
+        ("Mara and/or Devon Quillon", "match"),
+        ("Mara J. & Devon Quillon", "match"),
+        ("MARA J & DEVON K QUILLON", "match"),
+        ("Mara and Devon Quillon", "match"),
+        ("Devon Pike or Mara Quillon", "match"),
+        ("QUILLON, DEVON & MARA", "possible"),
+        ("QUILLON DEVON OR MARA", "possible"),
+        ("Mara Pike & Devon Quillon", None),
+        ("Mara Pike or Devon Quillon", None),
+        ("Mara or Quillon", None),
+        ("Mara & Quillon", None),
+        ("Mara & Associates Quillon", None),
+        ("Paul Quillon, Devon and Mara Pike", None),
+        ("Paul Quillon and Mara", None),
+        ("Paul Quillon & Mara Pike", None),
+    ],
+)
+def test_joint_account_title_holds_each_owner(record, expected):
+    assert grade_record(record, "Mara Quillon") == expected
+
+
+@pytest.mark.parametrize(
+    ("record", "expected"),
+    [
+        ("Member sent $500 to Mara Quillon. Verified DOB 03/22/1941.", "possible"),
+        ("Member paid Mara Quillon. Her DOB is 03/22/1941.", "possible"),
+        ("She asked about Mara Quillon. She is 84, DOB 03/22/1941.", "possible"),
+        ("Member sent $500 to Mara Quillon, DOB 03/22/1941.", None),
+        ("Spoke to Mara Quillon. Verified DOB 03/22/1941.", None),
+        ("Teller spoke to Mara Quillon. Her DOB is 03/22/1941.", None),
+        ("Call from Mara Quillon. DOB 03/22/1941.", None),
+        ("Call from member Mara Quillon. Verified DOB 03/22/1941.", None),
+        ("The caller identified herself as Mara Quillon. DOB 03/22/1941.", None),
+    ],
+)
+def test_birth_date_after_a_payment_may_be_the_payers(record, expected):
+    assert grade_record(record, PERSON) == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "is_match"),
+    [
+        (" to Dayton, OH 45402.", True),
+        (", Attn Devon Pike, MD", True),
+        (", Wells Fargo, NA", True),
+        (" (Tampa, FL 33602)", True),
+        (" in Tampa, Florida", True),
+        (" (Acme, LP)", True),
+        (" (Devon Pike, MD)", True),
+        (" in March, OK?", True),
+        (" | Tampa | FL | 33602", True),
+        (" (Dayton, OH 45402)", False),
+        (" in Dayton, Ohio", False),
+        (" - Dayton, OH", False),
+        (" | Dayton | OH | 45402", False),
+        ("\nDayton\nOH\n45402", False),
+        (", Toronto, ON", False),
+    ],
+)
+def test_only_the_city_of_an_address_contradicts_it(text, is_match):
+    assert grade_record(f"Mail: 418 N Larkspur Ave{text}", ADDRESS) == (
+        "match" if is_match else None
+    )
+
+
+@pytest.mark.parametrize(
+    ("record", "expected"),
+    [
+        ("Check washing: N", "possible"),
+        ("Check washing (Y/N): N", "possible"),
+        ("Check washing? Nope.", "possible"),
+        ("[ ] Check washing [x] Kiting", "possible"),
+        ("\u2610 Check washing \u2612 Kiting", "possible"),
+        ("[ ] Kiting [x] Check washing", "match"),
+        ("\u2610 Kiting \u2611 Check washing", "match"),
+        ("[ ] Kiting\nWe confirmed check washing.", "match"),
+        ("Check washing: Y", "match"),
+        ("Check washing: N Larkspur branch", "match"),
+    ],
+)
+def test_unchecked_item_of_a_form_is_no_full_match(record, expected):
+    assert grade_record(record, "check washing") == expected
+
+
+@pytest.mark.parametrize(
+    "card", ["453914...6467", "BIN 453914 last four 6467", "card no. XXXX6467"]
+)
+def test_truncated_card_finds_its_holder(card):
+    assert grade_record("Card 4539 1488 0343 6467 was used.", card)
+
+
+@pytest.mark.parametrize(
+    ("question", "is_listed"),
+    [
+        ("Mara Quillon, even without account 6612099341", True),
+        ("Mara Quillon and Devon Pike came in together", True),
+        ("Need info on both Mara Quillon and Devon Pike", True),
+        ("Any records for both Mara Quillon and Devon Pike, jointly or alone?", True),
+        ("Mara Quillon without account 6612099341", False),
+        ("Mara Quillon and Devon Pike together", False),
+        ("Has anyone seen both Mara Quillon and Devon Pike?", False),
+    ],
+)
+def test_only_an_explicit_condition_removes_a_holder(question, is_listed):
+    assert (
+        bool(grade_record("We paid Mara Quillon from account 6612099341.", question)) == is_listed
+    )
