@@ -193,6 +193,13 @@ def test_veto_of_a_stopped_silo_reaches_its_standby(start_cluster, tmp_path):
         assert get_outcome(cluster, "cedar") != "contributed"
 
 
+def test_ledger_loss_is_not_judged_before_the_ledger_is_read(cluster):
+    admin = open_admin(cluster)
+    status = replace(admin.get_status(), boot_counter=None)
+    with mock.patch.object(admin, "get_status", return_value=status), expect_error("unavailable"):
+        admin.accept_ledger_loss()
+
+
 def test_revocation_covers_a_profile_from_a_faster_clock_and_not_a_later_one(cluster, tmp_path):
     config_file = cluster.get_silo_config_path("alder")
     with mock.patch("time.time", return_value=time.time() + 60):

@@ -253,9 +253,13 @@ class SiloAdmin:
 
         The silo is then paused, so that lost retractions can be repeated before it serves.
         """
-        if is_incomplete := bool(self.get_status().ledger_error):
+        status = self.get_status()
+        if is_incomplete := bool(status.ledger_error):
             self.set_paused(True)
             self._send_command(messages.AcceptLedgerLoss(), type(None))
+        elif status.boot_counter is None:
+            message = f"The silo has not read its ledger yet. It waits for {status.waiting_for}"
+            raise FedanswerError("unavailable", message)
         self._trust.accept_store_loss()
         return is_incomplete
 

@@ -24,6 +24,7 @@ from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.authentication import authenticate_client
+from fedanswer.member.silo.admin.import_order import ImportOrder
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
 from fedanswer.member.silo.backup import check_output_directory, write_backup
 from fedanswer.member.silo.controls import AWAIT_IMPORT
@@ -55,11 +56,11 @@ def serve_admin(silo: Silo) -> AbstractAsyncContextManager[None]:
     temporary_path.chmod(PRIVATE_MODE)
     listener.listen(LISTEN_BACKLOG)
     temporary_path.replace(path)
-    long_requests = threading.Semaphore(MAX_LONG_REQUESTS)
+    long_requests, order = threading.Semaphore(MAX_LONG_REQUESTS), ImportOrder()
     return serve_connections(
         listener,
         lambda peer: authenticate_client(peer, silo.identity.keys),
-        lambda peer, _: _RequestHandler(silo, loop, peer, long_requests).handle_request(),
+        lambda peer, _: _RequestHandler(silo, loop, peer, long_requests, order).handle_request(),
     )
 
 
@@ -89,11 +90,13 @@ class _RequestHandler:
         loop: asyncio.AbstractEventLoop,
         connection: socket.socket,
         long_requests: threading.Semaphore,
+        import_order: ImportOrder,
     ) -> None:
         self._silo = silo
         self._loop = loop
         self._connection = connection
         self._long_requests = long_requests
+        self._import_order = import_order
         self._uncommitted: deque[tuple[bytes, list[str]]] = deque()  # With their blocked IDs.
         self._input_error: Exception | None = None
 
@@ -167,7 +170,7 @@ class _RequestHandler:
                 self._run_on_loop(self._reload_controls())
                 return len(silo.aggregators.measurements)
             case messages.StartImport():
-                with self._admit_long_request():
+                with self._admit_long_request(), self._import_order.admit_import(self._connection):
                     self._import_documents(command)
             case messages.Compact():
                 with self._admit_long_request():

@@ -1,0 +1,49 @@
+"""An import that failed or was interrupted replaces no version of a later one."""
+
+import socket
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from fedanswer import Client, SiloAdmin
+from fedanswer.member.silo.admin.import_order import ImportOrder
+from tests.support import expect_error, wait_until
+
+
+def test_import_waits_only_for_abandoned_imports():
+    def run_import():
+        server, client = socket.socketpair()
+        with server, client, order.admit_import(server):
+            pass
+
+    order, (server, client) = ImportOrder(), socket.socketpair()
+    with server, ThreadPoolExecutor() as executor:
+        with order.admit_import(server):
+            executor.submit(run_import).result()
+            client.sendall(b"An unread batch")
+            client.close()
+            later = executor.submit(run_import)
+            assert not wait([later], timeout=0.2).done
+        later.result()
+        with pytest.raises(ConnectionError), order.admit_import(server):
+            pass
+
+
+def test_failed_import_lifts_no_later_restriction(start_cluster):
+    corpus = {name: [{"id": "first", "text": "A routine note."}] for name in ("alder", "birch")}
+    cluster = start_cluster(corpus, coordinator_count=1, replica_count=1, word_vectors=False)
+    documents = [
+        {"id": str(index), "text": f"Account {5501200000 + index} was reviewed. " * 40}
+        for index in range(30_000)
+    ]
+    with SiloAdmin.from_config(cluster.get_silo_config_path("birch")) as admin:
+        with expect_error("invalid_document"):
+            admin.import_documents([*documents, {"id": "invalid"}])
+        admin.import_documents([documents[10_000] | {"restricted": True}])
+        wait_until(lambda: admin.get_status().document_count > 10_001)
+    with Client.from_profile(cluster.get_profile_path("alder")) as client:
+        counts = [
+            len(client.ask(f"account {number}", investigator="ann", wait_for_all=True).citations)
+            for number in (5501210000, 5501210001)
+        ]
+    assert counts == [0, 1]
