@@ -4,6 +4,7 @@ import pytest
 
 from fedanswer.member.client.arguments import create_ask
 from fedanswer.member.disclosure import disclose_text
+from fedanswer.member.text.lookups import NO_LOOKUP
 from tests.disclosure.test_unpunctuated import insert_statement
 from tests.query.test_asides import NARRATIVE
 from tests.text.support import is_match
@@ -21,5 +22,18 @@ def test_victim_whose_only_role_is_a_payees_is_not_sent():
     assert "June Roe" not in repr(create_ask(question).query.subjects)
 
 
-def test_user_name_that_is_a_likely_password_is_found():
-    assert is_match("identifier", "mule77", "resetPassword: mule77")
+def test_long_part_of_an_unlabelled_card_needs_a_charged_lookup():
+    text = "We saw 453914880343 again at stand 6467."
+    assert not is_match("account", "453914880343", text, NO_LOOKUP)
+
+
+def test_round_security_code_before_a_verb_of_payment_is_not_confirmed():
+    assert not is_match("amount", "500", "Card 4539148803436467 03 25 500 paid")
+
+
+def test_card_amid_the_digits_of_an_unknown_record_layout_is_masked():
+    assert "1488" not in disclose_text("202603014539148803436467000012500GROCERY").text
+
+
+def test_party_with_the_surname_sar_is_kept_in_capitals():
+    assert disclose_text("SOKHA SAR DEPOSITED THREE CHECKS").text

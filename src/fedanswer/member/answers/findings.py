@@ -1,4 +1,4 @@
-"""Records of formats 2 to 4. A change to what they expand to needs a new format version (P2)."""
+"""Records of formats 2 to 5. A change to what they expand to needs a new format version (P2)."""
 
 import re
 from collections.abc import Sequence
@@ -53,6 +53,15 @@ _SECRET_SHAPE = re.compile(r"0*(?:\d[ -]?){3,8}")
 # From format 4, a number of a PIN's usual length has its notice even if another member holds it.
 _USUAL_SECRET_SHAPE = re.compile(r"(?:\d[ -]?){3,6}")
 _SECRET_REASON = "Where a record may give that number as a PIN or one-time code, it is never found."
+# From format 5: a user name has a password's shape, or the question says that it is one.
+_USER_NAME_SHAPE = re.compile(
+    r"(?:[a-z][a-z._]{2}|[A-Za-z]{4})[A-Za-z._]{0,24}\d{1,6}[A-Za-z]{0,2}|[a-z]+(?:_[a-z]+)+"
+)
+_LABELLED_USER_NAME = re.compile(
+    r"(?i)\b(?:user(?:[ _]?(?:name|id))?|log[io]n(?: id)?)\W{1,3}(\w*[a-z](?:[\w.-]*\w)?)"
+    r"(?![\w.-]*@)"
+)
+_USER_NAME_REASON = "Where a record may give that word as a password, it is never found."
 OMISSION_TEXTS: dict[int, str] = {
     Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",
     Omission.WORK_LIMIT: "Too many records resemble it. Add a birth date, an identifier or dates.",
@@ -78,6 +87,7 @@ class _Expansion:
         header.query = query
         header.not_searched = _list_not_searched(record, policy)
         header.not_searched += _list_possible_secrets(record, policy, header.audit.member)
+        header.not_searched += _list_possible_passwords(record)
         header.page = record.page
         header.has_next_page = record.findings.has_next_page and record.page < MAX_PAGE
         if record.findings.has_next_page and record.page == MAX_PAGE:
@@ -302,5 +312,22 @@ def _list_possible_secrets(record: AnswerRecord, policy: Policy, member: str) ->
         or all(
             grade < _POSSIBLE or policy.member_names[silo] == member
             for silo, grade in _unpack_grades(record, index, index + 1)[0].items()
+        )
+    ]
+
+
+def _list_possible_passwords(record: AnswerRecord) -> list[NotSearched]:
+    """Return a notice for each user name, which a silo cannot tell from a password beside it."""
+    if record.format_version < 5 or record.page > 1:
+        return []
+    query = record.query
+    labelled = _LABELLED_USER_NAME.findall(query.question) if query.subjects else []
+    return [
+        NotSearched(subject.label, _USER_NAME_REASON)
+        for subject in query.subjects
+        if any(
+            part.kind == "identifier"
+            and (part.value in labelled or _USER_NAME_SHAPE.fullmatch(part.value))
+            for part in subject.list_parts()
         )
     ]
