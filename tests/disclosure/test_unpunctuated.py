@@ -27,6 +27,8 @@ def insert_statement(statement):
         "our narrative describes 64400139 as a pass through",
         "the justice department has ordered up the records on 64400139",
         "we submitted the 111 on 64400139",
+        "file decision on 64400139 is yes",
+        "continuing activity on 64400139 was reported at the 120 day mark",
     ],
 )
 def test_statement_amid_a_complaint_is_withheld(statement):

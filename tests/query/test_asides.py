@@ -39,8 +39,21 @@ def test_aside_sends_no_value_of_the_victim(aside, value, request_text):
 
 
 @pytest.mark.parametrize(
+    "aside",
+    [
+        *["Who had {}? Only her daughter.", "({}?)", "Has anyone used {}? she asked us."],
+        *["She wants to know if anyone has seen {} being used.", "Please check {}, she said."],
+    ],
+)
+def test_question_inside_the_story_sends_no_tax_id(aside):
+    sent = list_sent_values(NARRATIVE.format(aside.format("536-22-8174"), "Has anyone seen this?"))
+    assert sent == ["Kestrel Motors LLC", "55012881704"]
+
+
+@pytest.mark.parametrize(
     "request_text",
     [
+        "Who holds SSN {}? Has anyone seen this?",
         "Has anyone seen SSN {}?",
         "Is SSN {} familiar?",
         "SSN {}?",

@@ -1,9 +1,10 @@
-"""Finds track data, and the cards that the scanner reads as codes because letters adjoin them."""
+"""Finds track data, and the cards that the scanner reads as codes since other fields adjoin."""
 
 import re
 from collections.abc import Iterator
 
 from fedanswer.member.disclosure.shapes import Mask, has_card_checksum, is_issued_card
+from fedanswer.member.text.values import find_values
 
 VISIBLE_CARD_DIGITS = 4
 MAX_CODE_LENGTH = 130
@@ -13,6 +14,12 @@ _CARD = re.compile(
 )
 # The tag and length of a chip's card number (5A) or track 2 (57), in hexadecimal.
 _CHIP_FIELD = re.compile(r"5(?:[Aa]08|71[0-3](?=\d{15,16}[Dd]\d{7}))(\d{16}|\d{15}(?=[DdFf]))")
+# The length of field 2 of ISO 8583, alone or after the message's type and its hexadecimal bitmaps.
+_MESSAGE_FIELD = re.compile(
+    r"(?<![\dA-Fa-f])(?:[01][1-4][0-3][01](?:[\dA-Fa-f]{16}){0,2}16(?=\d{22})|0?16(?=\d{16}\b))"
+    r"(\d{16})"
+)
+_PADDED_CARD = re.compile(r"0(?<![\w.,]0)0*([1-9]\d{14,15})\b")
 _ATTACHED_BEFORE = re.compile(r"[A-Za-z][-:]?\Z|\b[A-Za-z]{2}\d\d[ -]?\Z")
 _ATTACHED_AFTER = re.compile(r"[-:]?[A-Za-z]|\^")
 _LABEL = re.compile(r"(?i)\b(?:card\w*|pan|visa|amex|track ?\d)\b[^\d.\n]{0,24}\Z")
@@ -23,9 +30,9 @@ _IBAN_GROUP = re.compile(r"[ -]?[A-Za-z\d]+")
 _MAX_IBAN_LENGTH = 42  # With its spaces.
 _MONTH = r"(?:0[1-9]|1[0-2])"
 _GAP = r"[ |,;:/]{1,3}"
-_NO_AMOUNT = (  # Of the amounts before such a word, only a round one is unlikely to be a code.
-    r"(?![.,]\d|(?<=00) (?i:usd|dollars|paid|spent|charged|withdrawn|refunded)(?:[.,;]|\n|\Z))"
-)
+_NO_AMOUNT = r"(?![.,]\d|(?<=00) (?i:usd|dollars)(?:[.,;]|\n|\Z))"
+# Of the numbers before such a verb, only a round one is unlikely to be a code: "03 25 500 paid".
+_SPENDING = re.compile(r"(?<=00) (?i:paid|spent|charged|withdrawn|refunded)(?:[.,;]|\n|\Z)")
 # Track data, or a security code beside an expiry date, directly after a card.
 _SUFFIX = re.compile(
     r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,})"
@@ -33,14 +40,19 @@ _SUFFIX = re.compile(
     rf"|(?P<gap>{_GAP}){_MONTH}(?:(?P=gap)|-)?(?:20)?[1-4]\d(?P=gap)(\d{{3,4}})\b{_NO_AMOUNT}"
     rf"|{_GAP}(\d{{3,4}}){_GAP}(?:exp\w*\W{{1,3}})?{_MONTH}[/|:-](?:20)?[1-4]\d\b(?![/-]\d)"
     r"|[|:/](\d{3})\b(?![.,]\d)"
-    r"|[^.\n]{0,24}?\b(?i:cid|sec)\W{1,3}(\d{3,4})\b"
+    r"|[^.\n]{0,24}?\b(?i:cid|sec|cv|(?:three|3) digits (?:are|were))\W{1,3}(\d{3,4})\b"
 )
 
 
 def find_card_suffix(text: str, end: int) -> Iterator[Mask]:
     """Yield the authentication data after the card that ends at `end`."""
     if match := _SUFFIX.match(text, end):
-        yield Mask(*match.span(match.lastindex or 0), "secret")
+        mask = Mask(*match.span(match.lastindex or 0), "secret")
+        if match["gap"] == " " and _SPENDING.match(text, mask.end):
+            mask = mask._replace(
+                terms=tuple(find_values(f"${text[mask.start : mask.end]}")[0].terms)
+            )
+        yield mask
 
 
 def find_attached_cards(text: str) -> Iterator[Mask]:
@@ -48,6 +60,9 @@ def find_attached_cards(text: str) -> Iterator[Mask]:
         if is_issued_card(match[1]):
             yield _create_mask(match, 1, match[1])
             yield from find_card_suffix(text, match.end())
+    for match in [*_MESSAGE_FIELD.finditer(text), *_PADDED_CARD.finditer(text)]:
+        if is_issued_card(match[1]) and not _is_in_iban(text, *match.span(1)):
+            yield _create_mask(match, 1, match[1])._replace(is_certain=False)
     for match in _CARD.finditer(text):
         (start, end), digits = match.span(), re.sub(r"\D", "", match[0])
         window = max(0, start - 40), start

@@ -9,26 +9,35 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from fedanswer.member.disclosure.turns import Turn, find_loose_turns, find_turns
+from fedanswer.member.disclosure.turns import Turn, find_loose_turns, find_turns, is_given_name
 from fedanswer.member.disclosure.views import Edit
-from fedanswer.member.text.scanning import Scan, encode_label_kinds
+from fedanswer.member.text.lexicon import NUMBER_WORDS
+from fedanswer.member.text.scanning import Scan, encode_label_kinds, scan_text
 
 MAX_PROMPT_LENGTH = 300
 MAX_STALLING_TURNS = 4
+MAX_REPLY_DISTANCE = 800
 REPLY_MARK = " ? "  # After an inserted label, whose scope is the whole reply.
 
-_SENSITIVE_LABELS = encode_label_kinds("pin", "password", "security_answer", "identity_document")
+_SENSITIVE_LABELS = encode_label_kinds(
+    "pin", "code", "password", "security_answer", "identity_document"
+)
+_CODE_LABEL = encode_label_kinds("code")
 _ADDRESS = re.compile(r"(?i)\byour?\b|\?")  # An entry of a log has neither.
 _OPEN_STATEMENT = re.compile(r" (?:is|was)( \d{1,3})?\n\Z")  # With the next caption's number.
 _NUMBER_LABELS = encode_label_kinds("card", "tax_id")
 _SENTENCE = re.compile(r"\S(?:[^.?!\n]|\.(?=\S))*[.?!]?")
 _REQUEST = re.compile(
     r"(?i)\b(?:whats?|confirm|verify|tell|give|provide|read|enter|type|state|say|spell|repeat"
-    r"|send (?:me|us)|share|need(?= your| the)|(?:can|could|may) (?:i|we) (?:have|get)"
-    r"|let's have)\b"
+    r"|send(?: me| us|(?= your))|reply with|share|need(?= your| the)"
+    r"|(?:can|could|may) (?:i|we) (?:have|get)|let's have)\b"
 )
 # A request without a verb: "Thanks, and your password?", "PIN, please."
 _ELLIPSIS_START = re.compile(r"(?i)(?:^|, )(?:and )?(?:your |the )?(?:[\w']+ )?\Z")
+_ELLIPSIS_LIST = re.compile(
+    r"(?i)(?:\w+, )?(?:and )?(?:(?!(?:s?he|they|you|is|was|were)\b)[\w'-]+,? ){1,8}(?<!, )and "
+    r"(?:your |the )?(?:[\w']+ )?"
+)
 _ELLIPSIS_END = re.compile(r"(?i)(?: \w+){0,3}?(?:,? please\b|\?)")
 _OTHER_QUESTION = re.compile(r"(?i)\b(?:wh(?:at|o|en|ere|ich|y)|how)\b")
 _NO_REQUEST = re.compile(r"(?i)\b(?:never|do not|don't|did|when|who|why|my|you(?: will)? need)\b")
@@ -38,6 +47,7 @@ _INDIRECT = re.compile(
 )
 _MODIFIED_NOUN = re.compile(r"(?i) (?:(?:reset|change|link|request)\b|to\?)")
 _ENUMERATION = re.compile(r"(?i)\w(?:,| and) (?:your |the )?(?:[\w']+ )?\Z")
+_IDENTITY = re.compile(r"(?:(?P<given_name>[A-Z][a-z]+) [A-Z][a-z]+|\d{7,8})(?:,| and) ")
 _LAST_ITEM = re.compile(r".{0,200}(?:,| and) ")
 _STALLING = re.compile(
     r"(?i)(?:\W|(?:uh|um|oh|ok(?:ay)?|sure|yes|yeah|of course|(?:hold|hang) on|wait|sorry"
@@ -46,8 +56,32 @@ _STALLING = re.compile(
     r"|(?:maybe |then )?try|how about|I mean)\b)*"
 )
 _SHORT_NUMBER = re.compile(
-    r"(?i)(?:\W|(?:uh|um|oh|no|wait|sorry|actually|maybe|then|try|I mean|it's|it is)\b){0,24}"
-    r"(?<!\$)(\d{3,6})\W{0,4}"
+    r"(?i)(?:\W|(?:uh|um|oh|no|wait|sorry|actually|maybe|then|try|I mean|it's|it is"
+    r"|fine|ok(?:ay)?|all ?right)\b){0,24}(?<!\$)(\d{3,6})\W{0,4}"
+)
+_DIRECT_REQUEST = re.compile(
+    r"(?i)(?<![^.?!;\n])[^.?!;\n]*\b(?:your|(?:please|(?:can|could) you)\b[^.?!;\n]* the) "
+    r"(?:[\w']+ ){0,2}\Z"
+)
+_FILLERS = "uh|um|oh|ok|okay|sure|yes|yeah|no|nope|thanks|sorry|hello|regards|done|sent|why"
+_OPENING = rf"(?:(?:{_FILLERS}|it's|it is|that's|here you go)\W{{1,2}}){{0,4}}(?!(?:{_FILLERS})\b)"
+_CODE = (
+    rf"\d{{3,6}}|(?:(?:{'|'.join(NUMBER_WORDS)})\b[, ]{{0,2}}){{3,8}}"
+    r"|[a-z]{2,24}[!@#$%&*]?\d{1,6}\w{0,4}[!@#$%&*]?"
+)
+_SENTENCE_END = r"(?=[.!;]*(?:\n|\Z)|[.!;]+ )"
+# The rest of the request, at most one more sentence, and a sentence that is only a value.
+_NEXT_REPLY = re.compile(
+    r"(?i)[^.?!;\n\d]{0,40}[.?!;\n]+\s?(?:[^.?!;\n\d]{1,60}[.!;\n]+\s?)??"
+    rf"{_OPENING}(?P<value>{_CODE}|(?-i:[A-Z][a-z]{{2,24}})(?![,!])){_SENTENCE_END}"
+)
+_TOP_POST = re.compile(
+    rf"(?im)(?:^|(?<=\) ))(?:(?:hi|hello|dear)(?: \w+)?, ){{0,2}}"
+    rf"{_OPENING}(?P<value>{_CODE}){_SENTENCE_END}"
+)
+# That of a quoted mail, or of a ticket's earlier comment.
+_MESSAGE_HEADER = re.compile(
+    r"(?i) wrote:|original message|\nfrom: |\((?:additional comments|work notes)"
 )
 _NO_NEW_TOPIC = re.compile(
     r"(?i)(?:\W|(?:hm+|no|not|nope|sorry|ok(?:ay)?|is|was|that(?:'s)?|it|this|the|an?|old|new|one"
@@ -78,6 +112,8 @@ class _Request(NamedTuple):
 def list_turn_edits(scan: Scan) -> Iterator[Edit]:
     text, evident_turns = scan.text, find_turns(scan.text)
     labels = sorted({label[1:] for label in scan.list_labels(_SENSITIVE_LABELS)})
+    # A code may be of any kind, so only a bare number in reply is taken for a secret.
+    code_starts = {start for _, start, _ in scan.list_labels(_CODE_LABEL)}
     may_divide_value = bool(scan.label_kinds & _NUMBER_LABELS) or " --> " in text
     turns = find_loose_turns(text, evident_turns) if labels or may_divide_value else []
     ends = [turn.start for turn in turns[1:]] + [len(text)]
@@ -96,9 +132,12 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
             replies = list(
                 zip(turns[index + 1 : retry_stop], ends[index + 1 : retry_stop], strict=True)
             )
-            label_edits += _label_reply(text, requested, turn.speaker, replies)
+            if requests := [each for each in requested if each.start not in code_starts]:
+                label_edits += _label_reply(text, requests, turn.speaker, replies)
             label_edits += _label_corrections(text, requested[-1], replies)
-    yield from set(label_edits)
+            label = text[requests[-1].start : requests[-1].end] if requests else "PIN"
+            label_edits += _label_delayed_reply(text, label, replies)
+    yield from {*label_edits, *_label_bare_replies(text, labels, code_starts, bool(label_edits))}
     for turn in turns if labels else ():  # "my password is\n3:09 Tulip492"
         match = _OPEN_STATEMENT.search(text, max(0, turn.start - 16), turn.start)
         if match and (not match[1] or " --> " in text[turn.start : turn.end]):
@@ -115,6 +154,23 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
             )
 
 
+def _label_bare_replies(
+    text: str, labels: list[tuple[int, int]], code_starts: set[int], has_turns: bool
+) -> Iterator[Edit]:
+    """Label a bare value that no turn marks as the reply: the next sentence, or a top-post."""
+    for start, end in labels:
+        opening = _DIRECT_REQUEST.search(text, max(0, start - MAX_PROMPT_LENGTH), start)
+        if not (opening and _read_request(text, opening.start(), start, end)):
+            continue
+        replies = [None if has_turns else _NEXT_REPLY.match(text, end)]
+        first = max(0, start - MAX_REPLY_DISTANCE)
+        if headers := list(_MESSAGE_HEADER.finditer(text, first, start)):
+            replies += [*_TOP_POST.finditer(text, first, headers[-1].start())][-1:]
+        label = "PIN" if start in code_starts else text[start:end]
+        for offset in (reply.start("value") for reply in replies if reply):
+            yield Edit(offset, offset, label + REPLY_MARK)
+
+
 def _label_corrections(
     text: str, request: _Request, replies: list[tuple[Turn, int]]
 ) -> Iterator[Edit]:
@@ -128,6 +184,26 @@ def _label_corrections(
             length = length or len(number[1])
         elif length and not _NO_NEW_TOPIC.fullmatch(text, turn.end, end):
             return
+
+
+def _label_delayed_reply(text: str, label: str, replies: list[tuple[Turn, int]]) -> Iterator[Edit]:
+    """Label a bare number after stalling, or after an objection and its answer: "Why?", "To..."."""
+    is_answer = False
+    for turn, end in replies:
+        if number := _SHORT_NUMBER.fullmatch(text, turn.end, end):
+            yield Edit(number.start(1), number.start(1), label + REPLY_MARK)
+            return
+        if _STALLING.fullmatch(text, turn.end, end):
+            continue
+        words = text[turn.end : end]
+        is_objection = "?" in words and turn.speaker == replies[0][0].speaker
+        if not (is_objection or (is_answer and "?" not in words)) or _has_other_label(words):
+            return
+        is_answer = is_objection
+
+
+def _has_other_label(words: str) -> bool:
+    return bool(scan_text(words[:MAX_PROMPT_LENGTH]).label_kinds & ~_SENSITIVE_LABELS)
 
 
 def _is_retry(text: str, turn: Turn, end: int, asker: str) -> bool:
@@ -161,8 +237,16 @@ def _read_request(text: str, sentence_start: int, start: int, end: int) -> _Requ
         phrase = opening[verbs[-1].end() :]
         is_later_item = _ENUMERATION.search(phrase) is not None
         return None if _INDIRECT.search(phrase) else _Request(start, end, is_later_item)
-    is_request = _ELLIPSIS_START.search(opening) and _ELLIPSIS_END.match(text, end)
-    return _Request(start, end, False) if is_request else None
+    is_later_item = _ELLIPSIS_LIST.fullmatch(opening) is not None
+    has_opening = is_later_item or _ELLIPSIS_START.search(opening)
+    is_request = has_opening and _ELLIPSIS_END.match(text, end)
+    return _Request(start, end, is_later_item) if is_request else None
+
+
+def _is_identity(item: str) -> bool:
+    """Return whether the first `item` of a reply is a person's name or a member's number."""
+    match = _IDENTITY.fullmatch(item)
+    return bool(match and (not match["given_name"] or is_given_name(match["given_name"])))
 
 
 def _label_reply(
@@ -183,6 +267,8 @@ def _label_reply(
                 for each in reversed(requests)
             }
             yield from (Edit(at, at, each + REPLY_MARK) for at, each in labels.items())
+            if item and requests[0].is_later_item and _is_identity(item[0]):
+                yield Edit(start, item.end() - 1, item[0][:-1])  # It keeps no mask of the text.
             # The prompt's own label must not take an inserted one for its value.
             if (mark := text.find("?", requests[-1].end, replies[0][0].start)) >= 0:
                 yield Edit(mark, mark + 1, ".")

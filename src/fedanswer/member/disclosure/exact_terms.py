@@ -10,7 +10,7 @@ from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.scanning import Scan
 from fedanswer.member.text.terms import hash_key
-from fedanswer.member.text.values import Value, list_values
+from fedanswer.member.text.values import Value, find_values, list_values
 
 MAX_EVENT_LENGTH = 40
 
@@ -50,7 +50,10 @@ def add_exact_terms(scan: Scan, masks: list[Mask]) -> list[Mask]:
                 for each in hidden
                 for term in _list_terms(scan.text, each, each.start == start)
             ]
-            mask = mask._replace(terms=tuple(terms))
+            written = scan.text[mask.start : mask.end]
+            if not (hidden or mask.is_certain) and LONG_NUMBER.fullmatch(written):
+                terms = find_values(written)[0].terms[:1]  # Its value began earlier: "03/02 N".
+            mask = mask._replace(terms=(*mask.terms, *terms))
         result.append(mask)
     return result
 

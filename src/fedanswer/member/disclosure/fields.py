@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from functools import cache, lru_cache
 
 from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.text.addresses import STATE_CODE
 from fedanswer.member.text.labels import get_heading_kind, read_phrases, split_heading
 
 MAX_KEY_LENGTH = 48
@@ -27,7 +28,11 @@ _NAMED_BEFORE = re.compile(
     rf"(?i)\b(?:name|key|id|field|label|type)\W{{2,5}}{_KEY}(?P<gap>\\*[\"']\W{{1,5}}value\W{{0,2}})\Z"
 )
 _SLASHED_LABEL = re.compile(r"(?i)(?<![\w/.])(?:p/w|(?P<user>u/p|user ?/ ?pass))(?![\w/])")
+_FORM_BLANK = re.compile(r"(?<=[ :#])_{2,80}(?P<value>[^\W_][^_\n]{0,40})(?<! )_{2,80}(?!\w)")
+_STATE_LICENSE = re.compile(rf"\b((?i:{STATE_CODE}))DL\b")
 _CONTINUATION = re.compile(r" (?:[a-z]+ |[-=]>)")  # `"Falcon22" changed to "Summer23"`
+_MIXED_WORD = re.compile(r" ?(?=\S{0,24}[a-z]{2})(?=\S{0,24}\d)\S{6}")
+_KEY_SUFFIX = re.compile(r"(?<=[a-z\d])(?:Value|Confirm(?:ation)?|_value|_confirm(?:ation)?)\Z")
 _USER = re.compile(r"(?i)user|login|e-?mail")
 _CLAUSE = re.compile(r" ?[A-Z][a-z]+ [A-Z][a-z]+ [a-z]")
 _QUOTED_VALUE = re.compile(r"""\s?(?P<quote>\\*["'])(?P<value>.{0,256}?)(?<!\\)(?P=quote)(?!\w)""")
@@ -38,6 +43,13 @@ _TOKEN_VALUE = re.compile(r"(?m) ?(?P<value>[^\s\"]{1,256}?)(?=[ &;,]+[\w.-]+=|$
 def list_field_edits(text: str) -> Iterator[Edit]:
     for match in _SLASHED_LABEL.finditer(text) if "/" in text else ():
         yield Edit(*match.span(), "login" if match["user"] else "password")
+    for match in _FORM_BLANK.finditer(text) if "__" in text else ():
+        yield Edit(
+            match.start(), match.start("value"), "" if text[match.start() - 1] == " " else " "
+        )
+        yield Edit(match.end("value"), match.end(), "")
+    for match in _STATE_LICENSE.finditer(text) if "DL" in text else ():
+        yield Edit(*match.span(), f"{match[1]} DL")
     for separator in _SEPARATOR.finditer(text):
         window = max(0, separator.start() - MAX_KEY_LENGTH), separator.start()
         last_words = text[window[0] : window[1]].rsplit(maxsplit=1)
@@ -47,18 +59,23 @@ def list_field_edits(text: str) -> Iterator[Edit]:
             key = _ELEMENT_BEFORE.search(text, max(0, window[0] - MAX_KEY_LENGTH), window[1])
         else:
             is_named = "value" in text[max(0, window[1] - 8) : window[1]].lower()
-            key = (_NAMED_BEFORE if is_named else _KEY_BEFORE).search(text, *window)
+            key = _NAMED_BEFORE.search(text, *window) if is_named else None
+            key = key or _KEY_BEFORE.search(text, *window)
         if key and _is_abbreviated_password(key, separator[0]):
-            yield from _edit_field(key, separator, key["key"] + "word", "password")
+            yield from _edit_field(key, separator, f"{key['key']} password", "password")
         elif key and (field := _read_key(key["key"])) and not _starts_clause(key, separator):
             yield from _edit_field(key, separator, *field)
 
 
 def _is_abbreviated_password(key: re.Match[str], separator: str) -> bool:
     """Return whether `key` is like that of "user=ann pass=x", and not of "KYC pass: ..."."""
-    if key["key"].rpartition(" ")[2].lower() not in ("pass", "userpass", "user_pass"):
+    word = key["key"].rpartition(" ")[2].lower()
+    if word not in ("pass", "userpass", "user_pass", "secret"):
         return False
-    has_user = _USER.search(key.string, max(0, key.start() - MAX_KEY_LENGTH), key.end())
+    if key["key"].lower() == "pass" and _MIXED_WORD.match(key.string, key.end() + len(separator)):
+        return True
+    window = max(0, key.start() - MAX_KEY_LENGTH), key.end()
+    has_user = word != "secret" and _USER.search(key.string, *window)
     return bool(separator == "=" or (key["gap"] or "").strip() or has_user)
 
 
@@ -97,14 +114,14 @@ def _is_ordinary_word(word: str) -> bool:
 @cache
 def _collect_label_words() -> set[str]:
     words = {word for phrase in _index_labels().values() for word in phrase.split()}
-    return words | {"value", "pass", "userpass", "num", "nbr", "nos", "nr"}
+    return words | {"value", "secret", "pass", "userpass", "num", "nbr", "nos", "nr"}
 
 
 @lru_cache(maxsize=4096)
 def _read_key(key: str) -> tuple[str, str] | None:
     """Return `key` as words and its kind, if its last words are a sensitive label."""
     head, space, last = key.rpartition(" ")
-    label = head + space + " ".join(map(_split_compound, split_heading(last)))
+    label = head + space + " ".join(map(_split_compound, split_heading(_KEY_SUFFIX.sub("", last))))
     kind = get_heading_kind(label)
     return (label, kind) if kind in _KINDS else None
 

@@ -31,6 +31,16 @@ _UNAMBIGUOUS = (
     r"|\bSar(?= (?P<surname>[A-Z][a-z]+))"
     r"|\b314A(?= [A-Z][a-z]+ (?:St|Street|Ave|Avenue|Road)\b)"
 )
+# Only a party can have these roles, so "Sokha Sar" is no filing, unlike in "Devon Sar is due".
+_PARTY_ROLE = (
+    r"(?i:\b(?:(?:name|customer|member|payee|beneficiary|sender|caller)(?::| is| was)?"
+    r"|(?:wired?|transfer|payable|paid|payment|check|zelle) (?:to|from|by)) )"
+)
+_PARTY_VERB = r"(?:deposited|withdrew|wired|cashed|paid|called|visited|opened (?:an? )?account)\b"
+_SURNAME = (
+    rf"(?P<role>{_PARTY_ROLE})?\b(?P<given_name>[A-Z][a-z]+) Sar"
+    rf"(?(role)(?=[.,;]|\Z| {_PARTY_VERB})|(?= {_PARTY_VERB}))"
+)
 _LEGAL_TERM = r"subpoena|(?:gag|sealing) order|(?:search|seizure) warrant|national security letter"
 _SENSES = (
     _Sense(
@@ -73,6 +83,12 @@ def _replace_unambiguous(match: re.Match[str]) -> str:
     return match[0] if is_word else PLACEHOLDER
 
 
+def _replace_surname(match: re.Match[str]) -> str:
+    frequencies = get_frequencies(match["given_name"].lower())
+    is_word = frequencies.is_in_dictionary and not frequencies.given_name
+    return match[0] if is_word else (match["role"] or "") + PLACEHOLDER
+
+
 def replace_homonyms(sentence: str) -> str:
     """Return `sentence` with PLACEHOLDER for each term that has an ordinary meaning in it.
 
@@ -80,6 +96,7 @@ def replace_homonyms(sentence: str) -> str:
     if it only says whose account is meant.
     """
     replaced = sentence = re.sub(_UNAMBIGUOUS, _replace_unambiguous, sentence)
+    replaced = re.sub(_SURNAME, _replace_surname, replaced)
     for term, context in _SENSES:
         if re.search(term, sentence) and re.search(rf"(?i)\b(?:{context})\b(?!'s)", sentence):
             replaced = re.sub(term, PLACEHOLDER, replaced)

@@ -22,7 +22,7 @@ MIN_DOCUMENT_CODE_LENGTH = 8  # With fewer digits, as in "CFZ4K7H2P".
 MAX_DICTATION_LENGTH = 300
 
 # What connects a label to its value.
-_FILLER = r"(?:yes|yeah|sure|ok|okay|uh|um|it's|it is|it was)\W"
+_FILLER = r"(?:yes|yeah|sure|ok|okay|uh|um|it's|it is|it was|is it|maybe)\W"
 _REPLY = rf"[^.?\n]{{0,40}}\?\s(?:[\w ]{{1,24}}: |(?![\w ]{{1,24}}: ))(?:{_FILLER}+)*(?!{_FILLER})"
 _ADVERB = r"(?:now|also|still|just) "
 _VERB = r"(?:is|was|are|were|(?:changed|reset|set) to):? "
@@ -133,7 +133,8 @@ _RULES = [
     # Not "device ID" or "case ID". Among a party's fields, it is always a document.
     _Rule(
         ("id",),
-        r"(?<!\w id)[ :#]{1,3}(?P<code>[a-z]\d{7,14}\b|(?<=; id )[^\s;.,]+(?: [^\sa-z;.,]+)*)",
+        r"(?:(?<!\w id)(?: (?:presented|shown|provided))?|(?<=primary id)|(?<=secondary id))"
+        r"[ :#]{1,3}(?P<code>[a-z]\d{7,14}\b|(?<=; id )[^\s;.,]+(?: [^\sa-z;.,]+)*)",
     ),
     _Rule(
         ("password",),
@@ -142,6 +143,16 @@ _RULES = [
         rf"{_TOKEN}",
     ),
     _Rule(("password",), rf"{_DISTANT_STATEMENT}{_TOKEN}"),
+    _Rule(  # "User name and password were jdoe and x"
+        ("password",),
+        rf"(?:(?<=and password)|(?<=/password)|(?<=& password))(?: (?:are|were):? |: )"
+        rf"{_NO_PREDICATE}[^\s/,]{{1,64}}(?: and |, | ?/ ?){_NO_PREDICATE}{_NO_PROSE}{_TOKEN}",
+    ),
+    _Rule(
+        ("password", "security_answer"),
+        rf"{_ANY_CONNECTION}[\w'-]{{1,40}}[,.]? (?:that's |spelled )?"
+        r"(?P<token>[a-z](?:[- ][a-z]){2,40})\b",
+    ),
     _Rule(("password",), rf"(?:{_REPLY}| {_VERB}| = | - ){_PASSPHRASE}"),
     _Rule(
         ("password",), rf"{re.escape(REPLY_MARK)}(?:(?!{_OTHER_LABEL}).){{0,120}}?(?-i:{_PASSWORD})"
@@ -172,7 +183,7 @@ _RULES = [
         rf"(?:{_STATEMENT}|,? \(?(?=(?-i:[A-Z][a-z]))){_CLAUSE}{{0,23}})",
     ),
     _Rule(("security_answer",), _QUOTED),
-    _Rule(("security_answer",), rf"[^\n]{{0,80}}?[;|?.\n] ?answer{_FIELD}"),
+    _Rule(("security_answer",), rf"[^\n]{{0,80}}?[;|?.\n] ?(?:answer|a(?=: \S+(?:\n|\Z))){_FIELD}"),
     _Rule(
         ("security_answer",),
         r"""[^\n]{0,120}?["'<]answer\d?(?:\\*["']: ?\\*["']|>)(?P<quoted>[^"<\\\n]{1,120})""",
@@ -206,6 +217,7 @@ _BEFORE_LABEL = (
     r"(?P<paraphrase>(?:her|his|my|their)(?: [\w']+){1,6}?)"
     r" (?:as|for)) (?:an?|the|my|his|her|their)(?: [A-Za-z]+){0,2} \Z"
 )
+_BEFORE_DOCUMENT = r"\b([A-Z]{1,2}\d{7,14}) \((?:[\w']+ ){0,2}\Z"  # "A1234567 (driver's license)"
 _GIVING = r"\b(?:gave|us(?:ed|ing)|entered|typed|provided|shared|with)(?: the)? \Z"
 _PLAIN_WORD = rf" {_NO_PREDICATE}(?!\w+ing\b|manager|resets)(?P<word>[a-z]{{6,24}})\b(?![-'@]|\.\w)"
 # The label is inside a phrase that describes the subject: "the account opened with her SSN was".
@@ -248,6 +260,7 @@ _REMOTE_CONNECTION = (
     r"|failure|for|by|from)|(?:sent|ed) to)(?<!changed to)\W{1,4}\Z"
 )
 _IN_URL = re.compile(r"://[^\s/:@]{1,64}:(?P<password>[^\s/]{1,64})@")
+_AFTER_EMAIL = rf"@[a-z][\w.-]{{0,64}}\.[a-z]{{2,24}}:{_PASSWORD}(?![:=])"
 _compile_pattern = cache(re.compile)  # On demand, because most questions have no label.
 
 
@@ -286,6 +299,10 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
                 yield Mask(first, last, rule, value=value, is_certain=is_certain)
         if kind in ("id", "tax_id"):
             yield from _find_party_documents(text, start, end, rule)
+        if kind == "identity_document" and text.startswith(")", end):
+            window = max(0, start - MAX_LABEL_DISTANCE), start
+            for match in _compile_pattern(_BEFORE_DOCUMENT).finditer(text, *window):
+                yield Mask(*match.span(1), rule, value=match[1].lower(), is_certain=False)
         if kind in ("password", "pin"):
             window = max(0, start - MAX_LABEL_DISTANCE), start
             yield from map(_create_mask, _compile_pattern(_BEFORE_LABEL).finditer(text, *window))
@@ -371,5 +388,7 @@ def _find_nearby_passwords(text: str, label_start: int, start: int) -> Iterator[
 
 
 def find_url_passwords(text: str) -> Iterator[Mask]:
-    """Yield the password of each "scheme://user:password@host"."""
-    return map(_create_mask, _IN_URL.finditer(text))
+    """Yield the password of each "scheme://user:password@host" and "user@host:password"."""
+    yield from map(_create_mask, _IN_URL.finditer(text))
+    if ":" in text:
+        yield from map(_create_mask, _compile_pattern(_AFTER_EMAIL).finditer(text))

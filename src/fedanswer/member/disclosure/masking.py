@@ -25,13 +25,14 @@ from fedanswer.member.disclosure.shapes import (
     MaskRule,
     canonicalize_value,
 )
-from fedanswer.member.disclosure.views import View
+from fedanswer.member.disclosure.views import Edit, View
 from fedanswer.member.text import layout
 from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
-from fedanswer.member.text.scanning import Scan, scan_text, unpack_rows
+from fedanswer.member.text.scanning import Scan, encode_label_kinds, scan_text, unpack_rows
 from fedanswer.member.text.values import find_values
 
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
+_TURN_LABELS = LABEL_KINDS | encode_label_kinds("card", "code")
 _LABELLED_RULES = ("secret", "identity_document")
 _SUFFIX = re.compile(r"[ /](\d{1,6})\b")  # That of a member's account: "483920174 01".
 # Those of a parcel's or a bond's number: "LN 729340301 HY".
@@ -54,21 +55,33 @@ Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's
 def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of `scan`, in order."""
     text = scan.text
-    edits = list(list_field_edits(text))
-    if scan.links or scan.label_kinds & LABEL_KINDS or _PREFIX_DIGIT.search(text):
-        edits += list_turn_edits(scan)
-    masks = _find_value_masks(scan)
-    if edits:
-        # A view may end a label's scope too early, so it only adds to the secrets of the text.
-        view = View(text, edits)
-        secrets = [m for m in masks if m.rule in _LABELLED_RULES and not view.is_edited(m)]
-        masks = _merge_masks(view.restore_masks(_find_value_masks(scan_text(view.text))) + secrets)
+    turn_edits: list[Edit] = []
+    if scan.links or scan.label_kinds & _TURN_LABELS or _PREFIX_DIGIT.search(text):
+        turn_edits += list_turn_edits(scan)
+    masks = _find_view_masks(scan, turn_edits)
     others = find_health_masks(text)
     for pattern in rules.mask_expressions:
         others += [
             Mask(*match.span(), "member_rule") for match in pattern.finditer(text) if match[0]
         ]
     return _merge_masks(masks + others) if others else masks
+
+
+def _find_view_masks(scan: Scan, turn_edits: list[Edit]) -> list[Mask]:
+    """Return the disjoint masks of `scan`, read with plain fields and with `turn_edits`."""
+    text, masks, field_edits = scan.text, _find_value_masks(scan), [*list_field_edits(scan.text)]
+    if not (field_edits or turn_edits):
+        return masks
+    view = View(text, field_edits + turn_edits)
+    # A view may end a label's scope too early, so it only adds to the secrets of the text.
+    result = [m for m in masks if m.rule in _LABELLED_RULES and not view.is_edited(m)]
+    # It lacks the prefix of each turn, which may hold a value too: "Caller (SSN 536228174): ".
+    starts = sorted([mask.start for mask in masks] + [edit.start for edit in field_edits])
+    for start, end, _ in turn_edits:
+        if bisect_left(starts, start) < bisect_left(starts, end):
+            own = _find_view_masks(scan_text(text[start:end]), [])
+            result += [m._replace(start=start + m.start, end=start + m.end) for m in own]
+    return _merge_masks(view.restore_masks(_find_value_masks(scan_text(view.text))) + result)
 
 
 def _find_value_masks(scan: Scan) -> list[Mask]:

@@ -5,6 +5,7 @@ import re
 import unicodedata
 from html.parser import HTMLParser
 
+from fedanswer.member.disclosure.ach_entries import rewrite_ach_entries
 from fedanswer.member.disclosure.lines import remove_repeated_speakers, unwrap_lines
 from fedanswer.member.disclosure.quoted_printable import decode_quoted_printable
 
@@ -105,6 +106,7 @@ def normalize_text(text: str) -> str:
         text = _ELIDED_NATIONAL.sub(r"\1l", text)
     if "_" in text:
         text = text.replace("_x000D_", "")  # A carriage return in a spreadsheet export.
+    text = rewrite_ach_entries(text)
     if text.find(":") != text.rfind(":"):
         text = remove_repeated_speakers(text)
     if "\n" in text or "\t" in text or "|" in text:

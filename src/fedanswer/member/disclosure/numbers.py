@@ -58,6 +58,7 @@ _FILLER = re.compile(
 )
 _SENTENCE_END = re.compile(r"[.!?]\s|\n")
 _STREET_NAME = re.compile(r"(?: [A-Z][a-z]*){2}(?![\w:])")
+_UNIT = re.compile(r"(?i) (?:ea|each|apiece|dollars|usd)\b")
 _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
 TURN = re.compile(r"\w: ")
 # These introduce a secret's account or location. "To" can introduce its new value.
@@ -539,6 +540,7 @@ def _match_related_digits(text: str, mask: Mask, chain: list[Number]) -> Iterato
                 text, repeated[0].start
             )
             is_hidden = 0 <= mask.value.find(digits) < len(hidden)
+            is_hidden &= not _UNIT.match(text, repeated[-1].end)  # Its mask would tell the digits.
             if len(digits) >= MIN_REPEATED_DIGITS and is_hidden and not (is_address or is_code):
                 yield _create_mask(text, repeated, mask.rule, "")
 

@@ -21,7 +21,7 @@ PIN_LABELS = encode_label_kinds("pin")
 MIN_PIN_DIGITS, MAX_PIN_DIGITS = 4, 8
 
 _SCOPE = re.compile(rf"{re.escape(REPLY_MARK)}[^\n]*|(?:[^.!?;|\n]|[.!?](?=\S))*")
-_SHORT_CODE_LABEL = re.compile(r"(?i)cv|csc|security|back|seguridad")
+_SHORT_CODE_LABEL = re.compile(r"(?i)cv|cav|csc|card|security|back|seguridad")
 _ARROW = r"(?:-+>|=>|\u2192|\d ?>|\d: ) ?"
 _CHOICE = (
     r"\b(?:cho(?:se|oses?|sen)|pick(?:ed|s)?|select(?:ed|s)?|enter(?:ed|s)?|typed|keyed|tried"
@@ -32,8 +32,10 @@ _CHOICE = (
 _REPLACES_SECRET = re.compile(rf"(?i)(?:{_ARROW}|{_CHOICE})\Z")
 # Punctuation after a value, unlike the colon of another field's name.
 _FOLLOWS_VALUE = re.compile(
-    r"(?:[\d)][:,=]|[\d)] [-=/]|\d{7}[ /|]|[.@]\w+:|[.!?]|[\d)] \() ?[\"']?\Z"
+    r"(?:[\d)][:,=]|\d[\"'],|[\d)] [-=/]|\d{7}[ /|]|[.@]\w+:|[.!?]|[\d)] \() ?[\"']?\Z"
 )
+_FOLLOWS_ITEM = re.compile(r"(?: are| were|:) [\d-]+ and \Z")  # "member number and PIN are"
+_ACCOUNT = re.compile(r"\d{7,8}")  # It may be the PIN's owner: "member/PIN: 48392017/7316".
 _AFTER_CARD = re.compile(r"[ ,/|]{1,3}(\d{3,8})(?![\w-]|[.,/]\d| [a-z]+s\b| ea\b)")
 _FOLLOWS_VERB = re.compile(
     r"(?i)\b(?!deposited|moved|transferred|wired|charged|owed|received|totall?ed|requested)"
@@ -62,12 +64,14 @@ def find_scoped_secrets(scan: Scan, masks: list[Mask]) -> Iterator[Mask]:
         for mask in masks
         if mask.rule == "secret"
         and mask.is_certain
+        and not _ACCOUNT.fullmatch(text, mask.start, mask.end)
         and not PREPOSITION.search(text, max(0, mask.start - 6), mask.start)
     )
     for _, label_start, start in scan.list_labels(PIN_LABELS) if items else ():
         scope = _SCOPE.match(text, start, start + MAX_CLAUSE_LENGTH)
         end = scope.end() if scope else start
         min_digit_count = MIN_PIN_DIGITS - bool(_SHORT_CODE_LABEL.search(text, label_start, start))
+        is_paired = text.endswith(" and ", 0, label_start)
         index = bisect_left(secret_starts, start)
         first_secret = secret_starts[index] if index < len(secret_starts) else end
         for item in items[bisect_left(items, (start,)) : bisect_left(items, (end,))]:
@@ -76,6 +80,7 @@ def find_scoped_secrets(scan: Scan, masks: list[Mask]) -> Iterator[Mask]:
             if min_digit_count <= item.digit_count <= MAX_PIN_DIGITS and (
                 _REPLACES_SECRET.search(text, *window)
                 or (is_first and (item in card_items or _FOLLOWS_VALUE.search(text, *window)))
+                or (is_first and is_paired and _FOLLOWS_ITEM.search(text, *window))
                 or (
                     is_first
                     and item.digit_count < MIN_WHOLE_LENGTH

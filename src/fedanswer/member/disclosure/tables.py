@@ -48,6 +48,7 @@ _TABLE_START = re.compile(
     rf"(?: ?[|\u2502\t]|  |[;,]\S|(?:[;,] (?=({_SHORT_CELL}))\2){{1,64}} ?$)"
 )
 _QUOTATION_PREFIX = re.compile(r"(?m)^(?:> ?)+")
+_WIKI_HEADING = re.compile(r"\s*\|\|([^|]+)\|")  # In Jira and Confluence: "||Name||PIN||".
 _CELL_GAP = re.compile(r"\s{2,}")
 _PADDED_CELL = re.compile(r"\S+(?: \S+)*")
 _RULE_CHARACTERS = "-=+|:_ \t" + "".join(map(chr, range(0x2500, 0x2580)))
@@ -111,6 +112,8 @@ def _is_sensitive(cell: str) -> bool:
 def _split_cells(line: str, delimiter: str, width: int = 0) -> list[str]:
     if delimiter == _PADDING:
         return _CELL_GAP.split(line.strip())
+    if (heading := _WIKI_HEADING.match(line)) and (not width or _is_label(heading[1].strip())):
+        line = line.replace("||", "|")
     if delimiter in "|\u2502" and line.lstrip().startswith(delimiter):
         line = line.strip()[1:].removesuffix(delimiter)
     if delimiter == "," and '"' not in line and line.count(",") >= width:

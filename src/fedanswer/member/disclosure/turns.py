@@ -66,6 +66,14 @@ _JSON_PREFIX = re.compile(
     r""""(?:speaker|role|participant|author|from)\w*": ?"""
     r""""(?P<name>[^"]{1,40})"[^{}]{0,160}?"(?:text|content|message|transcript|utterance)": ?\""""
 )
+# A row of a table, as `text.grids` writes it: "Time: 10:01; Speaker: Agent; Text: ".
+_OTHER_CELLS = r"(?:[^;\n]{1,80}; ){0,4}?"
+_ROW_PREFIX = re.compile(
+    rf"(?im)^{_OTHER_CELLS}(?:(?P<speaker>speaker)|role|participant|party|author|sender|from|who|name|user)"
+    rf"(?: name)?: (?P<name>[^;\n]{{1,40}}); {_OTHER_CELLS}(?:message )?"
+    r"(?:text|content|message|body|transcript(?:ion)?|utterance|dialog(?:ue)?|speech|said"
+    r"|(?(speaker)[\w ]{1,24}(?!: [^\n;]{0,80}; [\w ]{1,24}: )|(?!))): "
+)
 _WORD = re.compile(r"[a-z]+")
 
 
@@ -102,14 +110,20 @@ def match_turn(text: str, start: int = 0) -> Turn | None:
 
 
 def find_turns(text: str) -> list[Turn]:
+    rows = map(_create_named_turn, _ROW_PREFIX.finditer(text) if "; " in text else ())
+    rows_by_start = {row.start: row for row in rows}
     turns: list[Turn] = []
     for start in [0, *[match.end() - (match[0] == "[") for match in _BOUNDARY.finditer(text)]]:
-        if (not turns or start >= turns[-1].end) and (turn := match_turn(text, start)):
+        is_free = not turns or start >= turns[-1].end
+        if is_free and (turn := rows_by_start.get(start) or match_turn(text, start)):
             turns.append(turn)
-    for match in _JSON_PREFIX.finditer(text) if not turns and '{"' in text else ():
-        is_staff = match["name"].lower() in _STAFF_ROLES
-        turns.append(Turn(*match.span(), match["name"], is_staff, False))
+    if not turns and '{"' in text:
+        return list(map(_create_named_turn, _JSON_PREFIX.finditer(text)))
     return turns
+
+
+def _create_named_turn(match: re.Match[str]) -> Turn:
+    return Turn(*match.span(), match["name"], match["name"].lower() in _STAFF_ROLES, False)
 
 
 def find_loose_turns(text: str, turns: list[Turn]) -> list[Turn]:

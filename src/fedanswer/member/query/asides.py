@@ -22,8 +22,9 @@ _OWN_VALUE = re.compile(r"(?i)\byour(?: [a-z]+){1,3}[ :#]+\d")
 _ANSWER = re.compile(
     r"\?\s(?:A|Answer|Customer|Member|Victim|Caller): (?i:yes|no|I)\b"
 )  # An interview.
+_ATTRIBUTION = re.compile(r"(?i)[?,] s?he (?:asked|said)(?: us| me)?\.")
 _SPEECH = re.compile(
-    r"(?i)\b(?:ask(?:ed|s|ing)|said|says|wrote|read|texted|demanded)"
+    r"(?i)\b(?:ask(?:ed|s|ing)|said|says|wrote|read|texted|demanded|s?he want(?:s|ed) to know)"
     r"(?: (?:her|him|them|us|me))?(?:[:,]| if| whether| to)? [\"']?\Z"
 )
 
@@ -39,6 +40,8 @@ def is_aside(text: str, tokens: list[Token], is_addressed: bool) -> bool:
     if is_quoted and text.startswith(('?"', '."'), request[-1].end):
         return True
     if _SPEECH.search(text, max(0, start - 32), start) or _ANSWER.match(text, request[-1].end):
+        return True
+    if _ATTRIBUTION.search(text, start, request[-1].end + len("? she asked us.")):
         return True
     if is_addressed or not any(token.word.word_class == "number" for token in request):
         return False

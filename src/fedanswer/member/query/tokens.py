@@ -126,10 +126,13 @@ class Question:
 
     def _unmark_quoted_questions(self) -> None:
         """A question in a narrative is a request only at its ends, or if it addresses members."""
+        last_index = max(self.addressed_indexes, default=0)
         for index, tokens in enumerate(self.sentences):
             if tokens[-1].is_request:
                 keys = [token.key for token in tokens if token.is_request]
                 is_inside = MAX_FRAME_SENTENCES <= index < len(self.sentences) - MAX_FRAME_SENTENCES
+                # The story goes on after it, up to a request that addresses the members.
+                is_inside |= 0 < index < last_index and not self.sentences[index + 1][-1].is_request
                 is_quoted = is_inside or not _COMPLAINT_WORDS.isdisjoint(keys)
                 is_addressed = index in self.addressed_indexes
                 if (is_quoted and not is_addressed) or is_aside(self.text, tokens, is_addressed):

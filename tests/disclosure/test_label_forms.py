@@ -1,0 +1,94 @@
+"""Rarer forms of a label mask their value, and similar ordinary text stays."""
+
+import pytest
+
+from fedanswer.member.disclosure import disclose_text
+from tests.text.support import is_match
+
+CARD = "4539148803436467"
+FORMS = {
+    "Tulip492": [
+        *["psw: {}", "pswd {}", "pass: {}", "jdoe77@mail.example:{}", '{{"passwordConfirm":"{}"}}'],
+        *['{{"user":"jdoe","secret":"{}"}}', "||Name||Password||\n|Ann Lee|{}|"],
+        "Security question: first pet\nA: {}",
+    ],
+    "917": [
+        *["CCV {}", "CAV2 {}", "card verification value {}", "cvv2Value={}", "PIN: ___{}___"],
+        *[f"Card {CARD} Exp: 12/27 CV: {{}}", f"Card {CARD}, the three digits are {{}}"],
+        *["|| Name || SSN || CVV ||\n| Ann Lee | 536228174 | {} |", "||PIN|{}|\n||Name|Ann Lee|"],
+    ],
+    "A1234567": [
+        *["Passport No: ___{}___", "Driver's License #_____{}_____", "TXDL {}", "Primary ID: {}"],
+        *[
+            "ID presented: {}",
+            "She showed {} (driver's license)",
+            "|Name|Passport|PIN|\n||{}|1111|",
+        ],
+    ],
+}
+
+
+@pytest.mark.parametrize(
+    ("template", "value"), [(each, value) for value, forms in FORMS.items() for each in forms]
+)
+def test_value_is_masked(template, value):
+    assert value not in disclose_text(template.format(value)).text
+
+
+@pytest.mark.parametrize("template", FORMS["A1234567"])
+def test_identity_document_is_found(template):
+    assert is_match("identity_document", "A1234567", template.format("A1234567"))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *["The user had a secret: Devon Pike was her boyfriend.", "KYC pass: 7316"],
+        *["jdoe77@mail.example:4155550134", "cardValue=7316", "Account No: ___55012881704___"],
+        *["HODL 55012881704", "Primary ID: 55012881704", "CCV mismatch on 55012881704"],
+        "Security question failed. A: Devon Pike called",
+    ],
+)
+def test_similar_text_is_shown(text):
+    assert disclose_text(text).text == text
+
+
+def test_account_after_a_pin_label_and_a_date_is_found():
+    assert is_match("account", "55012881704", "ATM W/D PIN 03/02 55012881704 200.00")
+
+
+def test_price_with_hidden_digits_of_a_card_is_shown():
+    assert disclose_text("card 4539 9991 0343 6467, 999 ea").text.endswith("6467, 999 ea")
+    assert "999" not in disclose_text("card 4539 9991 0343 6467, 999 again").text
+
+
+def test_round_number_after_an_expiry_date_is_masked():
+    assert "500" not in disclose_text(f"Card {CARD} 03 25 500 paid").text
+    assert not is_match("amount", "500", f"{CARD}|03|25|500 charged")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *["Sokha Sar deposited three checks.", "The payee was Sokha Sar.", "Name: Sokha Sar"],
+        *["Wire to Sokha Sar, account 55012881704.", "Customer Dara Sar called."],
+    ],
+)
+def test_party_with_the_surname_sar_is_kept(text):
+    assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        *[
+            "Devon Sar is due Friday for {}",
+            "The Devon Pike Sar covers {}",
+            "Lena Sar needed for {}",
+        ],
+        *["Orvanta Sar sent 3/2 {}", "Subject: Devon Sar, account {}", "Status: Pendng Sar, {}"],
+        *["We filed a SAR on customer Sokha Sar, {}.", "Member: Continuing Sar, {}"],
+    ],
+)
+def test_filing_in_title_case_is_withheld(template):
+    assert disclose_text(template.format("55012881704")).text == ""
