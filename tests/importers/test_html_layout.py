@@ -247,3 +247,30 @@ def test_word_check_box_marks_its_form(read_file, state, is_restricted, template
     runs = template.format(box=box, label=f"<w:r><w:t>{label}</w:t></w:r>")
     [document], _ = read_file("a.docx", write_docx_xml(f"<w:p>{runs}</w:p>"))
     assert document.is_restricted == is_restricted
+
+
+@pytest.mark.parametrize(
+    ("font", "code", "is_restricted"),
+    [
+        ("Wingdings", "F0FE", True),
+        ("Wingdings", "F0FC", True),
+        ("Wingdings 2", "F052", True),
+        ("Wingdings", "F0A8", False),
+        ("Wingdings 2", "F0A3", False),
+    ],
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "<w:p>{box}<w:r><w:t>Privileged</w:t></w:r></w:p>",
+        "<w:p><w:r><w:t>Restricted:</w:t></w:r>{box}</w:p>",
+        "<w:tbl><w:tr><w:tc><w:p><w:r><w:t>Name</w:t></w:r></w:p></w:tc>"
+        "<w:tc><w:p><w:r><w:t>Restricted</w:t></w:r></w:p></w:tc></w:tr>"
+        "<w:tr><w:tc><w:p><w:r><w:t>Bo</w:t></w:r></w:p></w:tc>"
+        "<w:tc><w:p>{box}</w:p></w:tc></w:tr></w:tbl>",
+    ],
+)
+def test_word_symbol_marks_its_form(read_file, font, code, is_restricted, template):
+    box = f'<w:r><w:sym w:font="{font}" w:char="{code}"/></w:r>'
+    [document], _ = read_file("a.docx", write_docx_xml(template.format(box=box)))
+    assert document.is_restricted == is_restricted

@@ -150,7 +150,8 @@ RESTRICTING_LINES = [
     "\u25a1 PRIVILEGED AND CONFIDENTIAL", "Privileged \u2612 Yes \u2610 No",
     "Privileged & Confidential, Do Not Copy", "Attorney Work Product / Do Not Distribute",
     "Privileged and Confidential Monday, May 4th, 2026", "Privileged & Confidential Draft v2",
-    "This document is protected by the attorney-client privilege.",
+    "This document is protected by the attorney-client privilege.", "(X) Privileged",
+    "Restricted: (X) Yes ( ) No", "_X_ Privileged",
 ]  # fmt: skip
 ORDINARY_LINES = [
     "\u2610 Privileged", "Privileged: \u2610", "Privileged: \u2610 Yes \u2612 No",
@@ -167,6 +168,8 @@ ORDINARY_LINES = [
     "Privileged and confidential information was not discussed.",
     "Privileged and Confidential Information may be contained in this message.",
     "privileged and confidential. Delete it and tell the sender.",
+    "Restricted: ____", "Do not share: __",
+    "( ) Privileged", "Restricted: ( ) Yes (X) No", "\u2b1c Privileged", "\u2705 Card restricted",
     "Attorney-Client Privileged? Ask Legal before sending.",
 ]  # fmt: skip
 

@@ -63,6 +63,8 @@ FILES = {
     "aligned.txt": (lambda: f"Name    Restricted   Notes\n-----\nBo Lee  Yes  {TEXT}", RESTRICTED),
     "aligned-no.txt": (lambda: f"Name    Restricted   Notes\nBo Lee  No  {TEXT}", UNMARKED),
     "aligned-empty.txt": (lambda: f"Name    Restricted   Notes\nBo Lee     {TEXT}", UNMARKED),
+    "field.vtt": (lambda: f"WEBVTT\nRestricted: yes\n\n0:00 --> 0:04\n{TEXT}", RESTRICTED),
+    "denied.vtt": (lambda: f"WEBVTT\nRestricted: no\n\n0:00 --> 0:04\n{TEXT}", UNMARKED),
     "level.csv": (lambda: f"text,Access Level\n{TEXT},Restricted", RESTRICTED),
     "flag.csv": (lambda: f"text,Attorney Client Privileged\n{TEXT},Y", RESTRICTED),
     "tags.jsonl": (lambda: json.dumps({"id": 1, "text": TEXT, "tags": ["restricted"]}), RESTRICTED),

@@ -285,3 +285,10 @@ def test_word_text_without_a_fill_is_not_imported(read_file):
         "a.docx", write_docx_xml(f"<w:p><w:r><w:rPr>{fill}</w:rPr><w:t>CANARY</w:t></w:r></w:p>")
     )
     assert document.text == TEXT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no page is laid out")
+def test_text_below_a_positioned_cover_is_not_imported(read_file):
+    style = 'b {position: relative} b::after {content: ""; position: absolute; inset: 0; '
+    markup = f"<style>{style}background: black}}</style><p>{TEXT}<p><b>CANARY</b>"
+    assert read_file("a.html", markup)[0][0].text == TEXT

@@ -12,7 +12,10 @@ from fedanswer.importers.marking_columns import (
 from fedanswer.importers.marking_words import UNMARKED, Marking
 
 _MENTION = re.compile(r"restrict|privileg|confidential|shar|disclos|sar|suspicious|attorney|work")
-_BOX = re.compile(r"([\u2612\u2611\u2713\u2714]\ufe0f?|\[[xX]\])|\u2610|\[ ?\]")
+_BOX = re.compile(
+    r"([\u2612\u2611\u2705\u2713\u2714]\ufe0f?|\[[xX]\]|\(X\)|\b_+X_+\b)"
+    r"|[\u2610\u2b1c]|\[ ?\]|\( \)"
+)
 _FIELD_SEPARATOR = re.compile(r"([;|])")
 _BOXED_FIELD_SEPARATOR = re.compile(
     r"(?<![\u2610-\u2612\]])[;|](?![\W_x]*(?:yes|no)\b)|[;|](?=[^;|:]{1,40}:)", re.I
@@ -60,7 +63,8 @@ def _remove_flags(field: str, flags: list[Marking], values: list[Marking]) -> st
         # `Yes. See below` is a flag, but `No. 14` denies nothing.
         if is_label and not columns.shares and is_flag_value(flag := re.split("[.,]", value)[0]):
             flags.append(columns.read_marking([flag]))
-        if is_false_value(value) and (is_label or columns.possible_prohibitions):
+        is_unfilled = value.startswith("__") and not value.strip("_")
+        if (is_unfilled or is_false_value(value)) and (is_label or columns.possible_prohibitions):
             pieces[index : index + 3] = "", "", ""
         else:
             owner = subject if subject and ":" in pieces[index - 1] else ""

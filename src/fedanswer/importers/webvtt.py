@@ -33,7 +33,10 @@ def read_rows(source: Source) -> Rows:
     legends = [
         line for line in comments if is_restricting_legend(line) and line.strip() not in full_text
     ]
-    yield read_legends([header, *legends]).mark_document(replace(document, text=full_text))
+    preamble = content.partition("-->")[0].replace("\nNOTE", "\n").partition("\n")[2]
+    yield read_legends([header, *legends], f"\n{preamble}").mark_document(
+        replace(document, text=full_text)
+    )
 
 
 def _read_cue_lines(content: str, includes_stray_lines: bool) -> Iterator[tuple[str | None, str]]:

@@ -37,6 +37,17 @@ MAX_LOGO_AREA = 12 * 914_400**2  # 12 square inches, an eighth of a page.
 
 _RELATIONSHIP_ID = "{http://schemas.openxmlformats.org/officeDocument/2006/relationships}id"
 _CHARACTERS = {"tab": "\t", "ptab": "\t", "br": "\n", "cr": "\n", "noBreakHyphen": "-"}
+# The check marks and boxes of Insert Symbol, by font and code.
+_BOX_BY_SYMBOL = {
+    (font, code): box
+    for font, box, codes in (
+        ("Wingdings", "\u2612", "78 FC FD FE"),
+        ("Wingdings", "\u2610", "6F 70 71 72 A8"),
+        ("Wingdings 2", "\u2612", "50 51 52 53 54"),
+        ("Wingdings 2", "\u2610", "2A A3"),
+    )
+    for code in codes.split()
+}
 # Tracked deletions, formatting, and the second copy of a drawing.
 _SKIPPED_ELEMENTS = ("del", "moveFrom", "pPr", "rPr", "sdtPr", "Fallback")
 _UNREAD_ELEMENTS = {
@@ -65,7 +76,7 @@ def read_rows(source: Source) -> Rows:
         with report_damage("docx"), zipfile.ZipFile(stream) as archive:
             content = _PackageReader(archive, reading).read_content()
             content.marking = read_office_marking(archive)
-        content.may_differ = b"superscript" in markup or b"textFill" in markup
+        content.may_differ = any(each in markup for each in (b"superscript", b"textFill", b":sym "))
         return content
 
     yield from convert_content(source, read_content, lambda: flatten_docx(stream))
@@ -204,6 +215,9 @@ class _PackageReader:
             state = get_value(element, "checked")
             state = get_value(element, "default") if state is None else state
             yield " [ ] " if state in (None, "0", "false", "off") else " [x] "
+        elif name == "sym" and self._reading == Reading.CURRENT:
+            code = element.get(f"{W}char", "")[-2:].upper()
+            yield _BOX_BY_SYMBOL.get((element.get(f"{W}font"), code), "")
         elif name == "instrText":
             instructions.append(element.text or "")
         elif name == "txbxContent":
