@@ -19,7 +19,19 @@ planted in the same way, 30 of 360 are shown instead of 117; both sets guided th
 
 **Cost:** Of 1,950 complaints without punctuation, 94 lose words instead of 67: 3.0% of all words, against 2.3% before and 3.9% in 0.3.0.
 
-**Still open:** A statement whose own score is low stays. Lowering the bound from 3 to 2 caught 5 more and cut 19 more complaints.
+**Second attempt:** A terse note starts with any word: `file decision on 64400110 is yes`. The complaints' numbers are redacted, so the last column
+replaces half of the redactions with accounts.
+
+| Change | Of 1,152 planted statements, shown | Of 1,950 complaints, cut | The same with accounts |
+|---|---|---|---|
+| None | 64 | 94 | 114 |
+| Any first word | 34 | 137 | 169 |
+| Any first word, if the run has an account | 35 | 94 | 134 |
+| The same, from log odds of 5 (chosen) | 45 | 94 | 116 |
+| Log odds of 2 instead of 3 | 55 | 114 | 145 |
+| Log odds of 0 | 35 | 207 | 283 |
+
+**Still open:** A statement whose own score is low stays. The test's scores 0.17, and catching it would cut twice as many ordinary complaints.
 
 **Test:** `tests/disclosure/test_unpunctuated.py`. Expected to fail: `test_weak_statement_amid_an_unpunctuated_complaint_is_withheld` in
 `tests/disclosure/test_known_issues.py`.

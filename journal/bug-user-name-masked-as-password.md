@@ -8,14 +8,16 @@ were `resetPassword -> jdoe77x`, the last four of `PIN change: 55012881704`, and
 **Cause:** Only addresses and long numbers kept a term under a doubtful mask.
 
 **Fix:** After a reset's name, a masked word keeps its exact term if it is an initial, a census surname and digits. After `Failed password for`,
-any word does. An event's long number also keeps its last four. A round number before a final `paid` or currency is no security code.
+any word does. An event's long number also keeps its last four. A round number before a final `paid` is [masked and found](bug-round-code-read-as-amount.md).
 
 **Failed attempts:** Keeping every word that no dictionary has [confirmed weak passwords](bug-password-after-event-label-confirmed-by-guess.md).
 
 **Cost:** A password of that form, after a reset's name, can be confirmed by its exact spelling.
 
-**Still open:** `resetPassword: mule77` cannot be told from `resetPassword: sunshine77`, and a term for the second would confirm a password from
-any list of common ones. A notice cannot depend on what a silo masks, so it would replace "no match" for every user name. Neither was built.
+**Other user names:** `resetPassword: mule77` cannot be told from `resetPassword: sunshine77`, and a term for the second would confirm a password from
+any list of common ones. So an answer says that a user name is not found where it may be a password. The notice depends on the question alone, and
+is on 4 of the 2,537 questions of the benchmarks. It needs answer record 5, since earlier answers must print as before. A user name of letters alone
+has the notice only after `user` or `login`, because it is otherwise a code word.
 
-**Test:** `test_user_name_in_the_position_of_a_password_is_hidden_and_found` in `tests/disclosure/test_doubtful_values.py`. Expected to fail:
-`test_user_name_that_is_a_likely_password_is_found` in `tests/disclosure/test_known_issues.py`.
+**Test:** `test_user_name_in_the_position_of_a_password_is_hidden_and_found` in `tests/disclosure/test_doubtful_values.py`, and
+`tests/answering/test_user_names.py`.
