@@ -8,6 +8,7 @@ So was the name in `Any fake invoices from Cody Banks lately?`. `Paddy Gorman of
 **Cause:** The fitted scores that choose the subjects also chose the names that get a notice, so each of their errors was silent. The grammar took every word before a colon for a field's label.
 
 **Fix:** `member/query/remaining_names.py` lists the remaining words that have a name's form, whatever their score. In a short question they must follow a preposition such as `from`, or be a full name.
+An unsent user name or member number, such as `mule77`, is listed too.
 A word before a colon in prose can end a name. The two sides of a name with `of`, and a name up to its legal form, are also searched for possible matches.
 
 **Failed attempts:** Listing every unfamiliar word of a short question gave 37 of 892 their first notice, for brands such as `McAfee`. Dividing a name at `of` in the grammar changed which other names were sent.

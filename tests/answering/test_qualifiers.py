@@ -113,3 +113,17 @@ def test_excluded_birth_date_of_another_person_removes_no_record():
     question = "Mara Quillon but not the one born 1951"
     assert grade_record("Mara Quillon paid Paul Okafor, born 1951.", question) == "match"
     assert grade_record("Mara Quillon, born 1951, paid Paul Okafor.", question) is None
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "DOB ~1985",
+        "born 1985 +/- 2",
+        "born 1985 give or take",
+        "DOB 03/22/1941?? not sure",
+        "stated DOB 03/22/1941 is probably false",
+    ],
+)
+def test_approximate_or_doubted_birth_date_removes_no_holder(text):
+    assert grade_record("Mara Quillon, DOB 02/17/1984, called.", f"Mara Quillon {text}")

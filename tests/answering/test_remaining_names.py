@@ -110,3 +110,21 @@ def test_person_of_a_company_finds_the_holder_of_each(name):
 @pytest.mark.parametrize("name", ["House of Gold", "Bank of Tulsa Holdings LLC"])
 def test_name_of_english_words_with_of_is_one_subject(name):
     assert format_subjects(f"Has anyone seen a payee named {name}?") == name
+
+
+@pytest.mark.parametrize(
+    ("question", "value"),
+    [
+        (f"{NARRATIVE}It all traces back to mule77.", "mule77"),
+        (f"{NARRATIVE}It all traces back to username cashking.", "cashking"),
+        ("Account 7731004599 is tied to mule77. Any hits?", "mule77"),
+        ("Has anyone seen romance scams using member no. 48213?", "48213"),
+    ],
+)
+def test_uncertain_identifier_is_searched_or_listed(question, value):
+    assert is_searched_or_listed(value, question)
+
+
+@pytest.mark.parametrize("term", ["covid19", "COVID-19", "W2", "1099", "Office365", "401k"])
+def test_code_of_a_description_gets_no_notice(term):
+    assert parse_text(f"Has anyone seen fake {term} refund letters?").not_searched == []

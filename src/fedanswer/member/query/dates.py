@@ -85,6 +85,7 @@ _BIRTH_LABEL = re.compile(
 _APPROXIMATION = re.compile(
     r"(?i)(?: ?- ?| to )(?:(?:19|20)\d\d|\d\d)\b(?![-/ ]?\d)|'?s\b|-?ish\b| \d\d?:\d\d"
     r"| (?:or|and) (?:so|earlier|later|before|after|thereabouts)\b"
+    r"|,? ?(?:\+/?-|\u00b1|give or take)"
 )
 _UNCERTAIN_START = re.compile(
     r"(?i)since (?!.* (?:to|through|thru|until|till) )"
@@ -122,6 +123,8 @@ def _read_birth_date(question: Question, value: Value) -> Sequence[str]:
     text = question.text
     year = re.fullmatch(r"(?:\d\d?/)?(19\d\d|200\d)", text[value.start : value.end])
     if not (year or "date" in value.kind) or _APPROXIMATION.match(text, value.end):
+        return []
+    if text.endswith("~", 0, value.start):
         return []
     span = question.create_span(value.start, value.end, "date")
     before = span.before[:1]

@@ -111,9 +111,11 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
         if not any(t.gap == " " and t.word.is_plain and t.text.istitle() for t in span.after[:1]):
             yield span  # Unlike "3 Broadway Deli charges".
     yield from () if question.is_narrative else _find_streets(question)
-    for match in () if question.is_narrative else _USER_NAME.finditer(text):
+    for match in _USER_NAME.finditer(text):
         if not (word := get_word(match[1])).frequencies.word and word.is_content:
-            yield question.create_span(*match.span(1), "identifier")
+            span = question.create_span(*match.span(1), "identifier")
+            span.confidence = Confidence.TENTATIVE if question.is_narrative else Confidence.CERTAIN
+            yield span
 
 
 def _starts_with_word(code: str) -> bool:

@@ -18,8 +18,9 @@ ALTERNATIVE = re.compile(r"(?i)\bor\b|[;\n]|[a-z\d]{3}[.?] [A-Z]")
 _LIST_GAP = re.compile(r"(?i),? (?:and|or|&) |, ")
 # After a qualifier, these say that the subject may have another.
 _RESERVATION = re.compile(
-    r"(?i)[ ,(]+(?:or (?:any|another|other|a different|similar)|maybe|possibly|probably|approx"
-    r"|unconfirmed|unverified|not (?:sure|confirmed)|(?:may|might|could) be|i think)"
+    r"(?i)[ ,(?]+(?:(?:is|was|seems|looks) )?(?:or (?:any|another|other|a different|similar)"
+    r"|maybe|possibly|probably|likely|approx|unconfirmed|unverified|false|fake"
+    r"|not (?:sure|confirmed)|(?:may|might|could) be|i think)"
 )
 _OWN_ITEM = re.compile(r"(?i),? or (?:\w+\W+){0,4}")
 

@@ -4,6 +4,7 @@ Every span ends in one of three states: part of a subject or of the date bounds,
 pattern, or an entry of `not_searched`.
 """
 
+import re
 from datetime import date
 from functools import lru_cache
 
@@ -24,6 +25,9 @@ from fedanswer.member.query.withholding import mark_redactions
 MAX_CONTACT_SENTENCE_WORDS = 3
 MAX_DATE_WORDS = 3
 MAX_SHORT_CODE_LENGTH = 5
+
+_USER_NAME_LABELS = frozenset(["username", "userid", "screenname", "gamertag", "name", "id", "tag"])
+_USER_NAME = re.compile(r"(?!covid)[a-z]{4,}\d{2,4}")
 
 
 def resolve_query(question: Question, today: date | None = None) -> Query:
@@ -109,12 +113,21 @@ def _report_omissions(
         is_proposed = any(evidence) and question.is_narrative
         is_proposed |= question.is_narrative and span.is_name and _has_party_cue(span)
         is_proposed |= evidence[-1] and is_ranking_only and not span.value.islower()
+        is_proposed |= span.kind == "identifier" and _is_personal_code(span)
         if (is_proposed and tokens) or not set(patterns.list_terms(tokens)).issubset(terms):
             _add_notice(question, span, Reason.SETTING)
     for token in question.request if question.is_narrative else question.tokens:
         if token.key == "since" and not token.is_consumed:
             for last in question.get_sentence(token)[token.index + 1 :][:MAX_DATE_WORDS][-1:]:
                 question.add_notice(token.start, last.end, Reason.UNREAD_DATE)
+
+
+def _is_personal_code(span: Span) -> bool:
+    """Return whether an uncertain code is like "mule77" or "member no. 48213", and unlike "W2"."""
+    is_number = span.get_key_before() == "no" and len(span.value) >= MAX_SHORT_CODE_LENGTH
+    is_labelled = span.value.isalpha() and span.confidence == Confidence.TENTATIVE
+    is_labelled &= not _USER_NAME_LABELS.isdisjoint(span.list_keys_before(2))
+    return is_number or is_labelled or bool(_USER_NAME.fullmatch(span.value))
 
 
 def _has_party_cue(span: Span) -> bool:
