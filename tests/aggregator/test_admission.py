@@ -238,3 +238,21 @@ def test_batches_that_met_a_stall_do_not_shrink_the_window_but_later_ones_do():
         queue.record_duration(1.5, 64)
         sizes.append(len(queue.pop_batch(1.5, 0, 120)))
     assert sizes[0] == 64 > sizes[1]
+
+
+@pytest.mark.parametrize(
+    ("save_delay_s", "outstanding_cost", "expected_sizes"),
+    [(0.1, 0, [64, 41, 1]), (1, 0, [2, 0, 2]), (1, 64, [0, 0, 0]), (2.5, 0, [0, 0, 0])],
+)
+def test_slow_save_holds_all_but_light_queries(save_delay_s, outstanding_cost, expected_sizes):
+    queue, sizes = AdmissionQueue(1), []
+    for _ in range(102):
+        queue.add_entry(create_query())
+    for now_s, light_count in ((1.1, 2), (1.2, 1), (1.4, 1)):
+        for _ in range(light_count):
+            (query := create_query("bank-1")).is_light = True
+            queue.add_entry(query)
+        batch = queue.pop_batch(now_s, outstanding_cost, 120, save_delay_s)
+        assert save_delay_s < 1 or all(each.is_light for each in batch)
+        sizes.append(len(batch))
+    assert sizes == expected_sizes

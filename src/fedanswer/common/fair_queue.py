@@ -64,10 +64,13 @@ class FairQueue(Generic[T]):
         del flow.items[item]
         return item
 
-    def pop_next(self) -> T:
-        """Give out credit a unit at a time, in turn at each level, until an item is paid for."""
+    def pop_next(self, first_key: str | None = None) -> T:
+        """Give out credit a unit at a time, in turn at each level, until an item is paid for.
+
+        With `first_key`, only the paths that start with it take turns.
+        """
         while True:
-            flow = self._root
+            flow = self._root if first_key is None else self._root.children[first_key]
             while children := flow.children:
                 children.move_to_end(key := next(iter(children)))
                 flow = children[key]

@@ -24,6 +24,9 @@ LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 6
 DELAYED_EXCESS_S = 0.06  # A batch is delayed if it takes this much longer than the fastest.
 # After so many delayed batches in a row, a query waits up to MAX_FILL_S for its batch to fill.
 LASTING_DELAY_BATCHES, MAX_FILL_S = 6, 0.25
+# While a save takes longer, no query is sent, so slow stores also fill the queue. A light one has
+# no time to wait for that, and then for its own save.
+MAX_SAVE_DELAY_S, MAX_LIGHT_SAVE_DELAY_S = 0.3, 2.0
 STALL_TIMEOUT_S = 0.6
 BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its backlog.
 MAX_BATCH_REPLY_COST = 100_000  # A batch's cost times the number of silos: about 140 MB.
@@ -161,28 +164,40 @@ class AdmissionQueue(Generic[E]):
             self._overflowed_at_s = now_s
         return [*map(self.entries.remove_item, expired), *self._pop_excess(now_s)]
 
-    def pop_batch(self, now_s: float, outstanding_cost: int, silo_count: int) -> list[E]:
-        """Return the entries to send now, if any. `outstanding_cost` awaits a quorum."""
-        batch: list[E] = []
+    def pop_batch(
+        self, now_s: float, outstanding_cost: int, silo_count: int, save_delay_s: float = 0.0
+    ) -> list[E]:
+        """Return the entries to send now, if any.
+
+        `outstanding_cost` awaits a quorum, and the oldest unfinished save has taken `save_delay_s`.
+        """
         if self._is_stalled or outstanding_cost < self._stalled_cost:
             self._stalled_cost = outstanding_cost
         # Silos that resume read their links in no fixed order, so a stall's newest queries wait
         # here, where they cannot delay its oldest.
         is_overdue = self._is_stalled and self.get_wait_s(now_s) > STALL_TIMEOUT_S
         free_cost = self._window - (0 if is_overdue else outstanding_cost)
-        if self._should_wait_for_more(now_s, outstanding_cost):
-            return batch
-        # Filling every small gap in the window would split a backlog into many small batches.
-        if now_s >= self.due_at_s and free_cost >= min(
-            self._window, MAX_BATCH_QUERIES, self.entries.cost
-        ):
-            budget = min(free_cost, MAX_BATCH_REPLY_COST / silo_count)
-            while self.entries and budget > 0 and len(batch) < MAX_BATCH_QUERIES:
-                batch.append(self.entries.pop_next())
-                budget -= batch[-1].cost
-            self._sent_cost = self._get_cost_per_s(now_s) + sum(entry.cost for entry in batch)
-            self._sent_at_s = now_s
-        self._is_window_full |= now_s >= self.due_at_s and bool(self.entries)
+        budget = min(free_cost, MAX_BATCH_REPLY_COST / silo_count)
+        batch: list[E] = []
+        if save_delay_s >= MAX_SAVE_DELAY_S:
+            is_due = save_delay_s < MAX_LIGHT_SAVE_DELAY_S and now_s > self._sent_at_s + MAX_FILL_S
+            if is_due and budget > 0 and self.entries.get_cost("light"):
+                batch = self._pop_entries(now_s, budget, "light")
+        elif now_s >= self.due_at_s and not self._should_wait_for_more(now_s, outstanding_cost):
+            # Filling every small gap in the window would split a backlog into many small batches.
+            if free_cost >= min(self._window, MAX_BATCH_QUERIES, self.entries.cost):
+                batch = self._pop_entries(now_s, budget)
+            self._is_window_full |= bool(self.entries)
+        return batch
+
+    def _pop_entries(self, now_s: float, budget: float, class_name: str | None = None) -> list[E]:
+        batch: list[E] = []
+        budget = min(budget, self.entries.get_cost(class_name) if class_name else self.entries.cost)
+        while budget > 0 and len(batch) < MAX_BATCH_QUERIES:
+            batch.append(self.entries.pop_next(class_name))
+            budget -= batch[-1].cost
+        self._sent_cost = self._get_cost_per_s(now_s) + sum(entry.cost for entry in batch)
+        self._sent_at_s = now_s
         return batch
 
     def _should_wait_for_more(self, now_s: float, outstanding_cost: int) -> bool:

@@ -31,14 +31,17 @@ def choose_turn_end_s(
 
 
 class BatchScheduler:
-    """Sends no batch while `can_save` returns False, so slow stores also fill the queue."""
+    """`get_save_delay_s` returns the age of the oldest unfinished save."""
 
     def __init__(
-        self, fan_out: FanOut, queue: AdmissionQueue[AdmittedQuery], can_save: Callable[[], bool]
+        self,
+        fan_out: FanOut,
+        queue: AdmissionQueue[AdmittedQuery],
+        get_save_delay_s: Callable[[], float],
     ) -> None:
         self.queue = queue
         self._fan_out = fan_out
-        self._can_save = can_save
+        self._get_save_delay_s = get_save_delay_s
         self._futures: dict[AdmittedQuery, asyncio.Future[Batch | None]] = {}
         self._has_queries = asyncio.Event()
 
@@ -58,8 +61,8 @@ class BatchScheduler:
             for query in self.queue.pop_expired(now_s):
                 self._futures.pop(query).set_result(None)
             silo_count = len(self._fan_out.connected_members) or 1
-            while self._can_save() and (
-                queries := self.queue.pop_batch(now_s, self._fan_out.outstanding_cost, silo_count)
+            while queries := self.queue.pop_batch(
+                now_s, self._fan_out.outstanding_cost, silo_count, self._get_save_delay_s()
             ):
                 self._send_queries(queries)
             if self.queue.entries:

@@ -54,7 +54,6 @@ from fedanswer.enclave.runtime import Enclave, HostRequest, HostRequestPacer
 
 TICK_INTERVAL_S = 0.1
 SILENT_LINK_S = 2.5
-MAX_SAVE_DELAY_S = 0.3
 JOIN_WINDOW_S = 1.0
 DRAIN_TIMEOUT_S = 5.0
 MAX_REQUESTS = 8192  # Of ordinary ones, and again of those that wait for every silo.
@@ -104,9 +103,7 @@ class Aggregator:
         )
         self._completer = Completer(enclave, self._store, self._key_manager, self._metrics)
         self._late_replies = LateReplies(self._completer, aggregator_count)
-        self._scheduler = BatchScheduler(
-            self._fan_out, queue, lambda: self._completer.get_delay_s() < MAX_SAVE_DELAY_S
-        )
+        self._scheduler = BatchScheduler(self._fan_out, queue, self._completer.get_delay_s)
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
         self._new_sessions = HostRequestPacer(self._start_request)
         # The arrival times of ordinary requests, and of those that wait for every silo.
