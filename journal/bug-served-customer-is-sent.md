@@ -12,8 +12,8 @@ request asks about a person, or the text tells of a changed address. Any name wi
 
 **Cost:** On the 2,932 parties of the benchmark's narratives, none: as many are searched, and one wrong name fewer is sent.
 
-**Still open:** A victim whose only role is a payee's, as in `The refund was credited to June Roe`, is sent: a refund scam is told in the same
-words. Withholding every such name is the [higher threshold](../docs/quality.md#parties-of-a-narrative) that loses a tenth of the parties.
+**A refund's recipient:** `The refund was credited to June Roe` sent her name too, because a refund scam is told in similar words. The recipient of a refund,
+claim or provisional credit is now listed and not sent, unless the text tells of a diversion, or of a scheme in which the offender gets the refund: an
+overpayment, a tax refund or a false claim. `The funds were returned to ...` does not say who returned them, and remains a payment.
 
-**Test:** `tests/query/test_served_customers.py`. Expected to fail: `test_victim_whose_only_role_is_a_payees_is_not_sent` in
-`tests/disclosure/test_known_issues.py`.
+**Test:** `tests/query/test_served_customers.py`.

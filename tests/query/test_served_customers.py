@@ -13,7 +13,9 @@ from tests.query.test_asides import NARRATIVE, list_sent_values
         *["The new PIN was mailed to June Roe.", "The statements go to June Roe."],
         *["We mailed a letter to June Roe.", "We issued provisional credit to June Roe."],
         *["We refunded the money to June Roe.", "We spoke to June Roe about it."],
-        "We called June Roe to verify.",
+        *["We called June Roe to verify.", "The refund was credited to June Roe."],
+        *["The disputed amount was refunded to June Roe.", "We credited $450 back to June Roe."],
+        *["Provisional credit of $450 was posted to June Roe.", "We paid the claim to June Roe."],
     ],
 )
 def test_served_person_is_listed_and_not_sent(statement):
@@ -37,6 +39,13 @@ def test_served_person_is_listed_and_not_sent(statement):
                 "We called Devon Pike. Devon Pike had deposited the checks.",
                 "We spoke to Devon Pike, the payee.",
                 "The teller, Devon Pike, is the suspect.",
+                "The fraudulent refund was credited to Devon Pike.",
+                "The tax refund was credited to Devon Pike.",
+                "The refund was credited to Devon Pike instead.",
+                "The refund was credited to Devon Pike, who never made a purchase.",
+                "She was told to send the refund to Devon Pike.",
+                "The overpayment was returned to Devon Pike.",
+                "The wire was credited to Devon Pike.",
             ]
         ],
         NARRATIVE.format("We called Devon Pike.", "Has anyone seen him?"),

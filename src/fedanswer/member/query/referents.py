@@ -80,7 +80,7 @@ def is_incidental(question: Question, span: Span) -> bool:
     if _COMPARISON.search(words):
         return True
     is_associated = _ASSOCIATION.search(words) or words.endswith((" or", " and"))
-    if is_associated or _get_accusation_weight(holder):
+    if is_associated or get_accusation_weight(holder):
         return False
     if set(opening).isdisjoint(list_content_tokens(question.sentences)):
         return False
@@ -109,7 +109,7 @@ def _is_named_thing(question: Question, reference: Token, span: Span) -> bool:
 def _is_requested_person(question: Question, reference: Token, holder: Span) -> bool:
     """Return whether a `reference` such as "him", "them" or "this person" means `holder`."""
     gender = GENDERS.get(reference.key) or NOUN_GENDERS.get(reference.key)
-    weight = _get_accusation_weight(holder)
+    weight = get_accusation_weight(holder)
     rival_weight = max(_list_rival_weights(question, holder, gender), default=0)
     if gender and get_name_gender(holder) not in (gender, None):
         return weight > rival_weight
@@ -130,7 +130,7 @@ def _is_in_noun_phrase(token: Token) -> bool:
     return token.word.is_nominal and token.key not in _TARGET_VERBS | {"like", "besides"}
 
 
-def _get_accusation_weight(span: Span) -> int:
+def get_accusation_weight(span: Span) -> int:
     """Return the weight of the cue that makes a party of `span`, or 0 if it is only implied."""
     # A light noun accuses nobody: "X is a man", "X is in a scam".
     cues = [cue for cue in span.cues if cue.position != "noun" or cue.weight > STATED_WEIGHT]
@@ -140,7 +140,7 @@ def _get_accusation_weight(span: Span) -> int:
 
 def is_target(question: Question, span: Span) -> bool:
     """Return whether `span` suffers or observes what the text tells of."""
-    if is_victim(span) or _get_accusation_weight(span):
+    if is_victim(span) or get_accusation_weight(span):
         return is_victim(span)
     roles = {cue.role for cue in span.cues if cue.position == "subject"}
     keys = {token.key for token in span.after if not token.is_request}

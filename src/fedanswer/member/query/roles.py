@@ -6,14 +6,17 @@ spread to attributes, list items and other mentions. `scoring` weighs a name's c
 
 import re
 from collections.abc import Iterator
-from functools import lru_cache
 from itertools import dropwhile, pairwise, takewhile
 
+from fedanswer.member.query.possessors import (
+    LABEL_WORDS,
+    MAX_PHRASE_LENGTH,
+    assign_possessor,
+    has_match,
+)
 from fedanswer.member.query.spans import NO_CUE, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import CUES, GENDERS, REFERENTS, WORDS, get_cue
-
-MAX_PHRASE_LENGTH = 80
+from fedanswer.member.query.vocabulary import CUES, REFERENTS, WORDS, get_cue
 
 _CONTACT_REQUEST = re.compile(
     r"(?i)(?:(?:^|[.,?!(\n] ?|\b(?:please|pls|so|you (?:can|may)|feel free to) )"
@@ -27,8 +30,6 @@ _REFUSALS = {f"{word} {verb}" for verb in ("search", "run", "send") for word in 
 _LIST_GAP = re.compile(r"""(?i)[\s,;/&)"-]*(?:\.?\n\d\d?[.)] |\., )?(?:(?:and|or) )?"?""")
 _ADVANCED_AGE = re.compile(r"(?:,| is an?)? \(?(?:aged? )?(?:7[5-9]|[89]\d)(?:[,)]|.year)")
 _INTRODUCTION = re.compile(r"(?i)(?: (?:from|at)(?! the| a )(?: \w+){1,4})? here(?:[.,]| from)")
-_LOGIN_WORDS = {"online", "banking", "user"}
-_OWN_ROLES = (Role.CUSTOMER, Role.VICTIM)
 _SEARCH_VERBS = {"check", "search", "screen", "run", "find", "seen"}
 _SUBORDINATORS = {"after", "before", "when", "while", "once", "having", "by"}
 _ALLEGATIONS = {("a", "suspected"), ("an", "alleged")}
@@ -51,32 +52,29 @@ _SERVICE = re.compile(
     r"|\bwe (?:(?:have|then|also) )?(?:called|phoned|notified|reimbursed|spoke (?:to|with)"
     r"|refunded(?: (?:\S+ ){1,2}to)?)) (?:M(?:rs?|s)\.? )?\Z"
 )
+# The institution makes good a loss, unlike in any other payment.
+_REDRESS = (
+    r"(?:(?:the|an?|her|his|their) )?(?:(?:full|partial) )?(?:refund|reimbursement|restitution"
+    r"|chargeback|claim|fees?|provisional credit|(?:disputed|recovered) (?:amount|funds|money))"
+    r"(?: of \$[\d,.]+)?"
+)
+_RESTITUTION = re.compile(
+    rf"(?i)(?:(?:^|(?<=[.,;] )|(?<=\n)|\b(?:and|so) ){_REDRESS} (?:was|were|ha(?:s|d|ve) been) "
+    r"(?:approved and )?(?:credited|paid|issued|posted|refunded|returned|sent back)"
+    rf"|\bwe (?:credited|paid|issued|returned) (?:{_REDRESS}|\$[\d,.]+(?= back)))"
+    r"(?: back)? to (?:M(?:rs?|s)\.? )?\Z"
+)
+# In these schemes, it is the offender who gets a refund.
+_REFUND_FRAUD = re.compile(
+    r"(?i)\b(?:over-?pa[iy]|tax|irs\b|unemployment|insur|first.party|friendly fraud|terminal"
+    r"|(?:refund|return|chargeback|claim|dispute)s? (?:fraud|scam|abuse|scheme)"
+    r"|(?:false|fake|fraudulent|bogus) (?:refund|return|claim|dispute)"
+    r"|(?:no|without an?|never made an?)(?: \w+)? (?:purchase|sale))"
+)
 # After one of these, a card's recipient may be who took over the account.
 _DIVERSION = re.compile(
     r"(?i)\b(?:address|redirect|re-?rout|divert|intercept|take ?over|taken over|ato\b|instead"
     r"|(?:never|not) (?:order|request|appl|receiv)|identity theft|fraudulent(?:ly)? (?:appl|open))"
-)
-_CUSTOMER = r"for (?:the|our) (?:customer|member|client|victim)\b"
-_FOR_CUSTOMER = re.compile(f" {_CUSTOMER}")
-_OPENING = re.compile(r"(?i)\bwe (?:opened|issued|created|set up)(?: \w+){1,4} #?\Z")
-_CUSTOMERS_VALUE = re.compile(
-    r"(?i)(?:^|[.;] |\n)(?:the )?(?:best |new |contact )*(?:number|phone|e-?mail|address)"
-    rf" {_CUSTOMER}(?::| is) #?\Z"
-)
-_SOURCE_ACCOUNT = re.compile(
-    r"(?i)(?:^|[.;] |\n)the (?:wire|funds|money|payment)"
-    r" (?:came|w(?:as|ere) (?:debited|withdrawn|sent|taken)) from (?:checking|savings) #?\Z"
-)
-# The value is that of the sentence's subject, or of the pronoun.
-_REACHED = re.compile(
-    r"(?i)(?:\b(?P<subject>\w+) (?:can be (?:reached|contacted)|lives|resides)"
-    r"|\breach (?P<object>her|him)) (?:at|on) \Z"
-)
-_MALE, _FEMALE = GENDERS["he"], GENDERS["she"]
-_GENDERED_NOUNS = {"man": _MALE, "guy": _MALE, "male": _MALE, "woman": _FEMALE, "female": _FEMALE}
-_DECEPTION = re.compile(
-    r"(?i)\b(?:he (?:\w+ )?(?:told|warned|convinced) (?P<female>her) (?:that )?her"
-    r"|she (?:\w+ )?(?:told|warned|convinced) him (?:that )?his) (?:money|account|card|computer)"
 )
 _PERSON_REFERENTS = {word for word, kind in REFERENTS.items() if kind == "person"}
 _OFFENDERS_MESSAGE = re.compile(
@@ -98,8 +96,8 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
             if names and span.cue.role is Role.SETTING and span.cue.weight < 5:  # Else a bank.
                 names[-1].location = span
             names.append(span)
-        elif not (span.owner or span.cue.weight):
-            _find_possessor(question, span, names[-32:])
+        else:
+            assign_possessor(question, span, names[-32:])
     _share_cues(names)
 
 
@@ -133,17 +131,6 @@ def list_cues(question: Question, span: Span) -> Iterator[Cue]:
         if len(before) < 3 and not is_object and _INTRODUCTION.match(text, span.end):
             yield Cue(8, Role.STAFF, "contact")
         yield _find_instruction_cue(text, span, before)
-    elif question.is_narrative and _is_customers_value(text, span):
-        yield Cue(5, Role.CUSTOMER, "own")
-
-
-def _is_customers_value(text: str, span: Span) -> bool:
-    window = max(0, span.start - MAX_PHRASE_LENGTH), span.start
-    is_opened = _OPENING.search(text, *window) and _FOR_CUSTOMER.match(text, span.end)
-    # In a mule's case, the money comes from other people's accounts.
-    is_last = _SOURCE_ACCOUNT.search(text, *window) and text[span.end : span.end + 1] in "."
-    is_source = is_last and _DECEPTION.search(text, max(0, span.start - 2000), span.start)
-    return bool(is_opened or is_source or _CUSTOMERS_VALUE.search(text, *window))
 
 
 def _is_served(question: Question, span: Span) -> bool:
@@ -151,15 +138,11 @@ def _is_served(question: Question, span: Span) -> bool:
     if not question.is_narrative or not question.request_keys.isdisjoint(_PERSON_REFERENTS):
         return False
     text = question.text
-    match = span.is_person and _SERVICE.search(
-        text, max(0, span.start - MAX_PHRASE_LENGTH), span.start
-    )
-    return bool(match and not (match["delivery"] and _has_diversion(text)))
-
-
-@lru_cache(maxsize=1)
-def _has_diversion(text: str) -> bool:
-    return _DIVERSION.search(text) is not None
+    window = max(0, span.start - MAX_PHRASE_LENGTH), span.start
+    if span.is_person and _RESTITUTION.search(text, *window):
+        return not (has_match(_DIVERSION, text) or has_match(_REFUND_FRAUD, text))
+    match = span.is_person and _SERVICE.search(text, *window)
+    return bool(match and not (match["delivery"] and has_match(_DIVERSION, text)))
 
 
 def _opens_main_clause(question: Question, span: Span) -> bool:
@@ -199,7 +182,7 @@ def _find_form_cue(span: Span) -> Cue:
 
 def _list_noun_cues(text: str, span: Span, before: list[Token]) -> Iterator[Cue]:
     """Yield the cues of the noun phrase that introduces `span`: "our customer's account is"."""
-    links = WORDS["copula" if span.is_name else "link"]
+    links = WORDS["copula"] if span.is_name else LABEL_WORDS
     labels = [token.word for token in takewhile(lambda token: token.key in links, before)]
     phrase, keys = before[len(labels) :], [word.key for word in labels]
     label = next((key for key in keys if key not in ("no", "number", "id", "is")), "")
@@ -352,64 +335,6 @@ def _is_attribute(previous: Span, gap: str, keys: list[str]) -> bool:
     if "?" in gap or "The " in gap or (keys and not (previous.is_name or previous.owner)):
         return False
     return all(key in WORDS["link"] or key.isdigit() for key in keys)
-
-
-def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
-    """Give "her account 123" the role of "her", and another identifier to its sentence's party."""
-    keys, first = span.list_keys_before(6), span.tokens[0]
-    pronoun = next((k for k in keys if k not in WORDS["link"] and k not in _LOGIN_WORDS), "")
-    names = [name for name in names if name.cue.role is not Role.SETTING]
-    if match := _REACHED.search(question.text, max(0, span.start - MAX_PHRASE_LENGTH), span.start):
-        pronoun = (match["subject"] or match["object"]).lower()
-        span.add_cues(*(name.cue for name in names if pronoun in name.keys))
-        if pronoun in GENDERS and _has_rival(question, span, names, GENDERS[pronoun]):
-            pronoun = ""
-    if pronoun in GENDERS and "gave" not in keys:
-        span.add_cues(_resolve_pronouns(question, span, names).get(GENDERS[pronoun], NO_CUE))
-        if "home" in keys[:3]:  # Where a suspect visits.
-            span.add_cues(*(name.cue for name in names if name.cue.role is Role.VICTIM))
-    if names and names[-1].cue.role is Role.PARTY and span.cue.role <= Role.PARTY:
-        is_near = names[-1].tokens[0].sentence_index == first.sentence_index
-        is_owned = not first.is_request and (is_near or WORDS["pronoun"].intersection(keys))
-        span.owner = names[-1] if is_owned else None
-
-
-def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict[str, Cue]:
-    """A gender's first pronoun refers to who opened a sentence, or else to the latest person."""
-    people = {name.tokens[0]: name.cue for name in names if not name.is_organization}
-    referents: dict[str, Cue] = {}
-    topic, latest, is_open = NO_CUE, NO_CUE, True
-    tokens = question.get_tokens(span.start - 2000, span.start)
-    customer = next((cue for cue in people.values() if cue.role in _OWN_ROLES), None)
-    if customer and (match := _DECEPTION.search(question.text, tokens[0].start, span.start)):
-        offender = _MALE if match["female"] else _FEMALE
-        # A relative or an employee who is mentioned since may have the same gender.
-        later = (t for t in tokens if t.start >= match.end())
-        others = (people.get(t) or get_cue("noun", t.word.noun) for t in later)
-        has_other = any(cue.role in (Role.BYSTANDER, Role.STAFF) for cue in others)
-        cue = Cue(5, Role.BYSTANDER, "noun") if has_other else Cue(3, Role.PARTY, "noun")
-        return dict.fromkeys((_MALE, _FEMALE), customer) | {offender: cue}
-    for token in tokens:
-        is_open |= not token.index
-        cue = people.get(token) or get_cue("noun", token.word.noun)
-        if (gender := GENDERS.get(token.key)) and latest.weight:
-            referents.setdefault(gender, topic if topic.weight else latest)
-            topic, is_open = NO_CUE, False
-        elif cue.role in (Role.PARTY, Role.CUSTOMER, Role.VICTIM):
-            topic, latest, is_open = cue if is_open else topic, cue, False
-    return referents
-
-
-def _has_rival(question: Question, span: Span, names: list[Span], gender: str) -> bool:
-    """Return whether a pronoun of `gender` before `span` may as well mean a party."""
-    tokens = question.get_tokens(span.start - 2000, span.start)
-    first_index = span.tokens[0].sentence_index - 1
-    return any(_GENDERED_NOUNS.get(token.key) == gender for token in tokens) or any(
-        name.is_person
-        and name.cue.role is Role.PARTY
-        and name.tokens[0].sentence_index >= first_index
-        for name in names
-    )
 
 
 def _share_cues(names: list[Span]) -> None:

@@ -49,6 +49,8 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
         is_repetition = values and compact_text(span.value) in values
         if is_repetition and span not in requested and span.cue.role is not Role.PARTY:
             withheld[span] = values[compact_text(span.value)]
+        if withheld.get(span) is Reason.CUSTOMER and not span.is_name:
+            values.setdefault(compact_text(span.value), Reason.CUSTOMER)  # For its later mentions.
         if span in withheld or span.confidence == Confidence.CERTAIN:
             question.consume_range(span.start, span.end)
     selected = _select_confident_spans(question, [span for span in spans if span not in withheld])

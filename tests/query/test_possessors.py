@@ -1,0 +1,118 @@
+"""A victim's case sends none of the victim's details, and a mule's case sends the mule's."""
+
+import pytest
+
+from fedanswer import parse_question
+from tests.disclosure.test_linear_time import count_calls
+from tests.query.test_asides import list_sent_values
+
+VICTIMS_CASE = (
+    "Our customer June Halvorsen was scammed. {} The funds were wired to Devon Pike, account "
+    "5501288170, on March 3 and were withdrawn in cash the same day. A recall was sent and the "
+    "receiving bank has not yet answered. Has anyone seen this?"
+)
+VALUES = {
+    "phone": "212-555-0199",
+    "email": "jh1944@aol.com",
+    "address": "22 Oak St, Dayton, OH",
+    "account": "7731004599",
+}
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        *["The scammer emailed her at {email}.", "The scammer called her on {phone}, her line."],
+        *["The scammer called her cell, {phone}.", "The scammer reached the customer at {phone}."],
+        *["We called her at {phone} to confirm.", "She was contacted at {phone} by a fake deputy."],
+        *["A courier came to her home at {address}.", "Her mailing address is {address}."],
+        *["A courier picked up the cash at her house, {address}.", "Her work email is {email}."],
+        *["Phone on file is {phone}.", "Email on file: {email}.", "She called us from {phone}."],
+        *["We called {phone}, the number on file.", "Best contact number is {phone}."],
+        *["The text was sent to {phone}, her personal number.", "Affected account: {account}."],
+        *["The wire was debited from checking {account}.", "Her IRA {account} was emptied."],
+        *["She withdrew $9,000 from savings {account}.", "Account {account} was debited $9,500."],
+        *["Provisional credit was posted to {account}.", "We opened account {account} for her."],
+        *["The fraudster took over account {account}.", "Her daughter can be reached at {phone}."],
+        "We closed account {account} and opened new account 7731008812 for her.",
+        "Her account {account} was emptied. We froze {account} on Monday.",
+    ],
+)
+def test_victims_value_is_listed_and_not_sent(statement):
+    statement = statement.format(**VALUES)
+    question = VICTIMS_CASE.format(statement)
+    assert list_sent_values(question) == ["Devon Pike", "5501288170"]
+    notices = [notice.text for notice in parse_question(question).not_searched]
+    assert all(value in notices for value in VALUES.values() if value in statement)
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        "June Halvorsen (victim) sent a wire from {account}.",
+        "Our customer was scammed. Phone on file is {phone}. The scammer emailed her at {email}.",
+        "Our customer Priya Raman was tricked. A courier came to her house at {address}.",
+        "Our customer Halvorsen Dental PC got a fake invoice. Its account {account} was debited.",
+        "MBR JUNE HALVORSEN WAS SCAMMED. PHONE ON FILE {phone}. DEBITED FROM CHECKING {account}.",
+        "I was scammed last week. The caller reached me at {phone}.",
+    ],
+)
+def test_victim_is_introduced_in_any_words(opening):
+    question = opening.format(**VALUES) + VICTIMS_CASE.partition("{}")[2]
+    assert list_sent_values(question) == ["Devon Pike", "5501288170"]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        *["The scammer called her from {phone}.", "The scammer told her to call him at {phone}."],
+        *["She called him at {phone}.", "She emailed the seller at {email}."],
+        *["The phone on file was changed to {phone}.", "The new email on file is {email}."],
+        *["Her account was taken over. Phone on file is {phone}.", "Their number is {phone}."],
+        *["The call came from {phone}, not the number on file.", "His business is at {address}."],
+        *["The payee's email on file is {email}.", "Chase says the phone on file is {phone}."],
+        *["The scammer met her at {address}.", "The scammer went to his house at {address}."],
+        *["She mailed cash to his home at {address}.", "She paid the invoice from {email}."],
+        *["She received a wire from account {account}.", "We closed mule account {account}."],
+        *["She was sent a check from account {account}.", "He opened account {account} for her."],
+        "She was told that Amazon sent a refund from account {account}.",
+        "She moved money that came from account {account}.",
+        "The check was deposited at our Elm branch. We closed account {account}.",
+        "The invoice came from a compromised account, {email}.",
+        "The caller said her name was Lisa. Her number is {phone}.",
+        "Someone claiming to be the customer called us from {phone}.",
+        "The call came from {phone}, her cell phone records show.",
+    ],
+)
+def test_offenders_value_is_sent(statement):
+    statement = statement.format(**VALUES)
+    expected = {value for value in VALUES.values() if value in statement}
+    assert expected.issubset(list_sent_values(VICTIMS_CASE.format(statement)))
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        "Devon Pike opened a checking account online and deposited six counterfeit checks.",
+        "The customer received eleven wires from scam victims and sent them all abroad.",
+        "The customer used a fake ID at the branch to open a checking account in May.",
+        "Our customer is a scammer who sells puppies that do not exist to people online.",
+    ],
+)
+def test_institutions_records_of_a_suspect_are_sent(opening):
+    records = (
+        "Phone on file is {phone}. We called him at 415-555-0134. We closed account {account}."
+    )
+    question = f"{opening} {records} The balance is now zero. Has anyone seen this?"
+    sent = list_sent_values(question.format(**VALUES))
+    assert {VALUES["phone"], VALUES["account"]}.issubset(sent)
+
+
+@pytest.mark.parametrize(
+    "line",
+    ["Phone on file is {phone}.", "She sent $5 from {account}.", "He called her at {phone}."],
+)
+def test_four_times_the_values_take_under_six_times_the_calls(line):
+    small, large = (VICTIMS_CASE.format(f"{line} ".format(**VALUES) * n) for n in (120, 480))
+    count_calls(small, parse_question)
+    assert count_calls(large, parse_question) < 6 * count_calls(small, parse_question)
