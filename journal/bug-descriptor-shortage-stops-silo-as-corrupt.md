@@ -7,7 +7,10 @@ high-water mark.
 
 **Cause:** Every error of the read counted as damage.
 
-**Fix:** An `OSError` is `unavailable`, which a top-up and the controls' poll repeat.
+**Fix:** An `OSError` passes. A top-up and the controls' poll repeat it, and a start ends with exit code 1.
+
+**Failed attempts:** Raising `unavailable`. A test of the fix found that a recovering standby ignores that error, and so served without the
+ledger's pause, and that a start then had a superseded silo's exit code.
 
 **Cost:** Nothing on the path of a question changed.
 

@@ -21,7 +21,6 @@ from fedanswer.member.silo.ledger import LedgerState
 from fedanswer.member.silo.ledger_controls import merge_controls
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
-from tests.support import expect_error
 
 NOW_S = 1_800_000_000
 
@@ -185,6 +184,9 @@ def test_failed_read_of_a_trust_file_is_no_corruption(tmp_path):
     trust = TrustDirectory(tmp_path)
     trust.set_control("pause", True)
     error = OSError(errno.EMFILE, "Too many open files")
-    with mock.patch("pathlib.Path.read_text", side_effect=error), expect_error("unavailable"):
+    with (
+        mock.patch("pathlib.Path.read_text", side_effect=error),
+        pytest.raises(OSError, match="open"),
+    ):
         trust.read_controls()
     assert trust.read_controls().is_paused

@@ -211,9 +211,9 @@ class Silo:
             if stamp != (stamp := self.trust.get_controls_stamp()):
                 try:
                     self._load_controls()
-                except FedanswerError as error:
+                except (FedanswerError, OSError) as error:
                     log_error("controls_unreadable", error)
-                    if isinstance(error, RefusalError):
+                    if isinstance(error, OSError):
                         stamp = object()  # The next poll reads the file again.
                 else:
                     self._apply_controls()

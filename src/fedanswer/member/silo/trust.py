@@ -16,7 +16,7 @@ import msgspec
 
 from fedanswer.common.config import create_directory, read_json, write_file, write_json
 from fedanswer.common.directories import lock_directory
-from fedanswer.common.errors import FedanswerError, ProtocolError, RefusalError, VerificationError
+from fedanswer.common.errors import FedanswerError, ProtocolError, VerificationError
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.common.protocol.signatures import Signed
@@ -43,6 +43,7 @@ def _compute_checksum(content: dict[str, object]) -> int:
 
 
 def _read_checked_file(path: Path, file_type: type[FileType]) -> FileType | None:
+    """An OSError passes, because the file may be intact."""
     if not path.exists():
         return None
     try:
@@ -51,8 +52,6 @@ def _read_checked_file(path: Path, file_type: type[FileType]) -> FileType | None
         if value.checksum == (_compute_checksum(content) if value.format_version > 1 else None):
             return value
         cause = f"{path} differs from its checksum"
-    except OSError as error:  # The file may be intact.
-        raise RefusalError("unavailable", f"Cannot read {path}: {error.strerror}") from None
     except (UnicodeDecodeError, msgspec.DecodeError) as error:
         cause = f"Cannot read {path}: {error}"
     remedy = "Restore the file, or delete it to have the silo take its content from the ledger"
