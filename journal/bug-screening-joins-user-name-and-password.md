@@ -2,15 +2,18 @@
 
 **Found by:** a developer, from a lead of a model-written test of screenings
 
-**How it showed:** The cells `mule77:Tulip492`, `telegram:mule77` and `mule77 / mule78` were each sent as one value. The password reached
-every member, and the holder of `mule77` was cleared without a notice.
+**How it showed:** The cells `mule77:Tulip492`, `user:mule77` and `mule77 / mule78` were each sent as one value. The password reached every
+member, and the holder of `mule77` was cleared without a notice.
 
 **Cause:** Only an e-mail address counted as a login, and a cell without a space was taken for one code.
 
-**Fix:** `screening/logins.py` also cuts a password off a user name or a number, and the row is `rejected`. A label before a colon is
+**Fix:** `screening/logins.py` also cuts a password off a user name or a number, and the row is `rejected`. A known label before a colon is
 dropped. User names that a slash joins are searched too.
 
-**Cost:** A second value with mixed letter case and a digit (`mule77 / Mule78`) is rejected as a password. A password of only digits and the
+**Failed attempts:** Taking every English word before a colon for a label. A test of the fix found that `dragon:Tulip492` then sent the
+password alone.
+
+**Cost:** A value that may be a password is rejected, as in `mule77 / Mule78` and `telegram:mule77`. A password of only digits and the
 letters a to f after a colon is still sent, since IP and MAC addresses have that form.
 
 **Test:** `tests/screening/test_subject_list.py`, the cases with `mule77`

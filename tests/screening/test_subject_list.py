@@ -301,14 +301,18 @@ SAR = "SAR filed on this customer"
         ),
         *(
             ("a.csv", f"Username,Ref\n{user}{password},1\n", [user], True)
-            for user in ("mule77", "@mule77", "jsmith")
+            for user in ("mule77", "@mule77", "jsmith", "dragon")
             for password in (":sunshine", ":p@ssw0rd", " / Tulip492", "|Tulip492", " Tulip492")
         ),
+        ("a.csv", "Username\nJSMITH:Tulip492\nmule77: Tulip492\n", ["JSMITH", "mule77"], True),
+        ("a.csv", 'Username\n"mule77:Tulip492, mule78:Rose881 (x)"', ["mule77", "mule78"], True),
+        ("a.csv", "Subject\nOkafor:5501288170\n", ["5501288170", "Okafor"], False),
+        ("a.csv", "Card\n3.78282E14\n", [], True),
         ("a.csv", "Phone,Ref\n+14155550134:Tulip492,1\n", ["+14155550134"], True),
         *(
             ("a.csv", f"Username,Ref\n{cell},1\n", expected, False)
             for cell, expected in (
-                ("telegram:mule77", ["mule77"]),
+                ("user:mule77", ["mule77"]),
                 ("IG/mule77", ["mule77", "IG/mule77"]),
                 ("mule77 / mule78", ["mule77", "mule78", "mule77 / mule78"]),
                 ("Device:Ab12Cd34", ["Ab12Cd34"]),

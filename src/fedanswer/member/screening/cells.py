@@ -71,6 +71,8 @@ def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
     if is_placeholder(cell) and not (role in (*NAME_ROLES, "subject") and "??" in cell):
         return [], Notice("ignored", f'"{cell}" is read as an empty cell')
     if _JAVA_DOUBLE.fullmatch(cell) and (number := Decimal(cell)) == int(number):
+        if int(number) % 10**5 == 0:
+            return [], Notice("rejected", f"{cell} may be rounded; export it as text")
         cell = str(int(number))
     if role == "birth_date":
         return _read_birth_dates(cell, date_order)

@@ -113,8 +113,8 @@ def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple
         ]
         return _convert_values(text, values, kind)
     parts, remainder = _convert_values(text, values, kind)
-    if len(parts) == 1 and re.fullmatch(r"[A-Za-z]+:", remainder.strip()):  # "telegram:mule77"
-        return parts, ""
+    if len(parts) == 1 and re.fullmatch(r"[A-Za-z]+:", remainder.strip()):  # "user:mule77"
+        return parts, remainder
     is_one_code = (len(parts) == 1 and has_masked_shape(text) and not has_proper_name(text)) or (
         parts and not re.search("[ ,/&]", text)
     )

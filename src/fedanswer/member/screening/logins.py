@@ -3,7 +3,6 @@
 import re
 
 from fedanswer.member.screening.identifiers import is_placeholder
-from fedanswer.member.screening.names import has_proper_name
 from fedanswer.member.text.grids import has_heading_words
 from fedanswer.member.text.values import find_values
 
@@ -14,9 +13,10 @@ _EMAIL_LOGIN = re.compile(
 )
 # Other separators than a colon also join two values, so a password after them has mixed case.
 _USER_LOGIN = re.compile(
-    r"^(?P<user>[@+]?(?=[\w.-]*[a-z\d])[\w.-]{4,})"
-    r"(?::(?![\da-fA-F:.]+$)|(?: ?[/|\t] ?|(?<!\d{4}) )(?=\S*[a-z])(?=\S*[A-Z])(?=\S*[\d!#%&*]))"
-    r"(?P<rest>[^\s@$/][^\s/]{3,24})$",
+    r"(?:^|(?<=[,;] ))(?P<user>[@+]?\w[\w.-]{2,})"
+    r"(?::(?![\da-fA-F:.]+(?!\S))"
+    r"|(?:: | ?[/|\t] ?|(?<!\d{4}) )(?=\S*[a-z])(?=\S*[A-Z])(?=\S*[\d!#%&*]))"
+    r"(?P<rest>[^\s@$/][^\s/]{3,24}?)(?=$|[,;] | \()",
     re.MULTILINE,
 )
 # Another address, or a phone number with its punctuation, is no password.
@@ -43,9 +43,9 @@ def _remove_email_password(login: re.Match[str]) -> str:
 def _remove_user_password(login: re.Match[str]) -> str:
     """`Device:Ab12Cd`, `Acme H2OPure` and `shop.example/Ab12` are no logins."""
     user, rest = login["user"], login["rest"]
-    is_label = has_heading_words(user) or not has_proper_name(user)
-    is_name = user.istitle() and not login[0].startswith(f"{user}:")
+    is_label = has_heading_words(user.replace("_", " ")) and not any(map(str.isdigit, user))
+    is_name = user.isalpha() and not user.islower() and not login[0].startswith(f"{user}:")
     is_url = any(value.kind == "url" for value in find_values(login[0]))
     is_label_after = user.isdigit() and rest.isalpha() and has_heading_words(rest)
     is_other_value = is_url or is_label_after or _CONTACT.match(rest) or is_placeholder(rest)
-    return login[0] if is_other_value or (user.isalpha() and (is_label or is_name)) else user
+    return login[0] if is_other_value or is_label or is_name else user
