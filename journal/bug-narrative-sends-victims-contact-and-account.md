@@ -10,11 +10,14 @@ meant the scammer, or even the word `called`. A customer's value that was withhe
 
 **Fix:** `query/possessors.py` first decides whether the text is a victim's case: it introduces a harmed, unaccused customer before any party. There, what is
 on file, what was debited or replaced, and where a party reached the victim, is the victim's. A pronoun agrees with the given name's gender and means a person.
-In a mule's case the same words still give subjects.
+In a mule's case the same words still give subjects. `query/sections.py` gives a form's fields the role of their heading, such as `Victim information`.
 
-**Failed attempts:** Any `fake` or `scam` as the sign of a victim withheld the records of a customer who `used a fake ID`.
+**Failed attempts:** Any `fake` or `scam` as the sign of a victim withheld the records of a customer who `used a fake ID`. Any `victim` withheld the
+mule's records in a receiving bank's note.
 
-**Cost:** Of the benchmarks' 3,215 questions and narratives, one changed: it no longer sends its victim's account. A value whose wording names no owner
-(`Three debits hit account ...`) is still sent, as the preview shows.
+**Cost:** Of the benchmarks' 3,215 questions and narratives, one changed: it no longer sends its victim's account.
 
-**Test:** `tests/query/test_possessors.py`.
+**Still open:** A victim's value whose wording only implies its owner (`Three ACH debits hit account ...`) is sent, as the preview shows. The same words
+describe a mule's account, and withholding every value without a cue would drop most of a narrative's subjects.
+
+**Test:** `tests/query/test_possessors.py`, in which `test_victims_value_whose_owner_is_only_implied_is_not_sent` is expected to fail.

@@ -35,6 +35,7 @@ VALUES = {
         *["Provisional credit was posted to {account}.", "We opened account {account} for her."],
         *["The fraudster took over account {account}.", "Her daughter can be reached at {phone}."],
         "We closed account {account} and opened new account 7731008812 for her.",
+        "Her billing address is {address}.",
         "Her account {account} was emptied. We froze {account} on Monday.",
     ],
 )
@@ -97,6 +98,9 @@ def test_offenders_value_is_sent(statement):
         "The customer received eleven wires from scam victims and sent them all abroad.",
         "The customer used a fake ID at the branch to open a checking account in May.",
         "Our customer is a scammer who sells puppies that do not exist to people online.",
+        "The victim reported that a fraudster opened an account with us in her name.",
+        "A victim at another bank was scammed into wiring $9,500 to one of our accounts.",
+        "We received a recall from Chase because their customer was scammed last Tuesday.",
     ],
 )
 def test_institutions_records_of_a_suspect_are_sent(opening):
@@ -116,3 +120,46 @@ def test_four_times_the_values_take_under_six_times_the_calls(line):
     small, large = (VICTIMS_CASE.format(f"{line} ".format(**VALUES) * n) for n in (120, 480))
     count_calls(small, parse_question)
     assert count_calls(large, parse_question) < 6 * count_calls(small, parse_question)
+
+
+def test_only_the_new_value_of_a_changed_field_is_sent():
+    statement = (
+        "The caller changed the email from {email} to x9@proton.me and the phone from {phone}"
+    )
+    question = VICTIMS_CASE.format(statement.format(**VALUES) + " to 415-555-0134.")
+    assert list_sent_values(question)[:3] == ["x9@proton.me", "415-555-0134", "Devon Pike"]
+
+
+@pytest.mark.parametrize(
+    "victims_section",
+    [
+        "Victim info:\nName: Edith Marsh\nPhone: {phone}\nEmail: {email}\nAccount: {account}",
+        "VICTIM\nFull name: Edith Marsh\nDOB: 04/11/1949\nAddress: {address}\nCell phone: {phone}",
+        "Customer information\nName: Edith Marsh\nAccount #: {account}",
+    ],
+)
+@pytest.mark.parametrize("heading", ["Suspect info:", "SUBJECT", "Receiving Bank", "Wire:", ""])
+def test_forms_heading_gives_its_role_to_its_own_fields(victims_section, heading):
+    question = (
+        f"{victims_section.format(**VALUES)}\n{heading}\nPayee: Kevin Doyle\nAccount: 90417723\n"
+        "She sent three wires for a crypto investment in February and cannot withdraw anything."
+    )
+    assert list_sent_values(question) == ["Kevin Doyle", "90417723"]
+
+
+@pytest.mark.parametrize("heading", ["WIRE DETAILS\n", "Receiving Bank\n", "Name: Kevin Doyle\n"])
+def test_another_heading_or_a_repeated_label_ends_a_section(heading):
+    question = f"Victim information\nName: Edith Marsh\n{heading}Account: 90417723\nAny hits?"
+    assert "90417723" in list_sent_values(question)
+    assert "Edith Marsh" not in list_sent_values(question)
+
+
+def test_list_below_a_column_heading_is_sent():
+    question = "Customer\nDevon Pike\nLena Marchetti\n5501288170"
+    assert list_sent_values(question) == ["Devon Pike", "Lena Marchetti", "5501288170"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_victims_value_whose_owner_is_only_implied_is_not_sent():
+    question = VICTIMS_CASE.format("Three ACH debits hit account 7731004599.")
+    assert "7731004599" not in list_sent_values(question)

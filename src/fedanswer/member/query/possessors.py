@@ -51,12 +51,13 @@ _DECEPTION = re.compile(
 _HARM = re.compile(
     r"(?i)\b(?:(?:was|were|been|got) (?:scammed|defrauded|tricked|conned|duped|deceived|hacked)"
     r"|(?<!is a )(?<!suspected )(?:scammers?|fraudsters?|caller|impost[eo]r)|victim|unauthorized"
+    r"|ato|account takeover"
     r"|(?:from|by|for|got|received|clicked) an? (?:\S+ ){0,2}"
     r"(?:fake|bogus|spoofed|phishing|scam))\b"
 )
 # In a victim's case, the institution's own records and remedies are of that victim.
 _ON_FILE = re.compile(
-    r"(?i)(?:\b(?:on file|of record)(?:[:,]| is| was(?P<former> changed from)?)?"
+    r"(?i)(?:\b(?:on file|of record)(?:[:,]| is| was)?"
     rf"|{_SENTENCE_START}(?:the )?best (?:contact )?(?:number|phone|e-?mail)(?::| is)) \(?#?\Z"
 )
 _ON_FILE_AFTER = re.compile(r"(?:, | \()(?:(?:the|her|his) \w+ )?(?:on file|of record)\b")
@@ -64,6 +65,7 @@ _APPOSITION = re.compile(
     r", (?P<pronoun>her|his) (?:\w+ )?(?:address|e-?mail|line|number|cell)[,.]"
 )
 _CHANGE = re.compile(r"(?i)\b(?:chang|updat|replaced|added|(?:taken?|took) ?over|ato\b)")
+_FORMER_VALUE = re.compile(r"(?i)\b(?:changed|updated|phone|number|e-?mail|address|file) from \Z")
 _REPORT = re.compile(r"(?i)\b(?:called|phoned|e-?mailed|contacted) (?:us|in|the branch) from \Z")
 _HARMED_ACCOUNT = re.compile(
     r"(?i)\b(?:(?:compromised|affected)(?= acc)|took over|debited from|debit posted to"
@@ -85,7 +87,12 @@ _SOURCE_ACCOUNT = re.compile(
     rf"|(?:originating|source)(?= acc)|unauthorized(?: \w+){{1,3}} (?:on|from)){_ACCOUNT}"
 )
 # After one of these, the institution may have records of a party too.
-_OTHER_CUSTOMER = re.compile(r"(?i)\b(?:deposited|cashed|appli(?:ed|ca)|mule|victims|another cust)")
+_OTHER_CUSTOMER = re.compile(
+    r"(?i)\b(?:deposited|cashed|appli(?:ed|ca)|mule|victims|(?:another|their|bank's) (?:cust|memb)"
+    r"|(?:at|from) another (?:bank|institution|credit union)|recall (?:request )?from"
+    r"|(?<!we )(?<!and )opened (?:an?|the) (?:\w+ ){0,2}(?:account|loan|card)"
+    r"|(?:to|into) (?:one of our|an account (?:here|with us|at our)))"
+)
 
 
 def assign_possessor(question: Question, span: Span, names: list[Span]) -> None:
@@ -141,10 +148,11 @@ def _is_victims_value(question: Question, span: Span, names: list[Span]) -> bool
 def _is_on_file(question: Question, span: Span, names: list[Span]) -> bool:
     """Return whether `span` is in the institution's records, and no party may have put it there."""
     text, start = question.text, max(0, span.start - MAX_STORY_LENGTH)
-    match = _search_before(_ON_FILE, text, span)
-    if not (match or _ON_FILE_AFTER.match(text, span.end)):
+    if _search_before(_FORMER_VALUE, text, span) and text.startswith(" to ", span.end):
+        return _CHANGE.search(text, start, span.start) is not None
+    if not (_search_before(_ON_FILE, text, span) or _ON_FILE_AFTER.match(text, span.end)):
         return False
-    if not (match and match["former"]) and _CHANGE.search(text, start, span.start):
+    if _CHANGE.search(text, start, span.start):
         return False
     is_doubtful = not _DOUBTING_WORDS.isdisjoint(token.key for token in span.before)
     has_party = any(_get_role(token, names) is Role.PARTY for token in span.before)

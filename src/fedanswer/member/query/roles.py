@@ -14,6 +14,7 @@ from fedanswer.member.query.possessors import (
     assign_possessor,
     has_match,
 )
+from fedanswer.member.query.sections import find_section_cue, is_heading
 from fedanswer.member.query.spans import NO_CUE, Cue, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import CUES, REFERENTS, WORDS, get_cue
@@ -89,7 +90,7 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
     """Set the cues, `noun` and `owner` of each of the ordered `spans`."""
     names: list[Span] = []
     for index, span in enumerate(spans):
-        span.add_cues(*list_cues(question, span))
+        span.add_cues(*list_cues(question, span), find_section_cue(question.text, span))
         if index and not _opens_main_clause(question, span):
             _link_spans(question, spans[index - 1], span)
         if span.is_name:
@@ -311,7 +312,7 @@ def _link_spans(question: Question, previous: Span, span: Span) -> None:
         span.owner = head if _is_attribute(previous, gap, keys) else None
     elif previous.kind == "address" and gap in (" ", ", ", " in ") and not span.is_person:
         span.add_cues(Cue(4, Role.SETTING, "home"))
-    elif not head.is_name or len(keys) > 3:
+    elif not head.is_name or len(keys) > 3 or is_heading(question.text, span):
         return
     elif WORDS["alias"].intersection(keys) or keys[-2:] in (["known", "as"], ["goes", "by"]):
         span.owner = span.first_peer = head.first_peer = head
