@@ -11,6 +11,14 @@ changed text offset quoted the unmasked document. A changed term hides its holde
 and verifies the copy. Where that would leave too little memory, the index stays mapped, and a hidden holder remains possible. Closing that needs a check of each
 page when the kernel reads it, as file systems with checksums make.
 
+**Failed attempts** for a mapped index, on a busy AMD EPYC:
+
+| Attempt | Result |
+|---|---|
+| Verify the mapped columns after each batch | 7 GiB/s from memory, and such an index is read from the disk: seconds for each batch, so the silo would miss every deadline |
+| Unmap the index before each batch, find the touched pages in `/proc/self/pagemap`, and verify them | 55 ms for 2,000 pages of a 16 GiB mapping, with batches in sequence. A page that the kernel evicts after its use, as it does in this very case, escapes the check or is read again. |
+| Refuse to map | The silo would stop answering when another process takes memory. That is certain harm, against a fault that checksums of the disk nearly always turn into an error. |
+
 **Cost:** The index takes private memory instead of page cache, and is read once more when its segment is opened.
 
 **Test:** `test_decayed_text_offset_quotes_no_unmasked_byte` and `test_decayed_term_never_hides_its_holder` in `tests/index/test_damage.py`.

@@ -8,6 +8,7 @@
 
 **Fix:** The IDs that the ledger expects count as stored, and are not reported as unknown.
 
-**Cost:** A ledger that has only an earlier release's imports knows no IDs. Pass such IDs as arguments until that recovery has ended.
+**Cost:** A ledger that has only an earlier release's imports knows no IDs. Until that recovery has ended, a list with any other cell than its IDs and their heading
+fails with `recovery_incomplete`, and retracts nothing.
 
-**Test:** `test_list_retracts_an_id_that_a_recovery_awaits` in `tests/silo/test_recovery.py`.
+**Test:** `test_list_retracts_an_id_that_a_recovery_awaits` in `tests/silo/test_recovery.py`, and `tests/silo/test_retraction_lists.py`.

@@ -7,6 +7,7 @@
 **Cause:** A retraction made a key of each identifier, name and long sentence, and of any first column of over five words.
 
 **Fix:** A retraction reads up to 12 neighbouring rows with its hash. What those with other parties have too stays searchable anyway, so it is no key.
+One word that is in no dictionary, such as `Zelle`, no longer blocks a row with another account.
 
 **Still open:** If no such row remains, a new row with the long first column cannot be told from the retracted one with another ticket number. It is skipped, and named.
 

@@ -85,11 +85,11 @@ def encode_table(rows, container):
 
 
 class History:
-    def __init__(self, directory, seed):
+    def __init__(self, directory, seed, layouts=LAYOUTS):
         self.directory, self.random = directory, Random(seed)
         self.machine = Machine(directory / "collection", Stores())
         self.batch_size = self.random.choice([2, 100])
-        layouts = self.random.sample(LAYOUTS, 3)
+        layouts = self.random.sample(layouts, 3)
         self.series = [
             Series(f"series-{name}", layout) for name, layout in zip("abc", layouts, strict=True)
         ]
@@ -309,6 +309,11 @@ def test_records_keep_their_identity(tmp_path, first_seed):
         history = History(directory, seed)
         history.run_steps()
         counts += history.counts
+    # The drawn layouts of a range may never number two series alike, so one more history does.
+    (directory := tmp_path / "colliding").mkdir()
+    history = History(directory, first_seed, LAYOUTS[-3:])
+    history.run_steps()
+    counts += history.counts
     assert len(counts.keys() - {None, "duplicate_id"}) == 9  # Each step ran.
     assert counts[None]  # An import succeeded.
-    assert counts["duplicate_id"] or first_seed >= 60  # Not every further range has a refusal.
+    assert counts["duplicate_id"]  # An import was refused.

@@ -186,6 +186,24 @@ def test_retraction_blocks_no_value_that_other_rows_share(machine, import_rows, 
         assert import_rows("b.csv", [row], first=first) == [rows[0], *rows[2:]]
 
 
+@pytest.mark.parametrize(
+    ("later", "is_blocked"),
+    [
+        ("Account 71100051 sent a Zelle payment.", False),
+        ("Account 71100051 is Dmitri Lindqvist's.", False),
+        ("Account 71100051 is Dmitri Okafor's.", True),
+        ("Okafor has called.", True),
+        ("Account 71100050 is closed.", True),
+    ],
+)
+def test_retraction_blocks_no_other_account_for_one_shared_word(
+    machine, import_rows, later, is_blocked
+):
+    import_rows("a.csv", ["Dmitri Okafor paid by Zelle from account 71100050."])
+    machine.retract_documents([BASE_ID])
+    assert import_rows("b.csv", [later]) == [later] * (not is_blocked)
+
+
 def test_retraction_of_all_comments_blocks_their_narrative(machine, import_rows):
     rows = [f"Seen by {name} today." for name in ("Okafor", "Lindqvist", "Quintero")]
     import_rows("a.csv", rows[:2], first=CALL)

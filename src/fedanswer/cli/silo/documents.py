@@ -49,9 +49,23 @@ def retract_documents(
 
 
 def _read_listed_ids(admin: SiloAdmin, path: Path) -> list[str]:
-    from fedanswer.importers.id_lists import read_id_list  # Other commands start faster without it.
+    # Other commands start faster without these.
+    from fedanswer.importers.columns import find_layout
+    from fedanswer.importers.id_lists import read_id_list
 
-    return read_id_list(path, admin.find_known_ids)
+    unknown_texts: set[str] = set()
+
+    def find_known_ids(texts: list[str]) -> set[str]:
+        known_ids = admin.find_known_ids(texts)
+        unknown_texts.update(text for text in texts if text not in known_ids)
+        return known_ids
+
+    ids = read_id_list(path, find_known_ids)
+    # The list was read as if these were no IDs, which a recovering silo may not know.
+    omitted = unknown_texts.difference(ids)
+    if text := next((each for each in omitted if "id" not in find_layout([each], ()).indexes), ""):
+        admin.find_known_ids([text], must_be_complete=True)
+    return ids
 
 
 def resolve_references(

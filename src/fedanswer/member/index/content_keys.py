@@ -3,7 +3,8 @@
 All are rows of the retraction set. A hash key is the HASH of `PREFIX-HASH[-N]`. A text key has 8
 bytes for the words of a document or of a row's main column, and 2 each for its date and its title,
 which are zero if it has none. A row whose HASH covers only a label has no hash key. It has a label
-key for that HASH and one for its ID, and a key for each specific value of its further text.
+key for that HASH and one for its ID, and a key for each specific value of its further text. Further
+keys cover the forms of `resaved_records`.
 
 Only the text gives those keys, so an item of the ledger's retractions has them before the ID.
 """
@@ -12,7 +13,7 @@ import re
 from base64 import b64decode, b64encode
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence, Set
-from datetime import UTC
+from datetime import UTC, datetime
 from itertools import compress
 from typing import NamedTuple
 
@@ -23,12 +24,18 @@ from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, NO_PARTY, Docu
 from fedanswer.member.index import row_text
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.resaved_records import (
+    list_coarser_times,
+    normalize_document,
+    normalize_id,
+)
 from fedanswer.member.index.retractions import NOT_RETRACTED, RetractionSet
 from fedanswer.member.index.row_text import normalize_words
 
 ReferenceFunction = Callable[[str], bytes]
 
 ROW_ID = re.compile(r"(row-[0-9a-f]{24})(?:-(\d+))?")
+BASE_ID_LENGTH = len("row-") + 24
 MAX_REPEATED_IDENTIFIER_ROWS = 2
 SIBLING_DISTANCE = 4  # From the first row of a hash, and from the retracted one.
 
@@ -40,7 +47,8 @@ _WORDS_BYTES, _FIELD_BYTES = 8, 2
 class ContentKeys(NamedTuple):
     """The packed keys of the documents at `indexes` of a batch.
 
-    `text_keys` are those of `text_indexes`. `rows` has the base ID of each row, by its index.
+    `text_keys` are those of `text_indexes`, and `id_keys`, without their words, of `id_indexes`.
+    `rows` has the base ID of each row, by its index.
     """
 
     documents: Sequence[Document]
@@ -48,6 +56,8 @@ class ContentKeys(NamedTuple):
     hash_keys: Array
     text_indexes: Array
     text_keys: Array
+    id_indexes: list[int]
+    id_keys: Array
     rows: dict[int, str]
 
 
@@ -66,14 +76,48 @@ def list_hash_keys(document_ids: Iterable[str], get_reference: ReferenceFunction
 
 
 def compute_text_key(document: Document, get_reference: ReferenceFunction) -> bytes:
-    key = get_reference(f"\0text {normalize_words(document.text)}")[:_WORDS_BYTES]
-    date = document.created_at
-    timestamp = repr(date.replace(tzinfo=date.tzinfo or UTC).timestamp()) if date else ""
+    return _compute_key(f"text {normalize_words(document.text)}", document, get_reference)
+
+
+def _compute_key(words: str, document: Document, get_reference: ReferenceFunction) -> bytes:
     title = (document.title or "") + NO_PARTY * document.id_column.endswith(NO_PARTY)
-    for value in (timestamp, normalize_words(title)):
-        digest = int.from_bytes(get_reference(f"\0field {value}")[:_FIELD_BYTES]) or 1
-        key += (digest if value else 0).to_bytes(_FIELD_BYTES)
-    return key
+    values = _format_time(document.created_at), normalize_words(title)
+    fields = (_digest_field(value, get_reference).to_bytes(_FIELD_BYTES) for value in values)
+    return get_reference(f"\0{words}")[:_WORDS_BYTES] + b"".join(fields)
+
+
+def _format_time(time: datetime | None) -> str:
+    return repr(time.replace(tzinfo=time.tzinfo or UTC).timestamp()) if time else ""
+
+
+def _digest_field(value: str, get_reference: ReferenceFunction) -> int:
+    return (int.from_bytes(get_reference(f"\0field {value}")[:_FIELD_BYTES]) or 1) if value else 0
+
+
+def _list_text_keys(
+    document: Document, times: Iterable[datetime | None], get_reference: ReferenceFunction
+) -> list[bytes]:
+    """Return the text keys of `document` in both forms, and of a row a key for each of `times`."""
+    keys = [compute_text_key(document, get_reference)]
+    if (normalized := normalize_document(document)) is not document:
+        keys.append(compute_text_key(normalized, get_reference))
+    for time in filter(None, times) if document.id.startswith("row-") else ():
+        words = f"time {_format_time(time)} {normalize_words(normalized.text)}"
+        keys.append(_compute_key(words, replace(normalized, created_at=None), get_reference))
+    return keys
+
+
+def _compute_id_key(value: str, words: str, get_reference: ReferenceFunction) -> bytes:
+    """The first bytes depend only on the ID's `value`, so an import needs few documents' words."""
+    suffix = get_reference(f"\0text {words}")[_WORDS_BYTES:] if words else bytes(2 * _FIELD_BYTES)
+    return get_reference(f"\0id {value}")[:_WORDS_BYTES] + suffix
+
+
+def _list_id_keys(document: Document, get_reference: ReferenceFunction) -> list[bytes]:
+    if not (value := normalize_id(document.id)):
+        return []
+    words = normalize_words(normalize_document(document).text)
+    return [_compute_id_key(value, words, get_reference)]
 
 
 def _compute_label_keys(names: Iterable[str], get_reference: ReferenceFunction) -> list[bytes]:
@@ -105,16 +149,15 @@ def list_retraction_keys(
 
     `siblings` have its hash, and stay searchable. What distinct ones have too is a template's.
     """
-    keys = [compute_text_key(document, get_reference)]
+    times = list_coarser_times(document.created_at)
+    keys = _list_text_keys(document, times, get_reference)
     if not (match := ROW_ID.fullmatch(document.id)):
-        return keys
+        return keys + _list_id_keys(document, get_reference)
     others = row_text.select_distinct_rows(document, siblings)
     columns = row_text.list_main_columns(document)
-    keys += (
-        compute_text_key(replace(document, text=text), get_reference)
-        for text in columns
-        if not any(text in other.text for other in others)
-    )
+    for text in columns:
+        if not any(text in other.text for other in others):
+            keys += _list_text_keys(replace(document, text=text), times, get_reference)
     further_text = row_text.get_further_text(document)
     has_label = row_text.has_label(document) or (others and row_text.may_have_boilerplate(document))
     other_texts = list(map(row_text.get_further_text, others))
@@ -175,18 +218,26 @@ def list_unblocked_text_keys(
 def compute_content_keys(
     documents: Sequence[Document], is_selected: Array, get_reference: ReferenceFunction
 ) -> ContentKeys:
-    """Return the keys of the selected `documents` whose ID is derived."""
+    """Return the keys of the selected `documents` whose ID is derived, a number or a GUID."""
     selected = np.flatnonzero(is_selected).tolist()
     indexes = [index for index in selected if DERIVED_ID_SUFFIX.search(documents[index].id)]
     columns = _find_main_columns(documents, indexes)
     texts = [documents[index] for index in indexes]
     texts += (replace(documents[index], text=text) for index, text in columns.items())
+    text_keys = [
+        (index, key)
+        for index, item in zip([*indexes, *columns], texts, strict=True)
+        for key in _list_text_keys(item, [item.created_at], get_reference)
+    ]
+    values = {index: value for index in selected if (value := normalize_id(documents[index].id))}
     return ContentKeys(
         documents,
         np.array(indexes, np.int64),
         pack_references(list_hash_keys((documents[i].id for i in indexes), get_reference)),
-        np.array([*indexes, *columns], np.int64),
-        pack_references(compute_text_key(item, get_reference) for item in texts),
+        np.array([index for index, _ in text_keys], np.int64),
+        pack_references(key for _, key in text_keys),
+        list(values),
+        pack_references(_compute_id_key(value, "", get_reference) for value in values.values()),
         {i: match[1] for i in indexes if (match := ROW_ID.fullmatch(documents[i].id))},
     )
 
@@ -213,17 +264,23 @@ def _find_main_columns(documents: Sequence[Document], indexes: list[int]) -> dic
 def find_blocked_indexes(
     keys: ContentKeys, retractions: RetractionSet, get_reference: ReferenceFunction
 ) -> Array:
-    """Return those of `keys.indexes` that have a retracted key.
+    """Return the indexes of the documents that have a retracted key.
 
     An absent date or title equals any other, because an import's options select those columns.
     """
-    if not len(keys.indexes):
-        return keys.indexes
     blocked = keys.indexes[retractions.find_blocked(keys.hash_keys)].tolist()
-    fields = keys.text_keys[:, 2:].copy().view("<u2")
+    for index, suffixes in retractions.find_suffixes(keys.id_keys):
+        [key] = _list_id_keys(keys.documents[keys.id_indexes[index]], get_reference)
+        if int.from_bytes(key[_WORDS_BYTES:], "little") in suffixes:
+            blocked.append(keys.id_indexes[index])
+    fields = keys.text_keys[:, 2:].copy().view(">u2")
     for index, suffixes in retractions.find_suffixes(keys.text_keys):
-        retracted = suffixes.view("<u2").reshape(-1, 2)
+        retracted = suffixes.view(">u2").reshape(-1, 2)
         is_compatible = (retracted == fields[index]) | (retracted == 0) | (fields[index] == 0)
+        if keys.text_indexes[index] in keys.rows:  # The retracted copy may have a coarser time.
+            times = list_coarser_times(keys.documents[keys.text_indexes[index]].created_at)
+            digests = [_digest_field(_format_time(time), get_reference) for time in times]
+            is_compatible[:, 0] |= np.isin(retracted[:, 0], digests)
         if is_compatible.all(axis=1).any():
             blocked.append(keys.text_indexes[index])
     label_keys = _compute_label_keys((f"hash {n}" for n in keys.rows.values()), get_reference)

@@ -80,6 +80,8 @@ def refresh_groups(
     other_ids: dict[RowGroup, list[str]],
 ) -> None:
     """Read the rows that have changed: the numbered ones, and each group's `other_ids`."""
+    for group in other_ids:
+        group.expected.clear()
     pending = {group: [*group.references, *group.list_further_ids()] for group in other_ids}
     _read_ids(
         store, snapshot, find_expected, {g: [*ids, *other_ids[g]] for g, ids in pending.items()}

@@ -4,10 +4,10 @@ A row's text is its text columns, as paragraphs. See journal/import-identity.md.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from difflib import get_close_matches
 from functools import lru_cache
-from itertools import islice
+from itertools import islice, pairwise
 from unicodedata import normalize
 
 from fedanswer.common.protocol.document import Document
@@ -24,6 +24,7 @@ _PUNCTUATION_TO_SPACE = bytes(c if c > 127 or chr(c).isalnum() else 32 for c in 
 _DATE = r"\b(?:\d{4}-\d\d-\d\d|\d\d?-\d\d?-\d{4})\b"
 _DATE_OR_NUMBER = re.compile(rf"(?=\d)(?:{_DATE}|(\d(?:[- ]?(?!{_DATE})\d){{6,}}))")
 _ADDRESS = re.compile(r"\b([\w.+-]{1,64}@[\w-]+)")
+_CACHED_TEXT_COUNT = 32  # Neighbouring rows have the same siblings.
 _TEMPLATE_PREFIX = "template:"
 _SENTENCE_END = re.compile(r"[.!?]\s|\n\n")
 
@@ -93,8 +94,9 @@ def has_label(row: Document) -> bool:
     )
 
 
-def list_parties(text: str) -> set[str]:
-    return {*find_identifiers(text), *list_names(text)}
+@lru_cache(maxsize=_CACHED_TEXT_COUNT)
+def list_parties(text: str) -> frozenset[str]:
+    return frozenset([*find_identifiers(text), *list_names(text)])
 
 
 def may_have_boilerplate(row: Document) -> bool:
@@ -108,7 +110,7 @@ def select_distinct_rows(row: Document, siblings: list[Document]) -> list[Docume
 
     They may be if `row` has no party of its own, or if the only one is from another file.
     """
-    parties = list_parties(get_further_text(row)) if siblings else set()
+    parties = list_parties(get_further_text(row)) if siblings else frozenset()
     pairs = [(each, list_parties(get_further_text(each))) for each in siblings if parties]
     distinct = [(each, other) for each, other in pairs if parties - other and other - parties]
     has_own_party = parties.difference(*(other for _, other in distinct))
@@ -120,31 +122,52 @@ def list_specific_values(text: str, other_texts: list[str]) -> list[str]:
     """Return some identifiers, names, numbers and sentences of `text` that `other_texts` lack.
 
     Beside an identifier, a number is an amount that others share, and a short sentence may be a
-    template's. Either counts only in a text that has no identifier of its own.
+    template's. So may a single word, such as a product's name, beside the narrative's identifier.
+    Each counts only in a text that has no identifier of its own.
     """
     identifiers = list(find_identifiers(text))
     sentences = [
         _TEMPLATE_PREFIX * (bool(identifiers) and each.count(" ") < MAX_TEMPLATE_WORDS) + each
         for each in sorted(split_sentences(text), key=len, reverse=True)
     ]
+    shared = list(map(_list_plain_values, other_texts))
+    is_identified = bool(set(find_identifiers(find_narrative(text))).difference(*shared))
     words = [
-        _TEMPLATE_PREFIX * (bool(identifiers) and word.isdigit()) + word
+        _TEMPLATE_PREFIX * (is_identified or (bool(identifiers) and word.isdigit())) + word
         for word in sorted(_list_specific_words(text), key=str.isdigit)
     ]
-    shared = set[str]().union(*map(list_values, other_texts))
-    groups = (
-        dict.fromkeys(each for each in group if each.removeprefix(_TEMPLATE_PREFIX) not in shared)
-        for group in (identifiers, words, sentences)
-    )
-    return [value for group in groups for value in islice(group, MAX_VALUE_COUNT)]
+    full_names = _list_full_names(normalize_words(text).split()) if is_identified else []
+    values: list[str] = []
+    for group in (identifiers, words, full_names, sentences):
+        own = (
+            v
+            for v in dict.fromkeys(group)
+            if not any(v.removeprefix(_TEMPLATE_PREFIX) in s for s in shared)
+        )
+        values += islice(own, MAX_VALUE_COUNT)
+    return values
 
 
-def list_values(text: str) -> set[str]:
+def list_values(text: str) -> Set[str]:
     """Return what `text` may share with the `list_specific_values` of another."""
-    identifiers, sentences = set(find_identifiers(text)), split_sentences(text)
+    values = _list_plain_values(text)
+    if any(find_identifiers(text)):
+        return values
+    weak_values = (each for each in values if " " in each or not _is_ordinary(each))
+    return values.union(_TEMPLATE_PREFIX + each for each in weak_values)
+
+
+@lru_cache(maxsize=_CACHED_TEXT_COUNT)
+def _list_plain_values(text: str) -> frozenset[str]:
     words = normalize_words(text).split()
-    shared = [] if identifiers else [*sentences, *filter(str.isdigit, words)]
-    return identifiers.union(words, sentences, (_TEMPLATE_PREFIX + each for each in shared))
+    return frozenset(
+        [*find_identifiers(text), *words, *_list_full_names(words), *split_sentences(text)]
+    )
+
+
+def _list_full_names(words: list[str]) -> list[str]:
+    indexes = [i for i, word in enumerate(words) if not _is_ordinary(word) and word.isalpha()]
+    return [f"{words[i]} {words[j]}" for i, j in pairwise(indexes) if j == i + 1]
 
 
 def split_sentences(text: str, min_word_count: int = MIN_SENTENCE_WORDS) -> list[str]:

@@ -109,7 +109,7 @@ def _have_boilerplate(rows: Iterable[Row]) -> bool:
     narratives = (
         row.narrative for row in rows if len(row.narrative.split()) >= row_text.MIN_SENTENCE_WORDS
     )
-    parties = {frozenset(row_text.list_parties(each)) for each in narratives} - {frozenset()}
+    parties = {row_text.list_parties(each) for each in narratives} - {frozenset()}
     return len(parties) >= MIN_BOILERPLATE_ROWS and not row_text.list_parties(first)
 
 

@@ -281,6 +281,9 @@ class DocumentStore:
         references = pack_references(map(self.get_reference, document_ids))
         locations, _ = self.find_documents(snapshot, references, older)
         documents = list(self.read_documents(snapshot, locations[locations != ABSENT]))
+        documents.sort(
+            key=lambda item: (item.id[: content_keys.BASE_ID_LENGTH], len(item.id), item.id)
+        )
         sibling_ids = list(map(content_keys.list_sibling_ids, documents))
         remaining_ids = set[str]().union(*sibling_ids).difference(document_ids)
         references = pack_references(map(self.get_reference, remaining_ids))

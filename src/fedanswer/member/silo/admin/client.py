@@ -232,11 +232,16 @@ class SiloAdmin:
         """Return the ID of each cited document, or None for an unknown reference."""
         return self._send_command(messages.Resolve(references), list[str | None])
 
-    def find_known_ids(self, document_ids: list[str]) -> set[str]:
-        """Return those of `document_ids` that were imported or retracted."""
+    def find_known_ids(self, document_ids: list[str], must_be_complete: bool = False) -> set[str]:
+        """Return those of `document_ids` that were imported or retracted.
+
+        If `must_be_complete`, raise `recovery_incomplete` while the silo cannot know that.
+        """
         known_ids: set[str] = set()
         for start in range(0, len(document_ids), messages.MAX_REQUEST_IDS):
-            command = messages.FindKnownIds(document_ids[start : start + messages.MAX_REQUEST_IDS])
+            command = messages.FindKnownIds(
+                document_ids[start : start + messages.MAX_REQUEST_IDS], must_be_complete
+            )
             known_ids.update(self._send_command(command, list[str]))
         return known_ids
 

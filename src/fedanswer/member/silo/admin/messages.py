@@ -70,9 +70,13 @@ class Resolve(Command, frozen=True):
 
 
 class FindKnownIds(Command, frozen=True):
-    """list[str]: those that are stored, retracted or awaited by a recovery."""
+    """list[str]: those that are stored, retracted or awaited by a recovery.
+
+    If `must_be_complete`, it fails while a recovery awaits documents whose IDs it does not know.
+    """
 
     document_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_REQUEST_IDS)]
+    must_be_complete: bool = False
 
 
 class StartImport(Command, frozen=True):

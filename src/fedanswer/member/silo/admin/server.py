@@ -44,6 +44,12 @@ MAX_LONG_REQUESTS = THREAD_COUNT * 3 // 4  # The other threads stay free for ret
 LISTEN_BACKLOG = 4096  # socket.SOMAXCONN is 128 if Python was built against an old glibc.
 IMPORT_IDLE_TIMEOUT_S = 3600.0  # A client may wait for a slow source between batches.
 
+_UNKNOWN_IDS_MESSAGE = (
+    "Nothing was retracted. The list has cells that may be IDs or other text, and the silo does "
+    "not know its IDs until it has the imports that `fedanswer silo status` names. List one ID per "
+    "line and nothing else, or pass the IDs as arguments"
+)
+
 
 def serve_admin(silo: Silo) -> AbstractAsyncContextManager[None]:
     """Listen on `admin_socket`. The newest process takes the path over, and none removes it."""
@@ -154,8 +160,10 @@ class _RequestHandler:
                 directory = silo.config.release_log_directory
                 references = resolve_finding_references(directory, references)
                 return collection.resolve_references(list(map(_decode_reference, references)))
-            case messages.FindKnownIds(document_ids):
+            case messages.FindKnownIds(document_ids, must_be_complete):
                 self._run_on_loop(self._wait_for_recovery())
+                if must_be_complete and silo.imports.replay:
+                    raise FedanswerError("recovery_incomplete", _UNKNOWN_IDS_MESSAGE)
                 expected_ids = silo.imports.find_expected_ids(document_ids)
                 keys = list(map(collection.get_reference, document_ids))
                 return [*expected_ids, *filter(None, collection.resolve_references(keys))]
