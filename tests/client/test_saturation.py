@@ -7,7 +7,7 @@ from fedanswer.common.protocol.host import Health
 from fedanswer.common.protocol.relay import AggregatorState as State
 from fedanswer.common.protocol.requests import OVERLOADED
 from fedanswer.member.client.calls import Cause
-from fedanswer.operator.coordinator.health import HealthTracker
+from fedanswer.operator.coordinator.health import HealthTracker, has_new_failure
 from tests.client.test_calls import Harness
 
 
@@ -139,3 +139,20 @@ def test_coordinator_reports_only_a_long_wait_of_many_queries(queue_wait_s, queu
     )
     tracker.update_report(0, 0)
     assert tracker.report.has_long_queue is expected
+
+
+def test_clients_hear_at_once_of_an_overloads_onset_but_not_of_its_end():
+    calm = HealthTracker("a").report
+    overloaded = replace(calm, has_long_queue=True)
+    pairs = (calm, overloaded), (overloaded, overloaded), (overloaded, calm)
+    assert [has_new_failure(*pair) for pair in pairs] == [True, False, False]
+
+
+@pytest.mark.parametrize("has_long_queue", [False, True])
+def test_early_stall_of_the_caller_extends_a_call_only_outside_an_overload(has_long_queue):
+    harness = create_harness(State.CONGESTED, has_long_queue)
+    harness.add_calls(1)
+    run_late_tick(harness, 0.45, stopped_s=0.4)
+    while not harness.refused:
+        run_late_tick(harness, 0.05)
+    assert (harness.refused[0][2] + 0.4 < 3) is has_long_queue

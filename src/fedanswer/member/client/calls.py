@@ -270,10 +270,11 @@ class CallScheduler:
         return backlog_s if is_queued else 0
 
     def _is_late_in_overload(self, call: Call, now_s: float) -> bool:
-        """The clock's stop, the tick and the caller's wake-up can each add the lag to a call."""
+        """A further stop of the clock, the tick and the caller's wake-up can each add the lag."""
         margin_s = self._saturation.get_peak_lag_s()
         if self._window.is_bulk(call, now_s):  # A client that sheds calls can lag at any moment.
             margin_s = 3 * max(margin_s, MAX_TICK_LAG_S * self._window.is_throttling)
+        margin_s += self._saturation.get_stopped_s(call.deadline_s - DEADLINE_S)
         return (
             margin_s > 0
             and now_s >= call.deadline_s - margin_s

@@ -22,6 +22,7 @@ class SaturationDetector:
         self._due_at_s = math.inf  # Finite while there are calls.
         self._last_lag_s = 0.0  # Of the last late tick.
         self._late_tick_at_s = self._reviewed_at_s = self._saturated_until_s = -math.inf
+        self._stopped_at_s, self._stopped_s = -math.inf, 0.0  # The clock's latest stop.
         self._peaks: deque[tuple[float, float]] = deque()  # Times, and lags that decrease.
 
     def expect_tick(self, due_at_s: float) -> None:
@@ -29,6 +30,8 @@ class SaturationDetector:
 
     def record_tick(self, now_s: float, stopped_s: float, interval_s: float) -> None:
         """The clock has just stood still for `stopped_s`. The next tick is in `interval_s`."""
+        if stopped_s:
+            self._stopped_at_s, self._stopped_s = now_s, min(stopped_s, MAX_PEAK_LAG_S)
         if now_s < self._due_at_s < math.inf and interval_s < math.inf:
             interval_s = max(interval_s, self._due_at_s - now_s)  # A pong does not move the timer.
         lag_s, self._due_at_s = max(now_s + stopped_s - self._due_at_s, 0), now_s + interval_s
@@ -45,6 +48,10 @@ class SaturationDetector:
     def get_peak_lag_s(self) -> float:
         """Return the greatest recurring lag of the last DEADLINE_S / 2, up to a bound."""
         return min(self._peaks[0][1], MAX_PEAK_LAG_S) if self._peaks else 0.0
+
+    def get_stopped_s(self, since_s: float) -> float:
+        """Return how long the clock has stood still after `since_s`, up to a bound."""
+        return self._stopped_s if self._stopped_at_s > since_s else 0.0
 
     def is_lagging(self, now_s: float) -> bool:
         return now_s > self._due_at_s + MAX_TICK_LAG_S or now_s < self._late_tick_at_s + LAG_HOLD_S

@@ -45,6 +45,8 @@ def is_misdirected(aggregator: str, last_sent: HealthReport, current: HealthRepo
 
 def has_new_failure(last_sent: HealthReport, current: HealthReport) -> bool:
     """Whether a client that is asking questions needs `current` before its next response."""
+    if current.has_long_queue > last_sent.has_long_queue:
+        return True  # An overload has begun, whose first responses can take the whole deadline.
     return is_far_slower(current.lag_s, last_sent.lag_s) or any(
         each.state < current.aggregators[address].state >= AggregatorState.SUSPECT
         for address, each in last_sent.aggregators.items()
