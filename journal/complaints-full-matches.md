@@ -8,4 +8,5 @@ With 16 silos and no word vectors, `benchmarks.quality` gives 905 right full mat
 | A narrative of ghost employees | 0.011; -0.003 | The holder has 187 index terms against 180. A passage's length counts the auxiliary terms, and the fixes made all passages 1.4% longer |
 
 Neither is an error of the search, and the threshold was left alone. The same run lists 1,567 holders against 1,565, and has 146 wrong full matches against 151.
-With the default 120 silos and word vectors, both versions list 5,579 holders and have 3,476 right full matches.
+With the default 120 silos and word vectors, both versions list 5,579 holders, and the right full matches are 3,474 against 3,476. Those two are one record, asked for in two wordings.
+A change of 0.05% in the mean length of all passages moved its log odds from 0.0002 to -0.0002.

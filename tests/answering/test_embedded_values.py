@@ -74,3 +74,20 @@ def test_account_without_its_suffix_is_listed(suffix):
 @pytest.mark.parametrize("link", ["FBO", "ITF"])
 def test_account_title_has_two_names(link):
     assert format_subjects(f"Devon Pike {link} Mara Quillon") == "Devon Pike | Mara Quillon"
+
+
+@pytest.mark.parametrize(
+    ("question", "record", "is_listed"),
+    [
+        ("418 and 420 N Larkspur Ave", "Mail goes to 418 N Larkspur Ave.", True),
+        ("418-420 N Larkspur Ave", "Mail goes to 418 N Larkspur Ave.", True),
+        ("418-420 N Larkspur Ave", "Mail goes to 420 N Larkspur Ave.", True),
+        ("415-555-0133/0134", "He used 415-555-0133.", True),
+        ("415-555-0133/0134", "He used 415-555-0134.", True),
+        ("415-555-0133/0134", "He used 415-555-0135.", False),
+        ("118-20 Queens Blvd", "Mail goes to 118 Queens Blvd.", False),
+        ("check 77 and 420 N Larkspur Ave", "Mail goes to 77 N Larkspur Ave.", False),
+    ],
+)
+def test_values_with_a_shared_part_find_the_holder_of_each(question, record, is_listed):
+    assert bool(grade_record(record, f"Who has seen {question}?")) == is_listed

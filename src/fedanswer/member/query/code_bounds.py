@@ -18,11 +18,18 @@ _ITEM_SEPARATOR = re.compile(r" ?[/|] ?| - | (?i:aka) ")
 _WHOLE_VALUE = re.compile(r"(?!20\d\d[01]\d[0-3]\d$)\d{8,}|[a-z]{4,}\d{2,4}|[A-Za-z]{1,4}\d{5,}")
 _PERIOD = re.compile(r"(?i)(?:q[1-4]|h[12]|fy\d{2,4}|x\d\d?)\b")
 _SUFFIXED_NUMBER = re.compile(r"(\d{7,})(?:[-/._][A-Za-z]?| [SL])\d{2,4}")
+_TELEPHONE_LINES = re.compile(r"(\(?\d{3}\W{1,2}\d{3}\W)(\d{4}) ?/ ?(\d{4})")  # "415-555-0133/0134"
+_HOUSE_NUMBERS = re.compile(r"\b(\d{2,5})(?:-|/| (?:and|&) )(\d{2,5}) (.+)")
+_MAX_HOUSE_DISTANCE = 10
 _COUNT = re.compile(r"\d\d?x")
 
 
 def list_other_readings(question: Question, span: Span) -> list[Part]:
     """Return the values that the asker may mean by `span`, whose holders are possible matches."""
+    if span.kind == "address":
+        return _list_neighboring_addresses(question, span)
+    if lines := _TELEPHONE_LINES.fullmatch(span.value):
+        return [Part("phone", lines[1] + ending) for ending in lines.group(2, 3)]
     if span.kind not in ("identifier", "account"):
         return []
     is_starred = question.text.startswith("*", span.end) and question.text.count("*") == 1
@@ -38,6 +45,16 @@ def list_other_readings(question: Question, span: Span) -> list[Part]:
     if rest and _WHOLE_VALUE.fullmatch(first) and _is_field(rest[0]):
         return [Part(cast(PartKind, span.kind), first)]
     return [part] if (part := _find_other_bounds(question, span)) else []
+
+
+def _list_neighboring_addresses(question: Question, span: Span) -> list[Part]:
+    """Return the addresses of "418 and 420 Elm St" or "418-420 Elm St", other than `span`."""
+    start = min([span.start, *(token.start for token in span.before[:2])])
+    match = _HOUSE_NUMBERS.search(question.text, start, span.end)
+    if not match or not 0 < int(match[2]) - int(match[1]) <= _MAX_HOUSE_DISTANCE:
+        return []
+    values = [f"{number} {match[3]}" for number in match.group(1, 2)]
+    return [Part("address", value) for value in values if value != span.value]
 
 
 def report_suffixes(question: Question, spans: list[Span]) -> None:

@@ -207,6 +207,14 @@ def _mark_unchecked_items(text: Array, chunks: Chunks, offsets: Array, is_negate
             is_negated[index] |= index < scope_end
             if chunks.flags[index] & flag.CLAUSE_END:
                 scope_end = 0
+        first, last = offsets[sentence], offsets[sentence + 1] - 1
+        if 1 < last - first <= _MAX_LABEL_CHUNKS + 1 and chunks.flags[last] & flag.NEGATIVE_REPLY:
+            start = chunks.starts[last - 1]  # "Check washing - no"
+            is_dash = text[start] == ord("-") and chunks.ends[last - 1] == start + 1
+            for index in range(last - 1, first - 1 if is_dash else last, -1):
+                if chunks.flags[index] & flag.CLAUSE_END:
+                    break
+                is_negated[index] = True
 
 
 @kernel
