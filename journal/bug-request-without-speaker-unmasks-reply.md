@@ -12,6 +12,6 @@ message.
 
 **Failed attempts:** Without the address, `We could not verify the password. Marchetti.` lost the name.
 
-**Cost:** A lone capitalized word after such a request is masked. A reply of that kind with other words, such as `7316 I think`, is still quoted.
+**Cost:** A lone capitalized word after such a request is masked. A reply of that kind with other words, such as `7316 is what I use`, is still quoted.
 
 **Test:** `test_reply_is_masked_in_any_thread` in `tests/disclosure/test_replies.py`.

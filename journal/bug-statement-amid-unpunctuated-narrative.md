@@ -27,9 +27,12 @@ replaces half of the redactions with accounts.
 | None | 64 | 94 | 114 |
 | Any first word | 34 | 137 | 169 |
 | Any first word, if the run has an account | 35 | 94 | 134 |
-| The same, from log odds of 5 (chosen) | 45 | 94 | 116 |
+| The same, from log odds of 5 | 45 | 94 | 116 |
 | Log odds of 2 instead of 3 | 55 | 114 | 145 |
 | Log odds of 0 | 35 | 207 | 283 |
+
+The fourth was built and undone. With an account put into each of 3,452 ordinary sentences, it lost 261 accounts instead of 221, such as that of
+`a warranty claim has been filed on 64400139`, and withheld only 17 more statements. Such sentences are far more common than the statements.
 
 **Still open:** A statement whose own score is low stays. The test's scores 0.17, and catching it would cut twice as many ordinary complaints.
 

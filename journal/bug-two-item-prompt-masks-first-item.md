@@ -10,6 +10,8 @@ quoted too.
 **Fix:** Such a prompt labels the reply's last item. A first item that is a person's name or a member's number stays visible. A number of 7 or 8
 digits no longer uses up a PIN's label.
 
+**Failed attempts:** Taking any words before `and` for an item masked the name in the reply to `Forgot username and password?`.
+
 **Cost:** Any other first item is still masked, since the caller may answer in the other order.
 
 **Test:** `tests/disclosure/test_replies.py`.

@@ -60,6 +60,8 @@ def test_reply_in_a_table_is_masked(header, speakers, turns, secret):
         ("Agent: Your PIN?\nCustomer: Why?\nAgent: To verify you.\nCustomer: Fine, 7316.", "7316"),
         ("Username and password were lmarch and Tulip492.", "Tulip492"),
         ("Member number and PIN are 48392017 and 7316.", "7316"),
+        ("Agent: Name and maiden name?\nCaller: Anna Kowalczyk, Lena Rossi", "Kowalczyk"),
+        ("Please confirm your PIN. Yes, it is 7316, thanks.", "7316"),
         ("member/PIN: 48392017/7316", "7316"),
     ],
 )
@@ -95,6 +97,11 @@ def test_value_in_the_prefix_of_a_turn_is_masked(template, label, value):
         ),
         ("Agent: Your zip code?\nCaller: One moment.\nAgent: Go ahead.\nCaller: 33602", "33602"),
         ("Agent: Can you read me the code?\nCaller: No. It went to 55012881704.", "55012881704"),
+        (
+            "Agent: Forgot username and password?\nCaller: No, Devon Pike changed them.",
+            "Devon Pike",
+        ),
+        ("Can you give me the code? ZX4471.", "ZX4471"),
         ("Please verify your password. evil.example", "evil.example"),
         ("Please confirm your password.\nThanks,\nDevon Pike", "Devon Pike"),
         ("We could not verify the password. Marchetti.", "Marchetti"),

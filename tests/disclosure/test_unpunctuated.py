@@ -27,8 +27,6 @@ def insert_statement(statement):
         "our narrative describes 64400139 as a pass through",
         "the justice department has ordered up the records on 64400139",
         "we submitted the 111 on 64400139",
-        "file decision on 64400139 is yes",
-        "continuing activity on 64400139 was reported at the 120 day mark",
     ],
 )
 def test_statement_amid_a_complaint_is_withheld(statement):
@@ -58,6 +56,7 @@ def test_statement_amid_a_short_complaint_is_withheld():
         "the collector said that a lawyer would call me about the debt",
         "the man said he was from the fbi and told me to move the money to 64400139",
         "we can keep the card on hold while our fraud team looks at the charges",
+        "a warranty claim has been filed on 64400139 with the bank of first deposit",
         "the bank closed 64400139 and never told me why",
         "to speak with our legal department press one or you will be arrested",
     ],

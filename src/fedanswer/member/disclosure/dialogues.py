@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from fedanswer.member.disclosure.turns import Turn, find_loose_turns, find_turns, is_given_name
 from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.text.labels import get_phrase_kind
 from fedanswer.member.text.lexicon import NUMBER_WORDS
 from fedanswer.member.text.scanning import Scan, encode_label_kinds, scan_text
 
@@ -35,8 +36,8 @@ _REQUEST = re.compile(
 # A request without a verb: "Thanks, and your password?", "PIN, please."
 _ELLIPSIS_START = re.compile(r"(?i)(?:^|, )(?:and )?(?:your |the )?(?:[\w']+ )?\Z")
 _ELLIPSIS_LIST = re.compile(
-    r"(?i)(?:\w+, )?(?:and )?(?:(?!(?:s?he|they|you|is|was|were)\b)[\w'-]+,? ){1,8}(?<!, )and "
-    r"(?:your |the )?(?:[\w']+ )?"
+    r"(?i)(?:(?:thanks|ok|okay|great), )?(?:and )?(?:your |the )?(?P<first>[\w' -]{2,32}?)"
+    r"(?: number)?(?:, [\w' -]{2,32})*,? and (?:your |the )?(?:[\w']+ )?"
 )
 _ELLIPSIS_END = re.compile(r"(?i)(?: \w+){0,3}?(?:,? please\b|\?)")
 _OTHER_QUESTION = re.compile(r"(?i)\b(?:wh(?:at|o|en|ere|ich|y)|how)\b")
@@ -69,7 +70,7 @@ _CODE = (
     rf"\d{{3,6}}|(?:(?:{'|'.join(NUMBER_WORDS)})\b[, ]{{0,2}}){{3,8}}"
     r"|[a-z]{2,24}[!@#$%&*]?\d{1,6}\w{0,4}[!@#$%&*]?"
 )
-_SENTENCE_END = r"(?=[.!;]*(?:\n|\Z)|[.!;]+ )"
+_SENTENCE_END = r"(?=(?:,? (?:thanks|thank you|I think|I believe))?(?:[.!;]*(?:\n|\Z)|[.!;]+ ))"
 # The rest of the request, at most one more sentence, and a sentence that is only a value.
 _NEXT_REPLY = re.compile(
     r"(?i)[^.?!;\n\d]{0,40}[.?!;\n]+\s?(?:[^.?!;\n\d]{1,60}[.!;\n]+\s?)??"
@@ -167,8 +168,9 @@ def _label_bare_replies(
         if headers := list(_MESSAGE_HEADER.finditer(text, first, start)):
             replies += [*_TOP_POST.finditer(text, first, headers[-1].start())][-1:]
         label = "PIN" if start in code_starts else text[start:end]
-        for offset in (reply.start("value") for reply in replies if reply):
-            yield Edit(offset, offset, label + REPLY_MARK)
+        for reply in filter(None, replies):
+            if start not in code_starts or reply["value"].isdigit():  # Not "SAVE20".
+                yield Edit(reply.start("value"), reply.start("value"), label + REPLY_MARK)
 
 
 def _label_corrections(
@@ -237,10 +239,16 @@ def _read_request(text: str, sentence_start: int, start: int, end: int) -> _Requ
         phrase = opening[verbs[-1].end() :]
         is_later_item = _ENUMERATION.search(phrase) is not None
         return None if _INDIRECT.search(phrase) else _Request(start, end, is_later_item)
-    is_later_item = _ELLIPSIS_LIST.fullmatch(opening) is not None
+    items = _ELLIPSIS_LIST.fullmatch(opening)
+    is_later_item = bool(items and _is_field_name(items["first"]))
     has_opening = is_later_item or _ELLIPSIS_START.search(opening)
     is_request = has_opening and _ELLIPSIS_END.match(text, end)
     return _Request(start, end, is_later_item) if is_request else None
+
+
+def _is_field_name(words: str) -> bool:
+    """Return whether `words` are like "member", and not like "Forgot username"."""
+    return bool(get_phrase_kind(words) or get_phrase_kind(f"{words} number"))
 
 
 def _is_identity(item: str) -> bool:
@@ -267,7 +275,8 @@ def _label_reply(
                 for each in reversed(requests)
             }
             yield from (Edit(at, at, each + REPLY_MARK) for at, each in labels.items())
-            if item and requests[0].is_later_item and _is_identity(item[0]):
+            has_identity = item and requests[0].is_later_item and _is_identity(item[0])
+            if item and has_identity and not _is_identity(f"{text[item.end() : end].strip()}, "):
                 yield Edit(start, item.end() - 1, item[0][:-1])  # It keeps no mask of the text.
             # The prompt's own label must not take an inserted one for its value.
             if (mark := text.find("?", requests[-1].end, replies[0][0].start)) >= 0:

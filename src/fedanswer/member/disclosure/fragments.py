@@ -1,7 +1,7 @@
 """Finds a restricted statement of a few words inside a long sentence without punctuation.
 
 The words around such a statement lower the score of any window of the classifier that holds it.
-Its bounds are unknown, so each short run of words that may be one is scored alone.
+Its bounds are unknown, so each short run of words that starts like a statement is scored alone.
 """
 
 import re
@@ -19,7 +19,6 @@ FRAGMENT_WORD_COUNTS = (4, 6, 8, 10, 12, 15)
 MIN_NARRATIVE_SCORE, MIN_NOTE_SCORE = 300, 500
 OBJECT_WORDS = 3  # After a fragment, these may explain its verb: "we filed | a police report".
 CONTEXT_WORDS = 20
-MAX_WORDS_BEFORE_ACCOUNT = 6  # A terse note may start with any word: "file decision on ACCOUNT".
 _BATCH_SIZE = 256  # Of first words. It bounds the classifier's memory.
 
 _ACTORS = encode_concepts(
@@ -48,13 +47,7 @@ def find_restricted_fragments(text: str, sentence: ScoredSentence) -> Iterator[F
     matches = list(_WORD.finditer(text, sentence.start, sentence.end))
     words = [match[0].rstrip(".!?") for match in matches]
     min_score = MIN_NARRATIVE_SCORE if sentence.prior < 0 else MIN_NOTE_SCORE
-    min_scores = {
-        first: MIN_NOTE_SCORE
-        for index, word in enumerate(words)
-        if _ACCOUNT.search(word)
-        for first in range(max(0, index - MAX_WORDS_BEFORE_ACCOUNT), index)
-    } | {index: min_score for index, word in enumerate(words) if _may_start_statement(word)}
-    firsts = sorted(min_scores)
+    firsts = [index for index, word in enumerate(words) if _may_start_statement(word)]
     for offset in range(0, len(firsts), _BATCH_SIZE):
         ranges = [
             (first, min(first + count, len(words)))
@@ -68,8 +61,7 @@ def find_restricted_fragments(text: str, sentence: ScoredSentence) -> Iterator[F
             if each.score >= min_score and not each.concepts & _EXCLUDED:
                 line_index += lines.count("\n", line_offset, each.start)
                 line_offset, (first, stop) = each.start, ranges[line_index // 2]
-                is_likely = each.score >= min_scores[first]
-                if is_likely and _is_own_statement(words, first, stop, each.concepts):
+                if _is_own_statement(words, first, stop, each.concepts):
                     yield each.score, matches[first].start(), matches[stop - 1].end()
 
 
