@@ -30,3 +30,18 @@ def test_card_amid_the_digits_of_an_unknown_record_layout_is_masked():
 
 def test_party_with_the_surname_sar_is_kept_in_capitals():
     assert disclose_text("SOKHA SAR DEPOSITED THREE CHECKS").text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Please confirm your PIN. I always use 7316 for that one.",
+        "Who\tWhat was said\nAgent\tPlease confirm your PIN.\nCustomer\tSure, 7316",
+    ],
+)
+def test_reply_with_other_words_is_masked_without_a_recognized_speaker(text):
+    assert "7316" not in disclose_text(text).text
+
+
+def test_lone_name_after_a_request_for_a_password_is_shown():
+    assert "Chase" in disclose_text("Text: Please verify your password. Chase").text
