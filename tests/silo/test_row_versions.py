@@ -8,6 +8,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.identity import derive_id, derive_variant_id
+from fedanswer.member.index.row_versions import RowIndex
 from fedanswer.member.silo.import_session import open_session
 from tests.silo.machines import Machine, Stores
 
@@ -137,6 +138,24 @@ def test_overwritten_file_names_only_a_replacement_that_may_lose_a_record(machin
     assert machine.guessed_ids == []
     import_rows("a.csv", [f"{CALL}|Closed.", OTHER_WIRE])
     assert machine.guessed_ids == [f"{BASE_ID}-2"]
+
+
+@pytest.mark.parametrize(("comment", "is_named"), [("Open.", False), ("Paid to Okafor.", True)])
+def test_comment_of_another_file_is_named_if_it_loses_a_name(
+    machine, import_rows, comment, is_named
+):
+    import_rows("a.csv", [comment], first=WIRE)
+    assert import_rows("b.csv", ["Closed."], first=WIRE) == ["Closed."]
+    assert bool(machine.guessed_ids) == is_named
+
+
+def test_many_marked_copies_are_compared_once(machine, import_rows, monkeypatch):
+    import_rows("a.csv", [WIRE] * 200)
+    calls, find_copies = [], RowIndex.find_copies
+    monkeypatch.setattr(RowIndex, "find_copies", lambda *a: calls.append(a) or find_copies(*a))
+    assert import_rows("b.csv", [], [WIRE] * 100) == []
+    assert len(machine.guessed_ids) == 100
+    assert len(calls) <= 2 * 100 + 1
 
 
 def test_directory_stores_one_version_of_each_row(machine, tmp_path):

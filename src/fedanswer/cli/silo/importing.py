@@ -23,6 +23,7 @@ from fedanswer.cli.silo.file_options import (
 from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import open_output, print_json
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX
 from fedanswer.importers import (
     RejectedRow,
     get_total_bytes,
@@ -60,6 +61,8 @@ class _RejectionReport:
     def add_blocked_id(self, document_id: str) -> None:
         """Name a skipped document, since a mistyped retraction also blocks its ID."""
         message = f"id={document_id!r} was retracted or repeats a retracted record, and is skipped"
+        if DERIVED_ID_SUFFIX.search(document_id):
+            message += "; if it is another record, import it with an ID of your own"
         self._add_notice("retracted", message, "More IDs were retracted")
 
     def add_withheld_party_id(self, document_id: str) -> None:

@@ -13,7 +13,7 @@ from itertools import islice
 from operator import itemgetter
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.marking_words import get_marking
+from fedanswer.importers.marking_words import Marking, get_marking
 from fedanswer.member.index import row_text
 
 MAX_CANDIDATE_COUNT = 64  # A word that more rows have selects no candidate.
@@ -175,6 +175,8 @@ class VersionMatcher:
     ) -> None:
         self._index, self._records, self._has_same_path = index, records, has_same_path
         self.candidate_ids = dict.fromkeys(candidate_ids)  # That no record has taken.
+        self._exposed_ids: dict[Marking, tuple[set[str], list[str]]] = {}
+        self._compared_keys: set[tuple[int, str, Marking]] = set()
 
     def list_unmatched(self) -> list[Record]:
         return [record for record in self._records if not record.id]
@@ -218,21 +220,23 @@ class VersionMatcher:
                 self._match_edit(record, row, name, row.origin in repeating)
 
     def find_unmarked_versions(self, record: Record) -> list[str]:
-        """Return the candidates that may be versions of `record`, and lack its marking."""
-        last, rows, ids = record.last_version, self._index.rows, []
+        """Remove and return the candidates that may be unmarked versions of `record`."""
+        last, ids = record.last_version, []
+        if not any(last.marking):
+            return []
+        exposed_ids, unlabelled_ids = self._find_exposed_ids(last)
         latest = Record([last])  # A later file may mark what an earlier one has.
-        for row in _list_distinct_versions(record) if any(last.marking) else ():
-            copy_ids = self._index.find_copies(row.words_key) if self.candidate_ids else ()
-            for name in (*self.list_candidates(row, latest), *copy_ids, *self._unlabelled_ids):
-                if (
-                    self._is_available(name, latest)
-                    and not rows[name].marking.is_restricted
-                    and last.adds_marking(rows[name])
-                    and self.may_be_version(name, row, record)
-                ):
+        for row in _list_distinct_versions(record) if exposed_ids else ():
+            if (key := (row.words_key, last.origin, last.marking)) in self._compared_keys:
+                continue
+            self._compared_keys.add(key)
+            copy_ids = self._index.find_copies(row.words_key)
+            for name in (*self.list_candidates(row, latest), *copy_ids, *unlabelled_ids):
+                is_exposed = name in exposed_ids and self._is_available(name, latest)
+                if is_exposed and self.may_be_version(name, row, record):
                     ids.append(name)
                     del self.candidate_ids[name]
-                    self._unlabelled_ids.pop(name, None)
+            unlabelled_ids[:] = filter(self.candidate_ids.__contains__, unlabelled_ids)
         return ids
 
     def list_candidates(self, row: Row, record: Record) -> list[str]:
@@ -300,10 +304,12 @@ class VersionMatcher:
         is_related = is_same_file or is_repeating or is_contained
         if row.supersedes_row(stored) or (is_related and row.keeps_narrative(stored)):
             self.assign_id(record, name)
+            record.is_guess |= not (is_same_file or row.tokens.issuperset(stored.names))
         elif is_same_file or adds_marking or self._is_withheld_copy(stored):
             if self.may_be_version(name, row, record):
                 self.assign_id(record, name)
-                is_comment = is_same_file and not self._is_labelled(stored)
+                is_only_row = is_same_file and len(self._index.rows) == 1
+                is_comment = is_only_row and not self._is_labelled(stored)
                 record.is_guess |= not (is_comment or stored.marking.is_restricted)
         elif is_contained and row is last and row.marking == stored.marking:
             record.is_contained = not stored.document.outdated_source
@@ -312,6 +318,15 @@ class VersionMatcher:
 
     def _is_available(self, name: str, record: Record) -> bool:
         return name in self.candidate_ids and name not in record.reserved_ids
+
+    def _find_exposed_ids(self, row: Row) -> tuple[set[str], list[str]]:
+        """Return the searched candidates without the marking of `row`, and the unlabelled ones."""
+        if row.marking not in self._exposed_ids:
+            rows = ((name, self._index.rows[name]) for name in self.candidate_ids)
+            ids = {n: r for n, r in rows if row.adds_marking(r) and not r.marking.is_restricted}
+            unlabelled_ids = [name for name, each in ids.items() if not self._is_labelled(each)]
+            self._exposed_ids[row.marking] = set(ids), unlabelled_ids
+        return self._exposed_ids[row.marking]
 
     def _is_withheld_copy(self, stored: Row) -> bool:
         copy_ids = islice(self._index.find_copies(stored.words_key), 1, None)
@@ -349,15 +364,6 @@ class VersionMatcher:
         rows = (record.last_version for record in self._records)
         groups = rows, self._index.rows.values()
         return any(_have_boilerplate(islice(each, MAX_CANDIDATE_COUNT)) for each in groups)
-
-    @cached_property
-    def _unlabelled_ids(self) -> dict[str, None]:
-        rows = self._index.rows
-        return dict.fromkeys(
-            name
-            for name in self.candidate_ids
-            if not (rows[name].marking.is_restricted or self._is_labelled(rows[name]))
-        )
 
 
 def _list_distinct_versions(record: Record) -> Iterable[Row]:
