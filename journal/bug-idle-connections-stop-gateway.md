@@ -6,7 +6,7 @@
 
 **Cause:** The gateway timed connections out after 30 s, but did not count them.
 
-**Fix:** It uses the coordinator's connection pool, which closes the least recently active connection. A TLS handshake counts too.
+**Fix:** It uses the coordinator's connection pool, which closes the least recently active connection. A TLS handshake counts too, and a signed-in request in progress does not.
 
 **Failed attempts:** `start_tls` on an accepted connection: uvloop ignores `pause_reading` in `connection_made`, so it could read the
 client's first bytes too early.

@@ -8,7 +8,7 @@ stopped.
 **Cause:** A store copies manifests instead of archived answers, and only its archiver reported on archives. The guide's step did not name
 them.
 
-**Fix:** A store with manifests and no archives says so in its status and in `archive_failing`. The guide names them.
+**Fix:** A store with manifests and no archives is `recovering`, so `policy status` fails and names them. The guide names them.
 
 **Cost:** Nothing on the path of a question changed.
 

@@ -68,4 +68,5 @@ def test_four_times_the_lines_take_under_six_times_the_calls(line):
 def test_four_times_the_lines_of_a_question_take_under_six_times_the_calls(line):
     small, large = ("Seen account 55012881704?\n" + f"{line}\n" * count for count in (100, 400))
     count_calls(small, parse_question)
-    assert count_calls(large, parse_question) < 6 * count_calls(small, parse_question)
+    small_count = count_calls(small, parse_question)
+    assert small_count < count_calls(large, parse_question) < 6 * small_count

@@ -47,9 +47,20 @@ def test_idle_connections_leave_descriptors_for_a_question(
     ):
         assert resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE)[1] == DESCRIPTOR_LIMIT
         url = httpx2.URL(gateway.url)
-        for _ in range(2 * DESCRIPTOR_LIMIT):
-            stack.enter_context(socket.create_connection((url.host, url.port)))
-        assert_question_is_served(gateway.url, issuer, verify=context, timeout=25)
+
+        def create_body():
+            """The request is in progress while the idle connections arrive."""
+            yield b'{"question": '
+            assert_question_is_served(gateway.url, issuer, verify=context, timeout=25)
+            for _ in range(2 * DESCRIPTOR_LIMIT):
+                stack.enter_context(socket.create_connection((url.host, url.port)))
+            assert_question_is_served(gateway.url, issuer, verify=context, timeout=25)
+            yield b'"Ann Lee"}'
+
+        options = {"headers": create_bearer_header(issuer, "ann"), "verify": context, "timeout": 60}
+        httpx2.post(
+            url.join("/api/v1/preview"), content=create_body(), **options
+        ).raise_for_status()
 
 
 def create_bodies(path):

@@ -4,8 +4,10 @@ from datetime import UTC, datetime
 from fedanswer import Client, SiloAdmin
 from fedanswer.common.attestation.enclave import verify_enclave
 from fedanswer.common.config import read_json
+from fedanswer.common.protocol.host import DirectoryEntry
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.proposals import Approval, Ballot, Proposal, combine_approvals
+from fedanswer.member.governance.rollout import check_enclave
 from fedanswer.operator.coordinator.proposals import MAX_PENDING_PROPOSALS, ProposalRegistry
 from tests.consortium import OTHER_MEASUREMENT, MemoryConsortium
 from tests.governance.commands import invoke_command
@@ -81,6 +83,15 @@ def test_approval_without_its_share_does_not_block_a_key_rotation():
         ballot = registry.merge_ballot(Ballot(proposal, [approval]), consortium.chain)
     consortium.chain.extend([combine_approvals(proposal, ballot.approvals)])
     assert consortium.chain.current.key_manifest.epoch == 1
+
+
+def test_status_names_what_a_ready_enclave_needs():
+    consortium = MemoryConsortium()
+    chain, evidence = consortium.chain, consortium.create_enclave_identity().evidence
+    entry = DirectoryEntry("store", "", "ready", "more disk space", chain.version, evidence)
+    check = check_enclave(entry, chain, consortium.now_s)
+    assert check.is_ready
+    assert check.detail.endswith("more disk space")
 
 
 def test_old_code_is_approved_only_until_its_retirement():

@@ -290,7 +290,7 @@ def test_store_without_archives_reports_that_its_peers_have_them(tmp_path, diges
     replica = ScriptedGroup(3).replicas[0]
     replica.storage.manifests = Mock(digests=digests)
     status = StoreService(replica, tmp_path, None).get_status()
-    assert ("`archives`" in status.waiting_for) == bool(digests)
+    assert ("`archives`" in status.waiting_for) == (status.state != "ready") == bool(digests)
 
 
 def test_store_that_repairs_an_answer_tells_aggregators_that_it_votes(tmp_path):

@@ -108,7 +108,7 @@ class StoreService:
         members = ", ".join(self._quota.list_exceeding_members())
         causes = replica_cause, shortage, archive_cause, members and f"{members} to write less"
         return EnclaveStatus(
-            state="ready" if self._replica.is_ready else "recovering",
+            state="ready" if self._replica.is_ready and not self._lacks_archives else "recovering",
             waiting_for=" and ".join(filter(None, causes)),
             metrics={
                 **{name: self._replica.counters[name] for name in _COUNTER_NAMES},
@@ -195,11 +195,15 @@ class StoreService:
             reads[key] = asyncio.create_task(_send_archived(link, archiver, request))
             reads[key].add_done_callback(lambda _: reads.pop(key))
 
+    @property
+    def _lacks_archives(self) -> bool:
+        """Such a store votes, but holds only the manifests of archived answers."""
+        return not self._archiver and bool(self._replica.storage.manifests.digests)
+
     def _list_causes(self) -> tuple[str, str]:
         if self._archiver:
             return self._describe_wait(), self._archiver.describe_wait()
-        has_archived = bool(self._replica.storage.manifests.digests)
-        return self._describe_wait(), "its peers' `archives` in replica.toml" * has_archived
+        return self._describe_wait(), "its peers' `archives` in replica.toml" * self._lacks_archives
 
     def _describe_wait(self) -> str:
         replica = self._replica

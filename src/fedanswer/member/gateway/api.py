@@ -10,6 +10,7 @@ from aiohttp import web
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.connection_pool import ConnectionPool
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.answers.coverage import compute_coverage
 from fedanswer.member.client.asynchronous import AsyncClient
@@ -134,9 +135,11 @@ class Api:
             Operation("DELETE", screening, screenings.delete_screening, None),
         ]
 
-    def get_routes(self) -> list[web.RouteDef]:
+    def get_routes(self, pool: ConnectionPool) -> list[web.RouteDef]:
         return [
-            web.route(operation.method, operation.path, partial(self._run_operation, operation))
+            web.route(
+                operation.method, operation.path, partial(self._run_operation, operation, pool)
+            )
             for operation in self.operations
         ]
 
@@ -155,7 +158,9 @@ class Api:
         answers = await self._history.fetch_case(person, answer_id)
         return await asyncio.to_thread(create_overview, answers)
 
-    async def _run_operation(self, operation: Operation, request: web.Request) -> web.Response:
+    async def _run_operation(
+        self, operation: Operation, pool: ConnectionPool, request: web.Request
+    ) -> web.Response:
         person = await self._sign_in.authenticate_request(request)
         # All tabs share one cookie, so each tab states whom it shows as signed in.
         expected_investigator = request.headers.get("X-Expected-Investigator")
@@ -166,6 +171,7 @@ class Api:
             message = f"The limit is {MAX_CONCURRENT_REQUESTS_PER_PERSON} concurrent requests."
             raise FedanswerError("too_many_requests", message)
         self._request_counts[person.investigator] += 1
+        pool.discard(request.transport)  # Other connections must not end a request in progress.
         try:
             await self._history.check_other_ids(person)
             request = request.clone(client_max_size=operation.max_body_bytes)

@@ -36,6 +36,8 @@ from fedanswer.member.gateway.sign_in import SignIn, create_sign_in
 # An access token that lists many groups exceeds aiohttp's default of 8 KiB.
 MAX_HEADER_BYTES = 2**15
 MAX_CONNECTIONS = 32_768
+RESERVED_DESCRIPTORS = 128
+LISTEN_BACKLOG = 4096
 SHUTDOWN_TIMEOUT_S = 10
 IDLE_TIMEOUT_S = 30  # Until the headers of a connection's next request are complete.
 
@@ -61,7 +63,9 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
             people = People(database)
             sign_in = create_sign_in(config, people)
             api = Api(client, database, people, sign_in)
-            pool = ConnectionPool(min(MAX_CONNECTIONS, get_descriptor_limit() // 2))
+            pool = ConnectionPool(
+                min(MAX_CONNECTIONS, get_descriptor_limit() - RESERVED_DESCRIPTORS)
+            )
             application = _create_application(api, sign_in, client.member, pool)
             runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
             await runner.setup()
@@ -86,7 +90,9 @@ async def _start_listener(
     if context := _load_tls_context(config):
         create_protocol = partial(PooledHandshake, create_protocol, pool, context)
     loop = asyncio.get_running_loop()
-    return await loop.create_server(create_protocol, *parse_address(config.listen_address))
+    return await loop.create_server(
+        create_protocol, *parse_address(config.listen_address), backlog=LISTEN_BACKLOG
+    )
 
 
 def _load_tls_context(config: GatewayConfig) -> ssl.SSLContext | None:
@@ -123,7 +129,7 @@ def _create_application(
     application = web.Application(middlewares=[_create_middleware(registry, pool)])
     application.add_routes(
         [
-            *api.get_routes(),
+            *api.get_routes(pool),
             *sign_in.get_routes(),
             *(web.get(route, _create_json_handler(value)) for route, value in documents.items()),
             *(web.get(route, _create_file_handler(path)) for route, path in files.items()),
@@ -168,6 +174,7 @@ def _create_middleware(
             response = await handler(request)
         except Exception as exception:
             response = create_error_response(exception)
+        pool.mark_active(request.transport)
         response.headers.update(SECURITY_HEADERS)
         # Record the route's template: the actual URL holds an answer ID or an authorization code.
         matched = request.match_info.route

@@ -10,7 +10,7 @@ from fedanswer.common.protocol.policy import PolicyChain
 
 @dataclass(frozen=True)
 class EnclaveCheck:
-    """`detail` is the verified measurement if `is_ready`, and otherwise the cause."""
+    """`detail` is the verified measurement and any need if `is_ready`, or else the cause."""
 
     is_ready: bool
     detail: str
@@ -28,4 +28,5 @@ def check_enclave(entry: DirectoryEntry, chain: PolicyChain, now_s: float) -> En
         return EnclaveCheck(False, f"policy_version={entry.policy_version} is not {chain.version}")
     if entry.state != "ready":
         return EnclaveCheck(False, f"{entry.state}, waits for {entry.waiting_for or 'nothing'}")
-    return EnclaveCheck(True, enclave.measurement)
+    need = f", but waits for {entry.waiting_for}" if entry.waiting_for else ""
+    return EnclaveCheck(True, enclave.measurement + need)
