@@ -13,14 +13,18 @@
 The first three fixes were not tried apart. **The first run of 2,000 unused seeds after them (from 6,000,000) had one failure,** 6000088, which also fails without them.
 After its fix, the first run of another 2,000 (from 7,000,000) had none. The earlier code failed about one seed in 2,000, so these samples cannot show a lower rate.
 
-**Still open:** The first run of a third 2,000 (from 9,000,000) had three failures. Each refuses the same calls in `9de34c4`. None has had an attempt at a fix.
+The first run of a third 2,000 (from 9,000,000) had three failures. In each, a quorum, an aggregator and a coordinator worked for long enough, so an answer was possible.
 
-| Seed | Trace |
-|---|---|
-| `slow_silos` 9001152 | The backlog of a quorum's 1.5 s pause kept four calls queued for 1.2 s, and their batch then met a second pause of 1.1 s |
-| `slow_silos` 9001272 | A batch met a pause of 1.5 s, and had no result by its deadline. The model resumes paused batches in no fixed order, which may be the cause. |
-| `lost_batches` 9001248 | Three attempts met a killed aggregator, a killed coordinator and an aggregator that was cut off. The fourth never reached its aggregator, and no fifth is sent. |
+| Seed | Cause | Fix |
+|---|---|---|
+| `slow_silos` 9001152 | The batches of a quorum's 1.5 s pause shrank the window from 43 to 11, so the backlog lasted until the next pause | Batches that met a stall do not resize the window |
+| `slow_silos` 9001272 | Every query of the pause had been sent, and its oldest batch was searched last. A real silo also reads its links in no fixed order. | In a stall, queries beyond the window wait for 0.6 s |
+| `lost_batches` 9001248 | After three real losses, the coordinator returned the last attempt, because its aggregator had become `SLOW` | A last attempt is marked, and always forwarded. The model's coordinator reads that mark too. |
+
+With two pauses of 1.5 to 1.6 s, beyond the scenario's range, 23 of 80 runs refused calls before these fixes, and none after them.
+
+**Failed attempts:** The first fix alone left 25 of those 80, and a wait of 0.3 s left 4. A wait of 1 s starved the aggregator with the smallest window.
 
 **Cost:** In overload, a call that lost an attempt can be refused by two aggregators instead of one.
 
-**Tests:** `test_requirements_hold_in_runs_that_once_failed` and the expected failure `test_requirements_hold_when_faults_coincide`, in `tests/client/test_simulation.py`.
+**Tests:** `test_requirements_hold_in_runs_that_once_failed` and `test_requirements_hold_when_faults_coincide` in `tests/client/test_simulation.py`, the stall tests of `tests/aggregator/test_admission.py`, and `test_coordinator_returns_no_last_attempt`.

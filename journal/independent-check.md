@@ -25,7 +25,7 @@ and *read* is code review alone.
 | P4: no citation after the acknowledgment, across old and empty disks and repeated imports | `p4_retractions` |
 | P4: an unknown ID is acknowledged and blocked; a longer ID stays; 50,000 in under 10 s | Probe (0.4 s, unknown IDs) |
 | P5: passages received are at most `usage`, which is at most the limit | `p5_limits` |
-| P5: `usage` lists every asker after a crash, unless the silo's disk is lost and an aggregator restarts too | `p5_limits` |
+| P5: `usage` lists every asker after a crash, unless the silo's disk is lost and all aggregators restart too | `p5_limits` |
 | P5: a fenced boot and its successor stay within one limit; a crash forfeits one block beyond the interrupted replies | Read, unit test |
 | P5: padding is free; a clean stop forfeits nothing; other investigators are answered | `refusals` |
 | P4, P5: a standby fences a paused silo; midnight; a clock set back; the member limit | Read |

@@ -34,16 +34,13 @@ def _count_received(history: History) -> tuple[Counts, Counts]:
 
 
 def _may_omit_asker(history: History, silo: str, asker: str) -> bool:
-    """docs/threat-model.md: a new name is lost only with both the silo's disk and an aggregator."""
+    """docs/threat-model.md: a new name is lost only with the silo's disk and all aggregators."""
     first = min((ask for ask in history.asks if ask.asker == asker), key=lambda ask: ask.start_s)
-    restarts = [
-        outage
-        for outage in history.outages
-        if history.roles.get(outage.node) == "replica" and outage.kind in ("kill", "stop")
-    ]
+    restarts = [outage for outage in history.outages if outage.kind in ("kill", "stop")]
     return any(
         0 <= crash.effective_s - first.start_s <= NEW_ASKER_LAG_S
-        and any(first.start_s <= each.effective_s <= crash.end_s for each in restarts)
+        and set(history.list_nodes("replica"))
+        <= {each.node for each in restarts if first.start_s <= each.effective_s <= crash.end_s}
         for crash in history.outages
         if crash.node == silo and crash.kind == "kill" and crash.has_lost_data
     )
