@@ -1,4 +1,4 @@
-# A repeated file reverted another file's correction (partly open)
+# A repeated file reverted another file's correction
 
 **Found by:** an independent, model-written test of the fixes of record identity.
 
@@ -6,8 +6,8 @@
 
 **Cause:** All versions of a command counted as each file's own. An import also has only its newest file's time.
 
-**Fix:** A command's versions are an import's own only if it has all the command's paths. A directory with a newer file is still an ordinary import:
-that needs a time for each document.
+**Fix:** A command's versions are an import's own only if it has all the command's paths. The client sends [each file's time](upgrade-repetitions.md),
+so a new file leaves the others protected.
 
-**Test:** `test_first_repetition_keeps_later_versions` in `tests/silo/test_upgrade_repetitions.py`.
-`test_directory_with_a_new_file_keeps_later_versions` is expected to fail.
+**Test:** `test_repetition_keeps_later_versions` in `tests/silo/test_upgrade_repetitions.py`.
+`test_directory_with_a_new_file_keeps_later_versions` has the new file.

@@ -8,4 +8,4 @@
 
 **Fix:** See [late corrections](bug-upgrade-reimport-reverts-late-correction.md).
 
-**Test:** `test_first_repetition_keeps_later_versions` in `tests/silo/test_upgrade_repetitions.py`.
+**Test:** `test_repetition_keeps_later_versions` in `tests/silo/test_upgrade_repetitions.py`.

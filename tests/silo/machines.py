@@ -8,6 +8,7 @@ import numpy as np
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers.identity import compute_fingerprint
+from fedanswer.member.silo.admin.file_spans import FileSpan
 from fedanswer.member.silo.import_journal import ImportJournal
 from fedanswer.member.silo.import_session import open_session
 from fedanswer.member.silo.imports import ImportTracker
@@ -82,15 +83,33 @@ class Machine:
     def record_imports(self):
         asyncio.run(self._journal.append_pending_entries())
 
-    def run_import(self, source, documents, batch_size=BATCH_DOCUMENT_COUNT, **options):
-        """Yield after each commit. The import is acknowledged once the generator has ended."""
+    def run_import(
+        self,
+        source,
+        documents,
+        batch_size=BATCH_DOCUMENT_COUNT,
+        *,
+        spans=(),
+        modified_at_s=None,
+        rejected_count=0,
+        **options,
+    ):
+        """Yield after each commit. The import is acknowledged once the generator has ended.
+
+        `spans` has one element for each document. With `modified_at_s`, `source` is their file.
+        """
+        if modified_at_s is not None:
+            spans = [FileSpan(source, modified_at_s, 1)] * len(documents)
         self.blocked_ids, self.guessed_ids = [], []
         with open_session(self.imports, source, **options) as session:
             for start in range(0, len(documents), batch_size):
                 encoded = encode_message(documents[start : start + batch_size])
-                batch = session.create_batch(encoded, self.blocked_ids.extend)
+                batch = session.create_batch(
+                    encoded, self.blocked_ids.extend, spans[start : start + batch_size]
+                )
                 yield self.collection.import_batch(batch)
-        self.guessed_ids = list(session.guessed_ids)
+            session.end_input(rejected_count)
+        self.guessed_ids, self.kept_ids = list(session.guessed_ids), list(session.kept_ids)
         self.record_imports()
         session.check_result()
 

@@ -45,6 +45,7 @@ class History:
             self.repeat_one_import: 4,
             self.follow_status: 2,
             self.accept_loss: 1,
+            self.move_back_after_loss: 1,
         }
         try:
             for step in self.random.choices(list(weights), list(weights.values()), k=STEP_COUNT):
@@ -189,6 +190,22 @@ class History:
                 self.allowed[name] |= {text} if is_confirmed else {text, None}
         self.machine.accept_loss()
 
+    def move_back_after_loss(self):
+        """The other machine accepts a loss. A disk that has the confirmed texts lacks none."""
+        self.machine.record_imports()
+        was_complete, texts = self.machine.imports.is_complete, self.read_texts()
+        is_confirmed = all(self.allowed[name] == {texts[name]} for name in DOCUMENT_IDS)
+        self.machine.stop_silo()
+        self.machine, self.other = self.other, self.machine
+        self.restore_backup()
+        self.accept_loss()
+        self.check_documents()
+        self.machine.stop_silo()
+        self.machine, self.other = self.other, self.machine
+        self.restart_silo()
+        if was_complete and is_confirmed:
+            assert self.machine.imports.is_complete
+
 
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
 def test_ready_silo_has_the_last_acknowledged_versions(tmp_path, monkeypatch, first_seed):
@@ -201,4 +218,4 @@ def test_ready_silo_has_the_last_acknowledged_versions(tmp_path, monkeypatch, fi
         counts += history.counts
     # Each step ran on a ready silo and on a recovering one. Imports of several batches were
     # changed and unchanged, in each order. A machine returned with its own disk.
-    assert len(counts) == 2 * 11 + 4 + 1
+    assert len(counts) == 2 * 12 + 4 + 1

@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.silo import imports
 from fedanswer.member.silo.admin.messages import MissingImport
+from fedanswer.member.silo.import_session import open_session
 from fedanswer.member.silo.ledger import encode_entry
 from tests.silo.machines import Machine, Stores, create_legacy_entry
 from tests.support import expect_error
@@ -51,6 +53,13 @@ def write_backup(machine):
 def import_files(machine, files, sources=None):
     for source in files if sources is None else sources:
         machine.import_documents(source, files[source])
+
+
+def interrupt_import(machine, source, documents):
+    """The silo commits `documents`, and ends the session normally, if its client disconnects."""
+    with open_session(machine.imports, source) as session:
+        machine.collection.import_batch(session.create_batch(encode_message(documents), list))
+    machine.record_imports()
 
 
 def assert_recovery(machine, files, expected_sources, expected_documents):
@@ -104,6 +113,78 @@ def test_unchanged_import_on_the_standby_holds_after_the_move_back(primary, stan
     standby.import_documents("right", EXPORT)
     primary.start_silo()
     assert_recovery(primary, files, ["right"], EXPORT)
+
+
+@pytest.mark.parametrize("later_step", ["none", "restart", "new_disk", "second_loss"])
+def test_accepted_loss_does_not_revert_a_disk_that_has_the_version(primary, standby, later_step):
+    import_files(primary, files := {"export": EXPORT})
+    backup = write_backup(primary)
+    primary.import_documents("fix", CORRECTION)
+    standby.replace_disk(backup)
+    standby.accept_loss()
+    if later_step == "restart":
+        standby.start_silo()
+    elif later_step != "none":
+        standby.replace_disk()
+    if later_step == "second_loss":
+        standby.accept_loss()
+    else:
+        assert_recovery(standby, files, ["export"] * (later_step == "new_disk"), EXPORT)
+    primary.start_silo()
+    assert_recovery(primary, files, [], CURRENT_EXPORT)
+
+
+def test_disk_between_the_accepted_and_the_lost_version_awaits_the_lost_one(primary, standby):
+    files = {"export": EXPORT, "first": create_rows("b", "Between."), "fix": CORRECTION}
+    import_files(primary, files, ["export"])
+    primary.collection.write_backup(oldest := primary.directory.with_name("oldest"))
+    import_files(primary, files, ["first"])
+    backup = write_backup(primary)
+    import_files(primary, files, ["fix"])
+    standby.replace_disk(oldest)
+    standby.accept_loss()
+    standby.replace_disk(backup)
+    assert_recovery(standby, files, ["fix"], CURRENT_EXPORT)
+
+
+def test_accept_loss_during_a_repetition_skips_none_of_its_versions(primary):
+    primary.import_documents("old", EXPORT)
+    backup = write_backup(primary)
+    primary.import_documents("new", rows := create_rows("abcdefg", "New."))
+    primary.replace_disk(backup)
+    next(run := primary.run_import("new", rows))
+    primary.accept_loss()
+    list(run)
+    assert_recovery(primary, {}, [], rows)
+    primary.replace_disk()
+    assert_recovery(primary, {"new": rows}, ["new"], rows)
+
+
+def test_accept_loss_lets_no_running_import_write_an_older_version(primary):
+    import_files(primary, {"old": EXPORT, "first": (first := create_rows("g", "Between."))})
+    backup = write_backup(primary)
+    primary.import_documents("lost", create_rows("g", "New."))
+    primary.replace_disk(backup)
+    next(run := primary.run_import("old", EXPORT))
+    primary.accept_loss()
+    with expect_error("recovery_incomplete"):
+        list(run)
+    assert_recovery(primary, {}, [], EXPORT[:-1] + first)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True], ids=["rejected_rows", "interrupted"])
+def test_resumed_repetition_replaces_nothing_after_the_recovery(primary, is_interrupted):
+    import_files(primary, {"export": EXPORT, "fix": (fix := create_rows("g", "New."))})
+    primary.replace_disk()
+    primary.import_documents("fix", fix)
+    if is_interrupted:
+        interrupt_import(primary, "export", EXPORT[:6])
+    else:
+        primary.import_documents("export", EXPORT[:6], rejected_count=1)
+    assert primary.imports.is_complete
+    with suppress(FedanswerError):
+        primary.import_documents("export", EXPORT)
+    assert_recovery(primary, {}, [], EXPORT[:6] + fix)
 
 
 def test_crash_between_commit_and_append_needs_no_recovery_and_loses_no_repetition(primary):
@@ -413,6 +494,25 @@ def test_outdated_document_gets_the_version_of_its_last_source(primary, steps, i
             repeat_legacy_files(primary, {step: LEGACY_FILES[step]})
     primary.start_silo()
     assert_recovery(primary, {}, [], CURRENT_EXPORT)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True], ids=["rejected_rows", "interrupted"])
+def test_partial_import_confirms_no_older_version_of_an_outdated_document(primary, is_interrupted):
+    files = {"export": EXPORT, "fix": [*create_rows("z"), *CORRECTION]}
+    upgrade_silo(primary, files)
+    primary.collection.add_documents([replace(CORRECTION[0], outdated_source="fix")])
+    primary.start_silo()
+    primary.record_imports()
+    primary.replace_disk()
+    repeat_legacy_files(primary, {"export": EXPORT})
+    options = {"modified_at_s": 0, "rejected_count": 1}
+    if is_interrupted:
+        interrupt_import(primary, "fix", files["fix"][:1])
+    else:
+        primary.import_documents("fix", files["fix"][:1], **options)
+    assert primary.list_missing_sources() == ["fix"]
+    primary.import_documents("fix", files["fix"], **options)  # It has always had an invalid row.
+    assert_recovery(primary, {}, [], CURRENT_EXPORT + create_rows("z"))
 
 
 def test_restricted_outdated_document_needs_no_recovery(primary, standby):

@@ -2,13 +2,16 @@
 
 import os
 import time
+from datetime import UTC, datetime
+from itertools import islice
+from random import Random
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.silo.admin.client import _find_last_modification
+from fedanswer.member.silo.admin.file_spans import FileSpan
 from fedanswer.member.silo.ledger import encode_entry
 from tests.silo.machines import Machine, Stores, create_legacy_entry
 
@@ -30,15 +33,37 @@ def machine(tmp_path):
     machine.stop_silo()
 
 
-def upgrade_silo(machine, *imports, outdated=()):
+def upgrade_silo(machine, *imports, outdated=(), untimed_count=0):
+    """The first `untimed_count` imports are those of a release before 0.3.0."""
+    times = [(LONG_AGO_S + 10 * n) * (n > untimed_count) for n in range(len(imports) + 1)]
     for number, (source, documents) in enumerate(imports, 1):
-        with mock.patch("time.time", return_value=LONG_AGO_S + 10 * number):
+        with mock.patch("time.time", return_value=times[number]):
             machine.collection.add_documents(documents, token := bytes([number]))
         machine.stores.payloads.append(encode_entry(create_legacy_entry(token, source, documents)))
-    with mock.patch("time.time", return_value=LONG_AGO_S + 10 * len(imports)):
+    with mock.patch("time.time", return_value=times[-1]):
         machine.collection.add_documents(outdated)  # An upgrade keeps the arrival times.
     machine.start_silo()
     machine.record_imports()
+
+
+def run_import(machine, source, files, new_paths=(), **options):
+    rows = [(path, item) for path, documents in files.items() for item in documents]
+    spans = [
+        FileSpan(path, time.time() if path in new_paths else LONG_AGO_S, 1) for path, _ in rows
+    ]
+    return machine.run_import(source, [item for _, item in rows], spans=spans, **options)
+
+
+def import_files(*arguments, **options):
+    return list(run_import(*arguments, **options))
+
+
+def read_again(documents, suffix=" Appended."):
+    return [replace(item, text=item.text + suffix) for item in documents]
+
+
+def index_documents(*groups):
+    return {item.id: item for group in groups for item in group}
 
 
 @pytest.mark.parametrize(
@@ -48,11 +73,13 @@ def upgrade_silo(machine, *imports, outdated=()):
         ("/january.csv", "/february.csv", "/moved/january.csv"),
         ("/in", "/in", "/in/january.csv"),
         ("/january.csv, /fixes.csv", "/january.csv, /fixes.csv", "/january.csv"),
-        ("/in/january.csv", "/february.csv", "/in"),
+        ("/in/january.csv", "/in/february.csv", "/moved/january.csv"),
+        ("/1/export.csv", "/2/export.csv", "/archive/1/export.csv"),
+        ("/january.csv", "import_documents", "/january.csv"),
     ],
 )
 @pytest.mark.parametrize("is_corrected_after_upgrade", [False, True])
-def test_first_repetition_keeps_later_versions(
+def test_repetition_keeps_later_versions(
     machine, tmp_path, first, later, repeated, is_corrected_after_upgrade
 ):
     upgrade_silo(
@@ -68,7 +95,10 @@ def test_first_repetition_keeps_later_versions(
         assert counts == [(0, 1, 4, 0)]
     assert machine.read_documents() == EXPECTED
     machine.start_silo()
-    assert machine.import_documents(repeated, MARKED, **options) == [(0, 3, 2, 0)]
+    assert machine.import_documents(repeated, MARKED, **options) == [(0, 0, 5, 0)]
+    assert machine.kept_ids == ["C1", "C2", "C3"]
+    machine.import_documents("/copy.csv", MARKED, modified_at_s=time.time())
+    assert machine.read_documents() == {item.id: item for item in MARKED}
 
 
 @pytest.mark.parametrize(
@@ -96,7 +126,6 @@ def test_new_reading_replaces_the_versions_of_its_own_file(machine):
 def test_outdated_document_gets_the_version_of_its_last_file(machine, names, is_directory, text):
     later = replace(JANUARY[1], text=text)
     files = {"1": JANUARY[1:], "2": [replace(later, is_restricted=True)]}
-    files[""] = files["1"] + files["2"]
     upgrade_silo(
         machine,
         ("/in" if is_directory else "/in/1", JANUARY[1:]),
@@ -104,7 +133,8 @@ def test_outdated_document_gets_the_version_of_its_last_file(machine, names, is_
         outdated=[replace(later, outdated_source="/in/2")],
     )
     for name in names:
-        machine.import_documents(f"/in/{name}", files[name], modified_at_s=LONG_AGO_S)
+        selected = {f"/in/{n}": rows for n, rows in files.items() if name in (n, "")}
+        import_files(machine, f"/in/{name}", selected)
         stored = machine.read_documents()[later.id]
         assert stored.outdated_source or stored.is_restricted
     assert stored == files["2"][0]
@@ -142,13 +172,162 @@ def test_repetition_keeps_the_restricted_version_of_a_row_without_an_id(machine)
     assert machine.read_documents() == {row.id: later}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An import has one modification time")
-def test_directory_with_a_new_file_keeps_later_versions(machine, tmp_path):
-    (directory := tmp_path / "in").mkdir()
-    for name in ("january.csv", "march.csv"):
-        (directory / name).touch()
-    os.utime(directory / "january.csv", (LONG_AGO_S, LONG_AGO_S))
-    upgrade_silo(machine, (str(directory), JANUARY), ("/fixes.csv", CORRECTIONS))
-    modified_at_s = _find_last_modification([directory])
-    machine.import_documents(str(directory), MARKED, modified_at_s=modified_at_s)
-    assert machine.read_documents() == EXPECTED
+@pytest.mark.parametrize("batch_size", [1, 9])
+@pytest.mark.parametrize("first", ["/in", "/in/january.csv"])
+@pytest.mark.parametrize("new_path", ["/in/april.csv", "/in/march.csv"])
+def test_directory_with_a_new_file_keeps_later_versions(
+    machine, tmp_path, first, new_path, batch_size
+):
+    upgrade_silo(machine, (first, JANUARY), ("/fixes.csv", CORRECTIONS))
+    machine.collection.write_backup(tmp_path / "backup")
+    new = [replace(JANUARY[n], text="Corrected today.") for n in (3, 4)]
+    files = dict(sorted({"/in/january.csv": MARKED, new_path: new}.items()))
+    for _ in range(2):
+        import_files(machine, "/in", files, [new_path], batch_size=batch_size)
+        assert machine.read_documents() == EXPECTED | index_documents(new)
+    machine.replace_disk(tmp_path / "backup")
+    assert machine.list_missing_sources() == ["/in"]
+    import_files(machine, "/in", files, files, batch_size=batch_size)  # Copies from an archive.
+    assert machine.imports.is_complete
+    assert machine.read_documents() == EXPECTED | index_documents(new)
+
+
+@pytest.mark.parametrize("untimed_count", [0, 7, 13, 14])
+@pytest.mark.parametrize("row_count", [3, 5], ids=["small_batch", "large_batch"])
+@pytest.mark.parametrize("suffix", ["", " Appended."], ids=["same_reading", "new_reading"])
+def test_any_later_change_is_kept(machine, suffix, row_count, untimed_count):
+    changes = [
+        {"type": "call_transcript"},
+        {"title": "Wire"},
+        {"title": None},
+        {"text": "A WIRE CAME. IT WAS BO'S."},
+        {"text": "A wire came."},
+        {"created_at": datetime(2026, 1, 2, tzinfo=UTC)},
+        {"is_restricted": True},
+    ]
+    fields = {"text": "A wire came. It was Bo's.", "title": "Wire - tip from a teller"}
+    files, fixes = {}, {}
+    for number, change in enumerate(changes):
+        rows = [Document(f"C{number}-{n}", **fields) for n in range(row_count)]
+        files[f"/{number}.csv"], fixes[f"/fix-{number}.csv"] = rows, [replace(rows[1], **change)]
+    imports = *files.items(), *fixes.items()
+    upgrade_silo(machine, *imports, untimed_count=untimed_count)
+    expected = index_documents(*(rows for _, rows in imports))
+    for (path, rows), later in zip(files.items(), fixes.values(), strict=True):
+        import_files(machine, path, {path: (rows := read_again(rows, suffix))}, batch_size=5)
+        documents = machine.read_documents()
+        assert documents[later[0].id] == later[0]
+        assert later[0].id in machine.kept_ids
+        # Without an arrival time, a row of a large batch may be from any later large batch.
+        if row_count == 3 or not untimed_count or path == "/6.csv":
+            expected |= index_documents(rows, later)
+            assert [documents[item.id] for item in rows] == [expected[item.id] for item in rows]
+
+
+@pytest.mark.parametrize("untimed_count", [0, 2])
+def test_large_batches_keep_their_order(machine, untimed_count):
+    later = [Document("C9", "Another record."), *CORRECTIONS]
+    imports = ("/january.csv", JANUARY), ("/february.csv", later)
+    upgrade_silo(machine, *imports, untimed_count=untimed_count)
+    import_files(machine, "/january.csv", {"/january.csv": MARKED}, batch_size=5)
+    assert machine.read_documents() == index_documents(MARKED, later)
+
+
+@pytest.mark.parametrize("untimed_count", [0, 2])
+def test_file_that_is_overwritten_after_the_upgrade_replaces_by_id(machine, untimed_count):
+    imports = ("/january.csv", JANUARY), ("/fixes.csv", CORRECTIONS)
+    upgrade_silo(machine, *imports, untimed_count=untimed_count)
+    import_files(machine, "/january.csv", {"/january.csv": JANUARY}, ["/january.csv"])
+    assert machine.read_documents() == index_documents(JANUARY)
+
+
+def test_new_reading_replaces_a_whole_large_batch_that_has_no_arrival_time(machine):
+    others = [Document(str(n), "Another record.") for n in range(5)]
+    upgrade_silo(machine, ("/january.csv", JANUARY), ("/february.csv", others), untimed_count=2)
+    import_files(machine, "/january.csv", {"/january.csv": read_again(JANUARY)}, batch_size=5)
+    assert machine.read_documents() == index_documents(read_again(JANUARY), others)
+
+
+def test_file_that_is_overwritten_before_the_upgrade_replaces_by_id(machine):
+    other = [Document("C9", "Another record.")]
+    upgrade_silo(machine, ("/nightly.csv", JANUARY), ("/fixes.csv", CORRECTIONS), ("/x", other))
+    machine.import_documents("/nightly.csv", JANUARY, modified_at_s=LONG_AGO_S + 25)
+    assert machine.read_documents() == index_documents(JANUARY, other)
+
+
+def test_lifted_restriction_stays_lifted(machine):
+    upgrade_silo(machine, ("/january.csv", MARKED[:3]), ("/lifted.csv", JANUARY[:1]))
+    import_files(machine, "/january.csv", {"/january.csv": MARKED[:3]})
+    assert machine.read_documents() == index_documents(JANUARY[:3])
+
+
+def test_repetition_with_other_options_replaces_the_first_repetition(machine):
+    upgrade_silo(machine, ("/january.csv", JANUARY), ("/fixes.csv", CORRECTIONS))
+    for suffix in (" One column.", " Two columns."):
+        import_files(machine, "/january.csv", {"/january.csv": read_again(JANUARY, suffix)})
+        assert machine.read_documents() == index_documents(read_again(JANUARY, suffix), CORRECTIONS)
+        machine.start_silo()
+
+
+def test_concurrent_correction_is_kept(machine, monkeypatch):
+    upgrade_silo(machine, ("/january.csv", JANUARY))
+    stage_segments = (store := machine.collection._store).stage_segments
+
+    def import_corrections():
+        monkeypatch.undo()
+        machine.import_documents("/fixes.csv", CORRECTIONS)
+        return stage_segments()
+
+    monkeypatch.setattr(store, "stage_segments", import_corrections)
+    import_files(machine, "/january.csv", {"/january.csv": read_again(JANUARY)}, batch_size=5)
+    assert machine.read_documents() == index_documents(read_again(JANUARY), CORRECTIONS)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("FEDANSWER_MODEL_SEED_COUNT", "20"))))
+def test_repetitions_in_any_order_end_with_the_last_versions(machine, seed):
+    """The earlier release skipped some rows and a part of others. Some repetitions crash."""
+    random, files, imports = Random(seed), {}, []
+    for number in range(4):
+        names = random.sample(range(6), random.randint(1, 3))
+        rows = [
+            Document(f"C{n}", f"File {number}.", is_restricted=random.random() < 0.3) for n in names
+        ]
+        files[f"/in/{number}.csv"] = [
+            read_again([d])[0] if random.random() < 0.5 else d for d in rows
+        ]
+        imports.append((f"/in/{number}.csv", rows[: random.randint(1, 4)]))
+    if seed % 2:  # The files' names do not give their order.
+        random.shuffle(imports)
+    upgrade_silo(machine, *imports, untimed_count=random.randint(0, 4))
+    corrections = {}
+    for number in range(8):
+        if random.random() < 0.2:
+            correction = Document(f"C{random.randrange(6)}", f"Correction {number}.")
+            machine.import_documents("/fixes.csv", [correction], modified_at_s=time.time())
+            corrections[correction.id] = correction
+        paths, before = random.sample(list(files), random.randint(1, 4)), machine.read_documents()
+        selected = {path: files[path] for path in paths}
+        run = run_import(machine, ", ".join(paths), selected, batch_size=random.randint(1, 5))
+        list(islice(run, random.choice([1, 2, None])))
+        run.close()
+        machine.record_imports()
+        machine.start_silo()
+        ranks = [f"File {source[4]}." for source, _ in imports]
+        for name, stored in machine.read_documents().items():
+            if name in corrections:
+                assert stored == corrections[name]
+            elif name in before:
+                assert ranks.index(stored.text[:7]) >= ranks.index(before[name].text[:7])
+    import_files(machine, "/in", files, batch_size=random.randint(1, 5))
+    last_versions = index_documents(*(files[source] for source, _ in imports))
+    assert machine.read_documents() == last_versions | corrections
+
+
+def test_crash_between_the_files_of_a_directory_is_repaired_by_the_next_import(machine):
+    upgrade_silo(machine, ("/in", JANUARY[:3]), ("/in", CORRECTIONS[:2]))
+    files = {"/in/1.csv": read_again(JANUARY[:3]), "/in/2.csv": CORRECTIONS[:2]}
+    next(run := run_import(machine, "/in", files))
+    run.close()
+    machine.start_silo()
+    import_files(machine, "/in", files)
+    assert machine.read_documents() == index_documents(*files.values())

@@ -1,7 +1,7 @@
 """Runs imports: analysis in this process or in workers, and commits in the caller's order."""
 
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack
 from functools import partial
@@ -17,7 +17,6 @@ from fedanswer.member.index.collisions import find_refused_ids, find_renamed_ids
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import AliasResolver
 from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
-from fedanswer.member.index.repetitions import Repetition
 from fedanswer.member.index.row_ids import RowMatcher
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.store import (
@@ -28,7 +27,6 @@ from fedanswer.member.index.store import (
     report_storage_errors,
     select_all_versions,
 )
-from fedanswer.member.index.superseded import compute_row_keys
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.index.workers import WorkerPool, build_segments
 
@@ -43,14 +41,13 @@ class ImportRecorder(Protocol):
     def lock(self) -> AbstractContextManager[object]: ...
 
     @property
-    def superseded_keys(self) -> Collection[int]:
-        """The rows to skip, by either of `compute_row_keys`."""
-
-    @property
     def row_matcher(self) -> RowMatcher: ...
 
-    @property
-    def repetition(self) -> Repetition | None: ...
+    def omit_superseded(self, documents: list[Document]) -> list[Document]:
+        """Return the batch's `documents` without the rows that a later file has replaced."""
+
+    def find_kept_ids(self, store: DocumentStore, plan: ImportPlan) -> set[str]:
+        """Return the IDs of `plan` whose current version in `store` may be newer."""
 
     def record_exceptions(
         self,
@@ -93,9 +90,8 @@ class Importer:
         originals, recorder, commit = decode_documents(batch.documents), batch.recorder, None
         select_versions = recorder.select_versions if recorder else select_all_versions
         matcher = recorder.row_matcher if recorder else RowMatcher()
-        find_expected, current = matcher.context.find_expected, originals
-        if recorder and (keys := recorder.superseded_keys):
-            current = [d for d in originals if not any(k in keys for k in compute_row_keys(d))]
+        find_expected = matcher.context.find_expected
+        current = recorder.omit_superseded(originals) if recorder else originals
         renamed_ids = find_renamed_ids(self._store, current, find_expected)
         accepted = [item for item in current if item.id not in renamed_ids]
         aliases = AliasResolver(self._store) if batch.is_dry_run else self._aliases
@@ -107,13 +103,12 @@ class Importer:
             plan = self._store.plan_import(documents, select_versions, own_ids)
             assign_ids = partial(matcher.assign_ids, self._store, plan, documents)
             rows = assign_ids(plan.snapshot, is_provisional)
-            refused_ids, kept_ids = find_refused_ids(self._store, plan, matcher.context), set[str]()
+            refused_ids = find_refused_ids(self._store, plan, matcher.context)
             assigned = rows.apply_to_documents(documents)
             if (remaining := _omit_documents(assigned, {*refused_ids})) != documents:
                 plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
-            if recorder and recorder.repetition:
-                kept_ids = recorder.repetition.find_kept_ids(self._store, plan)
-            if kept_ids:
+            whole_plan = plan
+            if kept_ids := recorder.find_kept_ids(self._store, plan) if recorder else set():
                 remaining = _omit_documents(remaining, kept_ids)
                 plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
             if batch.is_dry_run:
@@ -126,7 +121,7 @@ class Importer:
                 if is_provisional:
                     rows = assign_ids(self._store.snapshot, False)
                 if not is_provisional or rows.apply_to_documents(documents) == assigned:
-                    commit = self._commit_plan(batch, plan, segments)
+                    commit = self._commit_plan(batch, plan, segments, whole_plan, kept_ids)
         matcher.record_assignment(documents, rows)
         blocked_ids = compress(plan.document_ids, commit.is_retracted.tolist())
         batch.report_blocked([*sorted(renamed_ids), *blocked_ids])
@@ -165,14 +160,21 @@ class Importer:
                 yield pending.popleft().result()
 
     def _commit_plan(
-        self, batch: ImportBatch, plan: ImportPlan, segments: list[Segment]
+        self,
+        batch: ImportBatch,
+        plan: ImportPlan,
+        segments: list[Segment],
+        whole_plan: ImportPlan,
+        kept_ids: set[str],
     ) -> ImportCommit | None:
-        """Return None if `plan` is stale."""
+        """Return None if `plan`, which is `whole_plan` without `kept_ids`, is stale."""
         if not (recorder := batch.recorder):
             return self._store.commit_import(plan, segments, batch.token)
         with recorder.lock:
             selection = recorder.select_versions(plan.documents, plan.references, plan.digests)
             if not np.array_equal(selection.is_skipped, plan.selection.is_skipped):
+                return None
+            if recorder.find_kept_ids(self._store, whole_plan) != kept_ids:
                 return None
             if commit := self._store.commit_import(plan, segments, recorder.get_token()):
                 recorder.record_commit(plan, commit)

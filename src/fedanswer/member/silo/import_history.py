@@ -73,8 +73,35 @@ def list_versions(chain: list[Versions]) -> tuple[Array, Array, Array]:
     return pairs[:, 0], pairs[:, 1], np.repeat(np.arange(len(chain), dtype=np.int32), counts)
 
 
-def find_last_versions(chain: list[Versions], keys: Array) -> tuple[Array, Array]:
-    """Return the digest and entry index that each of the ascending `keys` had before NO_VERSION."""
-    columns = list_versions(chain)
-    is_selected = find_sorted(keys, columns[0])[0] & (columns[1] != NO_VERSION)
-    return create_table(*(column[is_selected] for column in columns)).find_versions(keys)
+def list_imported_versions(chain: list[Versions]) -> tuple[Array, Array, Array]:
+    """Return the result of `list_versions` without what `accept-loss` has recorded."""
+    keys, digests, entry_indexes = list_versions(chain)
+    is_imported = digests != NO_VERSION
+    is_imported &= ~np.array([entry.is_loss for entry in chain], np.bool_)[entry_indexes]
+    if is_imported.all():
+        return keys, digests, entry_indexes
+    return keys[is_imported], digests[is_imported], entry_indexes[is_imported]
+
+
+def resolve_losses(chain: list[Versions], expected: VersionTable, stored_digests: Array) -> Array:
+    """Return which of `expected` were given up, and change those that this disk need not give up.
+
+    `accept-loss` makes a version sufficient, but no newer. A disk that has a later version than
+    the accepted one must therefore have the last imported one.
+    """
+    is_lost = np.array([entry.is_loss for entry in chain], np.bool_)[expected.entry_indexes]
+    is_lost |= expected.digests == NO_VERSION
+    if not len(rows := np.flatnonzero(is_lost)):
+        return is_lost
+    lost_keys, stored, accepted = expected.keys[rows], stored_digests[rows], expected.digests[rows]
+    columns = list_imported_versions(chain)
+    is_selected = find_sorted(lost_keys, columns[0])[0]
+    keys, digests, entry_indexes = (column[is_selected] for column in columns)
+    positions = create_table(keys ^ digests, digests, np.arange(len(keys)))
+    stored_positions = positions.find_versions(lost_keys ^ stored)[1]
+    is_later = stored_positions > positions.find_versions(lost_keys ^ accepted)[1]
+    is_later |= (stored_positions < 0) & (stored != NO_VERSION)  # That of a failed import.
+    is_later |= accepted == NO_VERSION
+    last = create_table(keys, digests, entry_indexes).find_versions(lost_keys[is_later])
+    expected.digests[rows[is_later]], expected.entry_indexes[rows[is_later]] = last
+    return is_lost

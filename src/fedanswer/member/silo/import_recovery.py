@@ -18,7 +18,7 @@ from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
 from fedanswer.member.silo.import_history import (
     VersionTable,
     create_table,
-    list_versions,
+    list_imported_versions,
 )
 from fedanswer.member.silo.ledger import Versions
 
@@ -30,6 +30,7 @@ class Origin(NamedTuple):
     import_token: bytes
     options_digest: bytes = b""
     last_arrival_s: int = 0
+    is_loss: bool = False
 
 
 def _list_marked_digests(document: Document) -> Array:
@@ -56,9 +57,12 @@ class Recovery:
         # For an outdated document, the rank of the earlier source that has written it.
         self._source_ranks = np.full(len(is_missing), -1, np.int32)
         self._added: dict[int, tuple[int, int]] = {}  # Digest and entry index, of other keys.
-        keys, digests, entry_indexes = list_versions(chain)
+        keys, digests, entry_indexes = list_imported_versions(chain)
         self._history = create_table(keys ^ digests, digests, entry_indexes)
-        self._origins = [Origin(e.source, e.import_token, e.options_digest) for e in chain]
+        self._origins = [
+            Origin(e.source, e.import_token, e.options_digest, 0, e.is_loss) for e in chain
+        ]
+        self._chain_length = len(chain)
         self._is_baseline = np.array([*(entry.source is None for entry in chain), False])
         last_indexes = {entry.source: index for index, entry in enumerate(chain)}
         self._imports_by_digest: dict[bytes, set[bytes]] = defaultdict(set)
@@ -98,11 +102,16 @@ class Recovery:
         document is unknown, and a missing source may have been read with other options, so neither
         has corrections. Nor is a copy of the expected version that only lacks its marking one,
         or another record that may share a missing one's ID. `confirmed_count` is that of the
-        import's earlier expected versions.
+        import's earlier expected versions. The versions that `accept-loss` gives up during the
+        import count as expected.
         """
         expected, entry_indexes = self.find_expected(keys)
         is_expected = (expected == digests) | (expected == ANY_VERSION)
-        is_doubtful = find_sorted(self._history.keys, keys ^ digests)[0] | is_source_missing
+        history_indexes = self._history.find_versions(keys ^ digests)[1]
+        is_later = history_indexes > self._history.find_versions(keys ^ expected)[1]
+        is_later &= (expected != NO_VERSION) & (entry_indexes >= self._chain_length)
+        is_expected |= is_later & self._find_losses(entry_indexes)
+        is_doubtful = (history_indexes >= 0) | is_source_missing
         is_doubtful |= self._is_baseline.take(entry_indexes, mode="clip")
         is_unknown = ~is_doubtful & ~is_expected & (expected != NO_VERSION)
         is_missing, positions = find_sorted(self._expected.keys, keys)
@@ -118,6 +127,21 @@ class Recovery:
         for index in np.flatnonzero(is_skipped).tolist():  # An import may replace its own rows.
             is_skipped[index] = self._origins[entry_indexes[index]] != origin
         return VersionSelection(is_skipped, is_expected)
+
+    def find_repeated_losses(
+        self, keys: Array, digests: Array, origin: Origin, import_digest: bytes
+    ) -> Array:
+        """Return which versions `accept-loss` has left, and a batch of their import supplies again.
+
+        Such a batch does not make them newer than the versions that were given up.
+        """
+        expected, entry_indexes = self.find_expected(keys)
+        is_repeated = (expected == digests) & self._find_losses(entry_indexes)
+        for index in np.flatnonzero(is_repeated).tolist():
+            source, import_token, *_ = self._origins[entry_indexes[index]]
+            is_own = source == origin.source and import_token in self.find_imports(import_digest)
+            is_repeated[index] = is_own
+        return np.asarray(is_repeated)
 
     def find_outranked(self, keys: Array, source_rank: int) -> Array:
         """Return whether a later source than `source_rank` has written each of `keys`."""
@@ -183,7 +207,11 @@ class Recovery:
             if len(group):
                 index = entry_indexes[group[0]]
                 origin = self._origins[index] if index >= 0 else Origin("", b"")
-                yield keys[group], digests[group], origin
+                yield keys[group], digests[group], origin._replace(is_loss=True)
+
+    def _find_losses(self, entry_indexes: Array) -> Array:
+        indexes = np.unique(entry_indexes[entry_indexes >= 0]).tolist()
+        return np.isin(entry_indexes, [index for index in indexes if self._origins[index].is_loss])
 
     def _is_misread(self, entry_indexes: Array, origin: Origin, confirmed_count: int) -> bool:
         """Return whether unknown versions may be the missing ones of these entries, misread.

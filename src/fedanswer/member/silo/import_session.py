@@ -2,41 +2,43 @@
 
 import re
 import secrets
-from collections import deque
-from collections.abc import Callable, Iterator
+from collections import Counter, deque
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
-from functools import cache
 from itertools import compress, islice
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Document, remove_import_fields
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.index.arrays import get_prefixes, pack_references
+from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.content_keys import ROW_ID
 from fedanswer.member.index.importing import decode_documents
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import is_link
-from fedanswer.member.index.repetitions import Repetition
 from fedanswer.member.index.row_ids import ImportContext, RowMatcher
 from fedanswer.member.index.store import (
+    DocumentStore,
     ImportCommit,
     ImportPlan,
     VersionSelection,
     select_all_versions,
 )
+from fedanswer.member.index.superseded import compute_row_keys
 from fedanswer.member.index.types import ANY_VERSION, NO_VERSION, ImportBatch
 from fedanswer.member.silo.admin.batching import create_batches
+from fedanswer.member.silo.admin.file_spans import FileSpan
 from fedanswer.member.silo.admin.messages import list_source_roots
 from fedanswer.member.silo.import_recovery import Origin, Recovery
+from fedanswer.member.silo.import_repetition import RepeatedBatch, Repetition
 from fedanswer.member.silo.imports import TOKEN_BYTES, ImportTracker
 from fedanswer.member.silo.legacy_imports import (
     BatchReplay,
     EarlierImports,
-    SourceOrder,
-    VersionOrigins,
     compute_batch_digest,
     list_fingerprints,
     remove_numbers,
@@ -57,16 +59,12 @@ def open_session(
     source: str,
     options_digest: bytes = b"",
     is_dry_run: bool = False,
-    modified_at_s: float | None = None,
 ) -> Iterator["ImportSession"]:
-    """Yield a session, whose batches must all be committed unless the block raises.
-
-    `modified_at_s` is the last modification of any file of `source`.
-    """
+    """Yield a session, whose batches must all be committed unless the block raises."""
     origin = Origin(source, secrets.token_bytes(TOKEN_BYTES), options_digest)
     if is_dry_run:
         session = ImportSession(
-            tracker, origin, tracker.get_recovery(source), copy(tracker.replay), True, modified_at_s
+            tracker, origin, tracker.get_recovery(source), copy(tracker.replay), True
         )
         yield session
         session.withhold_versions()
@@ -80,9 +78,9 @@ def open_session(
                 tracker.record_baseline()
             return
     with tracker.use_recovery(source) as recovery:
-        yield (session := ImportSession(tracker, origin, recovery, modified_at_s=modified_at_s))
+        yield (session := ImportSession(tracker, origin, recovery))
         session.withhold_versions()
-        tracker.add_repeated_source(source)
+        session.record_completion()
 
 
 class ImportSession:
@@ -95,7 +93,6 @@ class ImportSession:
         recovery: Recovery | None = None,
         replay: BatchReplay | None = None,
         is_dry_run: bool = False,
-        modified_at_s: float | None = None,
     ) -> None:
         self.tracker, self.recovery, self.replay = tracker, recovery, replay
         self.origin, self.is_dry_run, source = origin, is_dry_run, str(origin.source)
@@ -108,38 +105,30 @@ class ImportSession:
         self.has_progressed = False
         self.confirmed_count = 0  # Of the expected versions in its committed batches.
         context = ImportContext(
-            self._find_expected_digests,
+            self.find_expected_digests,
             EarlierImports(tracker.legacy_entries, source, str).has_document,
             EarlierImports(tracker.legacy_entries, source, remove_numbers).has_document,
             self.is_source_missing,
             replay is not None,
         )
         self.row_matcher = RowMatcher(context)
-        self.repetition = None
-        is_first = tracker.collection.outdated_count or source not in tracker.imported_sources
-        if modified_at_s is not None and is_first and not (recovery or replay):
-            order = SourceOrder(tracker.legacy_entries)
-            # A later file is no repetition, whatever its name. Release 0.2.0 stored no times.
-            is_old = (
-                int(modified_at_s) <= tracker.last_arrival_s
-                if tracker.last_arrival_s
-                else any(entry.source == source for entry in tracker.legacy_entries)
-            )
-            if is_old and (rank := order.find_rank(source)) is not None:
-                self.repetition = Repetition(
-                    modified_at_s,
-                    VersionOrigins(
-                        tracker.legacy_entries, source, tracker.last_arrival_s
-                    ).is_own_version,
-                    cache(lambda name: (order.find_rank(name) or rank) > rank),
-                )
+        self._repetition = Repetition(tracker, source)
+        self._received_count = 0
+        self._rejected_count: int | None = None  # Until the client has sent its last batch.
+        self._is_last_batch_recorded = False  # By an earlier release.
         self._import_digest = b""
         self._repeated_imports: set[bytes] = set()  # Missing ones with the same batches so far.
 
     def create_batch(
-        self, encoded: bytes, report_blocked: Callable[[list[str]], object]
+        self,
+        encoded: bytes,
+        report_blocked: Callable[[list[str]], object],
+        spans: Sequence[FileSpan] = (),
     ) -> ImportBatch:
-        """Call this for each batch in order. `encoded` is a MessagePack list of documents."""
+        """Call this for each batch in order. `encoded` is a MessagePack list of documents.
+
+        `spans` are their files, if they have any.
+        """
         is_first = not self._import_digest
         self._import_digest = compute_digest(self._import_digest + encoded)[:TOKEN_BYTES]
         recorder = _BatchRecorder(self, self._import_digest)
@@ -159,7 +148,26 @@ class ImportSession:
             if self.is_source_missing and self.tracker.legacy_digests:
                 digests = map(compute_batch_digest, list_fingerprints(decode_documents(encoded)))
                 recorder.is_repetition = not self.tracker.legacy_digests.isdisjoint(digests)
+            self._is_last_batch_recorded = recorder.is_repetition
+        else:
+            recorder.repeated_batch = self._repetition.create_batch(encoded, spans)
+        self._received_count += sum(span.document_count for span in spans)
         return ImportBatch(encoded, None, report_blocked, recorder, self.is_dry_run)
+
+    def end_input(self, rejected_count: int = 0) -> None:
+        """Note that the client has sent all of the source, except for the rows that it rejected."""
+        self._rejected_count = rejected_count
+
+    def record_completion(self) -> None:
+        """Count the source as repeated, unless another attempt may have more of its documents."""
+        source = str(self.origin.source)
+        if self._rejected_count is None:
+            return
+        if not self._rejected_count or self.skipped_ids:
+            self.tracker.end_late_repetition(source)
+        has_all_rows = self._received_count >= self.tracker.count_legacy_documents(source)
+        if not self._rejected_count or has_all_rows or self._is_last_batch_recorded:
+            self.tracker.add_repeated_source(source)
 
     def withhold_versions(self) -> None:
         """Replace the rows that may be versions of marked ones. Call this after the last commit."""
@@ -201,7 +209,7 @@ class ImportSession:
             )
             raise FedanswerError("duplicate_id", message)
 
-    def _find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
+    def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
         if not self.recovery:
             return {}
         references = pack_references(map(self.tracker.collection.get_reference, document_ids))
@@ -218,14 +226,26 @@ class _BatchRecorder:
     """Implements `ImportRecorder` for one batch."""
 
     def __init__(self, session: ImportSession, import_digest: bytes) -> None:
-        self.lock, self.superseded_keys = session.tracker.lock, session.superseded_keys
-        self.row_matcher, self.repetition = session.row_matcher, session.repetition
+        self.lock, self.row_matcher = session.tracker.lock, session.row_matcher
+        self.repeated_batch: RepeatedBatch | None = None
         self.is_repetition = False  # Of a batch that an earlier release recorded.
         self.selected_ids: set[str] = set()  # What a replay may write.
-        self.reordered_ids: set[str] = set()  # Of those, the ones whose last row it does not write.
+        self.reordered_ids: set[str] = set()  # Those whose last row the batch does not write.
         self._session, self._tracker = session, session.tracker
         self._import_digest = import_digest
         self._token = secrets.token_bytes(TOKEN_BYTES)
+
+    def omit_superseded(self, documents: list[Document]) -> list[Document]:
+        if batch := self.repeated_batch:
+            documents = list(compress(documents, batch.is_selected))
+        elif self._session.recovery and self._session.is_source_missing:
+            documents = self._omit_outranked(documents)
+        if keys := self._session.superseded_keys:
+            documents = [d for d in documents if not any(k in keys for k in compute_row_keys(d))]
+        return documents
+
+    def find_kept_ids(self, store: DocumentStore, plan: ImportPlan) -> set[str]:
+        return self.repeated_batch.find_kept_ids(store, plan) if self.repeated_batch else set()
 
     def record_exceptions(
         self,
@@ -266,6 +286,23 @@ class _BatchRecorder:
     def get_token(self) -> bytes | None:
         return self._tracker.get_catalog_token(self._token)
 
+    def _omit_outranked(self, documents: list[Document]) -> list[Document]:
+        """Omit the rows that follow the expected version of their ID."""
+        counts = Counter(item.id for item in documents if not ROW_ID.fullmatch(item.id))
+        expected = self._session.find_expected_digests([n for n in counts if counts[n] > 1])
+        found_ids, selected = set[str](), []
+        for item in documents:
+            if item.id in expected:
+                encoded = encode_message(replace(remove_import_fields(item), column_spans=()))
+                if compute_digests([encoded]).item() == expected[item.id]:
+                    found_ids.add(item.id)
+                    self.reordered_ids.discard(item.id)
+                elif item.id in found_ids:
+                    self.reordered_ids.add(item.id)
+                    continue
+            selected.append(item)
+        return selected
+
     def record_commit(self, plan: ImportPlan, commit: ImportCommit) -> None:
         session = self._session
         is_skipped = plan.selection.is_skipped & ~commit.is_retracted
@@ -279,8 +316,8 @@ class _BatchRecorder:
             )
         if not self.is_repetition:
             session.skipped_ids.update(compress(plan.document_ids, is_skipped.tolist()))
-        if session.replay:
             session.skipped_ids |= self.reordered_ids
+        if session.replay:
             return
         session.confirmed_count += int(plan.selection.is_expected.sum())
         if session.is_dry_run:
@@ -294,6 +331,9 @@ class _BatchRecorder:
             plan.digests[is_stored],
             commit.is_written[is_stored],
             _list_replaced_versions(plan, commit),
+            batch.list_origins(plan, is_stored, commit.is_written)
+            if (batch := self.repeated_batch)
+            else (),
         )
         session.has_progressed |= bool(recovered_count or commit.is_written.any())
 

@@ -28,8 +28,8 @@ from fedanswer.member.silo.import_history import (
     VersionTable,
     create_table,
     encode_pairs,
-    find_last_versions,
     list_versions,
+    resolve_losses,
     select_chain,
 )
 from fedanswer.member.silo.import_recovery import Origin, Recovery
@@ -78,9 +78,10 @@ class ImportTracker:
         self.legacy_digests: set[bytes] = set()
         self.legacy_entries: list[Import] = []
         self.last_arrival_s = 0  # Of an earlier release's documents.
-        self.imported_sources: set[str | None] = set()  # Since the upgrade.
+        self._repeated_versions: list[tuple[tuple[str, bytes], ...]] = []  # Of each entry.
         self._unrecorded_keys = np.empty(0, np.uint64)  # Of versions that the ledger lacks.
         self._is_unrecorded = np.empty(0, np.bool_)
+        self._lost_keys = np.empty(0, np.uint64)  # Those of them that `accept-loss` has recorded.
         self._legacy_sources: list[MissingImport] = []
         self._legacy_ranks: dict[str | None, int] = {}
         self._repeated_sources: frozenset[str] = frozenset()
@@ -96,7 +97,7 @@ class ImportTracker:
             self._epoch = max([boot_counter, *(entry.sequence[0] + 1 for entry in entries)])
             self._token_count, self.legacy_entries = len(tokens), state.get_entries(Import)
             self.last_arrival_s = chain[0].last_arrival_s if chain else 0
-            self.imported_sources = {entry.source for entry in chain}
+            self._repeated_versions = [e.repeated_versions for e in chain if e.repeated_versions]
             if chain and (token := _append_count(chain[-1].token, len(tokens))) in tokens:
                 self._head_token, self._stored_token = chain[-1].token, token
             elif chain:
@@ -151,6 +152,7 @@ class ImportTracker:
         digests: Array,
         is_written: Array,
         replaced_rows: tuple[Array, Array],
+        repeated_versions: tuple[tuple[str, bytes], ...],
     ) -> int:
         """Add the entry of a commit after which the disk has these versions.
 
@@ -165,23 +167,26 @@ class ImportTracker:
         if self.recovery and rank is not None:
             is_kept = ~self.recovery.defer_versions(keys, digests, rank)
             keys, digests, recovered_count = keys[is_kept], digests[is_kept], int((~is_kept).sum())
-        if self.recovery:
-            is_recorded, count = self.recovery.add_versions(keys, digests, origin)
+        is_confirming = np.ones(len(keys), np.bool_)
+        if recovery := self.recovery:
+            is_confirming = ~recovery.find_repeated_losses(keys, digests, origin, import_digest)
+            is_recorded, count = recovery.add_versions(keys, digests, origin)
             recovered_count += count
         is_found, positions = find_sorted(self._unrecorded_keys, keys)
-        is_recorded[is_found] |= self._is_unrecorded[positions]
-        self._is_unrecorded[positions] = False
+        is_recorded[is_found] |= self._is_unrecorded[positions] & is_confirming[is_found]
+        self._is_unrecorded[positions] &= ~is_confirming[is_found]
         is_recorded |= np.isin(keys, replaced_rows[0])
         is_listed = np.isin(replaced_rows[0], keys)
         pairs = encode_pairs(*(column[is_listed] for column in replaced_rows))
         pairs += encode_pairs(keys[is_recorded], digests[is_recorded])
-        self._add_entry(token, origin, import_digest, pairs)
+        self._add_entry(token, origin, import_digest, pairs, repeated_versions=repeated_versions)
         return recovered_count
 
     def record_baseline(self) -> None:
         """Start the chain with the documents on the disk, which has no other writer meanwhile."""
         with self.lock:
-            self.last_arrival_s = self.collection.get_last_arrival_time()
+            # Releases before 0.3.0 stored no arrival times.
+            self.last_arrival_s = self.collection.get_last_arrival_time() or int(time.time()) - 1
             origin = Origin(None, b"", last_arrival_s=self.last_arrival_s)
             self._add_entries(*self.collection.list_versions(), origin)
             self.replay = None
@@ -205,7 +210,6 @@ class ImportTracker:
         finally:
             with self.lock:
                 self._recovery_user_count -= bool(recovery)
-                self._unrepeated_sources.discard(source)
                 self._finish_recovery()
 
     def find_expected_ids(self, document_ids: list[str]) -> set[str]:
@@ -217,6 +221,32 @@ class ImportTracker:
             digests, _ = self.recovery.find_expected(get_prefixes(references))
         return set(compress(document_ids, (digests != NO_VERSION).tolist()))
 
+    def find_origins(self, versions: Array) -> list[str | None]:
+        """Return the source under which `repeated_versions` lists each of `versions`, or None."""
+        origins = np.full(len(versions), None, object)
+        for groups in self._repeated_versions[:] if len(versions) else ():
+            for source, content in groups:
+                origins[np.isin(versions, np.frombuffer(content, "<u8"))] = source
+        return list(origins)
+
+    def find_unconfirmed(self, keys: Array) -> Array:
+        """Return whether the disk's version of each of `keys` is that of an import which failed."""
+        with self.lock:
+            is_found, positions = find_sorted(self._unrecorded_keys, keys)
+            is_found[is_found] = self._is_unrecorded[positions]
+            is_found[find_sorted(self._lost_keys, keys)[0]] = False
+        return is_found
+
+    def count_legacy_documents(self, source: str) -> int:
+        """Return the size of an earlier release's last consecutive imports of `source`."""
+        rank = self.get_legacy_rank(source)
+        return 0 if rank is None else self._legacy_sources[rank].document_count
+
+    def end_late_repetition(self, source: str) -> None:
+        """Once the disk is complete, the next import of `source` is an ordinary one."""
+        with self.lock:
+            self._unrepeated_sources.discard(source)
+
     def get_legacy_rank(self, source: str | None) -> int | None:
         """Return the position of an earlier release's last import of `source`."""
         return self._legacy_ranks.get(source)
@@ -224,7 +254,6 @@ class ImportTracker:
     def add_repeated_source(self, source: str) -> None:
         """After the last source of an earlier release, record its outdated documents."""
         with self.lock:
-            self.imported_sources.add(source)
             if not self.recovery or source not in self._legacy_ranks:
                 return
             self._repeated_sources |= {source}
@@ -264,11 +293,19 @@ class ImportTracker:
                 self.record_baseline()
             elif recovery := self.recovery:
                 self._record_deferred_versions(recovery)
-                for keys, digests, origin in list(recovery.list_stored_versions()):
+                losses = list(recovery.list_stored_versions())
+                self._add_lost_keys(np.concatenate([self._lost_keys[:0], *(x[0] for x in losses)]))
+                for keys, digests, origin in losses:
                     self._add_entries(keys, digests, origin)
                     recovery.add_versions(keys, digests, origin)
             self._finish_recovery()
         return missing
+
+    def _add_lost_keys(self, keys: Array) -> None:
+        """The next import of each is recorded even if it is unchanged, and so ends the loss."""
+        self._lost_keys = np.union1d(self._lost_keys, keys)
+        self._unrecorded_keys = np.union1d(self._unrecorded_keys[self._is_unrecorded], keys)
+        self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
 
     def _record_deferred_versions(self, recovery: Recovery) -> None:
         for keys, digests, rank in list(recovery.list_deferred_versions()):
@@ -306,13 +343,10 @@ class ImportTracker:
         stored_digests[positions] = digests[is_expected]
         is_expected[is_expected] = stored_digests[positions] == expected.digests[positions]
         self._unrecorded_keys = keys[~is_expected]
-        is_given_up = expected.digests == NO_VERSION
-        if is_given_up.any():  # Such a document may be absent, but not have a replaced version.
-            given_up_keys = expected.keys[is_given_up]
-            self._unrecorded_keys = np.union1d(self._unrecorded_keys, given_up_keys)
-            last = find_last_versions(chain, given_up_keys)
-            expected.digests[is_given_up], expected.entry_indexes[is_given_up] = last
         self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
+        is_given_up = expected.digests == NO_VERSION  # It may be absent, but not be replaced text.
+        if (is_lost := resolve_losses(chain, expected, stored_digests)).any():
+            self._add_lost_keys(expected.keys[is_lost])
         is_restricted = _find_restricted_losses(chain, expected, outdated_keys)
         expected.digests[is_restricted] = ANY_VERSION
         is_missing = (stored_digests != expected.digests) & ~is_restricted
@@ -353,10 +387,13 @@ class ImportTracker:
         import_digest: bytes,
         pairs: bytes,
         is_continued: bool = False,
+        repeated_versions: tuple[tuple[str, bytes], ...] = (),
     ) -> None:
         sequence = self._epoch, self.entry_count
         fields = origin.source, origin.import_token, import_digest, pairs, is_continued
-        entry = Versions(token, self._head_token, sequence, *fields, *origin[2:])
+        entry = Versions(token, self._head_token, sequence, *fields, *origin[2:], repeated_versions)
+        if repeated_versions:
+            self._repeated_versions.append(repeated_versions)
         self.pending_entries.append(entry)
         self._head_token = token
         self.entry_count += 1

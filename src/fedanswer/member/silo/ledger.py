@@ -115,7 +115,10 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True)
     each batch. They share `import_token`, and `import_digest` covers its batches up to this one.
     `source` is None for the documents of an earlier release. An entry that `is_continued` counts
     only together with its child. `options_digest` is empty if the import's options are unknown.
-    An earlier release's documents have the `last_arrival_s` of any of them, if it is known.
+    None of an earlier release's documents arrived after `last_arrival_s`, unless that is 0.
+    An entry that `is_loss` has what a disk held in place of the missing versions, at `accept-loss`.
+    `repeated_versions` are those that an earlier release's files supplied, by the source in whose
+    rank they are. Each is the XOR of a pair's halves.
     """
 
     token: bytes
@@ -128,6 +131,8 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True)
     is_continued: bool = False
     options_digest: bytes = b""
     last_arrival_s: int = 0
+    is_loss: bool = False
+    repeated_versions: tuple[tuple[str, bytes], ...] = ()
 
 
 BundledEntry = Import | Dismissal | LogAnchor | Versions

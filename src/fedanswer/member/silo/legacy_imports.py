@@ -2,9 +2,10 @@
 
 import re
 import sys
+from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
-from functools import cached_property
-from itertools import chain, groupby
+from functools import cache, cached_property, partial
+from itertools import chain, groupby, takewhile
 from pathlib import Path
 
 from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
@@ -13,7 +14,7 @@ from fedanswer.member.silo.admin.batching import get_legacy_form
 from fedanswer.member.silo.admin.messages import MissingImport, list_source_roots
 from fedanswer.member.silo.ledger import Import
 
-_Rank = tuple[tuple[int, int], tuple[str, ...]]  # Of an import and its root, and a file's path.
+Rank = tuple[tuple[int, int], tuple[str, ...]]  # Of an import and its root, and a file's path.
 
 
 def compute_batch_digest(fingerprints: list[bytes]) -> bytes:
@@ -88,71 +89,74 @@ def _is_large(entry: Import) -> bool:
     return len(entry.fingerprints) < FINGERPRINT_BYTES * entry.document_count
 
 
-class VersionOrigins:
-    """Tells which documents an earlier release stored from no other paths than those of `source`.
-
-    A large batch lists only its first document, with which the others arrived.
-    """
-
-    def __init__(self, entries: list[Import], source: str, last_arrival_s: int) -> None:
-        roots, self._last_arrival_s = list_source_roots(source), last_arrival_s
-        own_sources = {
-            name
-            for name in {entry.source for entry in entries}
-            if (paths := list_source_roots(name))
-            and all(any(map(path.is_relative_to, roots)) for path in paths)
-        }
-        own = [entry for entry in entries if entry.source in own_sources]
-        start = min((entry.sequence for entry in own if _is_large(entry)), default=None)
-        later = [
-            e for e in entries if e.source not in own_sources and start and e.sequence >= start
-        ]
-        self._own_fingerprints = set[bytes]().union(*map(_split_fingerprints, own))
-        self._later_fingerprints = set[bytes]().union(*map(_split_fingerprints, later))
-        self._has_large_batch, self._is_last_large = (
-            start is not None,
-            not any(map(_is_large, later)),
-        )
-        self._own_arrival_times: set[int] = set()
-
-    def is_own_version(self, stored: Document, arrival_time_s: int) -> bool:
-        """Call this for the first document of a batch before the others."""
-        fingerprints = {*chain(*list_fingerprints([stored]))}
-        if fingerprints & self._own_fingerprints:
-            self._own_arrival_times.add(arrival_time_s)
-            return True
-        if arrival_time_s > self._last_arrival_s or fingerprints & self._later_fingerprints:
-            return False
-        is_simultaneous = arrival_time_s in self._own_arrival_times
-        return self._has_large_batch and (self._is_last_large or is_simultaneous)
-
-
 class SourceOrder:
     """The order in which `entries` last imported their paths."""
 
     def __init__(self, entries: list[Import]) -> None:
         sources = (entry.source for entry in sorted(entries, key=lambda entry: entry.sequence))
-        last_indexes = {source: index for index, source in enumerate(sources)}
+        self._indexes = {source: index for index, source in enumerate(sources)}
         self._ranks = {
             root: (index, number)
-            for source, index in sorted(last_indexes.items(), key=lambda item: item[1])
+            for source, index in sorted(self._indexes.items(), key=lambda item: item[1])
             for number, root in enumerate(list_source_roots(source))
         }
+        self._roots_by_name: dict[str, list[Path]] = defaultdict(list)
+        for root in sorted(self._ranks, key=self._ranks.__getitem__):
+            self._roots_by_name[root.name].append(root)
+        self.find_source_rank = cache(self._find_source_rank)
 
-    def find_rank(self, source: str) -> _Rank | None:
-        """Return the rank of the last imported file of `source`, which may have moved."""
-        ranks: list[_Rank] = []
-        for root in list_source_roots(source):
-            # A directory is imported in the order of its paths.
-            last_parts = (*root.parts, chr(sys.maxunicode))
-            ranks += (
-                (rank, last_parts)
-                for path, rank in self._ranks.items()
-                if root.is_relative_to(path) or path.is_relative_to(root)
-            )
-        names = {root.name for root in list_source_roots(source)}
-        moved = ((rank, ()) for path, rank in self._ranks.items() if path.name in names)
-        return max(ranks or moved, default=None)
+    def find_original_path(self, path: Path) -> Path | None:
+        """Return the path under which `path` was imported, if it was. It may have moved since."""
+        if self.find_rank(path):
+            return path
+        for ancestor in (path, *path.parents):
+            if roots := self._roots_by_name.get(ancestor.name):
+                root = max(roots, key=partial(_count_common_suffix, ancestor))
+                return root / path.relative_to(ancestor)
+        return None
+
+    def find_rank(self, path: Path) -> Rank | None:
+        """Return the rank of the last file in `path`. A directory's files are in path order."""
+        ranks = [self._ranks[each] for each in (path, *path.parents) if each in self._ranks]
+        return (max(ranks), list_last_parts(path)) if ranks else None
+
+    def _find_source_rank(self, source: str) -> Rank:
+        """Return the rank of the last file of `source`. That of an unknown one is the least."""
+        ranks = filter(None, map(self.find_rank, list_source_roots(source)))
+        return max(ranks, default=((self._indexes.get(source, -1), 0), ()))
+
+
+def _count_common_suffix(path: Path, other: Path) -> int:
+    return sum(takewhile(bool, map(str.__eq__, reversed(path.parts), reversed(other.parts))))
+
+
+def list_last_parts(path: Path) -> tuple[str, ...]:
+    """Return a sort key that follows those of all paths in `path`."""
+    return *path.parts, chr(sys.maxunicode)
+
+
+class VersionOrigins:
+    """The sources from which an earlier release received each version, as far as `entries` say.
+
+    A large batch lists only its first document, so `last_large_source` may have any version.
+    """
+
+    def __init__(self, entries: list[Import], order: SourceOrder) -> None:
+        entries = sorted(entries, key=lambda entry: order.find_source_rank(entry.source))
+        self.sources_by_digest = {entry.digest: entry.source for entry in entries}
+        self.last_large_source = next((e.source for e in reversed(entries) if _is_large(e)), None)
+        self._sources: dict[bytes, tuple[str, ...]] = {}
+        for entry in entries:
+            only_source = (entry.source,)
+            for fingerprint in _split_fingerprints(entry):
+                if (sources := self._sources.setdefault(fingerprint, only_source))[
+                    -1:
+                ] != only_source:
+                    self._sources[fingerprint] = sources + only_source
+
+    def list_sources(self, fingerprint: bytes) -> tuple[str, ...]:
+        """Return the sources that list `fingerprint`, by ascending rank."""
+        return self._sources.get(fingerprint, ())
 
 
 class BatchReplay:

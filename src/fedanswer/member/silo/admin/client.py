@@ -1,7 +1,6 @@
 """Administer a running silo on the same machine."""
 
 import asyncio
-import math
 import os
 from collections.abc import (
     AsyncIterable,
@@ -12,12 +11,10 @@ from collections.abc import (
     Sequence,
 )
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
 from itertools import takewhile
 from pathlib import Path
 from queue import SimpleQueue
-from stat import S_ISREG
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 import msgspec
@@ -36,6 +33,7 @@ from fedanswer.member.silo.admin.batching import create_batches
 from fedanswer.member.silo.admin.call import open_call
 from fedanswer.member.silo.admin.control_changes import edit_controls, notify_silo
 from fedanswer.member.silo.admin.feed import Feed
+from fedanswer.member.silo.admin.file_spans import SpanCounter
 from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
 from fedanswer.member.silo.backup import identify_ancestor
 from fedanswer.member.silo.config import SiloConfig
@@ -79,18 +77,6 @@ def _digest_options(options: "ImportOptions") -> bytes:
     """Return a digest of the options that can change a record without rejecting its file."""
     fields = sorted(options.column_map), options.default_type, options.date_order, options.encoding
     return compute_digest(encode_message(fields))[:OPTIONS_DIGEST_BYTES]
-
-
-def _find_last_modification(paths: Sequence[str | Path]) -> float | None:
-    """Return None for a pipe, and for an unreadable path, which the import itself reports."""
-    from fedanswer.importers.files import list_files
-
-    with suppress(OSError, UsageError):
-        statuses = (path.stat() for _, path in list_files(paths))
-        times = [each.st_mtime if S_ISREG(each.st_mode) else math.inf for each in statuses]
-        if times and max(times) < math.inf:
-            return max(times)
-    return None
 
 
 class SiloAdmin:
@@ -177,32 +163,28 @@ class SiloAdmin:
         from fedanswer.importers import ImportOptions, RejectedRow
         from fedanswer.importers.files import list_files, read_files
 
-        options = options or ImportOptions()
+        options, counter = options or ImportOptions(), SpanCounter()
 
         def select_documents() -> Iterator[Document]:
-            files = list_files(paths)
+            files = counter.track_files(list_files(paths))
             rows = read_files(
                 files, options, report_progress, report_notice, find_known_ids=self.find_known_ids
             )
             for row in rows:
                 if isinstance(row, Document):
+                    counter.count_document()
                     yield row
                 else:
+                    counter.rejected_count += 1
                     report_rejection(row)
 
         def report_id(code: str, document_id: str) -> None:
             report_notice(RejectedRow(source, None, code, f"id={document_id!r} {_NOTICES[code]}"))
 
         source = ", ".join(str(Path(path).absolute()) for path in paths)
-        command = messages.StartImport(
-            source,
-            process_count,
-            _digest_options(options),
-            is_dry_run,
-            _find_last_modification(paths),
-        )
+        command = messages.StartImport(source, process_count, _digest_options(options), is_dry_run)
         return self._send_documents(
-            select_documents(), command, report_blocked, report_withheld_parties, report_id
+            select_documents(), command, report_blocked, report_withheld_parties, report_id, counter
         )
 
     def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
@@ -323,7 +305,9 @@ class SiloAdmin:
         report_blocked: Callable[[str], object],
         report_withheld_parties: Callable[[str], object],
         report_id: Callable[[str, str], object] = lambda code, document_id: None,
+        counter: SpanCounter | None = None,
     ) -> ImportCounts:
+        counter = counter or SpanCounter()
         source = command.source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
         totals = [ImportCounts()]
         results: SimpleQueue[messages.BatchResult] = SimpleQueue()
@@ -352,9 +336,9 @@ class SiloAdmin:
             receiver = executor.submit(receive_results)
             try:
                 for batch in takewhile(lambda _: not receiver.done(), create_batches(documents)):
-                    call.send_message(batch)
+                    call.send_message(msgspec.structs.replace(batch, spans=counter.pop_spans()))
                     report_results()
-                call.send_message(None)
+                call.send_message(counter.rejected_count)
                 receiver.result()
             finally:
                 call.disconnect()

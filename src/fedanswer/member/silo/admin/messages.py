@@ -12,6 +12,7 @@ import msgspec
 from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH
 from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.member.index.types import ImportCounts
+from fedanswer.member.silo.admin.file_spans import FileSpan
 
 MAX_BATCH_DOCUMENTS = 10_000
 MAX_OUTDATED_IMPORTS = 1000
@@ -82,15 +83,14 @@ class FindKnownIds(Command, frozen=True):
 class StartImport(Command, frozen=True):
     """None, once the ledger holds all batches.
 
-    The client follows this with DocumentBatch frames, and None after the last. The silo sends
-    a BatchResult for each batch that it has committed, or would commit if `is_dry_run`.
+    The client follows this with DocumentBatch frames, and then the number of rejected rows. The
+    silo sends a BatchResult for each batch that it has committed, or would if `is_dry_run`.
     """
 
     source: Annotated[str, msgspec.Meta(max_length=MAX_SOURCE_LENGTH)]
     process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None
     options_digest: bytes = b""
     is_dry_run: bool = False
-    modified_at_s: float | None = None  # Of the newest file.
 
 
 class AcceptLoss(Command, frozen=True):
@@ -145,9 +145,10 @@ class Response(msgspec.Struct, frozen=True):
 
 
 class DocumentBatch(msgspec.Struct, frozen=True):
-    """`documents` is an encoded list[Document]."""
+    """`documents` is an encoded list[Document]. `spans` are their files, if they have any."""
 
     documents: bytes
+    spans: list[FileSpan] = []
 
     def __repr__(self) -> str:
         return f"DocumentBatch(byte_count={len(self.documents)})"

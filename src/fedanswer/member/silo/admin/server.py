@@ -225,12 +225,7 @@ class _RequestHandler:
     def _import_documents(self, command: messages.StartImport) -> None:
         self._run_on_loop(self._wait_for_recovery())
         self._connection.settimeout(IMPORT_IDLE_TIMEOUT_S)
-        arguments = (
-            command.source,
-            command.options_digest,
-            command.is_dry_run,
-            command.modified_at_s,
-        )
+        arguments = command.source, command.options_digest, command.is_dry_run
         with open_session(self._silo.imports, *arguments) as session:
             if command.is_dry_run:
                 self._predict_batches(session)
@@ -303,11 +298,14 @@ class _RequestHandler:
 
     def _receive_batches(self, session: ImportSession) -> Iterator[ImportBatch]:
         """End normally if the client disconnects, so that the batches in progress are recorded."""
-        frame_type = cast(Any, messages.DocumentBatch | None)
+        frame_type = cast(Any, messages.DocumentBatch | int)
         try:
-            while batch := decode_message(receive_frame(self._connection), frame_type):
+            while not isinstance(
+                frame := decode_message(receive_frame(self._connection), frame_type), int
+            ):
                 blocked_ids: list[str] = []
-                self._uncommitted.append((batch.documents, blocked_ids))
-                yield session.create_batch(batch.documents, blocked_ids.extend)
+                self._uncommitted.append((frame.documents, blocked_ids))
+                yield session.create_batch(frame.documents, blocked_ids.extend, frame.spans)
+            session.end_input(rejected_count=frame)
         except (ConnectionError, TimeoutError, FedanswerError) as error:
             self._input_error = error

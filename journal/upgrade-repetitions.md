@@ -1,0 +1,46 @@
+# Importing an earlier release's files again
+
+An upgrade asks members to import files again that the earlier release misread. As ordinary imports, those would undo every later correction.
+`member/silo/import_repetition.py` has the rule that prevents it.
+
+## The rule
+
+A file is *repeated* if the earlier release imported its path, or a path of its name, and the file has not been modified since that release's last
+import. The client sends each file's time with its documents, so one command may mix repeated and new files. A new file replaces by ID.
+
+A repeated file has the *rank* of its last import in the earlier release's ledger, and within a directory that of its path. Each stored version has an
+*origin*, the last source that can have supplied it:
+
+| Stored version | Origin |
+|---|---|
+| Its fingerprint is in the ledger | The last source that lists it |
+| In a batch of over 2,000, which lists only its first document | The source whose first document arrived in the same second, or whose batch is stored whole. Otherwise the last source of such a batch. |
+| Outdated | The file that `status` lists |
+| Written by a repeated file | That file, from `Versions.repeated_versions` |
+| Any other import since the upgrade | Later than every repeated file |
+
+A row replaces a version whose origin does not rank after its file, or that arrived before the file was modified. Otherwise the version is kept and
+named in a `newer_version` notice. The decision is made again under the commit's lock. It does not depend on how often the file was imported, or on
+which fields differ.
+
+A batch may thus store another row than the last of an ID. A recovery of its source prefers the row that the ledger expects.
+
+A row that the ledger does not list is one that the earlier release read differently. Only such a row replaces a version of a later origin:
+
+- The ledger lists that version for the row's own file too.
+- The origin is a directory or command that has the row's file, and this import goes on to its later files. They then write their own versions.
+- The row adds a marking, and has the same words or may be the version's own row.
+- The ID is derived from a whole file, and the row has the stored type and marking.
+
+## Limits
+
+- A file that was copied or touched since the upgrade is a new file. Only the review's `superseded` keys protect the files that `status` lists.
+- Releases before 0.3.0 stored no arrival times. In their large batches, other text for a row is kept out and named if the batch has a corrected row
+  and another large batch came later.
+- If a later file has been removed from a directory, a row that is now read differently replaces that file's version.
+
+## Options that lost
+
+- Protecting only the first import of a path: an interrupted or rejected attempt used it up.
+- Comparing the two versions' words, title and time to tell a correction from another reading: each field that was not compared was reverted.
+- Recognizing repetitions by content alone: a new export that returns a record to an earlier value is a correction.

@@ -1,0 +1,273 @@
+"""Keep the files of an earlier release, which an upgrade asks to import again, in their order.
+
+A file is *repeated* if that release imported its path and it has not been modified since. However
+often it is imported, its rows rank where the ledger has its last import before the upgrade: they
+replace the versions of that file and of earlier ones. Every other version is kept and reported,
+also one whose origin the ledger cannot tell. See journal/upgrade-repetitions.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, INPUT_FIELDS, Document
+from fedanswer.importers.marking_words import get_marking
+from fedanswer.member.index.arrays import get_prefixes
+from fedanswer.member.index.content_keys import ROW_ID
+from fedanswer.member.index.importing import decode_documents
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
+from fedanswer.member.index.outdated import read_stored_documents
+from fedanswer.member.index.row_text import normalize_words
+from fedanswer.member.index.store import DocumentStore, ImportPlan
+from fedanswer.member.silo.admin.file_spans import FileSpan
+from fedanswer.member.silo.admin.messages import list_source_roots
+from fedanswer.member.silo.imports import ImportTracker
+from fedanswer.member.silo.legacy_imports import (
+    Rank,
+    SourceOrder,
+    VersionOrigins,
+    compute_batch_digest,
+    list_fingerprints,
+    list_last_parts,
+)
+
+# A ledger entry names the import's whole source instead of more paths than this.
+MAX_RECORDED_ORIGINS = 64
+
+
+class RepeatedFile(NamedTuple):
+    """The earlier release knew the file as `original_path`."""
+
+    original_path: Path
+    rank: Rank
+    modified_at_s: float
+
+
+class _StoredVersion(NamedTuple):
+    """`repeated_origin` is the source whose repetition wrote it. Before 0.3.0, the time was 0."""
+
+    document: Document
+    arrival_time_s: int
+    repeated_origin: str | None
+    is_unconfirmed: bool
+
+
+class Repetition:
+    """What the batches of one import of `source` share."""
+
+    def __init__(self, tracker: ImportTracker, source: str) -> None:
+        self.tracker, self.source = tracker, source
+        self.origins_by_arrival_time: dict[int, str] = {}  # Of large batches.
+
+    @cached_property
+    def order(self) -> SourceOrder:
+        return SourceOrder(self.tracker.legacy_entries)
+
+    @cached_property
+    def origins(self) -> VersionOrigins:
+        return VersionOrigins(self.tracker.legacy_entries, self.order)
+
+    @cached_property
+    def _root_indexes(self) -> dict[Path, int]:
+        roots = list_source_roots(self.source)
+        return {self.order.find_original_path(root) or root: i for i, root in enumerate(roots)}
+
+    def create_batch(self, encoded: bytes, spans: Sequence[FileSpan]) -> "RepeatedBatch | None":
+        """Return None unless one of `spans` is of a repeated file."""
+        if not self.tracker.last_arrival_s:
+            return None
+        files = [file for span in spans for file in [self._find_file(span)] * span.document_count]
+        return RepeatedBatch(self, decode_documents(encoded), files) if any(files) else None
+
+    def is_not_later(self, source: str, file: RepeatedFile) -> bool:
+        return self.order.find_source_rank(source) <= file.rank
+
+    def has_file(self, source: str, file: RepeatedFile) -> bool:
+        return any(map(file.original_path.is_relative_to, list_source_roots(source)))
+
+    def repeats_later_files(self, source: str, file: RepeatedFile) -> bool:
+        """Return whether `source` has `file`, and this import goes on to all its later files."""
+        position = self._find_position(file.original_path)
+        return self.has_file(source, file) and all(
+            self._find_position(root) >= position
+            for root in list_source_roots(source)
+            if (self.order.find_rank(root) or file.rank) > file.rank
+        )
+
+    def _find_position(self, path: Path) -> tuple[int, tuple[str, ...]]:
+        indexes = (self._root_indexes.get(each, -1) for each in (path, *path.parents))
+        return (index := max(indexes)), list_last_parts(path) if index >= 0 else ()
+
+    def _find_file(self, span: FileSpan) -> RepeatedFile | None:
+        if span.modified_at_s >= self.tracker.last_arrival_s + 1:
+            return None
+        original_path = self.order.find_original_path(Path(span.path))
+        if original_path and (rank := self.order.find_rank(original_path)):
+            return RepeatedFile(original_path, rank, span.modified_at_s)
+        return None
+
+
+class RepeatedBatch:
+    """`files` has an element for each of `documents`, which is None unless its file is repeated."""
+
+    def __init__(
+        self, repetition: Repetition, documents: list[Document], files: list[RepeatedFile | None]
+    ) -> None:
+        self._repetition, self._documents = repetition, documents
+        self._files: dict[tuple[str, str], RepeatedFile | None] = {}  # By ID and text.
+        self._origins: dict[str, str | None] = {}  # To record, by ID, if not the row's own file.
+        self._batch_origin: str | None = None
+        self.is_selected: list[bool] = []  # Unless an earlier row with its ID outranks it.
+        last_files: dict[str, RepeatedFile | None] = {}
+        for document, file in zip(documents, files, strict=True):
+            # Rows that share a derived ID may be distinct records.
+            rival = file if ROW_ID.fullmatch(document.id) else last_files.get(document.id, file)
+            self.is_selected.append(not file or bool(rival and rival.rank <= file.rank))
+            if self.is_selected[-1]:
+                last_files[document.id] = file
+                self._files[document.id, document.text] = self._files["", document.text] = file
+
+    def find_kept_ids(self, store: DocumentStore, plan: ImportPlan) -> set[str]:
+        """Return the IDs of `plan` that must keep the version which `store` now has."""
+        snapshot, tracker = store.snapshot, self._repetition.tracker
+        locations, digests = store.find_documents(snapshot, plan.references)
+        is_replacing = (digests != plan.digests) & ~plan.is_retracted & ~plan.selection.is_skipped
+        is_read = is_replacing.copy()
+        is_read[:1] = is_replacing.any()  # The ledger lists it, and it dates its batch.
+        indexes = np.flatnonzero(is_read & (locations != ABSENT))
+        ids = [plan.document_ids[index] for index in indexes]
+        stored = read_stored_documents(store, ids, snapshot)
+        times = [
+            int(snapshot.views[location >> 32].segment.arrival_times[location & INDEX_MASK])
+            for location in locations[indexes].tolist()
+        ]
+        keys = get_prefixes(plan.references)[indexes]
+        is_recent = np.array(times, np.int64) > tracker.last_arrival_s
+        origins = np.full(len(keys), None, object)
+        origins[is_recent] = tracker.find_origins((keys ^ digests[indexes])[is_recent])
+        versions = map(
+            _StoredVersion,
+            map(stored.__getitem__, ids),
+            times,
+            origins,
+            tracker.find_unconfirmed(keys).tolist(),
+        )
+        kept_ids, self._origins = set(), {}
+        self._batch_origin = self._find_batch_origin(store, plan) if 0 in times else None
+        for index, version in zip(indexes.tolist(), versions, strict=True):
+            if not (file := self._get_file(document := plan.documents[index])):
+                continue
+            origin = self._find_origin(version, file)
+            if _has_same_input(version.document, document) and not version.document.outdated_source:
+                self._origins[document.id] = origin
+            elif is_replacing[index] and not self._may_replace(version, origin, document, file):
+                kept_ids.add(document.id)
+        return kept_ids
+
+    def list_origins(
+        self, plan: ImportPlan, is_stored: Array, is_written: Array
+    ) -> tuple[tuple[str, bytes], ...]:
+        """Return the `repeated_versions` of the ledger entry for the commit of `plan`."""
+        indexes: dict[str, list[int]] = defaultdict(list)
+        keys = get_prefixes(plan.references)
+        is_unconfirmed = is_stored & self._repetition.tracker.find_unconfirmed(keys)
+        for index in np.flatnonzero(is_written | is_unconfirmed).tolist():
+            file = self._get_file(document := plan.documents[index])
+            if file and (origin := self._origins.get(document.id, str(file.original_path))):
+                indexes[origin].append(index)
+        if len(indexes) > MAX_RECORDED_ORIGINS:
+            indexes = {self._repetition.source: [i for group in indexes.values() for i in group]}
+        versions = (keys ^ plan.digests).astype("<u8")
+        return tuple((origin, versions[group].tobytes()) for origin, group in indexes.items())
+
+    @cached_property
+    def _listed_fingerprints(self) -> set[bytes]:
+        """All of the batch's, if the ledger has its digest."""
+        digests = self._repetition.origins.sources_by_digest
+        variants = list_fingerprints(self._documents)
+        return {value for v in variants if compute_batch_digest(v) in digests for value in v}
+
+    def _find_batch_origin(self, store: DocumentStore, plan: ImportPlan) -> str | None:
+        """Return the source of the ledger's batch that is stored whole under the IDs of `plan`."""
+        stored = read_stored_documents(store, plan.document_ids)
+        fingerprints, _ = list_fingerprints(list(stored.values()))
+        return self._repetition.origins.sources_by_digest.get(compute_batch_digest(fingerprints))
+
+    def _get_file(self, document: Document) -> RepeatedFile | None:
+        """The silo may have given `document` another ID."""
+        return self._files.get((document.id, document.text), self._files.get(("", document.text)))
+
+    def _is_listed(self, document: Document) -> bool:
+        """Return whether the earlier release received this very version."""
+        [fingerprint], _ = list_fingerprints([document])
+        is_listed = bool(self._repetition.origins.list_sources(fingerprint))
+        return is_listed or fingerprint in self._listed_fingerprints
+
+    def _find_origin(self, version: _StoredVersion, file: RepeatedFile) -> str | None:
+        """Return the last source that may have supplied `version`. None is later than all."""
+        repetition, time_s = self._repetition, version.arrival_time_s
+        if origin := version.document.outdated_source or version.repeated_origin:
+            return origin
+        if time_s > repetition.tracker.last_arrival_s:
+            # A crash may have lost the entry of a repetition's last batch.
+            return str(file.original_path) if version.is_unconfirmed else None
+        [fingerprint], [flat_fingerprint] = list_fingerprints([version.document])
+        origins = repetition.origins
+        if sources := origins.list_sources(fingerprint) or origins.list_sources(flat_fingerprint):
+            if time_s:
+                own_path = str(file.original_path)
+                repetition.origins_by_arrival_time[time_s] = (
+                    own_path if own_path == sources[0] else sources[-1]
+                )
+            return sources[-1]
+        origin = self._batch_origin or repetition.origins_by_arrival_time.get(time_s)
+        return origin or origins.last_large_source
+
+    def _may_be_restored(
+        self, version: _StoredVersion, document: Document, file: RepeatedFile
+    ) -> bool:
+        """Return whether `document` has replaced `version` before, and a large batch came later."""
+        repetition = self._repetition
+        source = repetition.origins.last_large_source
+        is_legacy = version.arrival_time_s <= repetition.tracker.last_arrival_s
+        if not (source and is_legacy) or version.document.outdated_source:
+            return False
+        return not repetition.is_not_later(source, file) and self._is_listed(document)
+
+    def _may_replace(
+        self, version: _StoredVersion, origin: str | None, document: Document, file: RepeatedFile
+    ) -> bool:
+        repetition, stored = self._repetition, version.document
+        if 0 < version.arrival_time_s < int(file.modified_at_s):
+            return True
+        if origin is None:
+            return False
+        if repetition.is_not_later(origin, file):
+            return not self._may_be_restored(version, document, file)
+        is_file = bool(DERIVED_ID_SUFFIX.search(stored.id)) and not ROW_ID.fullmatch(stored.id)
+        if stored.outdated_source:
+            return is_file or repetition.repeats_later_files(origin, file)
+        if version.repeated_origin:
+            if repetition.repeats_later_files(origin, file):
+                return True
+            if not repetition.has_file(origin, file):
+                return False
+        if self._is_listed(document):  # The earlier release stored it, and then `stored`.
+            return False
+        sources = repetition.origins.list_sources(list_fingerprints([stored])[0][0])
+        if str(file.original_path) in sources or repetition.repeats_later_files(origin, file):
+            return True
+        # A later file may have the same record, as the earlier release misread it.
+        marking, stored_marking = get_marking(document), get_marking(stored)
+        if marking != stored_marking and marking.combine(stored_marking) == marking:
+            is_same_text = normalize_words(stored.text) == normalize_words(document.text)
+            return is_file or is_same_text or not sources or repetition.has_file(origin, file)
+        return is_file and marking == stored_marking and stored.type == document.type
+
+
+def _has_same_input(stored: Document, document: Document) -> bool:
+    return all(getattr(stored, name) == getattr(document, name) for name in INPUT_FIELDS)
