@@ -141,7 +141,8 @@ def _reject_fragments(layout: Layout, rows: Iterable[NumberedRow]) -> Iterator[N
 def _reject_shifted_rows(layout: Layout, rows: Iterator[NumberedRow]) -> Iterator[NumberedRow]:
     """Reject a row whose marking an unquoted delimiter has moved into an empty, later column.
 
-    Its surplus cells are empty, as are those of a file that ends each row with a delimiter.
+    Its surplus cells are empty, as are those of a row that ends with delimiters. But a fragment of
+    its text, which is no flag, follows the text column.
     """
     column_count, first_rows = len(layout.names), list(islice(rows, MAX_HEADER_ROW))
     widths = [len(row) for _, row in first_rows if not isinstance(row, InputError) and any(row[1:])]
@@ -152,7 +153,8 @@ def _reject_shifted_rows(layout: Layout, rows: Iterator[NumberedRow]) -> Iterato
             cells = [*row[:start], *row[start + surplus :]]
             flags = (cells[index] for index in chain(*layout.markings))
             markings = map(layout.markings.read_marking, (cells, row))
-            if any(map(_is_marking_value, flags)) and any(map(gt, *markings)):
+            has_fragment = any(c and not is_flag_value(c) for c in row[start : start + surplus])
+            if has_fragment and any(map(_is_marking_value, flags)) and any(map(gt, *markings)):
                 yield number, InputError("malformed_row", "a cell has a delimiter and no quotes")
                 continue
         yield number, row

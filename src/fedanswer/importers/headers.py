@@ -28,7 +28,7 @@ _SENTENCE_END = re.compile(r" \S+ \S+[.!]$")
 _REPORT_STAMP = re.compile(r"confidential|internal", re.I)  # Any report's title may have one.
 _AUTHORITY = re.compile(
     r"\b(?:aml|attorney|audit|bsa|compliance|counsel|court|enforcement|hr|human resources|legal"
-    r"|police|regulator|security)\b",
+    r"|grand jury|insider|litigation|police|regulator|security|subpoena|whistleblower)\b",
     re.I,
 )
 _MARKING_DETAIL = re.compile(
@@ -170,7 +170,7 @@ def _attach_groups(
             is_member = is_merged or bool(_AUTHORITY.search(name))
             if not (is_member or _MARKING_DETAIL.search(name)):
                 is_in_span &= not _has_other_values(records, index)
-            is_flag = is_merged or ((is_member or is_in_span) and not _CASE_STATE.search(name))
+            is_flag = is_member or (is_in_span and not _CASE_STATE.search(name))
             cells[index] = Subheading(str(cell), group, is_flag)
     return cells
 

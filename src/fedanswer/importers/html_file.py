@@ -118,9 +118,9 @@ def read_html(tree: LexborHTMLParser, reading: Reading) -> Content:
             ((each["name"] or "").rpartition(".")[2], each["content"] or "") for each in properties
         )
         if tree.css_first("head > title:not(:empty)"):  # It precedes the page's first line.
-            content.marking = content.marking.combine(
-                read_legends((), "".join(content.paragraphs[1:2]))
-            )
+            line, link = "".join(content.paragraphs[1:2]), tree.css_first("a")
+            if not link or link.text(strip=True) != line.strip():  # A menu's item is no heading.
+                content.marking = content.marking.combine(read_legends((), line))
         content.legends += list_generated_texts(tree, is_restricting_legend)
         roots = (node.html or "" for node in tree.css("template[shadowrootmode]"))
         if any(_SHADOW_MARKUP.sub("", markup).strip() for markup in roots):

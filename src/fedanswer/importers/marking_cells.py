@@ -33,7 +33,7 @@ MAX_LEGEND_VALUE_LENGTH = 80
 _RECORD_NOUN = re.compile(
     r"(?:alert|call|case|comment|document|file|investigation|matter|memo|note|record|report)s?"
 )
-_PLURAL = re.compile(r"(?!communications|contents|details|materials)\w{3,}[^isu]s")
+_RESTRICTED_GOODS = re.compile("restricted (?:items|weapons)")
 _OTHER_SUBJECT = re.compile(
     r"acc(?:oun)?t|ach$|address|agent|agreement|amount|amt|atm|balance|banking|business|caller|card"
     r"|cash|check$|countr|credit|currenc|customer|debit|deposit|device|e?mail|entit|fee|fund"
@@ -66,8 +66,11 @@ _FILING_NAME = re.compile(
     r"sar(?:fil(?:ed|ing)|submi(?:tted|ssion))(?:at|date|dt|on)|datesar(?:filed|submitted)"
     r"|sartracking(?:id|no|number)"
 )
-_NULL_DATE = r"0001-01-01|1899-12-3|19[07]0-01-01|9999-12-31|0?1/0?[01]/1900|12/31/9999"
-_FILING_VALUE = re.compile(rf"(?!{_NULL_DATE}).*\d.*[1-9]")
+_FILING_VALUE = re.compile(r".*\d.*[1-9]")
+# A database's null date has a year such as 0001, 1900, 1970 or 9999, in which no SAR was filed.
+_NULL_DATE = re.compile(
+    r"(?![^:]*(?:199|20\d)\d)(?:\d{8}\b|(?:\w+[-/., ]+){0,2}\d{4}\b)|\w+\W\w+\W(?:00|69|70|99)\b"
+)
 _NAME_KEYS = ("name", "key", "label", "field", "title", "fieldname", "displayname", "attributename")
 # The objects whose own `restricted` is a status, and not the record's marking.
 _STATUS_FIELD = re.compile(r"(?:account|assignee|author|card|customer|user)s? (?:is)?restricted")
@@ -88,15 +91,11 @@ def _is_record(word: str) -> bool:
 
 
 def _search_own_word(pattern: re.Pattern[str], name: str) -> bool:
-    """An unknown word before the match is its subject, as in `Overdraft Privilege`.
-
-    So is an unknown plural after it, as in `Restricted Items`, since a row is one record.
-    """
+    """An unknown word before the match is its subject, as in `Overdraft Privilege`."""
     words = list_name_words(name) if len(name) <= MAX_NAME_LENGTH else []
     if not (match := pattern.search(text := " ".join(words))) or has_other_subject(words):
         return False
-    following, *_ = *text[match.end() :].split(), "record"
-    if _PLURAL.fullmatch(following) and not _is_record(following) and match[0] == "restricted":
+    if _RESTRICTED_GOODS.match(text, match.start()):
         return False
     *_, previous = "record", *text[: match.start()].split()
     if match[0] == "privileged" and "/" in name:  # As in `Legal Hold / Privileged`.
@@ -127,6 +126,11 @@ def _is_filing_name(name: str) -> bool:
     return bool(_FILING_NAME.fullmatch(normalize_name(name)))
 
 
+def _is_filing_value(name: str, value: str) -> bool:
+    is_null_date = "tracking" not in name.lower() and _NULL_DATE.match(value)
+    return bool(_FILING_VALUE.match(value)) and not is_null_date
+
+
 @lru_cache(maxsize=4096)
 def _is_hold_name(name: str) -> bool:
     return bool(_HOLD_NAME.fullmatch(normalize_name(name)))
@@ -147,7 +151,7 @@ def read_value_marking(name: str, value: str) -> Marking:
 def read_cell_marking(name: str, cell: object) -> Marking:
     """Return the marking of a scalar `cell` that `find_marking_columns` does not read."""
     marking = columns.read_marking([cell]) if (columns := _find_mention(name)) else UNMARKED
-    if _is_filing_name(name) and _FILING_VALUE.match(str(cell)[:MAX_LEGEND_VALUE_LENGTH]):
+    if _is_filing_name(name) and _is_filing_value(name, str(cell)[:MAX_LEGEND_VALUE_LENGTH]):
         return marking._replace(is_sar=True)
     if any(marking) or not isinstance(cell, str):
         return marking

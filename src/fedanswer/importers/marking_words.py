@@ -12,13 +12,14 @@ SAR_VALUE = re.compile(
     r"|suspicious.?activity.?(?:report|filing|narrative)s?|fincen|(?<![a-z])fin cen(?![a-z])",
     re.I,
 )
-_AMOUNT = r"\d{1,3}(?:,\d{3}|\.\d\d){1,4}"
+_AMOUNT = r"(?:\d{1,3}(?:,\d{3}){1,4}(?:\.\d\d)?|\d{3}\.\d\d)"  # No date looks so.
+_PAYMENT = r"(?:deposit|payment|remittance|transfer|wire)"
 # Words of a subject, a footer or a category that name no filing. A path's marking has a notice.
 SAR_HOMONYM = re.compile(
-    r"\b(?:(?:hong kong|maca[ou]),? sar|(?:by|from|to|dr|mrs?|ms)\.? (?-i:Sar))\b"
+    r"\b(?:(?:hong kong|maca[ou]),? sar"
+    rf"|(?:{_PAYMENT} (?:by|from|to)|dr|mrs?|ms)\.? (?-i:Sar))\b"
     r"(?!\W*(?:draft|fil|narrative|report|review))"
-    r"|\b(?:deposit|payment|remittance|transfer|wire) (?:of )?"
-    rf"(?:sar ?{_AMOUNT}|{_AMOUNT} sar)\b"
+    rf"|\b{_PAYMENT} (?:of )?(?:sar ?{_AMOUNT}|{_AMOUNT} sar)\b"
     r"|\b(?:fake|spoofed|impersonating|pos\w+ as|(?:claim|pretend)\w* to be(?: from)?) fincen\b"
     r"|\bfincen (?:advisory|guidance|imperson|impost|scam|(?:section )?314\W?b)"
     r"|\bdo not (?:mention|reference|refer to) (?:an? |any )?sars?\b",
@@ -31,7 +32,7 @@ RESTRICTED_SUBJECT = (
     r"|merchants?|numbers?|payees?|products?|securities|stocks?|substances?)"
 )
 RESTRICTED_VALUE = re.compile(
-    r"(?<![a-z])(?:(?:restricted"
+    r"(?<![a-z])(?:(?:(?-i:RESTRICTED(?= [A-Za-z][a-z]))|restricted"
     rf"(?![ -]?{RESTRICTED_SUBJECT}(?![a-z]|.?(?:data|doc|info|only|use)))"
     r"|privileged(?!.access.(?:abuse|management|misuse|review)))"
     r"(?![ _-]?(?:account|card|part[iy]|countr|user))"

@@ -5,7 +5,7 @@ In doubt, it is marked. A container's marking holds for everything inside it.
 
 import re
 from collections.abc import Iterable, Sequence
-from itertools import islice
+from itertools import islice, pairwise
 from urllib.parse import unquote
 
 from fedanswer.common.protocol.document import Document
@@ -18,6 +18,7 @@ from fedanswer.importers.marking_columns import find_marking_columns, is_flag_va
 from fedanswer.importers.marking_fields import extract_fields
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
+    RESTRICTED_SUBJECT,
     RESTRICTED_VALUE,
     SAR_HOMONYM,
     SAR_VALUE,
@@ -58,10 +59,12 @@ _OWNED_LABEL = re.compile(r"(?:[A-Z&]\S* ){1,5}Restricted(?: (?:Page )?\d.*)?")
 # A line that starts so is a legend whatever follows, unless that continues a sentence.
 _LEADING_LEGEND = re.compile(
     r"\W*(?=[A-Z])(?i:(?:privileged (?:and|&) confidential|confidential (?:and|&) privileged"
-    r"|attorney.client privileged|attorney work.product))(?! *(?:[a-z?]|[:=] *\S{0,5}$))"
+    r"|attorney.client privileged|attorney work.product))"
+    r"(?![\"\u201d]? *(?:[a-z?]|(?i:information|notice)\b|[:=] *\S{0,5}$))"
     r"|This (?:document|memo|memorandum|report) is (?:covered|protected) by (?:the )?"
     r"attorney.client privilege"
 )
+_UNFINISHED_SENTENCE = re.compile(r"\b(?:and|are|be|contains?|is|or),? *$", re.I)
 _PRIVILEGE_WORD = re.compile("privilege|product|communication", re.I)
 # "May" before anything but a verb is the month.
 _DISCLAIMER = re.compile(
@@ -73,18 +76,35 @@ _LEGEND_WORD = re.compile(
 )
 # A report's heading may have a number, a status or its subject, and no further words.
 _SAR_HEADING = re.compile(
-    r"[#* ]*(?:(?:amended|confidential|continuing|draft|fincen|initial)\W+){0,3}"
+    r"(?!\* [^*]*$)[#* ]*(?:(?:amended|confidential|continuing|draft|fincen|initial)\W+){0,3}"
     r"(?:(?:SAR|Suspicious Activity(?: Report)?(?: \(SAR\))?) narrative"
-    r"(?:(?::| [-\u2013\u2014] | for )(?!\s*(?:n/?a|no|none|not|pending|tbd)\b).*)?"
+    r"(?:(?::| [-\u2013\u2014] | for )(?P<value>.*))?"
     r"|Suspicious Activity Report(?: \((?:SAR|FinCEN[^)]*)\))?)"
     r"(?:[-\u2013\u2014\d\s#()*./]|draft|final|form|fincen)*",
     re.I,
 )
+_SAR_FORM_NAME = re.compile(r"Suspicious Activity Report(?: \(SAR\))?", re.I)
+_LETTERHEAD = re.compile(r".{0,60}\b(?:bank|credit union|financial|savings)\b.{0,60}", re.I)
+# What a case form has after such a heading, in its line or in the next one, instead of a report.
+_UNFILLED_VALUE = re.compile(
+    r" *(?:n/?a|no|none|not|pending|tbd|to be)(?:(?: \w+){0,4}\.?|(?: \w+)?(?:[,;.]| \W) ?\D.*)",
+    re.I,
+)
+_UNFILLED_LINE = re.compile(
+    r"(?:n/?a|no|none|tbd|not (?:applicable|filed|needed|required))\.?", re.I
+)
 # A sentence, or the start of a list or menu that may have such a heading as an item.
 _BODY_LINE = re.compile(
-    r"(?-i:[a-z] [a-z]+ [a-z]+\b).*[.!?]$|:$|^(?:dashboard|home|menu)$"
+    r"(?-i:[a-z] [a-z]+ [a-z]+\b).*[.!?]$|:$|^(?:dashboard|home|menu|to.?do)$"
     r"|\b(?:agenda|attached|attachments|checklist|contents|documents|enclosures|exhibits|steps)\b",
     re.I,
+)
+_CAPITAL_STAMP = re.compile(rf"\bRESTRICTED(?=[ -](?i:{RESTRICTED_SUBJECT}))")
+# In a workbook's first sheet, these explain how to mark a record.
+_INSTRUCTION = re.compile(r"\b(?:choose|enter|if|leave|select|[yx] ?=|yes ?=|public ?[,/])\W", re.I)
+_DICTIONARY_HEADER = re.compile(r"(?:column|field)(?: name)?: (?!value$)", re.I)
+_LIST_HEADING = re.compile(
+    r"(?:(?:allowed|valid) )?(?:choices|classifications?|options|sensitivity|types?|values):?", re.I
 )
 _PRINT_HEADER = re.compile(r"[\d/.-]{6,10},? \d\d?:\d\d\b")  # Of a browser.
 
@@ -118,7 +138,8 @@ def read_title_marking(title: str) -> Marking:
     marking, texts = extract_fields(SAR_HOMONYM.sub("", title))
     title = "|".join(texts).replace("=", " ")
     legends = map(read_whole_marking, _LEGEND_SEPARATOR.split(re.sub(r"[][():\t]", "|", title)))
-    return marking.combine(read_name_marking(_STATUS_WORD.sub("", title)), *legends)
+    title = _CAPITAL_STAMP.sub(r"\g<0>:", _STATUS_WORD.sub("", title))
+    return marking.combine(read_name_marking(title), *legends)
 
 
 def _read_margin_marking(text: str) -> Marking:
@@ -164,32 +185,43 @@ def read_legends(margins: Iterable[str], body: str = "") -> Marking:
     first_lines = list(islice(filter(None, map(str.strip, lines)), MAX_HEADING_LINE))
     if len(first_lines) > 1 and _PRINT_HEADER.match(first_lines[0]):
         markings.append(_read_line_marking(first_lines[1], is_first=True)._replace(is_sar=False))
-    for index, line in enumerate(lines):
+    for index, (previous, line) in enumerate(pairwise(["", *lines])):
         # `SAR filed: Yes` is a statement about a filing, which the disclosure rules withhold.
         marking, texts = extract_fields(line, reads_sar_flags=False)
         markings.append(marking)
-        markings += [_read_line_marking(text, is_first=index == 0) for text in texts]
+        markings += [_read_line_marking(text, index == 0, previous) for text in texts]
     return Marking(is_sar=_has_sar_heading(first_lines)).combine(*set(markings))
 
 
 def _has_sar_heading(first_lines: list[str]) -> bool:
-    """A letterhead, a stamp, a case number or a page's title may precede the heading."""
-    for line in first_lines:
-        if _SAR_HEADING.fullmatch(line[:MAX_LEGEND_LENGTH]):
-            return True
-        if len(line) > MAX_LEGEND_LENGTH or _BODY_LINE.search(line):
+    """A stamp, a case number or a page's title may precede the heading.
+
+    A letterhead and any three further lines may precede the form's name.
+    """
+    has_letterhead, is_in_body = any(map(_LETTERHEAD.fullmatch, first_lines[:1])), False
+    for index, (line, next_line) in enumerate(pairwise([*first_lines, ""])):
+        match = _SAR_HEADING.fullmatch(line[:MAX_LEGEND_LENGTH])
+        follows_letterhead = has_letterhead and index <= 4 and _SAR_FORM_NAME.fullmatch(line)
+        if match and (follows_letterhead or not is_in_body):
+            pattern = _UNFILLED_VALUE if match["value"] else _UNFILLED_LINE
+            if index == 0 or not pattern.fullmatch(match["value"] or next_line):
+                return True
+        if len(line) > MAX_LEGEND_LENGTH:
             break
+        is_in_body |= bool(_BODY_LINE.search(line))
     return False
 
 
-def _read_line_marking(line: str, is_first: bool) -> Marking:
+def _read_line_marking(line: str, is_first: bool, previous_line: str = "") -> Marking:
     if len(line) > MAX_LEGEND_LENGTH or (not is_first and _STATUS_WORD.fullmatch(line.strip(" ."))):
         return UNMARKED
     line = _join_spaced_letters(line)
     if not (is_first or RESTRICTED_VALUE.search(line)):
         return UNMARKED
     legends = map(read_whole_marking, _LEGEND_SEPARATOR.split(line.replace("=", " ")))
-    is_legend = bool(_LEADING_LEGEND.match(line)) and not _DISCLAIMER.search(line)
+    is_legend = bool(_LEADING_LEGEND.match(line)) and not (
+        _DISCLAIMER.search(line) or _UNFINISHED_SENTENCE.search(previous_line[-MAX_LEGEND_LENGTH:])
+    )
     marking = Marking(is_restricted=is_legend or _has_privilege_cell(line)).combine(*legends)
     return marking if is_first else marking._replace(is_sar=False)
 
@@ -207,14 +239,29 @@ def read_cover_marking(rows: Iterable[Sequence[object]]) -> Marking:
     """Return the marking of a sheet that has no records.
 
     It may also count or list the classes of records, so one word marks only as its first line.
+    Instructions, a data dictionary and a list of a column's values mark nothing.
     """
-    lines, markings = list[str](), []
-    for cells in ([str(cell).strip() for cell in row if cell] for row in rows):
-        if len(cells) == 1 and (not lines or " " in cells[0]):
-            lines += cells
-        elif len(cells) == 2 and not cells[1].isdigit():
-            markings.append(extract_fields(": ".join(cells), reads_sar_flags=False)[0])
+    lines, markings, is_dictionary = list[str](), [], False
+    texts = [[str(cell).strip() for cell in row if cell] for row in rows]
+    for index, cells in enumerate(texts):
+        line = ": ".join(cells)
+        is_dictionary |= len(cells) > 1 and bool(_DICTIONARY_HEADER.match(line))
+        if index and _INSTRUCTION.search(line):
+            continue
+        if len(cells) == 1 and (not lines or " " in line):
+            lines.append(line)
+        elif len(cells) == 2 and not (is_dictionary or cells[1].isdigit()):
+            markings.append(extract_fields(line, reads_sar_flags=False)[0])
+        if _starts_value_list(texts[index : index + 3]):
+            break
     return read_legends((), "\n".join(lines)).combine(*markings)
+
+
+def _starts_value_list(rows: list[list[str]]) -> bool:
+    """Return whether `rows` are a list's heading and two items. A label's legend is no item."""
+    if list(map(len, rows)) != [1, 1, 1] or is_restricting_legend(rows[1][0]):
+        return False
+    return bool(_LIST_HEADING.fullmatch(rows[0][0]))
 
 
 def _has_privilege_cell(line: str) -> bool:

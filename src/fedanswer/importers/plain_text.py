@@ -9,7 +9,7 @@ from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.headers import MAX_HEADER_ROW
-from fedanswer.importers.marking_columns import find_marking_columns
+from fedanswer.importers.marking_columns import MarkingColumns, find_marking_columns
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import Marking, read_legends
 from fedanswer.importers.source import Rows, Source
@@ -18,7 +18,8 @@ from fedanswer.member.text.grids import is_header
 _DATE_OR_TIME = re.compile(r"\b(?:\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\d\d?:\d\d(?::\d\d)?)\b")
 # A sentence, a label with a value, an identifier or an e-mail address.
 _CONTENT = re.compile(r" [a-z]+ \S+\.\s|:[ \t]*\w|\d(?:[-. ]?\d){6}|\d{5}|@")
-_CELL_DELIMITERS = [*map(re.compile, ("\t", ",", ";", r"\|", r"(?<=\S) {2,}(?=\S)"))]
+_GAP = re.compile(r"(?<=\S) {2,}(?=\S)")
+_CELL_DELIMITERS = [*map(re.compile, ("\t", ",", ";", r"\|")), _GAP]
 _RULE = re.compile(r" *[-=][-=+ ]*")
 _MAX_TITLE_WORDS = 12
 
@@ -56,6 +57,17 @@ def is_table(source: Source) -> bool:
     return False
 
 
+def _find_aligned_columns(names: list[str]) -> MarkingColumns | None:
+    """A table that is pasted into a note describes accounts or payments, and marks nothing.
+
+    A table of records has a text column. Its categories count only beside an ID column.
+    """
+    fields, columns = find_layout(names, ()).indexes, find_marking_columns(names)
+    if "text" not in fields:
+        return None
+    return columns if "id" in fields else columns._replace(categories=[])
+
+
 def _list_row_markings(text: str) -> Iterator[Marking]:
     """Yield the markings of the rows of any table in `text`, which cannot be kept apart."""
     lines = text.splitlines()
@@ -68,6 +80,7 @@ def _list_row_markings(text: str) -> Iterator[Marking]:
             if len(cells) != width:
                 width = len(cells)
                 is_start = width > 1 and is_header([cell.strip() for cell in cells])
-                columns = find_marking_columns(cells) if is_start else None
+                find_columns = _find_aligned_columns if delimiter is _GAP else find_marking_columns
+                columns = find_columns(cells) if is_start else None
             elif columns and any(map(normalize_name, cells)):
                 yield columns.read_marking(cells)

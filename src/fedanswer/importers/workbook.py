@@ -53,7 +53,9 @@ _CELL_TAG, _FORMULA_TAG, _VALUE_TAG, _INLINE_TAG = (
 )
 _FORMULA_CAUSE = "a formula has no saved result; open and save the file in a spreadsheet program"
 _MARGINS_TAG, _EXTENSIONS_TAG = f"{SHEET_MAIN_NS} headerFooter", f"{SHEET_MAIN_NS} extLst"
+_CONDITIONAL_FORMAT_TAG = f"{SHEET_MAIN_NS} conditionalFormatting"
 _MERGE_TAG, _LINK_TAG = f"{SHEET_MAIN_NS} mergeCell", f"{SHEET_MAIN_NS} hyperlink"
+_DARK_TABLE = re.compile(r'\A(?=.*"TableStyleDark[1-7]").*?\sref="([A-Z\d:]+)"', re.S)
 _LINK_FORMULA = re.compile(r'^HYPERLINK\("([^"]+)" ?[,)]', re.IGNORECASE)
 _MARGIN_CODE = re.compile(r'&(?:"[^"]*"|K.{6}|\d+|[A-Z])|_x000[AD]_')
 
@@ -66,6 +68,7 @@ class SheetView(NamedTuple):
     `links` has the column index and the target of each hyperlink, by row.
     `merged_columns` has the column indexes of each merge of columns, by its first row.
     `read_cells` adds the columns of each row whose values are concealed to `concealed_indexes`.
+    `filled_ranges` has the references of conditional formats and of tables with a dark style.
     """
 
     hidden_row_numbers: set[int]
@@ -76,6 +79,7 @@ class SheetView(NamedTuple):
     links: dict[int, list[tuple[int, str]]]
     merged_columns: dict[int, list[range]]
     concealed_indexes: dict[int, set[int]]
+    filled_ranges: list[str]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -134,7 +138,7 @@ def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[
     # Some exporters declare dimensions that omit rows.
     worksheet.reset_dimensions()
     merges: dict[int, tuple[int, ImpliedValue]] = {}  # The last row and the value, by column.
-    styles = CellStyles()
+    styles = CellStyles(view.filled_ranges if view else ())
     for number, row in enumerate(map(_trim_row, worksheet.iter_rows()), 1):
         cells = [
             ImpliedValue(cell.value) if view and cell.data_type == "e" else _get_value(cell)
@@ -198,9 +202,17 @@ def _read_text_boxes(worksheet: Any) -> list[str]:
     ]
 
 
+def _list_dark_tables(worksheet: Any) -> list[str]:
+    """Return the references of the tables whose style fills their rows with a dark color."""
+    paths = (item.target for item in _list_relationships(worksheet) if item.Type.endswith("/table"))
+    archive = worksheet.parent._archive
+    tables = (archive.read(path).decode() for path in paths if path in archive.namelist())
+    return [match[1] for match in map(_DARK_TABLE.search, tables) if match]
+
+
 def read_sheet_view(worksheet: Any) -> SheetView:
     """Parse the worksheet again, because openpyxl discards these elements when it streams."""
-    view = SheetView(set(), [], [], {}, {}, {}, {}, {})
+    view = SheetView(set(), [], [], {}, {}, {}, {}, {}, _list_dark_tables(worksheet))
     targets = {item.Id: item.Target for item in _list_relationships(worksheet)}
     formula: list[str] = []
     row_number = column_number = 0
@@ -249,6 +261,8 @@ def read_sheet_view(worksheet: Any) -> SheetView:
                 view.merged_columns.setdefault(first_number, []).append(range(column - 1, end))
             if column and first_number and last_number and last_number > first_number:
                 view.merged_ranges.setdefault(first_number, []).append((column - 1, last_number))
+        elif tag == _CONDITIONAL_FORMAT_TAG:
+            view.filled_ranges.extend(attributes.get("sqref", "").split())
         elif tag == _MARGINS_TAG:  # It follows all cells.
             parser.CharacterDataHandler = view.margin_texts.append
         elif tag == _EXTENSIONS_TAG:

@@ -1,8 +1,10 @@
 """The formatting that conceals a cell of a workbook."""
 
+from collections.abc import Iterable
 from typing import Any
 
 from openpyxl.styles.colors import COLOR_INDEX
+from openpyxl.utils import range_boundaries
 
 from fedanswer.importers.colors import BLACK, WHITE, Color, has_contrast
 
@@ -13,7 +15,9 @@ _FIXED_INDEXES = range(10)  # A workbook may redefine the other colors of the pa
 class CellStyles:
     """Judges each style of one workbook once."""
 
-    def __init__(self) -> None:
+    def __init__(self, filled_ranges: Iterable[str] = ()) -> None:
+        """A conditional format or a table's style may fill the cells of `filled_ranges`."""
+        self._filled_bounds = list(map(range_boundaries, filled_ranges))
         self._is_concealing: dict[int, bool] = {}
 
     def is_concealed(self, cell: Any) -> bool:
@@ -26,7 +30,15 @@ class CellStyles:
             self._is_concealing[cell._style_id] = cell.number_format == ";;;" or bool(
                 color and background and not has_contrast(color, background)
             )
-        return self._is_concealing[cell._style_id]
+        return self._is_concealing[cell._style_id] and not self._has_unknown_fill(cell)
+
+    def _has_unknown_fill(self, cell: Any) -> bool:
+        is_unfilled = cell.number_format != ";;;" and not getattr(cell.fill, "patternType", None)
+        return is_unfilled and any(
+            (left or 1) <= cell.column <= (right or cell.column)
+            and (top or 1) <= cell.row <= (bottom or cell.row)
+            for left, top, right, bottom in self._filled_bounds
+        )
 
 
 def _parse_color(color: Any) -> Color | None:
