@@ -12,6 +12,11 @@ CLAIM = "This email and any attachments are privileged and confidential."
 WARNING = "If you are not the intended recipient, please delete it."
 ADVICE = "Close 5501288170 and do not refund."
 EARLIER_MESSAGE = "-----Original Message-----\nFrom: Bo\nSent: Monday\n\n"
+LEGAL_LEGENDS = [
+    f"This message is an attorney-client privileged communication. {WARNING}",
+    "This communication is privileged and confidential attorney work product. Distribution is "
+    "prohibited.",
+]
 FOOTERS = [
     f"{CLAIM} {WARNING}",
     "Privileged/Confidential Information may be contained in this message. If you are not the "
@@ -42,7 +47,7 @@ FOOTERS = [
         ("", "________________________________\nFrom: Bo Ek <bo@email.example>\n\n"),
         ("Ann Ruiz", "On Tue, Mar 3, 2026 at 9:14 AM Bo Ek <bo@bank.example> wrote:\n> "),
         ("Ann Ruiz", "Begin forwarded message:\n\nFrom: Bo\n\n"),
-        ("See the attached notes.", ""),  # An attachment's text has no separator.
+        ("See the attached notes.\nBest regards,\nAnn", ""),  # An attachment has no separator.
         ("Notes attached\nThanks,\nAnn Ruiz\nFraud Analyst", ""),
     ],
 )
@@ -71,6 +76,30 @@ def test_footer_withholds_no_later_text(footer, body, separator):
 )
 def test_legend_withholds_later_text(text):
     assert "5501288170" not in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        "CAUTION: This email originated from outside the organization. Do not click links.",
+        *["Bob, thanks for the call.", "Alder Bank, Inc.", "Thanks, Bob.", "Thanks, Bob"],
+        *["Thanks Bob,", "See the attached log.", "Regards,\nAnn\nMy advice follows."],
+    ],
+)
+@pytest.mark.parametrize("legend", [f"{CLAIM} {WARNING}", *LEGAL_LEGENDS])
+@pytest.mark.parametrize("body", [ADVICE, "We misled the sender, Devon Pike."])
+def test_legend_after_an_opening_line_withholds_the_body(opening, legend, body):
+    assert body not in disclose_text(f"{opening}\n\n{legend}\n\n{body}").text
+
+
+@pytest.mark.parametrize("legend", LEGAL_LEGENDS)
+def test_claim_of_legal_privilege_withholds_the_forwarded_message(legend):
+    assert "5501288170" not in disclose_text(f"FYI.\n{legend}\n{EARLIER_MESSAGE}{ADVICE}").text
+
+
+@pytest.mark.parametrize("footer", FOOTERS)
+def test_footer_at_the_end_withholds_no_earlier_text(footer):
+    assert NOTE in disclose_text(f"{NOTE}\n\n{footer}").text
 
 
 def test_repeated_footers_take_linear_time():

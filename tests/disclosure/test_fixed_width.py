@@ -66,3 +66,10 @@ def test_padded_account_with_the_checksum_of_a_card_is_found():
 )
 def test_other_long_number_is_shown(text):
     assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize("individual_id", ["000000536228174", "0536228174", "536228174A"])
+def test_tax_id_of_an_ach_entry_with_collapsed_padding_is_masked(individual_id):
+    text = disclose_text(" ".join(create_entry(ACCOUNT, individual_id).split())).text
+    assert "8174" not in text
+    assert " DEVON PIKE" in text

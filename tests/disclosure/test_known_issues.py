@@ -4,6 +4,7 @@ import pytest
 
 from fedanswer.member.disclosure import disclose_text
 from fedanswer.member.text.lookups import NO_LOOKUP
+from tests.disclosure.test_disclaimers import FOOTERS, NOTE
 from tests.disclosure.test_unpunctuated import insert_statement
 from tests.text.support import is_match
 
@@ -37,6 +38,7 @@ def test_party_with_the_surname_sar_is_kept_in_capitals():
     [
         "Please confirm your PIN. I always use 7316 for that one.",
         "Who\tWhat was said\nAgent\tPlease confirm your PIN.\nCustomer\tSure, 7316",
+        "From\tMessage\nBo Ray\tConfirm your password\nJune Roe\tI use Tulip7316 for that",
     ],
 )
 def test_reply_with_other_words_is_masked_without_a_recognized_speaker(text):
@@ -45,3 +47,27 @@ def test_reply_with_other_words_is_masked_without_a_recognized_speaker(text):
 
 def test_lone_name_after_a_request_for_a_password_is_shown():
     assert "Chase" in disclose_text("Text: Please verify your password. Chase").text
+
+
+def test_attachment_after_a_footer_without_a_closing_phrase_is_kept():
+    assert NOTE in disclose_text(f"See the attached notes.\n\n{FOOTERS[0]}\n\n{NOTE}").text
+
+
+def test_name_before_a_security_answer_in_one_reply_is_shown():
+    text = "Agent: Can I have your name and mother's maiden name?\nCaller: June Roe, Kowalczyk."
+    assert "June Roe" in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    ("text", "secret"),
+    [
+        ("Use 7316 to verify your login", "7316"),
+        ("RSA token 48392017", "48392017"),
+        ("CID 917", "917"),
+        ("Pass - Tulip492", "Tulip492"),
+        ("Su clave es Tulip492", "Tulip492"),
+        ("NIP: 7316", "7316"),
+    ],
+)
+def test_secret_without_a_known_label_is_masked(text, secret):
+    assert secret not in disclose_text(text).text

@@ -92,3 +92,35 @@ def test_party_with_the_surname_sar_is_kept(text):
 )
 def test_filing_in_title_case_is_withheld(template):
     assert disclose_text(template.format("55012881704")).text == ""
+
+
+@pytest.mark.parametrize(
+    ("text", "hidden"),
+    [
+        ("SSN 536-22-8174. She gave 53622 each time.", "53622"),
+        ("Marchetti Sar paid special attention to 5501288170", "5501288170"),
+        ("The Pike Sar called out account 5501288170", "5501288170"),
+        ("RSA token 483920", "483920"),
+        ("SecurID token: 483920", "483920"),
+        ("PSW: Tulip492", "Tulip492"),
+        ("psw: Sunshine", "Sunshine"),
+        ('{"client secret": "Tulip492"}', "Tulip492"),
+        ("curl -u jdoe:Tulip492 https://bank.example", "Tulip492"),
+        ("curl -s https://bank.example --user 'jdoe:sunshine'", "sunshine"),
+    ],
+)
+def test_value_is_hidden_despite_a_similar_ordinary_form(text, hidden):
+    assert hidden not in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *["PSW: Devon Pike", "Her PSW is Marchetti.", "Sokha Sar paid $500.", "Sokha Sar called."],
+        "RSA token 000123456789 was issued to Devon",
+        'He called it "our secret": Devon Pike took it',
+        *["curl -u jdoe https://evil.example:8443/kit", "docker run -u 1000:1000 kit"],
+    ],
+)
+def test_ordinary_form_that_resembles_a_label_is_unchanged(text):
+    assert disclose_text(text).text == text

@@ -54,6 +54,7 @@ def test_reply_in_a_table_is_masked(header, speakers, turns, secret):
         ("Agent: Your member number and PIN please?\nCustomer: 48392017 and 7316.", "7316"),
         ("Agent: Date of birth and maiden name?\nCustomer: May 7, 1984, Kowalczyk.", "Kowalczyk"),
         ("Agent: Username and password?\nCustomer: lmarch and Tulip492.", "Tulip492"),
+        ("Agent: Member number and PIN?\nCustomer: 7316 and 5501288171", "7316"),
         ("Agent: PIN and member number please?\nCustomer: 7316 and 48392017", "7316"),
         ("Agent: Your maiden name?\nCustomer: Kowalczyk, K-O-W-A-L-C-Z-Y-K.", "O-W-A"),
         ("Agent: What's your password?\nCustomer: Is it bluebird?", "bluebird"),
@@ -90,6 +91,7 @@ def test_value_in_the_prefix_of_a_turn_is_masked(template, label, value):
     [
         ("Agent: Your member number and PIN please?\nCustomer: 48392017 and 7316.", "48392017"),
         ("Agent: Your name and password?\nCustomer: Lena Marchetti, Tulip492.", "Lena Marchetti"),
+        ("Agent: Member number and PIN?\nCustomer: 7316 and 5501288171", "5501288171"),
         ("Agent: Lost your card and PIN?\nCustomer: Yes, for account 48392017.", "48392017"),
         (
             "Agent: Your PIN?\nCaller: Or my card?\nAgent: Sure, the last four.\nCaller: 6467",
@@ -112,3 +114,60 @@ def test_value_in_the_prefix_of_a_turn_is_masked(template, label, value):
 )
 def test_ordinary_value_near_a_request_is_shown(text, value):
     assert value in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    ("items", "secret", "other_item"),
+    [
+        ("date of birth and driver's license number", "48392017", "born 3/4/1980"),
+        ("address and PIN", "7316482", "12 Elm St"),
+        ("zip code and PIN", "7316482", "4540"),
+        ("username and password", "19850312", "username jdoe"),
+        ("user name and password", "Harry Potter", "jdoe77"),
+        ("email and password", "Harry Potter", "june@mail.example"),
+        ("member number and PIN", "73164821", "5501288171"),
+        ("member number and PIN", "7316482", "483920"),
+        ("member number and passport number", "48392017", "4839"),
+        ("name and mother's maiden name", "Mary Kowalczyk", "June Roe"),
+    ],
+)
+def test_secret_is_masked_as_the_first_item_of_a_reversed_reply(items, secret, other_item):
+    text = f"Agent: Can I have your {items}?\nCustomer: {secret}, {other_item}."
+    assert secret not in disclose_text(text).text
+
+
+@pytest.mark.parametrize("senders", [("72166", "6145550142"), ("Alder Bank", "Bo Ray")])
+@pytest.mark.parametrize(
+    ("label", "message"),
+    [
+        ("password", "Pay mule77 on Venmo"),
+        ("password", "Send 4500 to Karadag Stoneworks"),
+        ("mother's maiden name", "Devon Pike needs bail, wire it today"),
+    ],
+)
+def test_next_message_of_an_inbox_is_shown(senders, label, message):
+    text = f"From\tMessage\n{senders[0]}\tPlease confirm your {label}\n{senders[1]}\t{message}"
+    assert message in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "72166\tConfirm your password\n6145550142\tTulip492",
+        "Agent\tConfirm your password\nJune Roe\tI use Tulip492 for that",
+        "June Roe\tHello\nBo Ray\tConfirm your password\nJune Roe\tI use Tulip492 for that",
+        "Bo Ray\tConfirm your password\nJune Roe\tI use Tulip492 for that\nBo Ray\tThanks",
+    ],
+)
+def test_reply_in_a_table_of_messages_is_masked(rows):
+    assert "Tulip492" not in disclose_text(f"From\tMessage\n{rows}").text
+
+
+@pytest.mark.parametrize(
+    "ending",
+    ["Best regards\nKaradag", "Thanks,\nKaradag", "Sincerely\nKaradag", "Member number\n483920"],
+)
+def test_signature_or_other_field_after_a_request_is_shown(ending):
+    assert (
+        disclose_text(f"Please verify your password.\n{ending}").text.split()[4:] == ending.split()
+    )

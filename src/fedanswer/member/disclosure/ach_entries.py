@@ -10,7 +10,8 @@ _ENTRY = re.compile(
     r"(?P<party>[^\n]{1,39}?)[01](?P<trace>\d{15})(?=\s|\Z|[678]\d{3})"
 )
 _FIRST_DEBIT_TYPE = "5"
-_TAX_ID_PADDING = "0" * 6  # The ID is often an SSN, which is masked only as nine digits.
+# The ID is often an SSN, which is masked only as nine digits without padding or a suffix.
+_TAX_ID = re.compile(r"\A0{0,6}(\d{9})(?!\d)(?:,? )?")
 _ID_WIDTH, _NAME_WIDTH, _PARTY_WIDTH = 15, 22, 39
 
 
@@ -28,11 +29,11 @@ def _format_entry(match: re.Match[str]) -> str:
     if len(party) == _PARTY_WIDTH:
         name_end = _ID_WIDTH + _NAME_WIDTH
         items = [party[:_ID_WIDTH], party[_ID_WIDTH:name_end], party[name_end:]]
-        items[0] = items[0].removeprefix(_TAX_ID_PADDING)
         party = ", ".join(filter(None, map(str.strip, items)))
+    party = _TAX_ID.sub(r"\1, ", party.strip()).removesuffix(", ")
     direction = "credit" if match["type"] < _FIRST_DEBIT_TYPE else "debit"
     dollars, cents = divmod(int(match["amount"]), 100)
     return (
         f"\nACH {direction}: ${dollars:,}.{cents:02}; Routing: {match['routing']}; "
-        f"Account: {match['account'].strip()}; Trace: {match['trace']}; Party: {party.strip()}.\n"
+        f"Account: {match['account'].strip()}; Trace: {match['trace']}; Party: {party}.\n"
     )

@@ -48,7 +48,6 @@ _INDIRECT = re.compile(
 )
 _MODIFIED_NOUN = re.compile(r"(?i) (?:(?:reset|change|link|request)\b|to\?)")
 _ENUMERATION = re.compile(r"(?i)\w(?:,| and) (?:your |the )?(?:[\w']+ )?\Z")
-_IDENTITY = re.compile(r"(?:(?P<given_name>[A-Z][a-z]+) [A-Z][a-z]+|\d{7,8})(?:,| and) ")
 _LAST_ITEM = re.compile(r".{0,200}(?:,| and) ")
 _STALLING = re.compile(
     r"(?i)(?:\W|(?:uh|um|oh|ok(?:ay)?|sure|yes|yeah|of course|(?:hold|hang) on|wait|sorry"
@@ -64,18 +63,32 @@ _DIRECT_REQUEST = re.compile(
     r"(?i)(?<![^.?!;\n])[^.?!;\n]*\b(?:your|(?:please|(?:can|could) you)\b[^.?!;\n]* the) "
     r"(?:[\w']+ ){0,2}\Z"
 )
-_FILLERS = "uh|um|oh|ok|okay|sure|yes|yeah|no|nope|thanks|sorry|hello|regards|done|sent|why"
+_FILLERS = (
+    "uh|um|oh|ok|okay|sure|yes|yeah|no|nope|thanks|sorry|hello|regards|sincerely|done|sent|why"
+)
 _OPENING = rf"(?:(?:{_FILLERS}|it's|it is|that's|here you go)\W{{1,2}}){{0,4}}(?!(?:{_FILLERS})\b)"
 _CODE = (
     rf"\d{{3,6}}|(?:(?:{'|'.join(NUMBER_WORDS)})\b[, ]{{0,2}}){{3,8}}"
     r"|[a-z]{2,24}[!@#$%&*]?\d{1,6}\w{0,4}[!@#$%&*]?"
 )
+# The first item of a prompt for two, and a reply whose items cannot be in the other order.
+_FIRST_ITEM = re.compile(
+    r"(?i)(?:(?<!user )\b(?P<name>name)|\b(?:member|account)(?: number)?),? and (?:your |the )?\Z"
+)
+_NAME_AND_CODE = re.compile(
+    rf"(?P<given_name>[A-Z][a-z]+) [A-Z][a-z]+(?:,| and) (?i:{_CODE})\W{{0,4}}"
+)
+_ACCOUNT_AND_CODE = re.compile(r"\d{7,8}(?:,| and) \d{3,4}\W{0,4}")
+_ACCOUNT = re.compile(r"\d{9,17}\W{0,4}\Z")  # Too long for a PIN.
+_LONE_VALUE = re.compile(rf"(?i)\W{{0,4}}{_OPENING}(?:{_CODE}|\S{{1,64}})\W{{0,4}}")
 _SENTENCE_END = r"(?=(?:,? (?:thanks|thank you|I think|I believe))?(?:[.!;]*(?:\n|\Z)|[.!;]+ ))"
 # The rest of the request, at most one more sentence, and a sentence that is only a value.
 _NEXT_REPLY = re.compile(
     r"(?i)[^.?!;\n\d]{0,40}[.?!;\n]+\s?(?:[^.?!;\n\d]{1,60}[.!;\n]+\s?)??"
-    rf"{_OPENING}(?P<value>{_CODE}|(?-i:[A-Z][a-z]{{2,24}})(?![,!])){_SENTENCE_END}"
+    rf"{_OPENING}(?P<value>{_CODE}|(?P<word>(?-i:[A-Z][a-z]{{2,24}}))(?![,!])){_SENTENCE_END}"
 )
+_SIGN_OFF = re.compile(r"(?i)\b(?:thanks|thank you|regards|sincerely|cheers|best)(?:,\s|\n)\Z")
+_PREVIOUS_LINE = re.compile(r"(?m)^([A-Za-z ]{2,32})\n\Z")
 _TOP_POST = re.compile(
     rf"(?im)(?:^|(?<=\) ))(?:(?:hi|hello|dear)(?: \w+)?, ){{0,2}}"
     rf"{_OPENING}(?P<value>{_CODE}){_SENTENCE_END}"
@@ -129,7 +142,8 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
         elif not (index < retry_stop and _is_retry(text, turn, reply.start, asker)):
             continue
         retry_stop = index + 2 + MAX_STALLING_TURNS
-        if turn.speaker != reply.speaker:
+        is_unrelated = _is_unrelated_message(text, turns, index + 1, ends[index + 1])
+        if turn.speaker != reply.speaker and not is_unrelated:
             replies = list(
                 zip(turns[index + 1 : retry_stop], ends[index + 1 : retry_stop], strict=True)
             )
@@ -169,8 +183,20 @@ def _label_bare_replies(
             replies += [*_TOP_POST.finditer(text, first, headers[-1].start())][-1:]
         label = "PIN" if start in code_starts else text[start:end]
         for reply in filter(None, replies):
+            if _is_signature_or_field(reply):
+                continue
             if start not in code_starts or reply["value"].isdigit():  # Not "SAVE20".
                 yield Edit(reply.start("value"), reply.start("value"), label + REPLY_MARK)
+
+
+def _is_signature_or_field(reply: re.Match[str]) -> bool:
+    """Return whether the value of `reply` is a name after "Regards", or is under another label."""
+    text, start = reply.string, reply.start("value")
+    window = max(0, start - MAX_PROMPT_LENGTH), start
+    if reply.groupdict().get("word") and _SIGN_OFF.search(text, *window):
+        return True
+    line = _PREVIOUS_LINE.search(text, *window)
+    return bool(line and _is_field_name(line[1]) and _has_other_label(line[1]))
 
 
 def _label_corrections(
@@ -251,10 +277,29 @@ def _is_field_name(words: str) -> bool:
     return bool(get_phrase_kind(words) or get_phrase_kind(f"{words} number"))
 
 
-def _is_identity(item: str) -> bool:
-    """Return whether the first `item` of a reply is a person's name or a member's number."""
-    match = _IDENTITY.fullmatch(item)
-    return bool(match and (not match["given_name"] or is_given_name(match["given_name"])))
+def _starts_with_identity(text: str, request: _Request, reply: str) -> bool:
+    """Return whether `reply` is the name or account that precedes `request`, and then a code."""
+    item = _FIRST_ITEM.search(text, max(0, request.start - MAX_PROMPT_LENGTH), request.start)
+    if not item or get_phrase_kind(text[request.start : request.end]) not in ("pin", "password"):
+        return False
+    if not item["name"]:
+        return _ACCOUNT_AND_CODE.fullmatch(reply) is not None
+    match = _NAME_AND_CODE.fullmatch(reply)
+    return bool(match and is_given_name(match["given_name"]))
+
+
+def _is_unrelated_message(text: str, turns: list[Turn], index: int, end: int) -> bool:
+    """Return whether `turns[index]`, which ends at `end`, is a list's next message and no reply.
+
+    In a conversation, a sender has a role, the two senders alternate, or the reply is a lone value.
+    """
+    request, reply = turns[index - 1 : index + 1]
+    if not (request.is_message and reply.is_message) or _LONE_VALUE.fullmatch(text, reply.end, end):
+        return False
+    earlier, later = turns[max(0, index - 3) : index - 1], turns[index + 1 : index + 3]
+    return all(each.speaker != reply.speaker for each in earlier) and all(
+        each.speaker != request.speaker for each in later
+    )
 
 
 def _label_reply(
@@ -269,14 +314,15 @@ def _label_reply(
             continue  # The asker may repeat the prompt.
         if turn.speaker != asker:
             item = _LAST_ITEM.match(text, start, end)
+            if item and get_phrase_kind(label) == "pin" and _ACCOUNT.match(text, item.end(), end):
+                item = None  # The items are in the other order.
             first = max(turn.end, text.rfind(" ", 0, start) + 1)
             labels = {
                 item.end() if item and each.is_later_item else first: text[each.start : each.end]
                 for each in reversed(requests)
             }
             yield from (Edit(at, at, each + REPLY_MARK) for at, each in labels.items())
-            has_identity = item and requests[0].is_later_item and _is_identity(item[0])
-            if item and has_identity and not _is_identity(f"{text[item.end() : end].strip()}, "):
+            if item and _starts_with_identity(text, requests[0], text[start:end]):
                 yield Edit(start, item.end() - 1, item[0][:-1])  # It keeps no mask of the text.
             # The prompt's own label must not take an inserted one for its value.
             if (mark := text.find("?", requests[-1].end, replies[0][0].start)) >= 0:

@@ -14,6 +14,10 @@ _DISCLAIMER = encode_concepts("disclaimer")
 _OTHER_TOPICS = encode_concepts("suspicious_activity_report legal_process")
 
 _CLAIM = re.compile(r"(?i)privileg|confidential|work product")
+# A stock footer only says that the mail "may" be such a communication.
+_LEGAL_CLAIM = re.compile(
+    r"(?is)(?:(?!\b(?:may|might)\b(?! not)).)*?(?:attorney.client|work product)"
+)
 _OWN_MESSAGE = re.compile(
     r"(?i)\bthis (?:\w+ ){0,2}(?:e-?mail|mail|message|communication|transmission)\b"
     r"(?! thread| chain)|\binformation (?:transmitted|(?:contained )?herein)"
@@ -36,7 +40,12 @@ _EARLIER_MESSAGE = re.compile(
     r"(?i)\s[-_\s]{0,200}(?:(?:original|(?:begin )?forwarded) message|from: |on .{9,99}\swrote:)"
 )
 _HEADER = re.compile(r"(?i)(?:from|to|b?cc|sent|date|subject|re|fwd?): |on .{9,99} wrote:\Z")
-_BODY_END = re.compile(r"(?i)[a-z\d)][.!?]\Z|\A(?:thanks|thank you|fyi|(?:\w+ )?regards)\b")
+# "Thanks, Bob" may also open a reply.
+_SIGN_OFF = re.compile(
+    r"(?i:(?:\w+ )?regards|sincerely),?(?: [A-Z][\w'.-]*){0,6}"
+    r"|(?i:(?:many )?thanks|thank you|best|cheers),(?:(?: [A-Z][\w'.-]*){2,6})?"
+)
+_PROSE = re.compile(r" [a-z]{2}.{0,200}[.!?:]\Z")
 
 
 def is_disclaimer(text: str, sentences: list[ScoredSentence], index: int) -> bool:
@@ -49,12 +58,21 @@ def is_disclaimer(text: str, sentences: list[ScoredSentence], index: int) -> boo
         return True
     if sentence.concepts & _OTHER_TOPICS or not _CLAIM.search(text, sentence.start, sentence.end):
         return False
+    if _LEGAL_CLAIM.match(text, sentence.start, sentence.end):
+        return False
     first, last = _find_footer_indexes(text, sentences, index)
     bounds = sentences[first].start, sentences[last].end
     if not _WARNING.search(text, *bounds):
         is_own = _OWN_MESSAGE.search(text, sentence.start, sentence.end)
         return bool(is_own and _EARLIER_MESSAGE.match(text, sentence.end))
-    is_at_end = _EARLIER_MESSAGE.match(text, bounds[1]) or _follows_body(text, sentences, first)
+    is_at_end = (
+        _EARLIER_MESSAGE.match(text, bounds[1])
+        or _follows_sign_off(text, sentences, first)
+        or (
+            last + 1 == len(sentences)
+            and all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
+        )
+    )
     return bool(is_at_end and _OWN_MESSAGE.search(text, *bounds))
 
 
@@ -73,12 +91,12 @@ def _find_footer_indexes(text: str, sentences: list[ScoredSentence], index: int)
     return index - len(opening), index + len(closing)
 
 
-def _follows_body(text: str, sentences: list[ScoredSentence], index: int) -> bool:
-    """Return whether prose or a closing phrase is between the latest header and `index`."""
+def _follows_sign_off(text: str, sentences: list[ScoredSentence], index: int) -> bool:
+    """Return whether only a signature is between a closing phrase and `sentences[index]`."""
     for sentence in reversed(sentences[max(0, index - MAX_SIGNATURE_LINES) : index]):
         words = text[sentence.start : sentence.end]
-        if _HEADER.match(words):
+        if _HEADER.match(words) or _PROSE.search(words):
             break
-        if _BODY_END.search(words):
+        if _SIGN_OFF.fullmatch(words):
             return True
     return False

@@ -74,6 +74,9 @@ def _is_abbreviated_password(key: re.Match[str], separator: str) -> bool:
         return False
     if key["key"].lower() == "pass" and _MIXED_WORD.match(key.string, key.end() + len(separator)):
         return True
+    if word == "secret" and " " in key["key"] and separator != "=":
+        # In `"our secret": Devon took it`, the quotation is no key of an object.
+        return bool(key["gap"] and _QUOTED_VALUE.match(key.string, key.end() + len(separator)))
     window = max(0, key.start() - MAX_KEY_LENGTH), key.end()
     has_user = word != "secret" and _USER.search(key.string, *window)
     return bool(separator == "=" or (key["gap"] or "").strip() or has_user)

@@ -261,6 +261,11 @@ _REMOTE_CONNECTION = (
 )
 _IN_URL = re.compile(r"://[^\s/:@]{1,64}:(?P<password>[^\s/]{1,64})@")
 _AFTER_EMAIL = rf"@[a-z][\w.-]{{0,64}}\.[a-z]{{2,24}}:{_PASSWORD}(?![:=])"
+_CURL_USER = (
+    r"""\bcurl\b[^\n]{0,200}? (?:-u ?|--(?:proxy-)?user[ =])["']?[^\s:"']{1,64}:"""
+    r"""(?P<password>[^\s"']{1,128})"""
+)
+_CAPITALIZED_WORDS = r"[A-Z][a-z]+(?:[ -][A-Z][a-z]+){0,2}"
 _compile_pattern = cache(re.compile)  # On demand, because most questions have no label.
 
 
@@ -285,6 +290,8 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
                 continue
             if match.lastgroup not in ("code", "dictation"):
                 mask = _create_mask(match, rule)
+                if text[start:end] == "PSW" and _is_name(text[mask.start : mask.end]):
+                    continue  # The label is the abbreviation of "personal support worker".
                 is_stated = rule != "secret" or _is_stated(text, start, end, mask.start)
                 if is_stated or not _is_person(text, mask.start):
                     yield mask._replace(is_certain=is_stated)
@@ -325,6 +332,11 @@ def _find_party_documents(text: str, start: int, end: int, rule: MaskRule) -> It
         for item in _compile_pattern(_PARTY_ITEM).finditer(text, end, field.end()):
             if (value := canonicalize_value(item[0])) and not value.isalpha():
                 yield Mask(*item.span(), rule, value=value)
+
+
+def _is_name(value: str) -> bool:
+    words = _compile_pattern(_CAPITALIZED_WORDS).match(value)
+    return bool(words and value[words.end() : words.end() + 1] in " ,;")
 
 
 def _is_person(text: str, start: int) -> bool:
@@ -388,7 +400,9 @@ def _find_nearby_passwords(text: str, label_start: int, start: int) -> Iterator[
 
 
 def find_url_passwords(text: str) -> Iterator[Mask]:
-    """Yield the password of each "scheme://user:password@host" and "user@host:password"."""
+    """Yield the password of "//user:password@host", "user@host:password" and `curl -u`."""
     yield from map(_create_mask, _IN_URL.finditer(text))
     if ":" in text:
         yield from map(_create_mask, _compile_pattern(_AFTER_EMAIL).finditer(text))
+    if "curl" in text:
+        yield from map(_create_mask, _compile_pattern(_CURL_USER).finditer(text))

@@ -96,7 +96,7 @@ def _find_value_masks(scan: Scan) -> list[Mask]:
         masks += find_scoped_secrets(scan, masks)
     if scan.hints:
         masks += _find_printed_numbers(scan)
-    if "@" in text:
+    if "@" in text or "curl" in text:
         masks += find_url_passwords(text)
     if not masks:
         return masks

@@ -58,7 +58,7 @@ _FILLER = re.compile(
 )
 _SENTENCE_END = re.compile(r"[.!?]\s|\n")
 _STREET_NAME = re.compile(r"(?: [A-Z][a-z]*){2}(?![\w:])")
-_UNIT = re.compile(r"(?i) (?:ea|each|apiece|dollars|usd)\b")
+_UNIT = re.compile(r"(?i) (?:ea|each(?! \w)|apiece|dollars|usd)\b")
 _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
 TURN = re.compile(r"\w: ")
 # These introduce a secret's account or location. "To" can introduce its new value.

@@ -86,6 +86,7 @@ class Turn(NamedTuple):
     is_staff: bool
     is_plain: bool
     is_time: bool = False  # It is only a time, as an entry of a log has.
+    is_message: bool = False  # It is a table's row whose sender has no role, as in an inbox.
 
 
 def is_given_name(word: str) -> bool:
@@ -110,7 +111,7 @@ def match_turn(text: str, start: int = 0) -> Turn | None:
 
 
 def find_turns(text: str) -> list[Turn]:
-    rows = map(_create_named_turn, _ROW_PREFIX.finditer(text) if "; " in text else ())
+    rows = map(_create_row_turn, _ROW_PREFIX.finditer(text) if "; " in text else ())
     rows_by_start = {row.start: row for row in rows}
     turns: list[Turn] = []
     for start in [0, *[match.end() - (match[0] == "[") for match in _BOUNDARY.finditer(text)]]:
@@ -124,6 +125,11 @@ def find_turns(text: str) -> list[Turn]:
 
 def _create_named_turn(match: re.Match[str]) -> Turn:
     return Turn(*match.span(), match["name"], match["name"].lower() in _STAFF_ROLES, False)
+
+
+def _create_row_turn(match: re.Match[str]) -> Turn:
+    has_role = match["speaker"] or not _ROLES.isdisjoint(_WORD.findall(match["name"].lower()))
+    return _create_named_turn(match)._replace(is_message=not has_role)
 
 
 def find_loose_turns(text: str, turns: list[Turn]) -> list[Turn]:
