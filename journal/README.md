@@ -25,6 +25,7 @@ In each area, entries about replaced designs come last.
 | | [document-store](document-store.md) | Storing documents in the index's segments |
 | | [name-dictionary](name-dictionary.md) | Looking names up without reading records, and when a typing error is another name |
 | | [search-limits](search-limits.md) | The limits of a search, and what each can lose |
+| | [complaints-full-matches](complaints-full-matches.md) | Two full matches that became possible ones |
 | | [ranking-stages](ranking-stages.md) | Scanning a few bitmaps and probing the others, and why scores keep 16 bits |
 | | [coarse-scores](coarse-scores.md) | Scores of one byte as a filter, and the profile of a whole silo process |
 | | [subject-lookups](subject-lookups.md) | Overlapping the cache misses of a subject, huge pages, and the sizes of blocks and segments |
@@ -50,6 +51,7 @@ In each area, entries about replaced designs come last.
 | | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
 | | [ledger-history](ledger-history.md) | Restarts and checkpoints that do not grow with retractions |
 | | [import-versions](import-versions.md) | Each document's confirmed version in the ledger, and what it costs |
+| | [upgrade-repetitions](upgrade-repetitions.md) | Importing an earlier release's files again without reverting corrections |
 | | [ledger-rollback](ledger-rollback.md) | The high-water mark, and controls in the ledger |
 | | [release-log](release-log.md) | The cost of syncing each release before its reply |
 | | [release-path](release-path.md) | A small silo's CPU time for each batch |
@@ -103,6 +105,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | Entry | Bug |
 |---|---|
 | [absent-pattern-is-full-match](bug-absent-pattern-is-full-match.md) | A record that lacks a word of the pattern is a full match (partly open) |
+| [accept-loss-calls-unread-ledger-complete](bug-accept-loss-calls-unread-ledger-complete.md) | `accept-loss --ledger` called an unread ledger complete |
+| [accept-loss-during-repetition-skips-confirmed-versions](bug-accept-loss-during-repetition-skips-confirmed-versions.md) | `accept-loss` made a running import skip its restrictions |
 | [accept-loss-forgets-current-export](bug-accept-loss-forgets-current-export.md) | `accept-loss` dropped the current export from the ledger |
 | [accept-loss-lets-backup-serve-replaced-text](bug-accept-loss-lets-backup-serve-replaced-text.md) | After `accept-loss`, an old backup served a replaced version |
 | [added-label-changes-derived-id](bug-added-label-changes-derived-id.md) | A new label changed a file's ID |
@@ -114,10 +118,12 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [archive-refill-reported-healthy](bug-archive-refill-reported-healthy.md) | An emptied archive was reported as working |
 | [async-import-loses-reused-mapping](bug-async-import-loses-reused-mapping.md) | The asynchronous import lost the records of a reused mapping |
 | [back-shows-refined-search-above-old-answer](bug-back-shows-refined-search-above-old-answer.md) | Back left a refined search above the first answer |
+| [backup-cannot-repair-grown-release-log](bug-backup-cannot-repair-grown-release-log.md) | A backup did not repair a release log file that had grown |
 | [backup-link-and-stray-files](bug-backup-link-and-stray-files.md) | A link failed a backup, and a stray file failed its restore |
 | [backup-lost-in-private-tmp](bug-backup-lost-in-private-tmp.md) | `backup` confirmed a copy that only the silo could see |
 | [bad-key-set-replaces-cached-keys](bug-bad-key-set-replaces-cached-keys.md) | A provider's other response replaced the signing keys |
 | [batch-boundaries-differ-from-earlier-release](bug-batch-boundaries-differ-from-earlier-release.md) | Batches had other boundaries than an earlier release's |
+| [birth-year-range-becomes-record-filter](bug-birth-year-range-becomes-record-filter.md) | A range of birth dates filtered the records |
 | [blank-lines-stall-import](bug-blank-lines-stall-import.md) | Blank lines made an import quadratic |
 | [blank-question-stalls-gateway](bug-blank-question-stalls-gateway.md) | A question with blank lines stalled a gateway |
 | [blocked-edit-stalls-recovery](bug-blocked-edit-stalls-recovery.md) | A retracted row's amount blocked another row's edit |
@@ -149,6 +155,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [common-name-sample-hides-holder](bug-common-name-sample-hides-holder.md) | A sample hid a common name's holder |
 | [compact-keeps-text-of-dead-worker](bug-compact-keeps-text-of-dead-worker.md) | `compact` left the file of a dead import worker |
 | [compressed-body-stalls-gateway](bug-compressed-body-stalls-gateway.md) | A gzip body stalled the gateway |
+| [concealed-cell-is-quoted](bug-concealed-cell-is-quoted.md) | A workbook's blacked-out cell was quoted |
 | [concurrent-imports-recovered-in-wrong-order](bug-concurrent-imports-recovered-in-wrong-order.md) | A correction during a bulk import was recovered before it |
 | [concurrent-imports-replace-distinct-records](bug-concurrent-imports-replace-distinct-records.md) | Concurrent imports replaced each other's records |
 | [conjunction-becomes-alternatives](bug-conjunction-becomes-alternatives.md) | `AND` was searched as `or` |
@@ -178,13 +185,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [denied-or-foreign-marking-restricts-record](bug-denied-or-foreign-marking-restricts-record.md) | An unchecked box restricted a record |
 | [denied-pattern-is-full-match](bug-denied-pattern-is-full-match.md) | A record that denied the pattern was a full match |
 | [denied-question-is-full-match](bug-denied-question-is-full-match.md) | A checklist's "No" did not deny its question |
+| [descriptor-shortage-stops-silo-as-corrupt](bug-descriptor-shortage-stops-silo-as-corrupt.md) | A failed read of a trust file was reported as corruption |
 | [disjoint-dates-refusal](bug-disjoint-dates-refusal.md) | The refusal of two disjoint date ranges did not name them |
 | [dry-run-ignores-stored-records](bug-dry-run-ignores-stored-records.md) | `--dry-run` did not predict a refused ID |
 | [duplicate-members-poison-key-rotation](bug-duplicate-members-poison-key-rotation.md) | One unauthenticated request made the next storage key need every share |
 | [earlier-start-fences-standby](bug-earlier-start-fences-standby.md) | An earlier start fenced the later standby |
 | [early-stop-loses-upgrade-baseline](bug-early-stop-loses-upgrade-baseline.md) | A stop just after an upgrade left the ledger without its baseline |
 | [edited-comment-undoes-row-retraction](bug-edited-comment-undoes-row-retraction.md) | An edited comment undid a row's retraction |
-| [edited-copy-without-identifier-survives-marking](bug-edited-copy-without-identifier-survives-marking.md) | Open: an edited row's earlier copy survives its marking |
+| [edited-copy-without-identifier-survives-marking](bug-edited-copy-without-identifier-survives-marking.md) | An edited row's earlier copy survives its marking |
 | [edited-row-of-old-release-is-not-replaced](bug-edited-row-of-old-release-is-not-replaced.md) | An edited row of 0.3.0 was kept beside its new version |
 | [edited-rows-exchange-ids](bug-edited-rows-exchange-ids.md) | Edited rows of one template exchanged their IDs |
 | [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |
@@ -201,6 +209,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [expired-policy-cannot-be-renewed](bug-expired-policy-cannot-be-renewed.md) | An expired policy could not be renewed after a restart |
 | [export-log-ignores-longer-archive-copy](bug-export-log-ignores-longer-archive-copy.md) | `export-log --archive` ignored the complete copy of a file |
 | [export-log-misses-releases-during-store-partition](bug-export-log-misses-releases-during-store-partition.md) | A silo that was cut off from the stores released without an anchor |
+| [export-log-omits-recipients-after-lost-key](bug-export-log-omits-recipients-after-lost-key.md) | After a lost ledger, an incomplete report exited with 0 |
 | [export-log-omits-standby-releases](bug-export-log-omits-standby-releases.md) | `export-log` on a former primary omitted the standby's releases |
 | [export-log-on-stopped-standby-omits-releases](bug-export-log-on-stopped-standby-omits-releases.md) | `export-log` on a prepared standby omitted releases |
 | [failed-cluster-up-stops-running-cluster](bug-failed-cluster-up-stops-running-cluster.md) | A mistyped archive stopped a running cluster |
@@ -208,6 +217,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [failed-repeat-reuses-old-screening](bug-failed-repeat-reuses-old-screening.md) | After a failed repeat, the next screening reported old results |
 | [failed-retraction-discards-correction](bug-failed-retraction-discards-correction.md) | After a failed retraction, a correction had no effect |
 | [failed-retraction-undoes-next-retraction](bug-failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
+| [fixed-width-fields-hide-values](bug-fixed-width-fields-hide-values.md) | Fields without separators hid an account and showed a card |
 | [footnote-after-punctuation-hides-holder](bug-footnote-after-punctuation-hides-holder.md) | A footnote after a period hid an account |
 | [form-field-and-long-legend-lose-marking](bug-form-field-and-long-legend-lose-marking.md) | A form's field or check box marked nothing |
 | [formatted-cell-crashes-import](bug-formatted-cell-crashes-import.md) | One formatted cell crashed the import |
@@ -226,6 +236,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [html-layout-separates-value-from-label](bug-html-layout-separates-value-from-label.md) | HTML forms and grids separated values from their labels |
 | [html-paragraphs-and-tabs-read-as-rows](bug-html-paragraphs-and-tabs-read-as-rows.md) | Paragraphs and tabs were read as a table's rows |
 | [html-visibility-misjudged](bug-html-visibility-misjudged.md) | HTML: visible text was dropped, and hidden text quoted |
+| [idle-connections-stop-gateway](bug-idle-connections-stop-gateway.md) | Idle connections used up a gateway's descriptors |
 | [idle-posts-block-vetoes-and-votes](bug-idle-posts-block-vetoes-and-votes.md) | Idle POSTs kept out every veto, proposal and policy |
 | [import-during-recovery-overwritten](bug-import-during-recovery-overwritten.md) | A repeated import overwrote a new one |
 | [import-during-recovery-replaces-distinct-record](bug-import-during-recovery-replaces-distinct-record.md) | A new record replaced a missing one during a recovery |
@@ -234,7 +245,12 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [indirect-statement-not-withheld](bug-indirect-statement-not-withheld.md) | An indirect statement about a filing was quoted |
 | [inferred-id-replaces-explicit-id](bug-inferred-id-replaces-explicit-id.md) | An inferred ID replaced a record that had an explicit one |
 | [inserted-name-breaks-birth-date-and-values](bug-inserted-name-breaks-birth-date-and-values.md) | The inserted whole name hid a birth date and joined two people |
+| [instruction-sheet-restricts-whole-workbook](bug-instruction-sheet-restricts-whole-workbook.md) | A sheet of instructions restricted its workbook |
+| [interrupted-import-counts-as-repeated](bug-interrupted-import-counts-as-repeated.md) | An interrupted import counted as repeated |
+| [interrupted-import-overwrites-later-correction](bug-interrupted-import-overwrites-later-correction.md) | A failed import overwrote a later one |
 | [interrupted-screening-keeps-sending](bug-interrupted-screening-keeps-sending.md) | An interrupted screening went on sending |
+| [jira-table-shifts-headings](bug-jira-table-shifts-headings.md) | A Jira table's headings labelled the wrong cells |
+| [joint-account-title-misses-owner](bug-joint-account-title-misses-owner.md) | A joint account's title missed its first owner |
 | [json-case-children-become-documents](bug-json-case-children-become-documents.md) | A case's transactions became documents |
 | [json-envelope-imported-as-one-record](bug-json-envelope-imported-as-one-record.md) | An envelope with a description lost its records |
 | [justified-pdf-paragraph-read-as-table](bug-justified-pdf-paragraph-read-as-table.md) | A justified paragraph was read as a table |
@@ -247,15 +263,19 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [legend-before-number-or-initial-lost](bug-legend-before-number-or-initial-lost.md) | `SAR - No. 31000123` was read as a denied flag |
 | [legend-beside-empty-box-or-null-lost](bug-legend-beside-empty-box-or-null-lost.md) | A legend beside empty boxes was lost |
 | [legend-in-ruled-pdf-cell-lost](bug-legend-in-ruled-pdf-cell-lost.md) | A legend in a table's cell marked nothing |
+| [letter-spaced-pdf-split](bug-letter-spaced-pdf-split.md) | A letter-spaced PDF was read letter by letter |
+| [license-label-forms-not-masked](bug-license-label-forms-not-masked.md) | Rarer forms of a label masked nothing |
 | [line-joining-loses-or-leaks-values](bug-line-joining-loses-or-leaks-values.md) | Joined lines lost labels and values |
 | [listed-value-form-not-found](bug-listed-value-form-not-found.md) | Attached characters hid a value |
+| [long-cr-mailbox-crashes-import](bug-long-cr-mailbox-crashes-import.md) | A long mailbox with CR line ends crashed the import |
 | [long-notice-list-freezes-gateway](bug-long-notice-list-freezes-gateway.md) | A long list of notices froze a gateway |
 | [long-questions-wait-without-limit](bug-long-questions-wait-without-limit.md) | An overload of long questions took up to 32 s a call |
 | [lost-key-recovery-drops-controls](bug-lost-key-recovery-drops-controls.md) | The steps for a lost key lifted the member's blocks |
 | [lower-case-prose-fully-matches-misspelled-name](bug-lower-case-prose-fully-matches-misspelled-name.md) | Lower-case prose fully matched a similar name |
+| [mail-disclaimer-withholds-earlier-messages](bug-mail-disclaimer-withholds-earlier-messages.md) | A stock mail disclaimer withheld the thread below it |
 | [mail-label-of-other-subject-marks-message](bug-mail-label-of-other-subject-marks-message.md) | A mailbox's label restricted its messages |
 | [mapped-identity-column-not-masked](bug-mapped-identity-column-not-masked.md) | A declared identity column was quoted |
-| [marked-row-replaces-distinct-labelled-row](bug-marked-row-replaces-distinct-labelled-row.md) | Open: a marked row without an identifier replaces another file's |
+| [marked-row-replaces-distinct-labelled-row](bug-marked-row-replaces-distinct-labelled-row.md) | A marked row without an identifier replaces another file's |
 | [marking-column-lost-with-prefix-or-preceding-word](bug-marking-column-lost-with-prefix-or-preceding-word.md) | A fix lost the markings of `sar_submitted` and `FLG_RESTRICTED` |
 | [marking-column-with-party-word-ignored](bug-marking-column-with-party-word-ignored.md) | A marking column that names a party marked nothing |
 | [marking-column-with-unlisted-word-ignored](bug-marking-column-with-unlisted-word-ignored.md) | A marking column with one unknown word marked nothing |
@@ -263,11 +283,15 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [marking-leaves-labelled-copy-of-dated-export](bug-marking-leaves-labelled-copy-of-dated-export.md) | A restriction left a labelled row's earlier copy |
 | [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
 | [mbox-messages-lost](bug-mbox-messages-lost.md) | An mbox file gave only its first message |
+| [mbox-separator-without-time](bug-mbox-separator-without-time.md) | An mbox whose separators have no time was one message |
+| [member-fills-store-disks](bug-member-fills-store-disks.md) | One member could fill every store's disk |
 | [member-frame-stalls-aggregators](bug-member-frame-stalls-aggregators.md) | One member's frame stopped every aggregator |
 | [member-phrase-missed-in-chinese](bug-member-phrase-missed-in-chinese.md) | A member's phrase was not withheld inside Chinese text |
 | [middle-name-takes-surname-link](bug-middle-name-takes-surname-link.md) | A middle name took the surname's link |
 | [missing-open-log-file-stops-store](bug-missing-open-log-file-stops-store.md) | A store did not recover from the loss of its open log file |
 | [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words was missed |
+| [modern-css-conceals-text](bug-modern-css-conceals-text.md) | Text that newer CSS conceals was quoted |
+| [move-back-after-accept-loss-reverts-restriction](bug-move-back-after-accept-loss-reverts-restriction.md) | Moving back after `accept-loss` reverted a restriction |
 | [name-in-separate-fields-not-found](bug-name-in-separate-fields-not-found.md) | A name in separate fields was not found |
 | [named-file-reverts-after-early-recovery](bug-named-file-reverts-after-early-recovery.md) | A named file replaced text after another had completed the recovery |
 | [named-legacy-file-reverts-after-recovery](bug-named-legacy-file-reverts-after-recovery.md) | A named file of 0.3.0 replaced text after another had completed the recovery |
@@ -278,10 +302,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [narrative-request-read-as-aside](bug-narrative-request-read-as-aside.md) | A narrative's request was read as an aside |
 | [narrative-sends-own-people](bug-narrative-sends-own-people.md) | A narrative sent the asker's own people |
 | [narrative-sends-victim-values](bug-narrative-sends-victim-values.md) | A narrative sent the victim's details |
+| [narrative-sends-victims-contact-and-account](bug-narrative-sends-victims-contact-and-account.md) | A narrative sent its victim's telephone, e-mail address, home and account |
+| [narrowed-marking-rules-release-restricted-rows](bug-narrowed-marking-rules-release-restricted-rows.md) | Exceptions to the marking rules released restricted records |
 | [negated-or-prefixed-field-restricts-record](bug-negated-or-prefixed-field-restricts-record.md) | A fix restricted `not_restricted` and `device_restricted` |
 | [new-export-after-upgrade-loses-correction](bug-new-export-after-upgrade-loses-correction.md) | A new export was taken for an earlier release's file |
 | [new-keys-undo-renewal](bug-new-keys-undo-renewal.md) | New keys undid a renewal |
 | [new-member-reads-removed-members-answers](bug-new-member-reads-removed-members-answers.md) | A newcomer under a removed member's name read that member's answers |
+| [new-rejections-refuse-ordinary-rows](bug-new-rejections-refuse-ordinary-rows.md) | New rejections refused ordinary rows |
 | [new-row-shares-label-with-retracted-row](bug-new-row-shares-label-with-retracted-row.md) | A new row was skipped for a retracted row's label (partly open) |
 | [new-subject-reading-loses-holder](bug-new-subject-reading-loses-holder.md) | New readings of a subject lost its holder |
 | [newest-first-export-keeps-restricted-row](bug-newest-first-export-keeps-restricted-row.md) | An edited row without an identifier stayed quoted |
@@ -292,6 +319,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [one-archive-credentials-stop-service](bug-one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
 | [option-object-loses-marking](bug-option-object-loses-marking.md) | A pick list's option lost its marking |
 | [ordinary-flag-column-marks-row](bug-ordinary-flag-column-marks-row.md) | A product's flag restricted its row |
+| [ordinary-number-near-card-or-pin-lost](bug-ordinary-number-near-card-or-pin-lost.md) | A price and an account were masked and not found |
 | [other-party-qualifier-removes-holder](bug-other-party-qualifier-removes-holder.md) | Another party's birth date or routing number removed the holder |
 | [outage-reports-stale-quorum-refusal](bug-outage-reports-stale-quorum-refusal.md) | An outage was reported with an old `quorum_not_met` |
 | [overload-on-10-cpus](bug-overload-on-10-cpus.md) | The overload scenarios fail on 10 CPUs |
@@ -300,12 +328,15 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [padded-policy-stops-service](bug-padded-policy-stops-service.md) | One member padded a policy's signatures, and clients got no answer |
 | [page-number-or-product-marks-record](bug-page-number-or-product-marks-record.md) | A page number restricted a file |
 | [paging-ends-before-last-record](bug-paging-ends-before-last-record.md) | Paging ended before the last record |
+| [part-of-card-confirmed-without-charge](bug-part-of-card-confirmed-without-charge.md) | A long part of an unlabelled card can be confirmed without a charge |
 | [partition-refuses-question-with-exclusion](bug-partition-refuses-question-with-exclusion.md) | One lost link refused the questions that exclude a silo |
 | [password-after-event-label-confirmed-by-guess](bug-password-after-event-label-confirmed-by-guess.md) | A password after an event could be confirmed |
+| [past-retirement-date-stops-service](bug-past-retirement-date-stops-service.md) | A retirement date in the past stopped the service |
 | [pasted-list-items-merge-or-split](bug-pasted-list-items-merge-or-split.md) | Items of a pasted list were split or merged |
 | [pause-succeeds-but-silo-releases](bug-pause-succeeds-but-silo-releases.md) | `pause` and `block` exited with 0 while the silo released |
 | [paused-coordinator-cuts-websocket-silos](bug-paused-coordinator-cuts-websocket-silos.md) | One paused coordinator cut off the WebSocket silos |
 | [paused-coordinator-fails-waiting-calls](bug-paused-coordinator-fails-waiting-calls.md) | A paused coordinator failed calls that waited for all silos |
+| [payers-birth-date-removes-payee](bug-payers-birth-date-removes-payee.md) | A payer's birth date removed the payee's holder |
 | [pdf-table-with-close-columns-not-masked](bug-pdf-table-with-close-columns-not-masked.md) | A PDF's table with close columns lost its headings |
 | [pdf-title-and-empty-cell-shift-headings](bug-pdf-title-and-empty-cell-shift-headings.md) | A title and an empty cell shifted a PDF's headings |
 | [phrase-across-a-cut](bug-phrase-across-a-cut.md) | A phrase was missed where the index divided its record |
@@ -314,6 +345,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [placeholder-or-other-field-contradicts-subject](bug-placeholder-or-other-field-contradicts-subject.md) | A placeholder or another field removed a holder |
 | [plain-html-rows-take-menu-as-header](bug-plain-html-rows-take-menu-as-header.md) | A row of tabs labelled a form below it |
 | [policy-status-passes-paused-replica](bug-policy-status-passes-paused-replica.md) | `policy status` passed a paused replica |
+| [positioned-cover-reveals-html-text](bug-positioned-cover-reveals-html-text.md) | Text below a positioned box of an HTML page is quoted |
 | [prepare-upgrade-reuses-stale-review](bug-prepare-upgrade-reuses-stale-review.md) | A repeated `prepare-upgrade` reused its first review |
 | [privilege-legend-lost](bug-privilege-legend-lost.md) | A visible legend did not mark its file |
 | [prompt-connective-unmasks-reply](bug-prompt-connective-unmasks-reply.md) | A prompt with `and` showed its reply |
@@ -321,6 +353,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [proxy-never-loads-late-credentials](bug-proxy-never-loads-late-credentials.md) | A proxy that started without credentials never loaded them |
 | [purpose-with-name-reaches-logs](bug-purpose-with-name-reaches-logs.md) | A purpose with a name reached other members' logs |
 | [question-drops-identifier-without-notice](bug-question-drops-identifier-without-notice.md) | An identifier beside a subject was dropped |
+| [question-inside-story-sends-tax-id](bug-question-inside-story-sends-tax-id.md) | A question inside a narrative sent the victim's tax ID |
 | [question-invents-qualifier](bug-question-invents-qualifier.md) | The parser invented a qualifier |
 | [quorum-refusal-charged-twice](bug-quorum-refusal-charged-twice.md) | With more than four aggregators, a question without a quorum was charged twice |
 | [quorum-refusals-drain-retry-budget](bug-quorum-refusals-drain-retry-budget.md) | One investigator's quorum refusals used up a shared client's retries |
@@ -349,20 +382,26 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [removed-member-fails-export-and-corpus](bug-removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
 | [removed-tax-id-is-saved](bug-removed-tax-id-is-saved.md) | A tax ID that an edit removed was saved |
 | [renewal-reinstates-replaced-key](bug-renewal-reinstates-replaced-key.md) | A renewal put a replaced key back in force |
+| [repeated-join-fails-after-lost-files](bug-repeated-join-fails-after-lost-files.md) | Repeating `join` failed with a key backup from a rotation |
 | [repeated-reference-quadratic](bug-repeated-reference-quadratic.md) | A question that repeated a pronoun took quadratic time |
 | [repeated-revocations-exhaust-limit](bug-repeated-revocations-exhaust-limit.md) | Repeated revocations used up the limit |
+| [replaced-replica-without-archives-reports-ready](bug-replaced-replica-without-archives-reports-ready.md) | A replacement replica without archives reported nothing |
 | [reply-after-rejection-masked-as-secret](bug-reply-after-rejection-masked-as-secret.md) | The reply to a new request was masked after a rejected secret |
 | [request-id-lost-with-profile](bug-request-id-lost-with-profile.md) | A repeated `request_id` was asked again after the gateway's profile was replaced |
+| [request-without-speaker-unmasks-reply](bug-request-without-speaker-unmasks-reply.md) | A reply without a speaker was quoted |
+| [resaved-export-undoes-retraction](bug-resaved-export-undoes-retraction.md) | A retracted record returns when its export is saved again |
 | [resent-batch-charges-call-twice](bug-resent-batch-charges-call-twice.md) | A resent batch used up a call's waivers |
 | [restart-forgets-missing-import](bug-restart-forgets-missing-import.md) | A restart during a recovery forgot a missing import |
 | [restore-accepts-backup-of-lost-key](bug-restore-accepts-backup-of-lost-key.md) | `restore` accepted the backup of a lost key |
 | [restore-after-accept-outdated-never-recovers](bug-restore-after-accept-outdated-never-recovers.md) | A restore after `accept-loss --outdated` never recovered |
 | [restore-drops-superseded-rows](bug-restore-drops-superseded-rows.md) | After a restore, a listed file reverted corrections |
 | [restore-undoes-outdated-restriction](bug-restore-undoes-outdated-restriction.md) | A restore made an outdated document searchable again |
+| [restricted-goods-restricts-row](bug-restricted-goods-restricts-row.md) | `Restricted Goods` restricted its row |
 | [restricted-marking-lost](bug-restricted-marking-lost.md) | A restricted row or a SAR lost its marking |
 | [restricted-option-disables-other-markings](bug-restricted-option-disables-other-markings.md) | `--column is_restricted=` turned off other markings |
 | [restricted-record-changes-grades](bug-restricted-record-changes-grades.md) | A withdrawn record changed grades until compaction |
 | [restricted-term-not-withheld](bug-restricted-term-not-withheld.md) | The bank's own subpoena was quoted |
+| [resumed-upgrade-import-reverts-corrections](bug-resumed-upgrade-import-reverts-corrections.md) | A resumed import after an upgrade reverted corrections |
 | [retired-code-creates-storage-key](bug-retired-code-creates-storage-key.md) | Retired code created the next storage key |
 | [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
 | [retracted-row-returns-with-masked-account](bug-retracted-row-returns-with-masked-account.md) | A retracted row returned with a masked account |
@@ -375,15 +414,21 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [revoked-person-reads-screening-hits](bug-revoked-person-reads-screening-hits.md) | A revoked person read a screening's hits |
 | [rolling-coordinator-restart-refuses-websocket-questions](bug-rolling-coordinator-restart-refuses-websocket-questions.md) | A rolling restart of the coordinators refused questions if silos use WebSockets |
 | [rotate-key-as-root-stops-silo](bug-rotate-key-as-root-stops-silo.md) | `rotate-key` by root made the silo exit |
+| [round-code-read-as-amount](bug-round-code-read-as-amount.md) | A round security code was shown as an amount |
 | [routing-seeds](bug-routing-seeds.md) | Rare wrongful refusals in the routing simulation |
 | [row-id-moves-to-other-record](bug-row-id-moves-to-other-record.md) | A row's ID moved to another record |
 | [row-replaces-earlier-row-of-other-file](bug-row-replaces-earlier-row-of-other-file.md) | A row replaced an earlier release's row of another file |
 | [row-returns-without-equal-column](bug-row-returns-without-equal-column.md) | A retracted row returned without one of two text columns |
 | [ruled-pdf-cell-paragraphs-withheld-together](bug-ruled-pdf-cell-paragraphs-withheld-together.md) | The paragraphs of a cell were withheld together |
+| [sar-elements-dropped-silently](bug-sar-elements-dropped-silently.md) | A SAR batch's other elements were dropped silently |
 | [sar-flag-with-edited-comment-keeps-row](bug-sar-flag-with-edited-comment-keeps-row.md) | A row that became a SAR stayed searchable under its first ID |
+| [sar-heading-after-any-line-loses-marking](bug-sar-heading-after-any-line-loses-marking.md) | A SAR's heading below another line marked nothing |
+| [sar-heading-below-sentence-loses-marking](bug-sar-heading-below-sentence-loses-marking.md) | A SAR whose heading followed a sentence was quoted |
 | [scam-subpoena-hides-holder](bug-scam-subpoena-hides-holder.md) | A scammer's subpoena hid a holder |
 | [screening-asks-excluded-silo](bug-screening-asks-excluded-silo.md) | A screening asked an excluded member |
 | [screening-cell-searched-as-one-value](bug-screening-cell-searched-as-one-value.md) | A screening cleared a subject whose cell had a role, a product code or an approximate birth date |
+| [screening-invalid-routing-number-clears-holder](bug-screening-invalid-routing-number-clears-holder.md) | A screening cleared an account beside an invalid routing number |
+| [screening-joins-user-name-and-password](bug-screening-joins-user-name-and-password.md) | A screening searched a user name joined to its neighbor |
 | [screening-list-formats-silently-missed](bug-screening-list-formats-silently-missed.md) | Ordinary list formats read as an all-clear |
 | [screening-qualifier-of-other-party](bug-screening-qualifier-of-other-party.md) | A screening gave one party's birth date or routing number to another |
 | [screening-rejects-ordinary-subjects](bug-screening-rejects-ordinary-subjects.md) | The new checks of a list rejected ordinary subjects |
@@ -403,10 +448,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [served-customer-is-sent](bug-served-customer-is-sent.md) | A narrative sent the customer whom the bank served |
 | [set-paused-integer-corrupts-controls](bug-set-paused-integer-corrupts-controls.md) | `set_paused(1)` corrupted the controls file |
 | [shared-comment-blocks-distinct-rows](bug-shared-comment-blocks-distinct-rows.md) | A standard comment blocked distinct rows |
+| [shared-value-blocks-later-rows](bug-shared-value-blocks-later-rows.md) | A retraction blocks all later rows that share its hotline or boilerplate |
 | [shipment-word-discloses-sealed-case](bug-shipment-word-discloses-sealed-case.md) | A shipment disclosed a sealed case |
 | [short-checklist-reply-negates-pattern](bug-short-checklist-reply-negates-pattern.md) | A reply of No denied a short question's pattern |
 | [short-passages-hide-exact-phrase](bug-short-passages-hide-exact-phrase.md) | Short passages hid a record with the exact phrase |
+| [short-passages-hide-partial-record](bug-short-passages-hide-partial-record.md) | Short passages hide a record that lacks a word of the pattern (open) |
+| [short-question-sends-stated-victim](bug-short-question-sends-stated-victim.md) | A short question sent its stated victim as the only subject |
 | [short-quorum-query-stalls-others](bug-short-quorum-query-stalls-others.md) | One asker without a quorum turned a paused silo into an outage |
+| [short-quotation-drops-identifier](bug-short-quotation-drops-identifier.md) | A short quotation's telephone or account was not searched |
 | [silent-provider-delays-every-question](bug-silent-provider-delays-every-question.md) | A silent identity provider delayed every question by 10 s |
 | [silo-accepts-commands-of-other-release](bug-silo-accepts-commands-of-other-release.md) | A silo took another release's commands |
 | [silo-pause-closes-tunnels](bug-silo-pause-closes-tunnels.md) | A silo's own pause closed healthy tunnels |
@@ -424,12 +473,18 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [statement-amid-unpunctuated-narrative](bug-statement-amid-unpunctuated-narrative.md) | A restricted statement amid an unpunctuated narrative was quoted |
 | [statement-line-read-as-fedwire-id](bug-statement-line-read-as-fedwire-id.md) | A statement's line was read as one code |
 | [step-9-restores-superseded-row-without-id](bug-step-9-restores-superseded-row-without-id.md) | A repeated file restored a replaced row without an ID |
-| [step-9-reverts-correction-from-other-file](bug-step-9-reverts-correction-from-other-file.md) | A repeated file reverted another file's correction (partly open) |
+| [step-9-reverts-correction-from-other-file](bug-step-9-reverts-correction-from-other-file.md) | A repeated file reverted another file's correction |
+| [step-9-reverts-corrections-of-0-2-0](bug-step-9-reverts-corrections-of-0-2-0.md) | A repeated file reverted the corrections of 0.2.0 |
+| [step-9-reverts-type-and-shortened-title](bug-step-9-reverts-type-and-shortened-title.md) | A repeated file reverted a corrected type or title |
 | [store-outage-reported-as-quorum](bug-store-outage-reported-as-quorum.md) | An outage of the stores was reported as `quorum_not_met` |
+| [store-partition-reported-as-overload](bug-store-partition-reported-as-overload.md) | Silos without stores were reported as an overload |
 | [stray-quote-merges-tsv-rows](bug-stray-quote-merges-tsv-rows.md) | Two stray quotes merged rows of a TSV |
+| [subject-homonym-types-message-as-sar](bug-subject-homonym-types-message-as-sar.md) | A homonym in a subject made a message a SAR |
 | [subject-spelling-silently-missed](bug-subject-spelling-silently-missed.md) | Ordinary spellings of a subject were missed |
 | [superseded-key-skips-new-version](bug-superseded-key-skips-new-version.md) | After the upgrade, an import skipped a row's new type or title |
 | [superseded-silo-overwrites-veto](bug-superseded-silo-overwrites-veto.md) | A superseded silo kept erasing its standby's veto |
+| [surname-sar-withheld](bug-surname-sar-withheld.md) | A party with the surname Sar was withheld |
+| [tag-list-loses-marking](bug-tag-list-loses-marking.md) | A tag list and negative names lost a marking |
 | [tax-id-read-as-routing-number](bug-tax-id-read-as-routing-number.md) | An unlabelled tax ID that is a valid routing number was quoted |
 | [throttled-silos](bug-throttled-silos.md) | Silos with just enough CPU time fell behind |
 | [timed-caption-splits-restricted-sentence](bug-timed-caption-splits-restricted-sentence.md) | A caption's time divided a restricted sentence |
@@ -437,11 +492,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [torn-save-breaks-audit-export](bug-torn-save-breaks-audit-export.md) | A torn commit broke `audit --json` for good |
 | [track-one-card-not-masked](bug-track-one-card-not-masked.md) | A card beside a letter was quoted whole |
 | [transcript-reply-secret-not-masked](bug-transcript-reply-secret-not-masked.md) | A transcript with timestamps quoted its secrets |
+| [transcript-table-reply-not-masked](bug-transcript-table-reply-not-masked.md) | A transcript in a table quoted its replies |
 | [transcript-without-job-name-rejected](bug-transcript-without-job-name-rejected.md) | A Transcribe result without a job name was rejected |
 | [truncated-card-question-finds-nothing](bug-truncated-card-question-finds-nothing.md) | A truncated card found nothing |
 | [truncated-retraction-file-crashes-silo](bug-truncated-retraction-file-crashes-silo.md) | A truncated retraction file killed the silo |
 | [two-column-table-read-as-properties](bug-two-column-table-read-as-properties.md) | A first table was skipped as a report's properties |
 | [two-hung-proxies-fail-archived-fetches](bug-two-hung-proxies-fail-archived-fetches.md) | Two hung proxies of five failed some archived fetches |
+| [two-item-prompt-masks-first-item](bug-two-item-prompt-masks-first-item.md) | The first of two requested items was masked, and the secret quoted |
 | [two-row-header-loses-marking](bug-two-row-header-loses-marking.md) | A header of two rows lost its marking column |
 | [type-option-ignored-for-transcripts](bug-type-option-ignored-for-transcripts.md) | `--type sar` was ignored for transcripts |
 | [unauthenticated-policy-pages-stop-service](bug-unauthenticated-policy-pages-stop-service.md) | Unsigned policies from two connections stopped all answers |
@@ -449,8 +506,9 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [unchanged-import-lost-on-move-back](bug-unchanged-import-lost-on-move-back.md) | An import that changed nothing on the standby was lost on the move back |
 | [unchecked-reimport-reverts-correction](bug-unchecked-reimport-reverts-correction.md) | Repeating an unchecked import reverted corrections |
 | [unpunctuated-transcript-withheld-whole](bug-unpunctuated-transcript-withheld-whole.md) | A transcript without punctuation was withheld whole |
+| [unquoted-comma-shifts-marking](bug-unquoted-comma-shifts-marking.md) | An unquoted comma moved a marking |
 | [unreadable-archive-copy-not-rewritten](bug-unreadable-archive-copy-not-rewritten.md) | A copy whose read failed was never rewritten |
-| [unrecognized-party-not-listed](bug-unrecognized-party-not-listed.md) | A narrative's party is neither searched nor listed (open) |
+| [unrecognized-party-not-listed](bug-unrecognized-party-not-listed.md) | A party was neither searched nor listed (partly open) |
 | [unrestricted-value-restricts-row](bug-unrestricted-value-restricts-row.md) | `0.00` and `Not restricted` restricted a row |
 | [update-member-twice-drops-new-keys](bug-update-member-twice-drops-new-keys.md) | Two updates of one member dropped its new keys |
 | [upgrade-from-0-1-0-undoes-text-file-retraction](bug-upgrade-from-0-1-0-undoes-text-file-retraction.md) | A text file that 0.1.0 retracted returned as rows |
@@ -467,9 +525,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [upgrade-reimport-undoes-retraction](bug-upgrade-reimport-undoes-retraction.md) | Importing files again after the upgrade from 0.2.0 undid retractions |
 | [upgrade-treats-unreadable-file-as-gone](bug-upgrade-treats-unreadable-file-as-gone.md) | The upgrade took an unreadable file for a deleted one |
 | [upgraded-silo-waits-for-unrepeatable-import](bug-upgraded-silo-waits-for-unrepeatable-import.md) | An upgraded silo waited for an import that no reader could repeat |
+| [usage-omits-new-investigator](bug-usage-omits-new-investigator.md) | `usage` omits a new investigator after the loss of a silo's disk and an aggregator |
 | [user-name-masked-as-password](bug-user-name-masked-as-password.md) | A user name in a password's position was not found |
 | [validity-date-becomes-filter](bug-validity-date-becomes-filter.md) | A document's validity became a filter |
+| [value-in-turn-prefix-not-masked](bug-value-in-turn-prefix-not-masked.md) | A value in a turn's prefix was quoted |
+| [value-joined-to-another-field](bug-value-joined-to-another-field.md) | A value that touched another field missed its holder |
+| [variants-of-fixed-answers](bug-variants-of-fixed-answers.md) | Variants of fixed bugs still gave wrong answers |
 | [verification-method-masks-accounts](bug-verification-method-masks-accounts.md) | A method of verification masked a transfer's accounts |
+| [veto-of-stopped-silo-misses-standby](bug-veto-of-stopped-silo-misses-standby.md) | A stopped silo's veto never reached its standby |
 | [veto-removal-misses-old-profile](bug-veto-removal-misses-old-profile.md) | A lifted veto never reached a profile of 0.3.0 |
 | [veto-unpublished-after-start](bug-veto-unpublished-after-start.md) | A silo that started with a veto of the running code never published it |
 | [wait-for-all-cites-superseded-boot](bug-wait-for-all-cites-superseded-boot.md) | A first answer cited a superseded boot's retracted document |
@@ -480,8 +543,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [watch-misses-records-across-upgrade](bug-watch-misses-records-across-upgrade.md) | A watch missed records that arrived just before the upgrade |
 | [watch-skips-arrival-after-omission](bug-watch-skips-arrival-after-omission.md) | A watch skipped what arrived before a check that left its subject out |
 | [watermark-reveals-covered-text](bug-watermark-reveals-covered-text.md) | A watermark revealed the text under black boxes |
+| [widened-marking-rules-hide-ordinary-notes](bug-widened-marking-rules-hide-ordinary-notes.md) | New marking rules hid ordinary notes |
 | [withdrawn-signing-key-accepted](bug-withdrawn-signing-key-accepted.md) | Tokens of a withdrawn signing key were accepted |
+| [word-symbol-loses-marking](bug-word-symbol-loses-marking.md) | A check mark from Insert Symbol marked nothing |
 | [word-transparent-text-quoted](bug-word-transparent-text-quoted.md) | Word text without a fill was imported |
+| [workbook-cover-legend-lost](bug-workbook-cover-legend-lost.md) | A legend on a cover sheet marked nothing |
 | [zeroed-retraction-file-unblocks-document](bug-zeroed-retraction-file-unblocks-document.md) | A zeroed block undid a retraction |
 | [zip-code-matches-last-four](bug-zip-code-matches-last-four.md) | A ZIP code matched a question for last four digits |
 | [zip-placeholder-or-false-state-hides-holder](bug-zip-placeholder-or-false-state-hides-holder.md) | A placeholder ZIP code contradicted an address |

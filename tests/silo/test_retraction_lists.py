@@ -31,7 +31,7 @@ def read_list(machine, tmp_path, monkeypatch):
     silo = SimpleNamespace(
         imports=machine.imports, collection=machine.collection, recovered=recovered
     )
-    handler = _RequestHandler(silo, None, None, None)
+    handler = _RequestHandler(silo, None, None, None, None)
     monkeypatch.setattr(handler, "_run_on_loop", asyncio.run)
     admin = SiloAdmin(SimpleNamespace(member="bank", trust_directory=tmp_path / "trust"))
     monkeypatch.setattr(

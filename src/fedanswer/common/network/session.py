@@ -82,7 +82,7 @@ class Identity:
 class Hello(msgspec.Struct, frozen=True):
     service_id: str
     policy_version: int
-    protocol_version: Literal[5] = 5
+    protocol_version: Literal[6] = 6
 
 
 class Offer(msgspec.Struct, frozen=True):

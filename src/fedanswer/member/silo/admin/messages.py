@@ -133,7 +133,7 @@ class Request(msgspec.Struct, frozen=True):
         | Compact
         | Backup
     )
-    protocol_version: Literal[4] = 4  # Each release that reads or marks files anew raises it.
+    protocol_version: Literal[5] = 5  # Each release that reads or marks files anew raises it.
 
 
 class Response(msgspec.Struct, frozen=True):
