@@ -9,7 +9,7 @@ at `9de34c4`.
 **Cause:** Across files, the silo kept both versions in doubt, and the marking reached only the later one. In a directory, it linked the versions of a
 row only if each file had no other row with that hash.
 
-**Fix:** A command's files are matched one after another, and a marked row replaces [every row that may be its version](import-identity.md#rules). Of 864 histories
+**Fix:** A command's files are matched one after another, and a marked row replaces [its versions in all files](import-identity.md#rules). Of 864 histories
 of that test, 5 still return a retracted row. Each corrects the amount of a one-sentence row without a name or identifier after its retraction. Nothing then tells it
 from a new row of that template, so the documented limit for edited records applies.
 

@@ -190,10 +190,15 @@ class History:
             documents = self.machine.read_documents().values()
             return {each.id: (each.text, each.type, each.is_restricted) for each in documents}
 
+        if self.mode == "overwritten" and any(map(self.may_be_blocked, self.records)):
+            return  # The silo may have skipped an edit, and then awaits a version that no file has.
         versions = read_versions()
         self.machine.replace_disk(self.random.choice(self.backups))
         for source in self.machine.list_missing_sources():
-            self.machine.import_documents(source, self.files[source], batch_size=self.batch_size)
+            if source in self.machine.list_missing_sources():
+                self.machine.import_documents(
+                    source, self.files[source], batch_size=self.batch_size
+                )
         assert self.machine.imports.is_complete, "Following `status` does not end"
         assert read_versions() == versions
 

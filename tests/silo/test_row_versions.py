@@ -3,12 +3,13 @@
 import csv
 
 import pytest
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.identity import derive_id, derive_variant_id
-from fedanswer.member.index.row_versions import RowIndex
+from fedanswer.member.index.row_features import RowIndex
 from fedanswer.member.silo.import_session import open_session
 from tests.silo.machines import Machine, Stores
 
@@ -245,3 +246,91 @@ def test_batches_in_parallel_give_the_ids_of_batches_in_sequence(machine, tmp_pa
     machine.replace_disk()
     machine.import_documents("in", documents, batch_size=20)
     assert (stored, len(stored)) == (machine.read_documents(), 90)
+
+
+@pytest.mark.parametrize("name", ["a.csv", "b.csv"])
+@pytest.mark.parametrize("new_row_index", [0, 3])
+@pytest.mark.parametrize("text", ["Account ****0051 got a wire.", "[Withheld by compliance]", ""])
+def test_redacted_row_replaces_the_row_that_its_export_lacks(
+    machine, tmp_path, name, new_row_index, text
+):
+    rows = [f"Account 7110005{n} got a wire." for n in range(4)]
+    machine.import_documents("a.csv", read_table(tmp_path / "a.csv", rows[:3]))
+    later = [rows[0], text, rows[2]]
+    later.insert(new_row_index, rows[3])
+    documents = read_table(tmp_path / name, later)
+    index = later.index(text)
+    documents[index] = replace(documents[index], is_restricted=True)
+    machine.import_documents(name, documents)
+    assert (list_searched(machine), machine.guessed_ids) == ([rows[0], *rows[2:]], [f"{BASE_ID}-2"])
+
+
+@pytest.mark.parametrize("name", ["a.csv", "b.csv"])
+def test_marked_row_replaces_its_narrative_with_another_number_in_the_comment(import_rows, name):
+    import_rows("a.csv", [f"{CALL}|Call back on 212-555-0142.", WIRE])
+    assert import_rows(name, [OTHER_WIRE], [f"{CALL}|Referred, case 20260417."]) == [
+        WIRE,
+        OTHER_WIRE,
+    ]
+
+
+@pytest.mark.parametrize(
+    ("first", "template", "lost_count"),
+    [
+        ("Call to the line 800-555-0199", "The wire went to account 7110005{number}.", 0),
+        (LABEL, "Account 71100050: {text}", 1),
+        ("Account 71100050", "{text}", 1),
+        (BOILERPLATE, "{text}", 1),
+    ],
+)
+def test_new_marked_row_replaces_at_most_one_row_of_a_file(
+    import_rows, first, template, lost_count
+):
+    texts = (
+        "gift cards were bought.",
+        "a check was returned.",
+        "the password was reset.",
+        "referred.",
+    )
+    rows = [template.format(number=number, text=text) for number, text in enumerate(texts)]
+    import_rows("monday.csv", rows[:3], first=first)
+    for name in ("tuesday.csv", "tuesday.csv", "wednesday.csv"):
+        assert len(import_rows(name, [], rows[3:], first=first)) == 3 - lost_count
+
+
+def test_retracted_row_stays_blocked_beside_a_row_with_its_account(machine, import_rows):
+    other = "Account 71100050 deposited a check.|Assigned to Okafor."
+    import_rows("a.csv", [f"{WIRE}|Assigned to Marisol.", other])
+    machine.retract_documents([BASE_ID])
+    assert import_rows("a.csv", [f"{WIRE}|Closed.", other]) == [other]
+
+
+def test_retraction_takes_no_versions_for_rows_with_boilerplate(machine, import_rows):
+    for name in ("Marisol", "Okafor", "Lindqvist"):
+        import_rows(f"{name}.csv", [f"Assigned to {name}."], first=STANDARD)
+    machine.retract_documents([*machine.read_documents()][:1])
+    searched = list_searched(machine)
+    assert import_rows("later.csv", ["Closed by Quintero."], first=STANDARD) == searched
+
+
+@pytest.mark.parametrize("first", [LABEL, BOILERPLATE])
+def test_retracted_row_stays_blocked_when_an_export_masks_accounts(machine, import_rows, first):
+    import_rows("a.csv", [WIRE, OTHER_WIRE], first=first)
+    machine.retract_documents([n for n, d in machine.read_documents().items() if WIRE in d.text])
+    assert import_rows("b.csv", [WIRE.replace("7110", "****")], first=first) == [OTHER_WIRE]
+
+
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_withheld_copy_is_recovered_from_its_overwritten_file(machine, import_rows, is_marked):
+    for name, analyst in (("a.csv", "Lindqvist"), ("b.csv", "Okafor")):
+        import_rows(name, [row := f"{CALL}|Assigned to {analyst}."])
+    import_rows("b.csv", [], [row])
+    last = [[f"{CALL}|Closed."], []][:: -1 if is_marked else 1]
+    searched = import_rows("b.csv", *last)
+    machine.replace_disk()
+    assert (import_rows("b.csv", *last), machine.imports.is_complete) == (searched, True)
+
+
+def test_notes_under_one_account_column_are_all_kept(import_rows):
+    import_rows("a.csv", ["She bought gift cards."], first="Account 71100050")
+    assert len(import_rows("b.csv", ["The limit was raised."], first="Account 71100050")) == 2

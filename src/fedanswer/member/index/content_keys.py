@@ -153,13 +153,15 @@ def list_retraction_keys(
     keys = _list_text_keys(document, times, get_reference)
     if not (match := ROW_ID.fullmatch(document.id)):
         return keys + _list_id_keys(document, get_reference)
-    others = row_text.select_distinct_rows(document, siblings)
+    others = row_text.select_distinct_rows(document, siblings) if siblings else []
     columns = row_text.list_main_columns(document)
     for text in columns:
         if not any(text in other.text for other in others):
             keys += _list_text_keys(replace(document, text=text), times, get_reference)
     further_text = row_text.get_further_text(document)
-    has_label = row_text.has_label(document) or (others and row_text.may_have_boilerplate(document))
+    first_text = document.text.removesuffix(further_text)
+    is_boilerplate = others and not any(row_text.find_identifiers(first_text))
+    has_label = is_boilerplate or row_text.has_label(document)
     other_texts = list(map(row_text.get_further_text, others))
     if has_label and (values := row_text.list_specific_values(further_text, other_texts)):
         keys += _compute_label_keys([f"hash {match[1]}", document.id], get_reference)

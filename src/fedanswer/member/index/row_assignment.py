@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.identity import derive_variant_id
 from fedanswer.member.index.content_keys import format_row_id, get_row_number
+from fedanswer.member.index.row_features import MAX_CANDIDATE_COUNT, Row
 from fedanswer.member.index.row_groups import RowGroup, find_matching_ids
-from fedanswer.member.index.row_versions import Record, Row, VersionMatcher
+from fedanswer.member.index.row_versions import Record, VersionMatcher
 from fedanswer.member.index.types import ANY_VERSION
 
 MAX_RECOVERY_TRIALS = 200_000_000  # Of a group's rows in one batch, under any of its missing IDs.
@@ -117,10 +118,10 @@ class GroupAssigner:
             next_id = format_row_id(self._group.base_id, self._recovered_number + 1)
             if not self._recover_row(record, row, next_id):
                 self._recover_row(record, row, next(self._find_missing_ids(row.document), ""))
-        marked = {
-            r.content_key: r for each in self._records for r in each.versions if any(r.marking)
-        }
-        for row in marked.values():
+        # A withheld copy is of a marked row, unless that has since lost its marking.
+        rows = {row.content_key: row for record in self._records for row in record.versions}
+        is_few = len(self._missing) <= MAX_CANDIDATE_COUNT
+        for row in (each for each in rows.values() if is_few or any(each.marking)):
             for name in list(self._find_missing_ids(_create_copy(row, ""))):
                 del self._missing[name]
                 self._result.recovered_copies.append(_create_copy(row, name))
@@ -209,7 +210,8 @@ class GroupAssigner:
                 document = replace(kept.document, id=record.id)
             result.documents[row.index] = document
         if record.id and final not in self._recovered:
-            ids = self._matcher.find_unmarked_versions(record)
+            ids = self._matcher.find_unmarked_versions(record, self._group.imported_ids)
+            ids += self._matcher.find_stale_copies(record)
             result.withheld_copies += (_create_copy(last, name) for name in ids)
             result.guessed_ids += [record.id] * record.is_guess
 

@@ -13,7 +13,7 @@ from fedanswer.member.index import row_text
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.content_keys import format_row_id
 from fedanswer.member.index.kernels.layout import ABSENT
-from fedanswer.member.index.row_versions import Row, RowIndex
+from fedanswer.member.index.row_features import Row, RowIndex
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore
 
@@ -50,6 +50,7 @@ class RowGroup:
         self.digests: dict[str, int] = {}  # Of the stored rows.
         self.expected: dict[str, int] = {}
         self.retracted_ids: set[str] = set()
+        self.imported_ids: set[str] = set()  # That the current import's earlier batches took.
         self.references: dict[str, bytes] = {}  # Of the IDs to look up.
         self._number_count = self._last_number = 0
 

@@ -20,13 +20,14 @@ from fedanswer.member.index.arrays import find_sorted, pack_references
 from fedanswer.member.index.content_keys import ROW_ID, format_row_id
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.row_assignment import GroupAssigner, RowAssignment
+from fedanswer.member.index.row_features import Row
 from fedanswer.member.index.row_groups import (
     FindExpected,
     RowGroup,
     list_variant_ids,
     refresh_groups,
 )
-from fedanswer.member.index.row_versions import Record, Row, link_versions
+from fedanswer.member.index.row_versions import Record, link_versions
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore, ImportPlan
 
@@ -99,14 +100,18 @@ class RowMatcher:
         rows = [documents[index] for indexes in groups.values() for index in indexes]
         blocked = {rows[i] for i in store.find_repeated(rows)} if len(store.retractions) else set()
         with self._lock:
-            records = {
-                self._groups.get(base_id) or RowGroup(base_id): link_versions(
-                    [Row(documents[index], index) for index in indexes]
-                )
+            members = {
+                self._groups.get(base_id) or RowGroup(base_id): [
+                    Row(documents[i], i) for i in indexes
+                ]
                 for base_id, indexes in groups.items()
             }
-            other_ids = {g: self._list_other_ids(g, each) for g, each in records.items()}
+            other_ids = {g: self._list_other_ids(g, each) for g, each in members.items()}
             refresh_groups(store, snapshot, self.context.find_expected, other_ids)
+            records = {group: link_versions(each, group.index) for group, each in members.items()}
+            self._find_imported_ids(
+                [g for g, each in members.items() if any(any(r.marking) for r in each)]
+            )
             self._reserve_ids(records)
             for group, each in records.items():
                 for record in each:
@@ -127,7 +132,9 @@ class RowMatcher:
         ]
         with self._lock:
             self._claims.add_values(
-                key for row, name in pairs for key in ((row.id_column, name), _get_row_key(row))
+                key
+                for row, name in pairs
+                for key in (name, (row.id_column, name), _get_row_key(row))
             )
             for _, name in pairs if self.withheld_copies else ():
                 self.withheld_copies.pop(name, None)
@@ -189,10 +196,15 @@ class RowMatcher:
             if not is_settled(base_id, [documents[index] for index in indexes])
         }
 
-    def _list_other_ids(self, group: RowGroup, records: list[Record]) -> list[str]:
-        rows = {row.document: None for record in records for row in record.versions}
-        copy_counts = Counter(record.last_version.document.text for record in records)
-        ids = [row.id for row in rows]
+    def _find_imported_ids(self, groups: list[RowGroup]) -> None:
+        pairs = [(group, name) for group in groups for name in group.index.rows]
+        is_imported = self._claims.find_values(name for _, name in pairs)
+        for group, name in compress(pairs, is_imported.tolist()):
+            group.imported_ids.add(name)
+
+    def _list_other_ids(self, group: RowGroup, members: list[Row]) -> list[str]:
+        rows = {(row.document.id, row.words_key): row.document for row in members}.values()
+        copy_counts, ids = Counter(row.text for row in rows), [row.id for row in rows]
         min_count = MAX_RECOVERED_COPY_COUNT if self.context.is_source_missing else 1
         for row in {row.text: row for row in rows if row.id_column}.values():
             for index in range(max(copy_counts[row.text], min_count)):

@@ -4,7 +4,7 @@ A row's text is its text columns, as paragraphs. See journal/import-identity.md.
 """
 
 import re
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator, Set
 from difflib import get_close_matches
 from functools import lru_cache
 from itertools import islice, pairwise
@@ -15,9 +15,11 @@ from fedanswer.member.names.frequencies import get_frequencies
 
 PARAGRAPH_SEPARATOR = "\n\n"
 MAX_LABEL_WORDS = 5
+MAX_FIELD_WORDS = 3  # Of a column that holds only a value, such as `Account no. 71100050`.
 MAX_SPLIT_COUNT = 3  # At each end of a text.
 MIN_SENTENCE_WORDS = 5
 MAX_TEMPLATE_WORDS = 11
+MASKED_DIGIT_COUNT = 4
 MAX_VALUE_COUNT = 8  # Of each kind.
 
 _PUNCTUATION_TO_SPACE = bytes(c if c > 127 or chr(c).isalnum() else 32 for c in range(256))
@@ -41,6 +43,11 @@ def find_identifiers(text: str) -> Iterator[str]:
         for match in pattern.finditer(text):
             if match[1]:
                 yield normalize_words(match[1]).replace(" ", "")
+
+
+def list_suffixes(identifiers: Iterable[str]) -> list[str]:
+    """Return the digits that remain of each number when an export masks it."""
+    return [each[-MASKED_DIGIT_COUNT:] for each in identifiers if each.isdigit()]
 
 
 def is_extension(stored: Document, document: Document) -> bool:
@@ -99,27 +106,22 @@ def list_parties(text: str) -> frozenset[str]:
     return frozenset([*find_identifiers(text), *list_names(text)])
 
 
-def may_have_boilerplate(row: Document) -> bool:
-    """Return whether the further text has a party, and the first paragraph no identifier."""
-    first, _, further = row.text.partition(PARAGRAPH_SEPARATOR)
-    return not any(find_identifiers(first)) and bool(list_parties(further))
-
-
 def select_distinct_rows(row: Document, siblings: list[Document]) -> list[Document]:
-    """Return the `siblings` with other parties, unless they may be versions of `row`.
+    """Return the `siblings` whose narratives have other parties, if they are no versions of `row`.
 
-    They may be if `row` has no party of its own, or if the only one is from another file.
+    One file's rows are distinct. So are several narratives after a label, or with identifiers.
     """
-    parties = list_parties(get_further_text(row)) if siblings else frozenset()
-    pairs = [(each, list_parties(get_further_text(each))) for each in siblings if parties]
-    distinct = [(each, other) for each, other in pairs if parties - other and other - parties]
-    has_own_party = parties.difference(*(other for _, other in distinct))
-    is_certain = len(distinct) > 1 or any(each.id_column == row.id_column for each, _ in distinct)
-    return [each for each, _ in distinct] if has_own_party and is_certain else []
+    parties, *others = (list_parties(find_narrative(get_further_text(d))) for d in (row, *siblings))
+    pairs = zip(siblings, others, strict=True)
+    distinct = [each for each, other in pairs if parties - other and other - parties]
+    is_one_file = len({each.id_column for each in (row, *distinct)}) <= len(distinct)
+    is_specific = has_label(row) or any(find_identifiers(find_narrative(get_further_text(row))))
+    is_certain = is_one_file or (len(distinct) > 1 and is_specific)
+    return distinct if is_certain and parties.difference(*others) else []
 
 
 def list_specific_values(text: str, other_texts: list[str]) -> list[str]:
-    """Return some identifiers, names, numbers and sentences of `text` that `other_texts` lack.
+    """Return its narrative's identifiers, and some values of `text` that `other_texts` lack.
 
     Beside an identifier, a number is an amount that others share, and a short sentence may be a
     template's. So may a single word, such as a product's name, beside the narrative's identifier.
@@ -131,13 +133,14 @@ def list_specific_values(text: str, other_texts: list[str]) -> list[str]:
         for each in sorted(split_sentences(text), key=len, reverse=True)
     ]
     shared = list(map(_list_plain_values, other_texts))
-    is_identified = bool(set(find_identifiers(find_narrative(text))).difference(*shared))
+    own_identifiers = [*islice(find_identifiers(find_narrative(text)), MAX_VALUE_COUNT)]
+    is_identified = bool(set(own_identifiers).difference(*shared))
     words = [
         _TEMPLATE_PREFIX * (is_identified or (bool(identifiers) and word.isdigit())) + word
         for word in sorted(_list_specific_words(text), key=str.isdigit)
     ]
     full_names = _list_full_names(normalize_words(text).split()) if is_identified else []
-    values: list[str] = []
+    values = [*own_identifiers, *(_TEMPLATE_PREFIX + n for n in list_suffixes(own_identifiers))]
     for group in (identifiers, words, full_names, sentences):
         own = (
             v
@@ -145,7 +148,7 @@ def list_specific_values(text: str, other_texts: list[str]) -> list[str]:
             if not any(v.removeprefix(_TEMPLATE_PREFIX) in s for s in shared)
         )
         values += islice(own, MAX_VALUE_COUNT)
-    return values
+    return list(dict.fromkeys(values))
 
 
 def list_values(text: str) -> Set[str]:
@@ -184,7 +187,7 @@ def is_comment_edit(stored: Document, row: Document) -> bool:
     first, _, further = stored.text.partition(PARAGRAPH_SEPARATOR)
     if not set(find_identifiers(further)).issubset(find_identifiers(row.text)):
         return False
-    if any(find_identifiers(first)):
+    if any(find_identifiers(first)) and len(first.split()) > MAX_FIELD_WORDS:
         return True
     keeps_names = set(_list_specific_words(further)).issubset(normalize_words(row.text).split())
     if _is_label(first):  # The next paragraph is then the narrative.

@@ -9,139 +9,15 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Set
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import islice
+from itertools import islice, pairwise
 from operator import itemgetter
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.marking_words import Marking, get_marking
+from fedanswer.importers.marking_words import Marking
 from fedanswer.member.index import row_text
+from fedanswer.member.index.row_features import MAX_CANDIDATE_COUNT, Row, RowIndex, have_boilerplate
 
-MAX_CANDIDATE_COUNT = 64  # A word that more rows have selects no candidate.
-MIN_BOILERPLATE_ROWS = 3
 MAX_IDENTIFIER_ROWS = 8  # An identifier that more rows have is a template's, such as a hotline.
-
-
-def _list_tokens(text: str) -> set[str]:
-    return {*row_text.normalize_words(text).split(), *row_text.find_identifiers(text)}
-
-
-class Row:
-    """The features of `document`, which is at `index` of its batch unless it is stored."""
-
-    def __init__(self, document: Document, index: int = -1) -> None:
-        self.document, self.index, self.origin = document, index, document.id_column
-        self.marking = get_marking(document)
-        self.reserved_ids: Set[str] = frozenset()  # Of its file's rows in earlier batches.
-        self.content_key = hash((document.text, document.type, document.title, self.marking))
-        self.words_key = hash(row_text.normalize_words(document.text))
-
-    @property
-    def further_text(self) -> str:
-        return row_text.get_further_text(self.document)
-
-    @cached_property
-    def tokens(self) -> set[str]:
-        return _list_tokens(self.further_text)
-
-    @cached_property
-    def narrative(self) -> str:
-        return row_text.find_narrative(self.further_text)
-
-    @cached_property
-    def narrative_tokens(self) -> set[str]:
-        return _list_tokens(self.narrative)
-
-    @cached_property
-    def identifiers(self) -> set[str]:
-        return set(row_text.find_identifiers(self.further_text))
-
-    @cached_property
-    def names(self) -> list[str]:
-        return row_text.list_names(self.further_text)
-
-    @cached_property
-    def sentences(self) -> set[str]:
-        return set(row_text.split_sentences(self.further_text, 1))
-
-    @cached_property
-    def has_label(self) -> bool:
-        return row_text.has_label(self.document)
-
-    @cached_property
-    def may_have_boilerplate(self) -> bool:
-        return row_text.may_have_boilerplate(self.document)
-
-    def adds_marking(self, other: "Row") -> bool:
-        return other.marking.combine(self.marking) != other.marking
-
-    def has_other_identifiers(self, other: "Row") -> bool:
-        """A comment may give both rows one identifier, such as a hotline."""
-        pair = self, other
-        first, second = (each.identifiers & each.narrative_tokens for each in pair)
-        is_long = all(len(each.narrative.split()) >= row_text.MIN_SENTENCE_WORDS for each in pair)
-        if not (is_long and first and second):
-            first, second = self.identifiers, other.identifiers
-        return bool(first and second) and not (
-            first & other.identifiers or second & self.identifiers
-        )
-
-    def supersedes_row(self, other: "Row") -> bool:
-        documents = other.document, self.document
-        return row_text.is_extension(*documents) or row_text.is_comment_edit(*documents)
-
-    def keeps_narrative(self, other: "Row") -> bool:
-        """Return whether most sentences of `other` remain, and all its identifiers and names."""
-        values = {*other.identifiers, *other.names}
-        kept_length = sum(map(len, other.sentences & self.sentences))
-        is_most = 2 * kept_length > sum(map(len, other.sentences))
-        return bool(values) and values <= self.tokens and is_most
-
-
-def _have_boilerplate(rows: Iterable[Row]) -> bool:
-    """Return whether the first column of `rows` is that of several records.
-
-    One file's rows are distinct. So are several narratives under a column without any party.
-    """
-    rows = list({row.words_key: row for row in rows if row.may_have_boilerplate}.values())
-    if len(rows) > len({row.origin for row in rows}):
-        return True
-    first = rows[0].document.text.partition(row_text.PARAGRAPH_SEPARATOR)[0] if rows else ""
-    narratives = (
-        row.narrative for row in rows if len(row.narrative.split()) >= row_text.MIN_SENTENCE_WORDS
-    )
-    parties = {row_text.list_parties(each) for each in narratives} - {frozenset()}
-    return len(parties) >= MIN_BOILERPLATE_ROWS and not row_text.list_parties(first)
-
-
-class RowIndex:
-    """Rows by ID. The IDs of a key or a token may include rows that have since been replaced."""
-
-    def __init__(self) -> None:
-        self.rows: dict[str, Row] = {}
-        self._ids_by_key: dict[int, dict[str, None]] = defaultdict(dict)
-        self._ids_by_token: dict[str, list[str]] = defaultdict(list)
-        self._unindexed_ids: list[str] = []
-
-    def add_row(self, name: str, row: Row) -> None:
-        self.rows[name] = row
-        self._ids_by_key[row.content_key][name] = self._ids_by_key[row.words_key][name] = None
-        self._unindexed_ids.append(name)
-
-    def find_copies(self, key: int) -> Iterator[str]:
-        """Yield the IDs of the rows whose `content_key` or `words_key` is `key`."""
-        for name in self._ids_by_key.get(key, ()):
-            if (row := self.rows.get(name)) and key in (row.content_key, row.words_key):
-                yield name
-
-    def find_token(self, token: str) -> list[str]:
-        """Return the IDs of the rows with `token`, up to one more than MAX_CANDIDATE_COUNT."""
-        while self._unindexed_ids:
-            row = self.rows.get(name := self._unindexed_ids.pop())
-            for each in _list_tokens(row.further_text) if row else ():
-                ids = self._ids_by_token[each]
-                if len(ids) <= MAX_CANDIDATE_COUNT and name not in ids:
-                    ids.append(name)
-        return self._ids_by_token.get(token, [])
 
 
 @dataclass(eq=False)
@@ -152,6 +28,7 @@ class Record:
     id: str = ""
     is_blocked: bool = False  # By a content key of a retracted record.
     is_guess: bool = False  # It replaces text that may be another record's.
+    replaced_row: Row | None = None  # What `id` had.
     is_contained: bool = False  # In the row that has `id`, which is then kept.
 
     @property
@@ -172,17 +49,19 @@ class VersionMatcher:
         records: list[Record],
         candidate_ids: Iterable[str],
         has_same_path: Callable[[Document], bool] = lambda stored: False,
+        stored_rows: Iterable[Row] = (),
     ) -> None:
+        self._stored_rows = stored_rows  # Further evidence of boilerplate.
         self._index, self._records, self._has_same_path = index, records, has_same_path
         self.candidate_ids = dict.fromkeys(candidate_ids)  # That no record has taken.
         self._exposed_ids: dict[Marking, tuple[set[str], list[str]]] = {}
-        self._compared_keys: set[tuple[int, str, Marking]] = set()
+        self._compared_keys: set[tuple[int, str, bool]] = set()
 
     def list_unmatched(self) -> list[Record]:
         return [record for record in self._records if not record.id]
 
     def assign_id(self, record: Record, name: str) -> None:
-        record.id = name
+        record.id, record.replaced_row = name, self._index.rows.get(name)
         self.candidate_ids.pop(name, None)
 
     def match_copies(self, list_keys: Callable[[Record], Iterable[int]]) -> None:
@@ -218,25 +97,72 @@ class VersionMatcher:
         for _, record, name, row in sorted(pairs, key=itemgetter(0), reverse=True):
             if not record.id and name in self.candidate_ids:
                 self._match_edit(record, row, name, row.origin in repeating)
+        for position, record in enumerate(self._records):
+            if not record.id and any(record.last_version.marking):
+                self._match_redaction(position, record.last_version.origin in repeating)
 
-    def find_unmarked_versions(self, record: Record) -> list[str]:
-        """Remove and return the candidates that may be unmarked versions of `record`."""
-        last, ids = record.last_version, []
+    def find_unmarked_versions(
+        self, record: Record, imported_ids: Set[str] = frozenset()
+    ) -> list[str]:
+        """Remove and return the candidates that may be unmarked versions of `record`.
+
+        Besides those with its narrative, each file has at most one. If the marking is stored, that
+        one must be of `imported_ids`, so that each later export does not withhold another row.
+        """
+        last, replaced, rows = record.last_version, record.replaced_row, self._index.rows
         if not any(last.marking):
             return []
         exposed_ids, unlabelled_ids = self._find_exposed_ids(last)
+        is_new = replaced is None or last.adds_marking(replaced)
+        if (
+            not exposed_ids
+            or (key := (last.content_key, last.origin, is_new)) in self._compared_keys
+        ):
+            return []
+        self._compared_keys.add(key)
         latest = Record([last])  # A later file may mark what an earlier one has.
-        for row in _list_distinct_versions(record) if exposed_ids else ():
-            if (key := (row.words_key, last.origin, last.marking)) in self._compared_keys:
-                continue
-            self._compared_keys.add(key)
-            copy_ids = self._index.find_copies(row.words_key)
-            for name in (*self.list_candidates(row, latest), *copy_ids, *unlabelled_ids):
-                is_exposed = name in exposed_ids and self._is_available(name, latest)
-                if is_exposed and self.may_be_version(name, row, record):
-                    ids.append(name)
-                    del self.candidate_ids[name]
-            unlabelled_ids[:] = filter(self.candidate_ids.__contains__, unlabelled_ids)
+        versions = _list_distinct_versions(Record([*filter(None, [replaced]), *record.versions]))
+        pairs = [
+            (name, row)
+            for row in versions
+            for name in (
+                *self.list_candidates(row, latest),
+                *self._index.find_copies(row.words_key),
+                *unlabelled_ids[:MAX_CANDIDATE_COUNT],
+            )
+            if name in exposed_ids and self._is_available(name, latest)
+        ]
+        pairs.sort(key=lambda pair: _compute_similarity(rows[pair[0]], pair[1]), reverse=True)
+        origins, ids = {replaced.origin} if replaced and is_new else set(), []
+        for name, row in pairs:
+            is_first = rows[name].origin not in origins and (is_new or name in imported_ids)
+            if (
+                name in self.candidate_ids
+                and self.may_be_version(name, row, record)
+                and (is_first or self._have_same_narrative(rows[name], row, record))
+            ):
+                origins.add(rows[name].origin)
+                ids.append(name)
+                del self.candidate_ids[name]
+        return ids
+
+    def find_stale_copies(self, record: Record) -> list[str]:
+        """Return the withheld copies of the version that `record` overwrites in its own file.
+
+        No file would give their text to a recovery.
+        """
+        last, replaced = record.last_version, record.replaced_row
+        if not (replaced and any(replaced.marking)) or replaced.words_key == last.words_key:
+            return []
+        ids = [
+            name
+            for name in self._index.find_copies(replaced.words_key)
+            if self._is_available(name, record)
+            and self._index.rows[name].marking.is_restricted
+            and self._index.rows[name].origin == last.origin
+        ]
+        for name in ids:
+            del self.candidate_ids[name]
         return ids
 
     def list_candidates(self, row: Row, record: Record) -> list[str]:
@@ -263,8 +189,10 @@ class VersionMatcher:
             return True
         if not row.tokens:  # Its further columns were dropped.
             return len(self._index.rows) == 1
-        if stored.has_other_identifiers(row):
-            return False
+        if stored.has_other_identifiers(row):  # Those of comments may be phone or case numbers.
+            is_specific = bool(stored.narrative_names) or len(self._index.rows) > 2
+            is_comment = stored.identifiers.isdisjoint(stored.narrative_tokens)
+            return is_comment and is_specific and self._have_same_narrative(stored, row, record)
         first, second = (
             {each for each in item.identifiers if not self._is_frequent(each)}
             for item in (stored, row)
@@ -276,13 +204,47 @@ class VersionMatcher:
         is_remark = not (stored.identifiers or stored.names)
         return (is_alone and is_remark) or self._have_similar_words(stored, row, record)
 
+    def _have_same_narrative(self, stored: Row, row: Row, record: Record) -> bool:
+        if stored.words_key == row.words_key:
+            return True
+        if not self._is_labelled(stored):
+            return stored.tokens <= row.tokens or row.tokens <= stored.tokens
+        sentences = set(row_text.split_sentences(stored.narrative)) & row.sentences
+        words = {word for sentence in sentences for word in sentence.split()}
+        return bool(self._remove_template(words, row, record))
+
+    def _match_redaction(self, position: int, is_repeating: bool) -> None:
+        """A marked row may keep none of its words. It is then the row that its file now lacks."""
+        record, rows = self._records[position], self._index.rows
+        row = record.last_version
+        previous = self._records[position - 1].replaced_row if position else None
+        ids = [
+            self._following_ids.get(previous.document.id, "") if previous else "",
+            row.document.id,
+        ]
+        if (
+            is_repeating
+            and len(exposed_ids := self._find_exposed_ids(row)[0]) <= MAX_CANDIDATE_COUNT
+        ):
+            missing_ids = [name for name in exposed_ids if self._is_available(name, record)]
+            ids += missing_ids * (len(missing_ids) == 1)
+        for name, stored in ((n, rows[n]) for n in ids if self._is_available(n, record)):
+            if (
+                row.adds_marking(stored)
+                and (is_repeating or self.is_of_same_file(stored, row) or not row.tokens)
+                and not stored.has_other_identifiers(row)
+                and not row_text.have_other_names(stored.narrative_names, row.narrative_names)
+            ):
+                self.assign_id(record, name)
+                record.is_guess = True
+                return
+
     def _have_similar_words(self, stored: Row, row: Row, record: Record) -> bool:
         """Compare the narratives, since a comment may change, or be that of many rows."""
         own = [self._remove_template(each.tokens, row, record) for each in (stored, row)]
         words = [each.narrative_tokens for each in (stored, row)]
         names = [
-            [name for name in each.names if name in own[i] and name in words[i]]
-            for i, each in enumerate((stored, row))
+            [n for n in each.narrative_names if n in own[i]] for i, each in enumerate((stored, row))
         ]
         if not (own[1].isdisjoint(names[0]) and own[0].isdisjoint(names[1])):
             return True
@@ -355,6 +317,12 @@ class VersionMatcher:
         return {token for token in tokens if not is_template(token)}
 
     @cached_property
+    def _following_ids(self) -> dict[str, str]:
+        """By the ID of each row's document, the ID of the next row."""
+        rows = sorted(self._index.rows.items(), key=lambda item: (len(item[0]), item[0]))
+        return {row.document.id: name for (_, row), (name, _) in pairwise(rows)}
+
+    @cached_property
     def _token_counts(self) -> Counter[tuple[str, str]]:
         rows = {(r.origin, r.words_key): r for record in self._records for r in record.versions}
         return Counter((row.origin, token) for row in rows.values() for token in row.tokens)
@@ -362,8 +330,7 @@ class VersionMatcher:
     @cached_property
     def _has_boilerplate(self) -> bool:
         rows = (record.last_version for record in self._records)
-        groups = rows, self._index.rows.values()
-        return any(_have_boilerplate(islice(each, MAX_CANDIDATE_COUNT)) for each in groups)
+        return any(map(have_boilerplate, (rows, self._index.rows.values(), self._stored_rows)))
 
 
 def _list_distinct_versions(record: Record) -> Iterable[Row]:
@@ -378,7 +345,7 @@ def _compute_similarity(stored: Row, row: Row) -> tuple[float, ...]:
     return *shares, stored.document.id == row.document.id
 
 
-def link_versions(rows: list[Row]) -> list[Record]:
+def link_versions(rows: list[Row], stored: RowIndex) -> list[Record]:
     """Return the records of one batch, as if each of its files were imported on its own."""
     files: dict[str, dict[object, Record]] = defaultdict(dict)
     for row in rows:
@@ -389,14 +356,15 @@ def link_versions(rows: list[Row]) -> list[Record]:
         return list(files[rows[0].origin].values())
     index, records = RowIndex(), dict[str, Record]()
     for file in files.values():
-        matcher = VersionMatcher(index, later := list(file.values()), records)
+        later = list(file.values())
+        matcher = VersionMatcher(index, later, records, stored_rows=stored.rows.values())
         matcher.match_copies(lambda record: [record.last_version.content_key])
         matcher.match_words()
         matcher.match_edits()
         replaced_ids = [matcher.find_unmarked_versions(record) for record in later]
         for record, ids in zip(later, replaced_ids, strict=True):
             name, record.id = record.id or str(record.last_version.index), ""
-            record.is_guess |= bool(ids)
+            record.is_guess, record.replaced_row = record.is_guess or bool(ids), None
             for other in [records.pop(each) for each in (*ids, name) if each in records][::-1]:
                 record.is_guess |= other.is_guess
                 position = len(record.versions) if record.is_contained else 0
