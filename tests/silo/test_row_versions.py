@@ -59,7 +59,6 @@ def import_rows(machine, tmp_path):
         (WIRE, "Account [REDACTED] got a wire."),
         (WIRE, "Referred 7110-0050 to the legal team."),
         (WIRE, ""),
-        (f"{CALL}|Open.", f"{CALL}|{STANDARD}"),
         (f"{CALL}|{STANDARD}", "Quintero is now a suspect."),
         ("Marisl phoned about gift cards.", "Marisol phoned about gift cards."),
         ("The caller paid $500 for a car.", "The caller paid $550 for a car.|Closed."),
@@ -105,7 +104,7 @@ def test_marking_withholds_all_versions_and_is_recovered(machine, import_rows, r
         import_rows(f"{day}.csv", [row])
     assert len(machine.read_documents()) == row_count + 3
     assert import_rows("marked.csv", [], [f"{CALL}|Closed."]) == others
-    assert len(machine.guessed_ids) == 3
+    assert len(machine.guessed_ids) == 2  # The first has the same narrative.
     documents = machine.read_documents()
     machine.replace_disk()
     assert machine.list_missing_sources() == ["others.csv"] * bool(others) + ["marked.csv"]
@@ -135,6 +134,7 @@ def test_dry_run_names_the_versions_that_it_would_withhold(machine, import_rows,
 
 def test_overwritten_file_names_only_a_replacement_that_may_lose_a_record(machine, import_rows):
     import_rows("a.csv", [f"{CALL}|Open.", f"{WIRE}|Open."])
+    import_rows("a.csv", [f"{WIRE}|Assigned to Okafor.", f"{CALL}|{STANDARD}"])
     import_rows("a.csv", [f"{WIRE}|Closed.", f"{CALL}|Closed."])
     assert machine.guessed_ids == []
     import_rows("a.csv", [f"{CALL}|Closed.", OTHER_WIRE])
@@ -334,3 +334,29 @@ def test_withheld_copy_is_recovered_from_its_overwritten_file(machine, import_ro
 def test_notes_under_one_account_column_are_all_kept(import_rows):
     import_rows("a.csv", ["She bought gift cards."], first="Account 71100050")
     assert len(import_rows("b.csv", ["The limit was raised."], first="Account 71100050")) == 2
+
+
+@pytest.mark.parametrize("names", ["aaa", "abc"])
+@pytest.mark.parametrize(
+    "texts",
+    [
+        [f"wired money to {name}." for name in ("Okafor", "Lindqvist", "Quintero")],
+        ["bought gift cards for a fake officer.", "deposited a check.", "was reset from abroad."],
+    ],
+)
+def test_marking_keeps_other_calls_about_its_account(machine, import_rows, names, texts):
+    rows = [f"Account 71100050 {text}" for text in texts]
+    for name in dict.fromkeys(names):
+        import_rows(
+            f"{name}.csv", [row for row, each in zip(rows, names, strict=True) if each == name]
+        )
+    assert (import_rows("marked.csv", [], rows[:1]), machine.guessed_ids) == (sorted(rows[1:]), [])
+
+
+def test_recovery_adds_no_sar_that_a_later_file_has_restricted(machine, import_rows, tmp_path):
+    documents = [replace(d, type="sar") for d in read_table(tmp_path / "a.csv", [WIRE, CALL])]
+    machine.import_documents("a.csv", documents)
+    machine.import_documents("b.csv", [replace(documents[0], is_restricted=True)])
+    machine.replace_disk()
+    machine.import_documents("a.csv", documents)
+    assert list_searched(machine) == [CALL]

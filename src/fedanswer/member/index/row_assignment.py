@@ -72,6 +72,7 @@ class GroupAssigner:
         self._matcher = VersionMatcher(group.index, records, candidate_ids, has_same_path)
         self._trial_count = self._recovered_number = 0
         self._recovered: dict[Row, str] = {}
+        self._restricted_records: set[Record] = set()  # The ledger has them with a restriction.
 
     def assign_ids(self, is_source_missing: bool, is_provisional: bool) -> None:
         """If `is_provisional`, earlier batches may still take the numbers before a row's own."""
@@ -81,7 +82,7 @@ class GroupAssigner:
         if self._missing:
             self._recover_other_ids()
         matcher.match_words()
-        if not self._missing:
+        if not (self._missing or self._restricted_records):
             matcher.match_edits()
             self._match_correction()
         deferred = {
@@ -119,12 +120,18 @@ class GroupAssigner:
             if not self._recover_row(record, row, next_id):
                 self._recover_row(record, row, next(self._find_missing_ids(row.document), ""))
         # A withheld copy is of a marked row, unless that has since lost its marking.
-        rows = {row.content_key: row for record in self._records for row in record.versions}
         is_few = len(self._missing) <= MAX_CANDIDATE_COUNT
-        for row in (each for each in rows.values() if is_few or any(each.marking)):
+        originals = {
+            row.content_key: (row, record)
+            for record in self._records
+            for row in record.versions
+            if any(row.marking) or (is_few and record.id)
+        }
+        for row, record in originals.values():
             for name in list(self._find_missing_ids(_create_copy(row, ""))):
                 del self._missing[name]
                 self._result.recovered_copies.append(_create_copy(row, name))
+                self._restricted_records.add(record)
 
     def _find_missing_ids(self, document: Document) -> Iterator[str]:
         if self._trial_count < MAX_RECOVERY_TRIALS:
@@ -164,7 +171,7 @@ class GroupAssigner:
 
     def _may_be_superseded(self, record: Record, is_source_missing: bool) -> bool:
         """Return whether the ledger may have a later version of `record`, which no ID fits."""
-        if self._missing:
+        if self._missing or record in self._restricted_records:
             return True
         rows, last = self._group.index.rows, record.last_version
         if not self._stale_ids.isdisjoint(self._group.index.find_copies(last.words_key)):

@@ -43,7 +43,10 @@ class Row:
 
     @cached_property
     def narrative_tokens(self) -> set[str]:
-        return _list_tokens(self.narrative)
+        return {
+            *row_text.normalize_words(self.narrative).split(),
+            *row_text.find_identifiers(self.narrative),
+        }
 
     @cached_property
     def identifiers(self) -> set[str]:
@@ -89,6 +92,22 @@ class Row:
     def supersedes_row(self, other: "Row") -> bool:
         documents = other.document, self.document
         return row_text.is_extension(*documents) or row_text.is_comment_edit(*documents)
+
+    def has_similar_narrative(self, other: "Row") -> bool:
+        """Return whether the narratives share a name, or half of all their words."""
+        first, second = self.narrative_tokens, other.narrative_tokens
+        return bool(first.intersection(other.narrative_names)) or 2 * len(first & second) >= len(
+            first | second
+        )
+
+    def has_other_comment(self, other: "Row") -> bool:
+        """Return whether both have one narrative, which is a sentence about a party."""
+        is_sentence = len(self.narrative.split()) >= row_text.MIN_SENTENCE_WORDS
+        return (
+            is_sentence
+            and self.narrative == other.narrative
+            and bool(row_text.list_parties(self.narrative))
+        )
 
     def keeps_narrative(self, other: "Row") -> bool:
         """Return whether most sentences of `other` remain, and all its identifiers and names."""

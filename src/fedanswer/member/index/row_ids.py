@@ -156,11 +156,12 @@ class RowMatcher:
                 groups[match[1]].append(index)
         if not groups:
             return {}
-        # A marked row may have versions under other IDs.
+        # A marked row may have versions under other IDs, and a recovered one withheld copies.
         second_ids = {
             base_id: format_row_id(base_id, 2)
             for base_id, indexes in groups.items()
             if any(any(get_marking(documents[index])) for index in indexes)
+            or (self.context.is_source_missing and documents[indexes[0]].id_column)
         }
         ids = [*plan.document_ids, *second_ids.values(), *groups.keys() - plan.document_ids]
         references = pack_references(map(store.get_reference, ids[len(plan.document_ids) :]))

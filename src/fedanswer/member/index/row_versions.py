@@ -136,6 +136,7 @@ class VersionMatcher:
         origins, ids = {replaced.origin} if replaced and is_new else set(), []
         for name, row in pairs:
             is_first = rows[name].origin not in origins and (is_new or name in imported_ids)
+            is_first &= not self._is_labelled(rows[name]) or row.has_similar_narrative(rows[name])
             if (
                 name in self.candidate_ids
                 and self.may_be_version(name, row, record)
@@ -198,6 +199,8 @@ class VersionMatcher:
             for item in (stored, row)
         )
         if first and second:
+            if row_text.have_other_names(stored.narrative_names, row.narrative_names):
+                return False
             is_subset = first <= second or second <= first
             return is_subset or bool(self._remove_template(first & second, row, record))
         is_alone = len(self._index.rows) == len(self._records) == 1
@@ -271,7 +274,9 @@ class VersionMatcher:
             if self.may_be_version(name, row, record):
                 self.assign_id(record, name)
                 is_only_row = is_same_file and len(self._index.rows) == 1
-                is_comment = is_only_row and not self._is_labelled(stored)
+                is_comment = row.has_other_comment(stored) or (
+                    is_only_row and not self._is_labelled(stored)
+                )
                 record.is_guess |= not (is_comment or stored.marking.is_restricted)
         elif is_contained and row is last and row.marking == stored.marking:
             record.is_contained = not stored.document.outdated_source
