@@ -360,3 +360,8 @@ def test_recovery_adds_no_sar_that_a_later_file_has_restricted(machine, import_r
     machine.replace_disk()
     machine.import_documents("a.csv", documents)
     assert list_searched(machine) == [CALL]
+
+
+def test_identical_rows_of_several_batches_are_all_stored(import_rows):
+    import_rows("a.csv", [WIRE])
+    assert import_rows("b.csv", [CALL] * 2, batch_size=1) == [WIRE, CALL, CALL]

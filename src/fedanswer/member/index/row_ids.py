@@ -172,6 +172,10 @@ class RowMatcher:
         taken_ids = {ids[index] for index in np.flatnonzero(is_taken).tolist()}.union(expected)
         pairs = zip(plan.document_ids, plan.digests.tolist(), digests.tolist(), strict=False)
         equal_ids = {name for name, digest, stored in pairs if expected.get(name, stored) == digest}
+        rows = [documents[index] for indexes in groups.values() for index in indexes]
+        with self._lock:  # An identical row of an earlier batch may have taken a row's own ID.
+            is_claimed = self._claims.find_values((row.id_column, row.id) for row in rows)
+        equal_ids.difference_update(row.id for row in compress(rows, is_claimed.tolist()))
         blocked_ids = {plan.document_ids[index] for index in plan.repeated_indexes.tolist()}
 
         def is_settled(base_id: str, rows: list[Document]) -> bool:
