@@ -7,5 +7,5 @@
 - **Fix:** A birth date qualifies only if the cell has nothing else but punctuation, a weekday, an age or a time. Roles, store numbers and an account's
   affixes add readings. An IP range is read as a question reads it. A maiden name's column is `rejected`.
 - **Failed attempt:** Splitting at `payee`, `guardian` or `trading as` anywhere made `Services Inc` a subject, and `Nordic` of `Nordic Trading AS`.
-- **Cost:** One of 6,132 public names has more readings. The roles are a word list: a cell with another one is searched only as written, as is `5501288170-01`.
+- **Cost:** One of 6,132 public names has more readings. `5501288170-01` is searched only as written, since `5501288170` would find every other suffix.
 - **Tests:** In `tests/screening/test_subject_list.py`, `test_unclear_birth_date_widens_the_search` and `test_subject_of_an_ordinary_format_is_searched`

@@ -13,7 +13,8 @@ dropped. User names that a slash joins are searched too.
 **Failed attempts:** Taking every English word before a colon for a label. A test of the fix found that `dragon:Tulip492` then sent the
 password alone.
 
-**Cost:** A value that may be a password is rejected, as in `mule77 / Mule78` and `telegram:mule77`. A password of only digits and the
-letters a to f after a colon is still sent, since IP and MAC addresses have that form.
+**Cost:** A value that may be a password is rejected, as in `mule77 / Mule78` and `telegram:mule77`. So are `host1:8080` and
+`case2024:00123`. Hexadecimal digits after a colon are kept only in an IP or MAC address, a hash, a port, a bank's code with an account, and after
+a label. An English word counts as a label, so `dragon:482135` still sends its digits, as `ticket:482135` must.
 
-**Test:** `tests/screening/test_subject_list.py`, the cases with `mule77`
+**Tests:** The cases with `mule77` in `tests/screening/test_subject_list.py`, and `tests/screening/test_cell_boundaries.py`

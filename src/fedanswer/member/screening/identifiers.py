@@ -45,6 +45,8 @@ _AFFIXED_ACCOUNT = re.compile(
     re.IGNORECASE,
 )
 _ADJACENT_NUMBERS = re.compile(r"\d{7,}(?:[ /]+\d{7,})+")
+# "415-555-0133/0134" lists two lines of one exchange.
+_PHONE_LINES = re.compile(r"((?:\+?1[ .-]?)?\(?\d{3}\)?[ .-]?\d{3}[ .-])(\d{4}(?: ?/ ?\d{4})+)")
 # The scanner joins these as one code: "mule77 / mule78", "IG/mule77".
 _JOINED_USER_NAMES = re.compile(r"[A-Za-z]\w*(?: ?/ ?[a-z][a-z_.]+\d\w*)+")
 _URL_PATH = re.compile(r"\.[a-z]{2,}[/?]")
@@ -103,6 +105,8 @@ def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple
     """Return the `values` of `text`, or all of it if it is one code, as `KH 6902387` is."""
     if _ADJACENT_NUMBERS.fullmatch(text):
         return [Part(kind, each) for each in (*re.findall(r"\d+", text), text)], ""
+    if kind in ("phone", "identifier") and (match := _PHONE_LINES.fullmatch(text)):
+        return [Part(kind, match[1] + line) for line in re.findall(r"\d+", match[2])], ""
     if kind == "identifier" and _JOINED_USER_NAMES.fullmatch(text):
         names = [each for each in re.split(" ?/ ?", text) if not each.isalpha()]
         return [Part(kind, each) for each in (*names, text)], ""

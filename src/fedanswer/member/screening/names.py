@@ -3,11 +3,14 @@
 import re
 from itertools import pairwise
 
+from fedanswer.member.disclosure import find_redactions
+from fedanswer.member.names.keys import PARTICLES
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.screening.results import Notice
 from fedanswer.member.text.grids import is_bare_label
 
 MAX_NAME_WORDS = 24
+MAX_MATCHED_SUFFIX_WORDS = 2  # With more words after it, a name is not even a possible match.
 
 NOTE_CAUSE = "Text that reads as a note is not sent"
 PARTY_SEPARATOR = re.compile(r"[;|]")
@@ -41,7 +44,9 @@ _UNREAD_CHARACTER = re.compile(r"[<>{}=~\x00-\x08\x0e-\x1f]|\w\*{2}|\*{2}\w")
 _LONG_NUMBER = re.compile(r"\d{5}|(?:\d[ ./-]?){7}")
 _OUTER_NUMBER = re.compile(r"^\W*\d[\d/.-]* +| +#?\d[\d/.-]*\W*$")  # A row's or a branch's.
 _COMPANY_NUMBER = re.compile(r"\b\d{5,8}\b")  # "1234567 Ontario Inc."
+_DOTTED_LEGAL_FORM = re.compile(r" (?:\w\.){2,}$")  # "S.A."
 _ALLEGATIONS = frozenset(["victim", "suspect", "suspected", "investigation", "scam", "scammer"])
+_ROLE_TAGS = frozenset(["title", "introducing", "alias", "preposition"])
 _NAME_CONNECTORS = frozenset(["of", "the", "and", "for", "a"])
 
 
@@ -115,7 +120,7 @@ def _is_remark(text: str, is_aside: bool = False) -> bool:
     words = _list_words(text)
     if not words or any(word.is_legal_form or "business" in word.tags for word in words):
         return False
-    english = [word for word in words if word.is_plain and word.is_english]
+    english = [word for word in words if _is_plain(word)]
     grammar = {word.key for word in english if word.word_class == "grammar"} - _NAME_CONNECTORS
     if has_proper_name(text) or len(english) < len(words):
         # "Do Thi My" has two short grammar words, and is a name.
@@ -129,21 +134,57 @@ def _find_remark(text: str) -> int | None:
     for match in _REMARK.finditer(text):
         if _is_full_name(text[: match.start()]) and _is_remark(match["text"], bool(match["aside"])):
             return match.start()
-    return _find_allegation(text)
+    return _find_unpunctuated_remark(text) or _find_upper_case_secret(text)
 
 
-def _find_allegation(text: str) -> int | None:
-    """Return the offset of the words that follow a person's name, as in `ANN LEE FRAUD VICTIM`."""
+def _find_upper_case_secret(text: str) -> int | None:
+    """The disclosure rules recognize a name by its capitals, and so miss `ANN LEE DEMENTIA`."""
+    if not (text.isupper() and text.isascii()) or _is_business(text):
+        return None
+    for redaction in find_redactions(text.title()):
+        name, value = text[: redaction.start], text[redaction.start : redaction.end]
+        is_surname = any(word.frequencies.surname for word in _list_words(value))
+        is_condition = redaction.rule == "health_condition" and not is_surname
+        if (is_condition or redaction.rule == "secret") and _is_person(name):
+            return len(name.rstrip(" ([,-"))
+    return None
+
+
+def _is_business(text: str) -> bool:
+    return is_company(text) or any("business" in word.tags for word in _list_words(text))
+
+
+def _split_english_suffix(text: str) -> tuple[str, list[Word]]:
+    """Return a person's name and the English words that follow it, or else no words."""
     matches = list(_WORD.finditer(text))
     words = [get_word(match[0]) for match in matches]
-    if is_company(text) or any("business" in word.tags for word in words):
-        return None
+    if _is_business(text):
+        return text, []
     count = len(words)
-    while count > 2 and words[count - 1].is_plain and words[count - 1].is_english:
+    while count > 2 and (words[count - 1].word_class == "grammar" or _is_plain(words[count - 1])):
         count -= 1
     name = text[: matches[count - 1].end()] if count < len(words) else ""
-    is_alleged = any("offense" in word.tags or word.key in _ALLEGATIONS for word in words[count:])
-    return len(name) if is_alleged and _is_full_name(name) and has_proper_name(name) else None
+    return (name, words[count:]) if _is_person(name) else (text, [])
+
+
+def _is_plain(word: Word) -> bool:
+    return word.is_plain and word.is_english
+
+
+def _is_person(text: str) -> bool:
+    return _is_full_name(text) and has_proper_name(text)
+
+
+def _find_unpunctuated_remark(text: str) -> int | None:
+    """Return the offset of a suffix such as `FRAUD VICTIM`, `DO NOT CALL` or `ACCOUNT CLOSED`."""
+    name, words = _split_english_suffix(text)
+    is_alleged = any("offense" in word.tags or word.key in _ALLEGATIONS for word in words)
+    is_statement = any(
+        ("negating" in first.tags and not second.may_be_name)
+        or (first.is_financial and second.is_verb and second.key.endswith(("ed", "zen")))
+        for first, second in pairwise(words)
+    )
+    return len(name) if is_alleged or is_statement else None
 
 
 def _find_defect(text: str) -> str | None:
@@ -162,9 +203,9 @@ def _list_inner_names(text: str, has_defect: bool) -> list[str]:
     names = []
     for segment in filter(_is_full_name, _ANNOTATION.split(text)):
         pieces = _WEAK_SEPARATOR.split(segment.strip())
-        is_list = pieces[1:] and all(_is_full_name(p) and has_proper_name(p) for p in pieces)
+        is_list = pieces[1:] and all(map(_is_person, pieces))
         for party in (segment, *_split_at_conjunctions(segment), *(pieces if is_list else ())):
-            names += [party, *_split_at_commas(party)]
+            names += [party, *_split_at_commas(party), *([] if has_defect else _list_people(party))]
     unnumbered = [_OUTER_NUMBER.sub("", name) for name in names if _OUTER_NUMBER.search(name)]
     names += [name for name in unnumbered if _is_full_name(name) and _is_specific(name)]
     chains = [_STORE_NUMBER.sub("", name) for name in (text, *names) if _STORE_NUMBER.search(name)]
@@ -175,6 +216,27 @@ def _list_inner_names(text: str, has_defect: bool) -> list[str]:
         if name != text and not (_find_defect(name) or is_bare_label(name.strip()))
         if not has_defect or _is_specific(name)
     ]
+
+
+def _list_people(text: str) -> list[str]:
+    """Return the names around a role, as in `ANN LEE SIGNER BO RAY`, or before a long suffix."""
+    matches = list(_WORD.finditer(text))
+    words = [get_word(match[0]) for match in matches]
+    is_organization = is_company(text) or _DOTTED_LEGAL_FORM.search(text)
+    if is_organization or not any(word.is_given_name for word in words):
+        return []
+    indexes = [index for index, word in enumerate(words) if _is_separator(word)]
+    if any(words[index].tags & _ROLE_TAGS for index in indexes):
+        names = [text[: matches[indexes[0]].start()], text[matches[indexes[-1]].end() :]]
+        if all(map(_is_person, names)) and not _CONJUNCTION.search(text):
+            return [name.strip(" ,.-") for name in names]
+    name, suffix = _split_english_suffix(text)
+    return [name] if len(suffix) > MAX_MATCHED_SUFFIX_WORDS else []
+
+
+def _is_separator(word: Word) -> bool:
+    is_name = word.may_be_name or word.word_class == "rare" or word.key in PARTICLES
+    return "alias" in word.tags or not (is_name or len(word.key) == 1)
 
 
 def _split_at_conjunctions(text: str) -> list[str]:
