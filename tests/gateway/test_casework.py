@@ -9,11 +9,16 @@ from contextlib import closing, contextmanager
 from datetime import UTC, datetime, timedelta
 
 import httpx2
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from fedanswer import Client
+from fedanswer.common.config import read_config
 from fedanswer.common.protocol.plans import create_plan
+from fedanswer.member.client.profile import Profile
+from fedanswer.member.gateway.database import Database
+from fedanswer.member.gateway.questions import Ask
 from tests.gateway.provider import create_bearer_header
 from tests.gateway.support import (
     ACCOUNT,
@@ -180,6 +185,28 @@ def test_request_id_survives_a_new_profile(start_gateway, cluster, tmp_path):
         assert ask_question(client, "Lena Marchetti", request_id="request-1") != first
         assert ask_question(other, request_id="request-1") != first
     assert b"request-1" not in read_files(tmp_path / "data")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its key was the former profile's")
+def test_request_id_of_release_0_3_0_survives_a_new_profile(start_gateway, cluster, tmp_path):
+    with start_gateway("early-repeater") as [client]:
+        first = ask_question(client, request_id="request-1")
+        investigator = client.get("person").json()["investigator"]
+    ask = Ask(question=ACCOUNT, wait_for_all=True, request_id="request-1")
+    request = msgspec.json.encode([investigator, ask], order="deterministic")
+    private_seed = read_config(cluster.get_profile_path("bank-a"), Profile).private_seed
+    with closing(Database(tmp_path / "data", private_seed)) as database:
+        digest = database.compute_digest(request)
+    with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection, connection:
+        connection.execute("UPDATE history SET request_digest = ?", [digest])
+        connection.execute("DELETE FROM request_keys")
+    with start_gateway("early-repeater") as [client]:
+        if ask_question(client, request_id="request-1") != first:
+            pytest.fail("The digest of format 4 is not found with its own profile")
+    config, profile = cluster.get_silo_config_path("bank-a"), tmp_path / "profile.toml"
+    run_command("silo", "issue", "--config", config, "--any-investigator", "--output", profile)
+    with start_gateway("early-repeater", profile=profile) as [client]:
+        assert ask_question(client, request_id="request-1") == first
 
 
 @pytest.mark.parametrize("column", ["answer_id", "encrypted_key"])

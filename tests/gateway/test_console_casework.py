@@ -253,6 +253,59 @@ def test_watch_and_case_show_that_a_pin_is_never_found(page):
     expect(page.get_by_role("row", name="483920")).to_contain_text("may give that number as a PIN")
 
 
+def test_user_name_has_its_notice_in_each_view_and_no_other_subject_has(page, tmp_path):
+    reason = "may give that word as a password"
+    page.get_by_label("Case reference").fill("FR-20")
+    ask_question(page, f"Who has seen mule77 or account {ACCOUNT}?")
+    expect(page.get_by_role("row", name="mule77")).to_contain_text(reason)
+    expect(page.get_by_label("Totals")).to_contain_text("No match: 0")
+    click_button(page, "Watch")
+    click_button(page, "Save watch")
+    page.get_by_role("link", name="Watches").click()
+    with page.expect_response("**/check"):
+        click_button(page, "Check now")
+    expect(page.locator(".watch .not-searched li")).to_have_text([re.compile(f"mule77.*{reason}")])
+    expect(page.locator(".watch")).to_contain_text("Nothing new in the part that was searched")
+    expect(page.locator(".watch")).not_to_contain_text("incomplete")
+    page.get_by_role("link", name="Case FR-20").click()
+    expect(page.get_by_role("row", name="mule77")).to_contain_text(reason)
+    expect(page.get_by_role("row", name=ACCOUNT).locator("p.muted")).to_have_text("")
+    (tmp_path / "list.csv").write_text(f"identifier,account\nmule77,{ACCOUNT}\n,9988776655\n")
+    upload_list(page, tmp_path / "list.csv")
+    rows = page.get_by_role("table", name="Results").locator("tbody tr")
+    expect(rows).to_contain_text([ACCOUNT, ACCOUNT, reason])
+    expect(rows).to_have_count(3)
+    expect(page.get_by_role("button", name="Repeat the missed subjects")).to_have_count(0)
+
+
+def test_watch_and_case_list_a_name_that_was_not_sent(page, client, issuer, investigator):
+    headers = create_bearer_header(issuer, investigator)
+    subject = {"name": "Cody Banks"}
+    query = {
+        "subjects": [{"identifiers": [{"kind": "account", "value": "9988776655"}]}],
+        "not_searched": [{"text": "Cody Banks", "reason": "It has no role.", "subject": subject}],
+    }
+    save_answers(client, headers, [query], "FR-21")
+    page.reload()
+    get_history_entries(page).first.click()
+    click_button(page, "Watch")
+    click_button(page, "Save watch")
+    page.get_by_role("link", name="Watches").click()
+    with page.expect_response("**/check") as response:
+        click_button(page, "Check now")
+    notices = response.value.json().get("not_searched", [])
+    assert [notice["text"] for notice in notices] == ["Cody Banks"]
+    expect(page.locator(".watch .not-searched")).to_contain_text("Cody Banks")
+    expect(page.locator(".watch")).to_contain_text("Nothing new in the part that was searched")
+    page.get_by_role("link", name="Case FR-21").click()
+    overview = page.get_by_label("Case overview")
+    expect(overview.locator(".not-searched li")).to_contain_text(["Cody Banks"])
+    save_answers(client, headers, [{"subjects": [subject]}], "FR-21")
+    page.reload()
+    expect(overview.get_by_role("rowheader", name="Cody Banks")).to_be_visible()
+    expect(overview.locator(".not-searched")).to_have_count(0)
+
+
 def test_failed_check_is_no_all_clear(page, cluster):
     save_watch(page, "account 9988776655")
     with pause_nodes(cluster, "bank-b", "bank-c"):

@@ -19,7 +19,6 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
-from fedanswer.member.answers.coverage import list_omissions
 from fedanswer.member.answers.findings import OUTDATED_RECORDS
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
@@ -76,7 +75,8 @@ class Watch(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `checked_at`, `missed_silos` and `not_searched` describe the last check that succeeded. A later
     check reports what arrived at a missed member meanwhile, unless it is one of `excluded_silos`.
-    `not_searched` keeps the omissions of earlier checks that no later one makes up for.
+    `not_searched` keeps the omissions of earlier checks that no later one makes up for. It also
+    has the parts of the question that no check sends.
     """
 
     answer: Answer
@@ -346,7 +346,7 @@ class Watches:
         updates = (
             await self._replay_updates(person, watch_id, ChangeTracker(first)) if unread else []
         )
-        omissions = list_omissions(last)
+        omissions = list(last.not_searched or ())
         gaps = await self._fetch_lasting_gaps(person, watch_id)
         is_unsaved = self._is_schedule_failing or watch_id in self._unsaved_ids
         return Watch(

@@ -6,11 +6,12 @@ import { listMatches, listReferences, omitSuperseded } from "../answers.js";
 import { tags } from "../dom.js";
 import { listHoldings } from "../holdings.js";
 import { formatCount, formatList } from "../messages.js";
+import { describeSubject } from "../query.js";
 import { getPerson } from "../state.js";
 import { getDisplayName, renderButton, renderNotice, renderTruncated } from "./components.js";
 import { renderAnswerLink } from "./history.js";
 import { renderContactButton } from "./matches.js";
-import { renderHoldings } from "./searched.js";
+import { renderHoldings, renderNotSearched } from "./searched.js";
 
 const { bdi, div, g, h2, h3, li, ol, p, path, rect, section, span, svg, text, title, ul } = tags;
 
@@ -91,6 +92,16 @@ function renderMember([silo, matches], audit) {
   );
 }
 
+/** Returns the distinct notices of what `answers` did not send, and none of them searched. */
+function listUnsentParts(answers, holdings) {
+  const searchedLabels = new Set(holdings.map(({ label }) => label.toLowerCase()));
+  const isSearched = (subject) => searchedLabels.has(describeSubject(subject).toLowerCase());
+  const notices = answers
+    .flatMap(({ query }) => query?.not_searched ?? [])
+    .filter(({ subject }) => !(subject && isSearched(subject)));
+  return [...new Map(notices.map((notice) => [notice.text + notice.reason, notice])).values()];
+}
+
 export function renderCase({ answers: allAnswers, subject_ids, coverage }) {
   const answers = omitSuperseded(allAnswers).map((answer) => ({
     ...answer,
@@ -142,6 +153,7 @@ export function renderCase({ answers: allAnswers, subject_ids, coverage }) {
         ),
       renderGraph(holdings),
       renderHoldings(holdings, audit.member),
+      renderNotSearched(listUnsentParts(answers, holdings), () => null, "not searched"),
     ),
     div(
       { class: "columns" },
