@@ -46,6 +46,7 @@ FOOTERS = [
         ("See the email below.\n\nAnn Ruiz", EARLIER_MESSAGE),
         ("", "________________________________\nFrom: Bo Ek <bo@email.example>\n\n"),
         ("Ann Ruiz", "On Tue, Mar 3, 2026 at 9:14 AM Bo Ek <bo@bank.example> wrote:\n> "),
+        ("Ann Ruiz", "From: Bo Ek\nSent: Monday\n\n"),
         ("Ann Ruiz", "Begin forwarded message:\n\nFrom: Bo\n\n"),
         ("See the attached notes.\nBest regards,\nAnn", ""),  # An attachment has no separator.
         ("Notes attached\nThanks,\nAnn Ruiz\nFraud Analyst", ""),
@@ -71,6 +72,8 @@ def test_footer_withholds_no_later_text(footer, body, separator):
         f"FYI.\nThe message below is privileged and confidential.\n{EARLIER_MESSAGE}{ADVICE}",
         f"FYI.\nThis email thread is privileged and confidential.\n{EARLIER_MESSAGE}{ADVICE}",
         f"{CLAIM} The wire from 5501288170 was unauthorized.\n{EARLIER_MESSAGE}Any news?",
+        f"{CLAIM} {WARNING}\n\nFrom: Bo Ek\nTo: Fraud\n\n{ADVICE}",
+        f"Harlow & Finch, P.C.\n{CLAIM} {WARNING}\n\nFrom: Bo Ek\nTo: Fraud\n\n{ADVICE}",
         f"We spoke.\n{CLAIM} The wire did not reach the intended recipient.\n{ADVICE}",
     ],
 )

@@ -39,6 +39,7 @@ _CASE_DETAIL = re.compile(r"\$\d|(?<![#\d])\d{6}")
 _EARLIER_MESSAGE = re.compile(
     r"(?i)\s[-_\s]{0,200}(?:(?:original|(?:begin )?forwarded) message|from: |on .{9,99}\swrote:)"
 )
+_SENDER_FIELD = re.compile(r"(?i)\s+from: ")
 _HEADER = re.compile(r"(?i)(?:from|to|b?cc|sent|date|subject|re|fwd?): |on .{9,99} wrote:\Z")
 # "Thanks, Bob" may also open a reply.
 _SIGN_OFF = re.compile(
@@ -62,6 +63,8 @@ def is_disclaimer(text: str, sentences: list[ScoredSentence], index: int) -> boo
         return False
     first, last = _find_footer_indexes(text, sentences, index)
     bounds = sentences[first].start, sentences[last].end
+    if _SENDER_FIELD.match(text, bounds[1]) and not _follows_message(text, sentences, first):
+        return False  # It heads a memo, whose own header follows.
     if not _WARNING.search(text, *bounds):
         is_own = _OWN_MESSAGE.search(text, sentence.start, sentence.end)
         return bool(is_own and _EARLIER_MESSAGE.match(text, sentence.end))
@@ -89,6 +92,18 @@ def _find_footer_indexes(text: str, sentences: list[ScoredSentence], index: int)
     opening = list(takewhile(partial(is_boilerplate, _FOOTER_OPENING), before))
     closing = list(takewhile(partial(is_boilerplate, _FOOTER_CLOSING), after))
     return index - len(opening), index + len(closing)
+
+
+def _follows_message(text: str, sentences: list[ScoredSentence], index: int) -> bool:
+    """Return whether a header, prose or a closing phrase precedes `sentences[index]`."""
+    earlier = sentences[max(0, index - MAX_SIGNATURE_LINES) : index]
+    return any(
+        _HEADER.match(words)
+        or _PROSE.search(words)
+        or _SIGN_OFF.fullmatch(words)
+        or words.startswith("FYI")
+        for words in (text[each.start : each.end] for each in earlier)
+    )
 
 
 def _follows_sign_off(text: str, sentences: list[ScoredSentence], index: int) -> bool:

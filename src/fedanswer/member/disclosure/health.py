@@ -8,12 +8,14 @@ from fedanswer.member.disclosure.lexicon import Lexicon, fold_text
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.text.lexicon import FUNCTION_WORDS
 
 _PHRASES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text("utf-8"))
 _PERSONS = Lexicon({"person": _PHRASES.pop("person")})
 _TERMS = Lexicon(_PHRASES)
 _NAME = re.compile(r"[A-Z][a-z]+ [A-Z][a-z]+")
-_GIVEN_NAME = re.compile(r"\b([A-Z][a-z]+)(?: [A-Z]\.?)? \Z")
+_UPPER_CASE_NAME = re.compile(r"\b(?=([A-Z]{2,24})(?: [A-Z]\.?|,)? ([A-Z]{2,24})\b)")
+_GIVEN_NAME = re.compile(r"\b([A-Z][a-z]+|[A-Z]{2,})(?: [A-Z]\.?)? \Z")
 _DISEASE = re.compile(r"(?:'s)? (?:disease|disorder|syndrome|patient|diagnosis)", re.IGNORECASE)
 _MAILBOX_END = re.compile(r"[\w.+-]{1,64}@[\w-]+\.\w|[\w-]{1,64}\.(?:com|net|org|example)\b")
 # An abbreviation that is a title or a product in any other case or context.
@@ -26,16 +28,35 @@ def find_health_masks(text: str) -> list[Mask]:
     folded = fold_text(text)
     phrases = _TERMS.find_phrases(folded)
     masks = [Mask(*match.span(), "health_condition") for match in _SCLEROSIS.finditer(text)]
-    if not phrases or not (_NAME.search(text) or _PERSONS.find_phrases(folded)):
+    if not phrases:
+        return masks
+    has_person = _NAME.search(text) or _PERSONS.find_phrases(folded)
+    if not (has_person or _has_upper_case_name(text)):
         return masks
     ordinary_ends = {end for category, _, end in phrases if category == "ordinary"}
     for _, start, end in phrases:
         word_start, match = folded.rfind(b" ", 0, start) + 1, _TERM_END.match(text, end)
         is_name = word_start < start and _is_in_name(text, word_start, end)  # "Ada Okanoma"
+        if word_start < start and not has_person:  # Case does not distinguish "OKANOMA".
+            is_name = not get_frequencies(text[word_start:end].lower()).is_in_dictionary
         is_name = is_name or _is_surname(text, word_start, end)
         if match and end not in ordinary_ends and not (is_name or _is_in_address(text, start)):
             masks.append(Mask(word_start, match.end(), "health_condition"))
     return masks
+
+
+def _has_upper_case_name(text: str) -> bool:
+    """Return whether `text` has a name like "JOHN SMITH" or "SMITH, JOHN"."""
+    return any(
+        is_given_name(given_name) and _may_be_surname(surname.lower())
+        for match in _UPPER_CASE_NAME.finditer(text)
+        for given_name, surname in (match.groups(), match.groups()[::-1])
+    )
+
+
+def _may_be_surname(word: str) -> bool:
+    frequencies = get_frequencies(word)
+    return word not in FUNCTION_WORDS and (frequencies.surname > 0 or not frequencies.is_word)
 
 
 def _is_in_address(text: str, start: int) -> bool:
