@@ -26,3 +26,7 @@ def test_condition_after_a_name_in_capitals_is_masked(name, statement, term):
 )
 def test_name_or_business_in_capitals_is_shown(text):
     assert disclose_text(text).text == text
+
+
+def test_condition_directly_after_a_given_name_in_capitals_is_masked():
+    assert "CANCER" not in disclose_text("HUSBAND JOHN CANCER, WIFE HAS POA").text

@@ -68,7 +68,9 @@ def _is_surname(text: str, start: int, end: int) -> bool:
     name = _GIVEN_NAME.search(text, max(0, start - 24), start)
     if not name or not text[start].isupper() or _DISEASE.match(text, end):
         return False
-    surname = text[start:end].lower().partition("'")[0]
+    surname, apostrophe, _ = text[start:end].lower().partition("'")
+    if name[1].isupper() and not apostrophe:  # Case does not distinguish "HUSBAND JOHN CANCER".
+        return False
     return is_given_name(name[1]) and get_frequencies(surname).surname > 0
 
 
