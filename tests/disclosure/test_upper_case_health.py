@@ -1,11 +1,8 @@
 """A health condition in a text whose only person is a name in upper case."""
 
-import pytest
-
 from fedanswer.member.disclosure import find_redactions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A name needs lower-case letters")
 def test_condition_after_a_name_in_upper_case_is_masked():
     redactions = find_redactions("JOHN SMITH IS HIV POSITIVE")
     assert [redaction.rule for redaction in redactions] == ["health_condition"]

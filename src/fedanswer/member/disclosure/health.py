@@ -16,6 +16,12 @@ _TERMS = Lexicon(_PHRASES)
 _NAME = re.compile(r"[A-Z][a-z]+ [A-Z][a-z]+")
 _UPPER_CASE_NAME = re.compile(r"\b(?=([A-Z]{2,24})(?: [A-Z]\.?|,)? ([A-Z]{2,24})\b)")
 _GIVEN_NAME = re.compile(r"\b([A-Z][a-z]+|[A-Z]{2,})(?: [A-Z]\.?)? \Z")
+# The rest of the name of an organization that is named after a person.
+_ORGANIZATION_END = re.compile(
+    r"(?:'?S)?(?: (?:CARE|RESEARCH|RELIEF|TREATMENT|MEMORIAL|DISEASE))?,? (?:FOUNDATION"
+    r"|SOCIETY|FUND|CENT(?:ER|RE)|ASSOCIATION|INSTITUTE|CHARITY|TRUST|CLINIC|HOSPITAL"
+    r"|LLC|INC|CORP|LTD)\b"
+)
 _DISEASE = re.compile(r"(?:'s)? (?:disease|disorder|syndrome|patient|diagnosis)", re.IGNORECASE)
 _MAILBOX_END = re.compile(r"[\w.+-]{1,64}@[\w-]+\.\w|[\w-]{1,64}\.(?:com|net|org|example)\b")
 # An abbreviation that is a title or a product in any other case or context.
@@ -39,6 +45,7 @@ def find_health_masks(text: str) -> list[Mask]:
         is_name = word_start < start and _is_in_name(text, word_start, end)  # "Ada Okanoma"
         if word_start < start and not has_person:  # Case does not distinguish "OKANOMA".
             is_name = not get_frequencies(text[word_start:end].lower()).is_in_dictionary
+        is_name = is_name or bool(not has_person and _ORGANIZATION_END.match(text, end))
         is_name = is_name or _is_surname(text, word_start, end)
         if match and end not in ordinary_ends and not (is_name or _is_in_address(text, start)):
             masks.append(Mask(word_start, match.end(), "health_condition"))
