@@ -6,8 +6,8 @@
 
 **Cause:** Only a cell's own fill counted. A surplus cell was taken for a fragment of text even if it was a flag. A slashed date was also read with its year first.
 
-**Fix:** An unfilled cell in such a range has an unknown background. A fragment is neither empty nor a flag. The check of slashed dates is removed, since no rule separates `26/03/25` from `25/03/14`.
+**Fix:** An unfilled cell in such a range has an unknown background. A fragment is neither empty nor a flag. A slashed date is rejected only if its reading with the year first is over 10 years later.
 
-**Cost:** As in 0.3.0, white text is quoted if its conditional format gives no dark fill, and a slashed date with a two-digit year first is misdated. Both have expected failures.
+**Cost:** As in 0.3.0, white text is quoted if its conditional format gives no dark fill, and `25/03/24` is misdated if its year is first. Both have expected failures.
 
 **Test:** the last four tests in `tests/importers/test_marking_boundaries.py`.

@@ -9,6 +9,6 @@
 
 **Fix:** A date with two readings is rejected. The others are read, and applied after the ID is derived.
 
-**Cost:** `14-03-26` needs `--date-order dmy`, as does a date with slashes or periods that is a later past date with its year first.
+**Cost:** `14-03-26` needs `--date-order dmy`, as does a date with slashes or periods that is a past date over 10 years later with its year first.
 
 **Test:** `tests/importers/test_dates.py`.

@@ -19,6 +19,8 @@ MARCH_14 = datetime(2026, 3, 14, tzinfo=UTC)
         ("260314", None),
         ("20526", None),
         ("26073", None),
+        ("25/03/14", None),
+        ("25.03.14 09:30", None),
     ],
 )
 def test_date_with_two_readings_is_rejected(read_file, value, date_order):

@@ -174,5 +174,5 @@ def test_slashed_date_has_its_year_last(read_file, value):
 
 @KNOWN_ISSUE
 def test_slashed_date_with_its_year_first_is_not_misdated(read_file):
-    documents, _ = read_file("a.csv", f"ID,Notes,Date\n1,{TEXT},25/03/14\n")
+    documents, _ = read_file("a.csv", f"ID,Notes,Date\n1,{TEXT},25/03/24\n")
     assert all(each.created_at.year == 2025 for each in documents)

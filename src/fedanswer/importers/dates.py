@@ -14,6 +14,8 @@ _YEAR_FIRST = re.compile(r"^(?:[A-Za-z]{3,9},? )?\d{4}")  # After any weekday.
 SPREADSHEET_SERIAL = re.compile(r"[2-6]\d{4}(\.\d+)?")  # Up to 2091.
 _MIN_SERIAL = 32_874  # 1990. A smaller number may count the days since 1970, or be YYDDD.
 _SHORT_DATE = re.compile(r"(\d\d)(-?)(\d\d)\2(\d\d)(?!\d)")  # Its year may be first or last.
+_SLASHED_DATE = re.compile(r"(\d\d)([/.])(\d\d)\2(\d\d)(?!\d)")  # Its year is usually last.
+_MAX_YEAR_GAP = 10  # Between its two readings, for the year to count as last.
 _UNIX_SECONDS = re.compile(r"1\d{9}(\.\d+)?")  # 2001 to 2033.
 _UNIX_MILLISECONDS = re.compile(r"1\d{12}")
 _SPREADSHEET_EPOCH = datetime(1899, 12, 30, tzinfo=UTC)
@@ -47,6 +49,8 @@ def parse_timestamp(
             if is_recent and SPREADSHEET_SERIAL.fullmatch(text) and float(text) < _MIN_SERIAL:
                 raise ValueError
             value = _parse_text(text, date_order)
+            if is_recent and not date_order and _has_later_reading(text, value):
+                raise ValueError
         return value.astimezone(UTC) if value.tzinfo else value.replace(tzinfo=UTC)
     except (ValueError, ArithmeticError, KeyError):
         raise InputError(
@@ -85,6 +89,15 @@ def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
     if match := _SHORT_DATE.match(text):
         _check_year_position(int(match[1]), int(match[3]), int(match[4]), first, date_order)
     return first
+
+
+def _has_later_reading(text: str, result: datetime) -> bool:
+    """Return whether `text`, such as 26/03/14, is a much later past date with its year first."""
+    with suppress(ValueError):
+        if match := _SLASHED_DATE.match(text):
+            other = date(2000 + int(match[1]), int(match[3]), int(match[4]))
+            return other.year - result.year > _MAX_YEAR_GAP and other <= datetime.now(UTC).date()
+    return False
 
 
 def _check_year_position(
