@@ -82,6 +82,10 @@ _OTHER_SUBJECT = re.compile(
     r"|price|stock|suffix|total|user)",
     re.I,
 )
+_LEVEL = re.compile(
+    r"(?:data|doc(?:ument)?|info(?:rmation)?|record|security)?"
+    r"(?:classification|confidentiality|marking|sensitivity)(?:label|level)?"
+)
 _ACCOUNT_STATUS = re.compile(r"(?:account|banking|card|debit)[ _-]?restricted", re.I)
 # The keys of an object that wraps one value.
 VALUE_KEYS = ("value", "displayvalue", "attributevalue", "bool", "checked", "checkbox")
@@ -182,6 +186,7 @@ class MarkingColumns(NamedTuple):
     possible_sar_flags: list[int]
     possible_prohibitions: list[int]
     possible_permissions: list[int]
+    levels: list[int]  # Those of `categories` whose values describe only the record.
 
     def read_markings(self, cells: Sequence[object], stated_type: object) -> dict[str, object]:
         """Return `is_restricted`, and `type` if the row is a SAR."""
@@ -204,6 +209,7 @@ class MarkingColumns(NamedTuple):
         flagged_values = (*_FLAGGED_VALUES, "restricted", "privileged")
         markings: dict[str, object] = {
             "is_restricted": category.is_restricted
+            or any(get_value(index).startswith("restricted") for index in self.levels)
             or has_other_value(self.prohibitions, _FALSE_VALUES)
             or has_other_value(self.permissions, _TRUE_VALUES)
             or has_value(self.possible_prohibitions, flagged_values)
@@ -234,18 +240,19 @@ def _classify_name(name: str) -> tuple[bool, ...]:
     patterns = _SAR_FIELD, _SAR_FLAG, _CATEGORY, _PROHIBITION, _PERMISSION
     kinds = [any(map(pattern.fullmatch, spellings)) for pattern in patterns]
     is_share = any(map(_SHARE.fullmatch, spellings)) and not (hint and "/" in hint[0])
+    is_level = any(map(_LEVEL.fullmatch, spellings))
     own_name = NEGATED_VALUE.sub("", split_name(_NAMESPACE.sub("", name)))
     words = " ".join(re.findall(r"[^\W\d_]+", own_name))
     has_other_subject = _OTHER_SUBJECT.search(_OBJECT.sub("", split_name(name)))
     is_about_record = RECORD_WORDS.issuperset(_OBJECT.sub("", words).lower().split())
     if (has_other_subject or not is_about_record) and not _PLAIN_MARKING.search(words):
-        return *kinds, is_share, False, False, False
+        return *kinds, is_share, False, False, False, is_level
     marking = find_marking_words(words)
     is_prohibition = marking.is_restricted or bool(_MENTIONED_PROHIBITION.search(words))
     is_permission = not (is_prohibition or kinds[patterns.index(_PROHIBITION)]) and bool(
         _MENTIONED_PERMISSION.search(words)
     )
-    return *kinds, is_share, marking.is_sar, is_prohibition, is_permission
+    return *kinds, is_share, marking.is_sar, is_prohibition, is_permission, is_level
 
 
 def _classify_heading(heading: str) -> tuple[bool, ...]:
