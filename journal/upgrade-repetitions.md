@@ -29,6 +29,7 @@ A row that the ledger does not list is one that the earlier release read differe
 
 - The ledger lists that version for the row's own file too.
 - The origin is a directory or command that has the row's file, and this import goes on to its later files. They then write their own versions.
+  This excludes a version that arrived after the file's unchanged rows, because its file may have left the directory.
 - The row adds a marking, and has the same words or may be the version's own row.
 - The ID is derived from a whole file, and the row has the stored type and marking.
 
@@ -37,7 +38,7 @@ A row that the ledger does not list is one that the earlier release read differe
 - A file that was copied or touched since the upgrade is a new file. Only the review's `superseded` keys protect the files that `status` lists.
 - Releases before 0.3.0 stored no arrival times. In their large batches, other text for a row is kept out and named if the batch has a corrected row
   and another large batch came later.
-- If a later file has been removed from a directory, a row that is now read differently replaces that file's version.
+- A version whose file has left the directory can be [replaced](bug-removed-file-loses-its-correction.md) if no unchanged row dates the older file.
 
 ## Options that lost
 

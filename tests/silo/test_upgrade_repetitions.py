@@ -331,3 +331,35 @@ def test_crash_between_the_files_of_a_directory_is_repaired_by_the_next_import(m
     machine.start_silo()
     import_files(machine, "/in", files)
     assert machine.read_documents() == index_documents(*files.values())
+
+
+@pytest.mark.parametrize(
+    "unchanged_count",
+    [
+        1,
+        pytest.param(
+            0,
+            id="all_rows_differ",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="Nothing dates the file"
+            ),
+        ),
+    ],
+)
+def test_correction_of_a_removed_file_is_kept(machine, unchanged_count):
+    upgrade_silo(machine, ("/in", JANUARY), ("/in", CORRECTIONS))
+    rows = JANUARY[:unchanged_count] + read_again(JANUARY[unchanged_count:])
+    for _ in range(2):
+        import_files(machine, "/in", {"/in/january.csv": rows}, batch_size=5)
+        assert machine.read_documents() == index_documents(rows, CORRECTIONS)
+
+
+@pytest.mark.parametrize("batch_size", [1, 2, 9])
+def test_each_file_of_a_directory_gets_its_new_reading(machine, batch_size):
+    upgrade_silo(machine, ("/in", JANUARY), ("/in", CORRECTIONS))
+    files = {
+        f"/in/{number}.csv": [rows[0], *read_again(rows[1:])]
+        for number, rows in enumerate([JANUARY, CORRECTIONS])
+    }
+    import_files(machine, "/in", files, batch_size=batch_size)
+    assert machine.read_documents() == index_documents(*files.values())

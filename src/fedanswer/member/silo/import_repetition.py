@@ -6,9 +6,11 @@ replace the versions of that file and of earlier ones. Every other version is ke
 also one whose origin the ledger cannot tell. See journal/upgrade-repetitions.md.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +24,7 @@ from fedanswer.member.index.importing import decode_documents
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.outdated import read_stored_documents
 from fedanswer.member.index.row_text import normalize_words
+from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore, ImportPlan
 from fedanswer.member.silo.admin.file_spans import FileSpan
 from fedanswer.member.silo.admin.messages import list_source_roots
@@ -120,6 +123,7 @@ class RepeatedBatch:
         self._repetition, self._documents = repetition, documents
         self._files: dict[tuple[str, str], RepeatedFile | None] = {}  # By ID and text.
         self._origins: dict[str, str | None] = {}  # To record, by ID, if not the row's own file.
+        self._import_times: dict[RepeatedFile, int] = {}  # The last arrival of its unchanged rows.
         self._batch_origin: str | None = None
         self.is_selected: list[bool] = []  # Unless an earlier row with its ID outranks it.
         last_files: dict[str, RepeatedFile | None] = {}
@@ -141,10 +145,7 @@ class RepeatedBatch:
         indexes = np.flatnonzero(is_read & (locations != ABSENT))
         ids = [plan.document_ids[index] for index in indexes]
         stored = read_stored_documents(store, ids, snapshot)
-        times = [
-            int(snapshot.views[location >> 32].segment.arrival_times[location & INDEX_MASK])
-            for location in locations[indexes].tolist()
-        ]
+        times = _list_arrival_times(snapshot, locations[indexes])
         keys = get_prefixes(plan.references)[indexes]
         is_recent = np.array(times, np.int64) > tracker.last_arrival_s
         origins = np.full(len(keys), None, object)
@@ -158,11 +159,19 @@ class RepeatedBatch:
         )
         kept_ids, self._origins = set(), {}
         self._batch_origin = self._find_batch_origin(store, plan) if 0 in times else None
+        if len(indexes):
+            is_unchanged = digests == plan.digests
+            is_unchanged[indexes] = [
+                _has_same_input(stored[name], plan.documents[index])
+                for name, index in zip(ids, indexes.tolist(), strict=True)
+            ]
+            unchanged = compress(plan.documents, is_unchanged.tolist())
+            self._date_files(unchanged, _list_arrival_times(snapshot, locations[is_unchanged]))
         for index, version in zip(indexes.tolist(), versions, strict=True):
             if not (file := self._get_file(document := plan.documents[index])):
                 continue
             origin = self._find_origin(version, file)
-            if _has_same_input(version.document, document) and not version.document.outdated_source:
+            if is_unchanged[index] and not version.document.outdated_source:
                 self._origins[document.id] = origin
             elif is_replacing[index] and not self._may_replace(version, origin, document, file):
                 kept_ids.add(document.id)
@@ -190,6 +199,13 @@ class RepeatedBatch:
         digests = self._repetition.origins.sources_by_digest
         variants = list_fingerprints(self._documents)
         return {value for v in variants if compute_batch_digest(v) in digests for value in v}
+
+    def _date_files(self, unchanged: Iterable[Document], arrival_times: list[int]) -> None:
+        self._import_times, last_arrival_s = {}, self._repetition.tracker.last_arrival_s
+        for document, time_s in zip(unchanged, arrival_times, strict=True):
+            file = self._get_file(document)
+            if file and int(file.modified_at_s) <= time_s <= last_arrival_s:
+                self._import_times[file] = max(time_s, self._import_times.get(file, 0))
 
     def _find_batch_origin(self, store: DocumentStore, plan: ImportPlan) -> str | None:
         """Return the source of the ledger's batch that is stored whole under the IDs of `plan`."""
@@ -259,7 +275,11 @@ class RepeatedBatch:
         if self._is_listed(document):  # The earlier release stored it, and then `stored`.
             return False
         sources = repetition.origins.list_sources(list_fingerprints([stored])[0][0])
-        if str(file.original_path) in sources or repetition.repeats_later_files(origin, file):
+        if str(file.original_path) in sources:
+            return True
+        # The file that supplied a version after this one may have left the directory.
+        is_later = version.arrival_time_s > self._import_times.get(file, math.inf)
+        if not is_later and repetition.repeats_later_files(origin, file):
             return True
         # A later file may have the same record, as the earlier release misread it.
         marking, stored_marking = get_marking(document), get_marking(stored)
@@ -267,6 +287,13 @@ class RepeatedBatch:
             is_same_text = normalize_words(stored.text) == normalize_words(document.text)
             return is_file or is_same_text or not sources or repetition.has_file(origin, file)
         return is_file and marking == stored_marking and stored.type == document.type
+
+
+def _list_arrival_times(snapshot: Snapshot, locations: Array) -> list[int]:
+    return [
+        int(snapshot.views[location >> 32].segment.arrival_times[location & INDEX_MASK])
+        for location in locations.tolist()
+    ]
 
 
 def _has_same_input(stored: Document, document: Document) -> bool:
