@@ -2,6 +2,7 @@ from collections import Counter, deque
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.relay import AggregatorReport, HealthReport, RelayResponse
 from fedanswer.common.protocol.relay import AggregatorState as State
@@ -263,6 +264,15 @@ def test_overloaded_call_is_retried_once_and_only_where_the_queue_is_short(harne
     harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
     harness.add_calls(1)
     assert len(harness.refuse_attempts(OVERLOADED)) == 1
+
+
+def test_call_that_an_outages_backlog_displaced_is_retried_once(harness):
+    harness.send_reports(**dict.fromkeys("abc", State.CONGESTED))
+    for link in harness.table.coordinators:
+        link.report = replace(link.report, has_recent_outage=True)
+    harness.add_calls(10)
+    harness.answer_attempts(9)  # Her last call has no priority.
+    assert len(harness.refuse_attempts(OVERLOADED)) == 2
 
 
 def test_only_a_refused_investigator_is_throttled_and_only_for_a_while(harness):

@@ -42,6 +42,15 @@ def test_stalled_aggregator_is_suspect_only_if_another_hears_the_silos(has_heard
 
 
 @pytest.mark.parametrize(
+    ("has_heard_quorum", "expected"),
+    [(False, "STALLED STALLED STALLED"), (True, "SUSPECT SUSPECT READY")],
+)
+def test_last_aggregator_to_notice_a_stall_attracts_no_load(has_heard_quorum, expected):
+    fields = {"is_stalled": True}, {"is_stalled": True}, {"has_heard_quorum": has_heard_quorum}
+    assert grade_aggregators(fields=fields) == expected
+
+
+@pytest.mark.parametrize(
     ("short_wait_s", "heard_count", "expected"),
     [(1, 3, "SUSPECT"), (1, 2, "READY"), (0, 3, "READY")],
 )

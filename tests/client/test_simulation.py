@@ -36,6 +36,8 @@ def test_requirements_hold(scenario, seed):
         ("faults", 5_000_537),
         ("overload", 930_381),
         ("lost_batches", 6_000_088),
+        ("slow_silos", 12_001_582),
+        ("slow_silos", 12_001_862),
     ],
 )
 def test_requirements_hold_in_runs_that_once_failed(scenario, seed):

@@ -460,8 +460,12 @@ class CallScheduler:
             return [route for route in routes if route.aggregator in live_aggregators]
         if not call.refusing_aggregators:
             worst_state = AggregatorState.SLOW
-        elif call.lost_count or self._window.has_priority(call, now_s):
-            worst_state = AggregatorState.CONGESTED  # As all are for a moment after a failover.
+        elif (
+            call.lost_count
+            or self._window.has_priority(call, now_s)
+            or self._table.get_newest_report().has_recent_outage
+        ):
+            worst_state = AggregatorState.CONGESTED  # As all are for a moment after a fault.
         else:
             worst_state = AggregatorState.PARTIAL
         token_count = self._retry_tokens[call.retry_budget]

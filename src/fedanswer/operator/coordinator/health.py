@@ -257,12 +257,17 @@ def _grade_aggregators(
     slow = _find_slow(live, working - suspects - congested, count, now_s)
     lacks_capacity = congested - slow and 2 * len(live.keys() - congested - slow) < count
 
+    # Otherwise all clients would turn to the last aggregator to notice, and overfill its queue.
+    is_stall_shared = (
+        2 * sum(h.is_stalled and not h.has_heard_quorum for h in live.values()) > count
+    )
+
     def grade_aggregator(each: PingHistory, health: Health) -> AggregatorState:
         if each in suspects:
             return AggregatorState.SUSPECT
         if not (health.is_accepting and health.can_finish):
             return AggregatorState.UNAVAILABLE
-        if health.is_stalled and not health.has_heard_quorum:
+        if (health.is_stalled or is_stall_shared) and not health.has_heard_quorum:
             return AggregatorState.STALLED
         if each in slow:
             return AggregatorState.SLOW
