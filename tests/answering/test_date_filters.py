@@ -150,3 +150,19 @@ def test_range_of_birth_dates_is_listed_and_is_no_filter(text):
 )
 def test_only_a_date_of_the_records_filters(question, is_filtered):
     assert bool(parse_text(question).since) == is_filtered
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Has anyone seen Jason Osborn since March 2026?",
+        "Has anyone seen Mara Sanborn before 2019?",
+        "Has anyone seen 22 Oak St Apt B in 2019?",
+        "Has anyone seen a stolen date of birth in the last 30 days?",
+        "Has anyone seen Mara Quillon 1999-2005?",
+        "Does anyone have wires to account 6612099341 today?",
+    ],
+)
+def test_date_that_is_no_birth_date_is_a_filter(question):
+    query = parse_text(question)
+    assert query.since or query.until

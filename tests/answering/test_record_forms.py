@@ -124,3 +124,43 @@ def test_only_an_explicit_condition_removes_a_holder(question, is_listed):
     assert (
         bool(grade_record("We paid Mara Quillon from account 6612099341.", question)) == is_listed
     )
+
+
+@pytest.mark.parametrize("card", ["453914...6467", "453914XXXXXX6467", "453914xxxxxx6467"])
+def test_truncated_card_of_a_record_is_found_by_its_last_four_digits(card):
+    record = f"Card {card} was used."
+    assert grade_record(record, f"Has anyone seen {card}?")
+    assert grade_record(record, "Has anyone seen card ending 6467?")
+    assert not grade_record(record, "Has anyone seen card ending 6468?")
+
+
+@pytest.mark.parametrize(
+    "record", ["Kiting [ ] Check washing [x]", "Kiting \u2610 Check washing \u2612"]
+)
+def test_item_before_a_checked_box_is_a_full_match(record):
+    assert grade_record(record, "check washing") == "match"
+
+
+def test_middle_name_or_is_no_conjunction():
+    assert grade_record("We paid Tal Or Levin.", "Has anyone seen Tal Levin?")
+
+
+@pytest.mark.parametrize(
+    ("name", "other_name"),
+    [
+        ("ITF Holdings LLC", "Acme Holdings LLC"),
+        ("OBO Logistics LLC", "Acme Logistics LLC"),
+        ("Patrick Obo", "Patrick Smith"),
+        ("Marchetti Motors of Las Vegas", "Las Vegas"),
+        ("Marchetti Law Offices of New York", "New York"),
+    ],
+)
+def test_fragment_of_a_name_finds_no_other_party(name, other_name):
+    question = f"Has anyone seen {name}?"
+    assert grade_record(f"The wire came from {name}.", question) == "match"
+    assert not grade_record(f"The wire came from {other_name}.", question)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_item_before_an_empty_box_is_no_full_match():
+    assert grade_record("Check washing [ ] Kiting [x]", "check washing") == "possible"

@@ -133,3 +133,12 @@ def test_card_with_other_fields_is_sent_only_if_requested_and_only_as_a_subject(
     assert card not in create_ask(request).query.pattern
     query = create_ask(NARRATIVE.format(f"The data was {layout.format(card)} in full.", "")).query
     assert card not in repr((query.subjects, query.pattern))
+
+
+@pytest.mark.parametrize(
+    ("request_text", "value"),
+    [("Can you check Devon Pike?", "Devon Pike"), ("Who holds SSN 536-22-8174?", "536-22-8174")],
+)
+def test_lookup_before_the_story_is_a_request(request_text, value):
+    story = NARRATIVE.format("", "Has anyone seen account 55012881704?")
+    assert value in list_sent_values(f"We have a new case. {request_text} {story}")

@@ -163,3 +163,63 @@ def test_list_below_a_column_heading_is_sent():
 def test_victims_value_whose_owner_is_only_implied_is_not_sent():
     question = VICTIMS_CASE.format("Three ACH debits hit account 7731004599.")
     assert "7731004599" not in list_sent_values(question)
+
+
+ENDING = (
+    " The branch reviewed the activity on March 3 and the funds were withdrawn in cash the same "
+    "day. A recall was sent and has not yet been answered. Has anyone seen this?"
+)
+MARY = "Our customer Mary Halvorsen was scammed."
+ROBERT, COMPANY = MARY.replace("Mary", "Robert"), "Our customer Acme Tooling LLC was scammed."
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        MARY + " The suspect deposited the checks into her account {account} at Chase.",
+        MARY + " The caregiver moved $9,000 to her own account {account}.",
+        MARY + " The scammer said she worked at the IRS and that her direct line was {phone}.",
+        MARY + " The recruiter said she needed a deposit. Her email is {email}.",
+        MARY + " The seller asked for Zelle to her phone {phone}.",
+        MARY + " She sent $900 after a $1 test credit from account {account}.",
+        MARY + " She reported unauthorized ACH debits. Originating account: {account}.",
+        MARY + " The customer called us from {phone} but failed verification.",
+        ROBERT + " The lender said he needed a fee first. His account is {account}.",
+        COMPANY + " Someone asked for payment to their account {account} at Chase.",
+        COMPANY + " Hackers sent an invoice with their account {account}.",
+        "The victim says that the account was opened in her name. Email on file: {email}.",
+        "We are the receiving bank. The victim wired $40,000. Phone on file: {phone}.",
+        "A victim at Chase wired $40,000 to an account that we hold. We closed account {account}.",
+        "Customer information\nName: Devon Pike\nAccount: {account}\nThe customer is a mule.",
+        "Grandson details\nName: Devon Pike\nPhone: {phone}\n",
+    ],
+)
+def test_offenders_value_is_sent_beside_a_victim(opening):
+    opening = opening.format(**VALUES)
+    (expected,) = (value for value in VALUES.values() if value in opening)
+    assert expected in list_sent_values(opening + ENDING)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "The wire was debited from checking 7731004599.",
+        "She deposited cash at a Bitcoin ATM. The money was withdrawn from savings 7731004599.",
+    ],
+)
+def test_deceived_customers_source_account_is_not_sent(statement):
+    opening = "Our customer Mary Halvorsen had a call. He told her that her money was at risk. "
+    assert not list_sent_values(opening + statement + ENDING)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "opening",
+    [
+        MARY + " The scammer wanted gift cards. She refused. Her account is {account}.",
+        MARY + " She sent a wire. Originating account: {account}.",
+        "The victim wired $9,000 after a fake invoice. We closed account {account}.",
+    ],
+)
+def test_victims_value_in_wording_that_also_fits_an_offender_is_not_sent(opening):
+    assert VALUES["account"] not in list_sent_values(opening.format(**VALUES) + ENDING)

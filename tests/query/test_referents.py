@@ -126,3 +126,35 @@ def test_four_times_the_customers_take_under_six_times_the_calls(line):
     small, large = (f"{line}\n" * count + "Has anyone seen him?" for count in (50, 200))
     count_calls(small, parse_question)
     assert count_calls(large, parse_question) < 6 * count_calls(small, parse_question)
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        f"{ACCOUNT} is being used as a mule account. Has anyone seen this account?",
+        f"{ACCOUNT} receives funds from another account each day. Has anyone seen this account?",
+        "Any scam claims paid into our customer's account 7731004599?",
+        "Does anyone have links to our member Harold Olsen?",
+        "Any scam cases where our member Harold Olsen received the funds?",
+        "Has anyone sent recall letters to our member Harold Olsen?",
+        "Does anyone have a customer with the same name as our member Harold Olsen?",
+        "Has anyone seen the same phone as our member Harold Olsen?",
+        f"{COMPANY} is a newly formed trucking company. Has anyone seen this company?",
+        f"{COMPANY} claims to be a used car business. Has anyone seen this business?",
+        f"{COMPANY} received scam proceeds. Has anyone seen them?",
+        f"{COMPANY} sent a wire to Hong Kong. Has anyone seen them?",
+        f"{HAROLD}, male, 24, bounces checks. Has anyone seen him?",
+        f"{HAROLD}, a 24 year old man, bounces checks. Has anyone seen him?",
+        f"{HAROLD} is forwarding funds for a scammer. Has anyone else seen him?",
+        f"{HAROLD} has many returned checks. Does anyone else have a relationship with them?",
+        "Our customer Ashley Olsen has many returned checks. Has anyone seen him?",
+    ],
+)
+def test_customer_who_is_no_target_is_sent(question):
+    assert any("Olsen" in value or value == "7731004599" for value in list_sent_values(question))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_customer_is_not_sent_if_only_the_pronouns_gender_implies_an_offender():
+    question = f"{HAROLD} has been mailing gift cards for months. Has anyone seen her?"
+    assert "Harold Olsen" not in list_sent_values(question)

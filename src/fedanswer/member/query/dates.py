@@ -69,7 +69,7 @@ _EXPRESSION = rf"""(?aix)(?<![\w$#/.-])(?:
     )"""
 # A date after one of these words describes an event, and not the record.
 _EVENT_WORDS = parse_words(
-    """opened issued expired expires expiring registered incorporated formed founded dormant
+    """born opened issued expired expires expiring registered incorporated formed founded dormant
     active inactive customer client died deceased"""
 )
 _SEARCH_WORDS = parse_words("any anyone anything seen hits records cases members activity appeared")
@@ -79,8 +79,10 @@ _RESTRICTING_WORDS = _SEARCH_WORDS | parse_words(
 )
 _BOUND_GROUPS = ("since", "after", "until", "before", "unit", "open", "earlier", "now", "ytd")
 _BIRTH_LABEL = re.compile(
-    r"(?i)(?:birth\w*|born|dob|yob|\bd\W?o\W?b|\bb)\W*(?:(?:is|was|on|in|of|sometime|year|range)\W+)*$"
+    r"(?i)(?:birth\w*|\bborn|dob|yob|\bd\W?o\W?b|\bb)\W*"
+    r"(?:(?:is|was|on|in|of|sometime|year|range)\W+)*$"
 )
+_BIRTH_YEAR = re.compile(r"\b(?:19\d|20[01])\d\b")
 # After a date, these make it a range or a timestamp.
 _APPROXIMATION = re.compile(
     r"(?i)(?: ?- ?| to )(?:(?:19|20)\d\d|\d\d)\b(?![-/ ]?\d)|'?s\b|-?ish\b| \d\d?:\d\d"
@@ -167,8 +169,11 @@ def _is_date(span: Span, match: re.Match[str]) -> bool:
 def _is_filter(question: Question, span: Span, match: re.Match[str]) -> bool:
     """Return whether the date bounds the requested records, and does not date a described event."""
     first, before = span.tokens[0], [token.key for token in span.before]
-    is_lifetime = match["last"] and re.match(r"19\d\d\b", match[0])  # "Ann Lee (1984-2024)"
-    if is_lifetime or _follows_birth_label(question.text, span.start):
+    is_lifetime = match["last"] and re.match(r"19[0-8]\d\b", match[0])  # "Ann Lee (1984-2024)"
+    is_letter = before[:1] == ["b"] and "." not in first.gap  # "Apt B since 2019"
+    has_birth_year = _BIRTH_YEAR.search(question.text, span.start, span.end)
+    may_be_birth = has_birth_year and not (is_letter or first.key == "since")
+    if is_lifetime or (may_be_birth and _follows_birth_label(question.text, span.start)):
         return False
     others = [token.word for token in span.before + span.after]
     keys = {word.key for word in others}

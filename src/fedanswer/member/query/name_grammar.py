@@ -24,8 +24,8 @@ from fedanswer.member.query.vocabulary import WEEKDAYS, WORDS
 
 _KEY_SYMBOLS = {"and": "a", "&": "&", "or": "c", "of": "o", "the": "e", "in": "m", "all": "q"}
 _KEY_SYMBOLS |= dict.fromkeys(["jr", "sr", "ii", "iii"], "j") | dict.fromkeys(["will", "may"], "h")
-_KEY_SYMBOLS |= dict.fromkeys(["fbo", "itf", "obo"], "x")  # They divide an account's title.
 _KEY_SYMBOLS |= dict.fromkeys(WEEKDAYS[:5], "v")
+_TITLE_DIVIDERS = frozenset(["FBO", "ITF", "OBO", "fbo", "itf"])
 _TAG_SYMBOLS = {"label": "x", "naming": "x", "field": "x", "business": "b", "introducing": "t"}
 _GAP_SYMBOLS = {" ": "", ".": ".", ". ": ".", ",": ",", ", ": ",", "., ": ",", " (": "(", ") ": ")"}
 _GAP_SYMBOLS |= dict.fromkeys([' "', '" ', " '", "' ", " \u00ab", "\u00bb "], "") | {"), ": ")"}
@@ -159,6 +159,8 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             indexes.append(index)
         if token.is_consumed:
             symbol = _revise_value_symbol(symbol, symbols[-1], token, sentence[index - 1])
+        elif _is_title_divider(symbols, token, following):
+            symbol = "x"
         elif _is_field_label(sentence, token, following) or len(token.text) == 1:
             symbol = _revise_symbol(symbol, symbols[-1], token, following)
         elif token.word.frequencies.given_name and symbol in "fFWQY":
@@ -172,6 +174,15 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             shape = match[0].rstrip(".")
             first, last = indexes[match.start()], indexes[match.start() + len(shape) - 1]
             yield sentence[first], sentence[last], shape
+
+
+def _is_title_divider(symbols: list[str], token: Token, following: Token) -> bool:
+    """Return whether `token` is between the two names of an account's title: "A FBO B"."""
+    if token.text not in _TITLE_DIVIDERS or not following.index:
+        return False
+    previous = "".join(symbols[-2:]).rstrip(".,(")[-1]
+    is_suffix = following.word.is_legal_form or "business" in following.tags
+    return previous in "GNRHSKLBIJWZgnrhsklbij" and not is_suffix
 
 
 def _is_field_label(sentence: list[Token], token: Token, following: Token) -> bool:

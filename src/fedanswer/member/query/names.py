@@ -126,7 +126,11 @@ def _add_inner_names(question: Question, span: Span) -> None:
         left, right = span.tokens[:index], span.tokens[index + 1 :]
         if token.key == "of" and any(t.word.word_class in ("name", "rare") for t in left):
             span.partial_reading = [Part("name", question.text[span.start : left[-1].end])]
-            if right[1:] and right[0].word.is_content:
+            is_person = left[1:] and left[0].word.is_given_name
+            is_company = any("business" in t.tags for t in right[1:]) or (
+                is_person and right[1:] and right[-1].word.is_legal_form
+            )
+            if is_company and right[0].word.is_content:  # Else it may be a place.
                 span.other_reading = Part("name", question.text[right[0].start : span.end])
         elif token.key in _FINAL_LEGAL_FORMS and not right[-1].word.is_legal_form:
             span.partial_reading = [Part("organization", question.text[span.start : token.end])]

@@ -70,7 +70,7 @@ def _is_event(question: Question, span: Span, dates: list[Span], subjects: list[
     sentence, first = question.get_sentence(span.tokens[0]), span.tokens[0]
     is_imperative = sentence[0].key in _IMPERATIVES and subjects
     is_task = is_imperative or any(token.key in _TASK_WORDS for token in span.before + span.after)
-    is_state = sentence[0].key in ("do", "does") and first.key == "today"  # "on file today"
+    is_state = first.key == "today" and span.list_keys_before(2) == ["file", "on"]
     if (is_task or is_state) and _DEADLINE.fullmatch(span.value):
         return True
     before = list(takewhile(lambda token: not _is_covered(token, subjects), span.before))

@@ -17,6 +17,7 @@ _OWN_CUE = Cue(5, Role.CUSTOMER, "own")
 _OWN_ROLES = (Role.CUSTOMER, Role.VICTIM)
 _POSSESSED_WORDS = LABEL_WORDS | {"online", "banking", "user"}
 _DOUBTING_WORDS = {"not", "says", "said", "their", "new", "now"}  # "The new email on file is"
+_DESTINATION_WORDS = {"to", "into", "with"}
 _VERB_LINKS = WORDS["verb_prefix"] | {"and", "to", "he", "she", "they"}
 _STRANGER_GENDERS = {word: NOUN_GENDERS[word] for word in ("man", "guy", "male", "woman", "female")}
 
@@ -47,6 +48,10 @@ _DECEPTION = re.compile(
     r"(?i)\b(?:he (?:\w+ )?(?:told|warned|convinced) (?P<female>her) (?:that )?her"
     r"|she (?:\w+ )?(?:told|warned|convinced) him (?:that )?his) (?:money|account|card|computer)"
 )
+_DEBITED_ACCOUNT = re.compile(
+    rf"(?i){_SENTENCE_START}the (?:wire|funds|money|payment)"
+    r" (?:came|w(?:as|ere) (?:debited|withdrawn|sent|taken)) from (?:checking|savings) #?\Z"
+)
 
 _HARM = re.compile(
     r"(?i)\b(?:(?:was|were|been|got) (?:scammed|defrauded|tricked|conned|duped|deceived|hacked)"
@@ -55,6 +60,7 @@ _HARM = re.compile(
     r"|(?:from|by|for|got|received|clicked) an? (?:\S+ ){0,2}"
     r"(?:fake|bogus|spoofed|phishing|scam))\b"
 )
+_PARTY_FIELD = re.compile(r"(?im)^(?:payee|beneficiary|recipient|suspect|scammer|fraudster)\b")
 # In a victim's case, the institution's own records and remedies are of that victim.
 _ON_FILE = re.compile(
     r"(?i)(?:\b(?:on file|of record)(?:[:,]| is| was)?"
@@ -64,7 +70,7 @@ _ON_FILE_AFTER = re.compile(r"(?:, | \()(?:(?:the|her|his) \w+ )?(?:on file|of r
 _APPOSITION = re.compile(
     r", (?P<pronoun>her|his) (?:\w+ )?(?:address|e-?mail|line|number|cell)[,.]"
 )
-_CHANGE = re.compile(r"(?i)\b(?:chang|updat|replaced|added|(?:taken?|took) ?over|ato\b)")
+_CHANGE = re.compile(r"(?i)\b(?:chang|updat|replaced|switch|added|(?:taken?|took) ?over|ato\b)")
 _FORMER_VALUE = re.compile(r"(?i)\b(?:changed|updated|phone|number|e-?mail|address|file) from \Z")
 _REPORT = re.compile(r"(?i)\b(?:called|phoned|e-?mailed|contacted) (?:us|in|the branch) from \Z")
 _HARMED_ACCOUNT = re.compile(
@@ -78,21 +84,25 @@ _REPLACEMENT = re.compile(
 _CLOSURE = re.compile(rf"(?i)\bwe closed{_ACCOUNT}")
 _PAYMENT = re.compile(
     r"(?i)(?<!was )(?<!were )(?<!been )\b(?:sent|wired|paid|withdrew|transferred|moved)"
-    rf"(?: (?!that |which )\S+){{0,6}} from{_ACCOUNT}"
+    r"(?: (?!(?:that|which|who|after|before|when|once|because|back|\w+(?:ed|ing|wn)) )\S+){0,6}"
+    rf" from{_ACCOUNT}"
 )
 _SOURCE_ACCOUNT = re.compile(
     rf"(?i){_SENTENCE_START}(?:(?:(?:the )?(?:wire|transfer|funds|money|payment)|\$[\d,.]+)"
-    r" (?:left|(?:came(?= from (?:checking|savings))|originated"
-    r"|w(?:as|ere) (?:withdrawn|sent|taken|moved)) (?:from|out of))"
-    rf"|(?:originating|source)(?= acc)|unauthorized(?: \w+){{1,3}} (?:on|from)){_ACCOUNT}"
+    r" (?:left|(?:came(?= from (?:checking|savings))"
+    r"|w(?:as|ere) (?:withdrawn|sent|taken)) (?:from|out of))"
+    rf"|unauthorized(?: \w+){{1,3}} (?:on|from)){_ACCOUNT}"
 )
 # After one of these, the institution may have records of a party too.
 _OTHER_CUSTOMER = re.compile(
     r"(?i)\b(?:deposited|cashed|appli(?:ed|ca)|mule|victims|(?:another|their|bank's) (?:cust|memb)"
     r"|(?:at|from) another (?:bank|institution|credit union)|recall (?:request )?from"
     r"|(?<!we )(?<!and )opened (?:an?|the) (?:\w+ ){0,2}(?:account|loan|card)"
-    r"|(?:to|into) (?:one of our|an account (?:here|with us|at our)))"
+    r"|(?:to|into) (?:one of our|an account (?:here|with us|at our))"
+    r"|w(?:as|ere) opened|identity|banks with us|we are the receiving)"
 )
+# A victim who is not called a customer may bank elsewhere, and have paid an account here.
+_SECOND_ACCOUNT = re.compile(r"(?i)\b(?:sent|wired?|paid|transfer|opened|recall|hold harmless)")
 
 
 def assign_possessor(question: Question, span: Span, names: list[Span]) -> None:
@@ -108,7 +118,7 @@ def assign_possessor(question: Question, span: Span, names: list[Span]) -> None:
         _find_possessor(question, span, names)
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=8)
 def has_match(pattern: re.Pattern[str], text: str) -> bool:
     return pattern.search(text) is not None
 
@@ -123,7 +133,11 @@ def _is_customers_value(question: Question, span: Span) -> bool:
     if (match := _search_before(_CONTACTED, text, span)) and match["own"]:
         return _CONTACT_VALUE.fullmatch(span.value) is not None
     is_opened = _search_before(_OPENING, text, span) and _FOR_CUSTOMER.match(text, span.end)
-    return question.is_narrative and bool(is_opened or _search_before(_CUSTOMERS_VALUE, text, span))
+    # In a mule's case, the money comes from other people's accounts.
+    is_last = _search_before(_DEBITED_ACCOUNT, text, span) and text[span.end : span.end + 1] in "."
+    start = max(0, span.start - MAX_STORY_LENGTH)
+    is_own = is_opened or (is_last and _DECEPTION.search(text, start, span.start))
+    return question.is_narrative and bool(is_own or _search_before(_CUSTOMERS_VALUE, text, span))
 
 
 def _is_victims_value(question: Question, span: Span, names: list[Span]) -> bool:
@@ -137,6 +151,7 @@ def _is_victims_value(question: Question, span: Span, names: list[Span]) -> bool
             return is_contacted and _is_victims_case(question, span, names)
         if match := _search_before(_REPORT, text, span):
             is_own = _is_own_subject(question, span, names, match.start())
+            is_own &= not text.startswith((" but ", ", but "), span.end)  # "failed verification"
             return is_own and _is_victims_case(question, span, names)
         if _is_on_file(question, span, names):
             return _is_victims_case(question, span, names)
@@ -156,7 +171,24 @@ def _is_on_file(question: Question, span: Span, names: list[Span]) -> bool:
         return False
     is_doubtful = not _DOUBTING_WORDS.isdisjoint(token.key for token in span.before)
     has_party = any(_get_role(token, names) is Role.PARTY for token in span.before)
-    return not (is_doubtful or has_party or _OTHER_CUSTOMER.search(text, start, span.start))
+    return not (is_doubtful or has_party or _may_have_other_customer(question, span))
+
+
+def _may_have_other_customer(question: Question, span: Span) -> bool:
+    """Return whether the text before `span` suggests that the institution has a party's records."""
+    window = max(0, span.start - MAX_STORY_LENGTH), span.start
+    if _OTHER_CUSTOMER.search(question.text, *window):
+        return True
+    cues = map(_get_noun_cue, question.get_tokens(*window))
+    has_customer = any(cue.role is Role.CUSTOMER and cue.weight >= STATED_WEIGHT for cue in cues)
+    return not has_customer and _SECOND_ACCOUNT.search(question.text, *window) is not None
+
+
+def has_harmed_customer(question: Question) -> bool:
+    """Return whether the text has a loss or a payee's field, and no sign of a mule's account."""
+    text = question.text
+    has_loss = has_match(_HARM, text) or has_match(_PARTY_FIELD, text)
+    return has_loss and not has_match(_OTHER_CUSTOMER, text)
 
 
 def _is_victims_account(question: Question, span: Span, names: list[Span]) -> bool:
@@ -172,7 +204,8 @@ def _is_victims_account(question: Question, span: Span, names: list[Span]) -> bo
         return True
     has_party = any(name.cue.role is Role.PARTY for name in names)
     if _search_before(_CLOSURE, text, span):
-        return not has_party or text.startswith(" and opened", span.end)
+        is_only = not (has_party or _may_have_other_customer(question, span))
+        return is_only or text.startswith(" and opened", span.end)
     if _search_before(_SOURCE_ACCOUNT, text, span) and not text.startswith(" at ", span.end):
         return not has_party or span.get_key_before() in ("checking", "savings")
     return not has_party and _HARMED_ACCOUNT_AFTER.match(text, span.end) is not None
@@ -246,7 +279,7 @@ def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
 def _is_others_value(question: Question, span: Span, names: list[Span]) -> bool:
     """Return whether `span` is like X in "gave her X", "met her at X" or "Ann called him at X"."""
     keys = span.list_keys_before(6)
-    if "gave" in keys or keys[2:3] == ["met"]:
+    if "gave" in keys or keys[2:3] == ["met"] or (span.kind == "address" and "business" in keys):
         return True
     match = _search_before(_CONTACTED, question.text, span)
     if not match or span.kind == "address":
@@ -275,7 +308,10 @@ def _is_only_holder(question: Question, span: Span, names: list[Span], pronoun: 
     tokens = question.get_tokens(span.start - MAX_STORY_LENGTH, span.start)
     if any(get_cue("noun", token.word.noun).role is Role.PARTY for token in tokens):
         return False
-    is_agreeing = any(name.is_organization for name in names) or (pronoun != "its" and names[1:])
+    if not _DESTINATION_WORDS.isdisjoint(span.list_keys_before(4)):
+        return False  # "Someone asked for payment to their account"
+    has_organization = any(name.is_organization for name in names)
+    is_agreeing = has_organization if pronoun == "its" else names[1:] and not has_organization
     is_own = is_agreeing and all(name.cue.role in _OWN_ROLES for name in names)
     is_own = is_own and (span.kind == "account" or pronoun == "they")  # Unlike "their number".
     return bool(is_own) and _is_victims_case(question, span, names)
@@ -304,7 +340,8 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
             topic, is_open = NO_CUE, False
         elif cue.role in (Role.PARTY, Role.CUSTOMER, Role.VICTIM):
             topic, latest, is_open = cue if is_open else topic, cue, False
-    if customer and _is_only_woman(tokens, names) and _is_victims_case(question, span, names):
+    is_object = customer and _is_first_pronoun_object(tokens) and _is_only_woman(tokens, names)
+    if customer and is_object and _is_victims_case(question, span, names):
         referents[FEMALE] = customer
     own_genders = {get_name_gender(n) for n in names if n.is_person and n.cue.role > Role.PARTY}
     if len(own_genders) == 1 and own_genders.issubset(referents) and not _has_companion(tokens):
@@ -313,6 +350,18 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
             g: cue for g, cue in referents.items() if g in own_genders or cue.role is Role.PARTY
         }
     return referents
+
+
+def _is_first_pronoun_object(tokens: list[Token]) -> bool:
+    """Return whether the first "her" cannot be the party, as in "The scammer called her"."""
+    index = next((i for i, token in enumerate(tokens) if GENDERS.get(token.key) == FEMALE), 0)
+    if not index:  # It follows the value: "212-555-0199, her personal number".
+        return all(_get_noun_cue(token).role is not Role.PARTY for token in tokens)
+    if tokens[index].key != "her" or not tokens[index].index:
+        return False
+    is_reflexive = any(token.key == "own" for token in tokens[index + 1 : index + 2])
+    verb = tokens[index - 1]
+    return verb.word.is_verb and verb.key not in ("said", "says", "gave") and not is_reflexive
 
 
 def _has_companion(tokens: list[Token]) -> bool:

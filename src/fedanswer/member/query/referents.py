@@ -6,7 +6,7 @@ anyone seen him?" does not, and neither does "Has anyone seen the scam that hit 
 
 import re
 from collections.abc import Callable, Iterator
-from itertools import takewhile
+from itertools import pairwise, takewhile
 
 from fedanswer.member.query.genders import NOUN_GENDERS, get_name_gender
 from fedanswer.member.query.patterns import list_content_tokens
@@ -14,7 +14,7 @@ from fedanswer.member.query.spans import STATED_WEIGHT, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import GENDERS, REFERENTS, WORDS, get_cue
 
-MAX_MODIFIERS = 5
+MAX_MODIFIERS = 7
 
 # Which spans a request means by each class of `REFERENTS`.
 REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
@@ -29,19 +29,30 @@ REFERENT_TESTS: dict[str, Callable[[Span], object]] = {
 # These match the words before the noun phrase of a name, such as "our customer X".
 _COMPARISON = re.compile(
     r"\b(?:(?<!name )(?<!names )like|unlike|besides|than|behalf of|(?:similar|happened|addition) to"
-    r"|(?:same|such)(?: \w+){0,4} as|(?:like|as) the one(?: \w+){1,3}"
-    r"|(?:texts?|e-?mails?|messages?|letters?|calls?|links?)(?: \w+){0,3} to"
+    r"|(?:same|such)(?: \w+){0,4} (?<!name )(?<!person )as|(?:like|as) the one(?: \w+){1,3}"
+    r"|(?:the|these|those|fake|phishing|scam)(?: \w+){0,3}"
+    r" (?:texts?|e-?mails?|messages?|letters?|calls?)(?: \w+){0,3} to"
     r"|(?:scams?|schemes?)(?: that| was| were)* (?:used (?:on|against)|(?:reported|described) by)"
     r"|who (?:took|stole|collected)(?: \S+){1,3} from)\Z"
 )
+_SHARED_VALUE = re.compile(
+    r"\bsame (?:\w+ )?(?:phone|number|address|e-?mail|account|device|ip|ssn|dob|details) as\Z"
+)
 _ASSOCIATION = re.compile(
-    r"\b(?:by|from|of|on|for|to|with|about|against|re|regarding|(?:involv|mention|nam|impersonat"
-    r"|concern|us)(?:e?s|e?d|e|ing)?|pos\w+ as)\Z"
+    r"\b(?:by|from|of|on|for|(?:in)?to|with|about|against|re|regarding|through|via|under"
+    r"|(?:involv|mention|nam|impersonat|concern|us)(?:e?s|e?d|e|ing)?|pos\w+ as"
+    r"|(?:case|claim|report|record|alert)s? (?:where|in which))\Z"
+)
+# After a customer who is no stated victim, these describe a recipient of other people's money.
+_INFLOW = re.compile(
+    r"\b(?:incoming (?!call|text)|(?:receiv|forward|get|got)\w*(?: (?!fake|no )\w+){0,2}"
+    r" (?:proceeds|wires|funds|deposits|transfers|payments|zelles))"
 )
 _TARGET_VERBS = {"hit", "targeted", "targets", "targeting", "fooled", "victimized"}
 _SCHEME_WORDS = WORDS["scheme"] - {"like"} | WORDS["deceptive"] | _TARGET_VERBS
 _RECEIVING_VERBS = {"got", "gets", "received", "receives", "was", "were", "had", "fell", "clicked"}
-_LINKING_WORDS = {"is", "are", "be", "acting", "looks", "seems"}
+_LINKING_WORDS = {"is", "are", "be", "being", "acting", "works", "looks", "seems"}
+_BUSINESS_NOUNS = {"dealer", "merchant", "employer", "lender"}
 _OWN_NOUNS = {"mule", "suspect", "subject", "applicant", "borrower", "depositor"}
 _PLURALS = {"men", "women", "people"}
 _PLURAL_OWNERS = {"customers", "members", "clients", "victims"}
@@ -77,6 +88,8 @@ def is_incidental(question: Question, span: Span) -> bool:
     length = next((i + 1 for i, t in enumerate(phrase) if t.key in ("our", "my")), len(phrase))
     opening = before[length:][::-1]
     words = " ".join(token.key for token in opening)
+    if _SHARED_VALUE.search(words):
+        return False
     if _COMPARISON.search(words):
         return True
     is_associated = _ASSOCIATION.search(words) or words.endswith((" or", " and"))
@@ -96,6 +109,8 @@ def _is_named_thing(question: Question, reference: Token, span: Span) -> bool:
     kind, holder = REFERENTS[reference.key], span.owner or span
     if not (REFERENT_TESTS[kind](span) or (kind == "account" and span.is_name)):
         return False
+    if REFERENT_TESTS[kind](span) and _is_recipient(holder):
+        return True
     for token in _list_mentions(question, {reference.key}):
         sentence = question.get_sentence(token)
         is_label = any(each.is_consumed for each in sentence[token.index + 1 :][:2])
@@ -112,18 +127,27 @@ def _is_requested_person(question: Question, reference: Token, holder: Span) -> 
     weight = get_accusation_weight(holder)
     rival_weight = max(_list_rival_weights(question, holder, gender), default=0)
     if gender and get_name_gender(holder) not in (gender, None):
-        return weight > rival_weight
+        has_offender = is_target(question, holder) or question.keys & WORDS["deceptive"]
+        return weight > rival_weight or not (rival_weight or has_offender)
+    if _is_recipient(holder):
+        return True
     verbs = question.get_sentence(reference)[reference.index + 1 :][:1]
     if any(verb.key in ("bank", "owe") for verb in verbs) and not is_victim(holder):
         return True
     is_plural = REFERENTS.get(reference.key) == "everything"
     if (is_plural or not holder.is_name) and is_target(question, holder):
         return False
-    if is_plural and holder.is_person and not weight and question.keys.isdisjoint(_PLURAL_OWNERS):
+    is_trend = is_plural and "seeing" in question.request_keys
+    if is_trend and holder.is_person and not weight and question.keys.isdisjoint(_PLURAL_OWNERS):
         told = [token for token in list_content_tokens(question.sentences) if not token.is_request]
         if any(token.key.endswith("s") and token.index > 3 for token in told):
             return False  # "X has ten small charges. Is anyone else seeing them?"
     return rival_weight <= weight
+
+
+def _is_recipient(span: Span) -> bool:
+    words = " ".join(token.key for token in span.after if not token.is_request)
+    return not is_victim(span) and _INFLOW.search(words) is not None
 
 
 def _is_in_noun_phrase(token: Token) -> bool:
@@ -140,12 +164,13 @@ def get_accusation_weight(span: Span) -> int:
 
 def is_target(question: Question, span: Span) -> bool:
     """Return whether `span` suffers or observes what the text tells of."""
-    if is_victim(span) or get_accusation_weight(span):
+    if is_victim(span) or get_accusation_weight(span) or _is_recipient(span):
         return is_victim(span)
     roles = {cue.role for cue in span.cues if cue.position == "subject"}
     keys = {token.key for token in span.after if not token.is_request}
-    if Role.BYSTANDER in roles or (Role.CUSTOMER in roles and keys & {"a", "an"}):
-        return True  # "X noticed", "X paid a"
+    has_object = any(a.key in ("a", "an") and b.key != "wire" for a, b in pairwise(span.after))
+    if Role.BYSTANDER in roles or (Role.CUSTOMER in roles and has_object):
+        return True  # "X noticed", "X paid a courier"
     cues = [get_cue("passive", t.word.stem) for t in question.tokens if t.key.endswith("ed")]
     is_harmed = any(cue.role is Role.VICTIM and cue.is_binding for cue in cues)  # "was drained"
     if is_harmed or not span.is_name:
@@ -159,19 +184,35 @@ def _list_mentions(question: Question, keys: set[str]) -> Iterator[Token]:
     for token in question.tokens:
         if token.key in keys and not (token.is_request or token.is_consumed):
             before = question.get_sentence(token)[max(0, token.index - MAX_MODIFIERS) : token.index]
+            if before[1:] and before[-1].key.endswith("ing") and _is_modifier(before[-2]):
+                before.pop()  # "a trucking company"
             link = next((each for each in reversed(before) if not _is_modifier(each)), None)
-            if not (link and link.key in _LINKING_WORDS):
+            if not ((link and link.key in _LINKING_WORDS) or _is_apposition(question, token)):
                 yield token
 
 
+def _is_apposition(question: Question, token: Token) -> bool:
+    """Return whether `token` ends a phrase between a name and a comma: "X, a young man, has"."""
+    if not question.text.startswith((",", ")"), token.end):
+        return False
+    sentence = question.get_sentence(token)
+    tokens = sentence[max(0, token.index - MAX_MODIFIERS) : token.index + 1]
+    for previous, current in reversed(list(pairwise(tokens))):
+        if current.gap in (", ", " (") and previous.word.is_capitalized:
+            return True
+        if not (previous.word.is_nominal or previous.word.word_class == "number"):
+            return False
+    return False
+
+
 def _is_modifier(token: Token) -> bool:
-    return token.word.is_nominal or token.key in ("as", "like", "suspected", "alleged")
+    return token.word.is_nominal or token.key in ("as", "like") or token.key.endswith(("ed", "ly"))
 
 
 def _list_rival_weights(question: Question, holder: Span, gender: str | None) -> Iterator[int]:
     """Yield the weight, as a party, of each other person whom a pronoun of `gender` can mean."""
     keys = {t.key for t in question.tokens if t.word.noun} | WORDS["stranger"] | {*NOUN_GENDERS}
-    keys -= WORDS["impersonal"] | WORDS["honorific"]
+    keys -= WORDS["impersonal"] | WORDS["honorific"] | _BUSINESS_NOUNS
     has_offender = is_target(question, holder)
     for token in _list_mentions(question, keys):
         is_plural = token.key in _PLURALS or token.word.noun not in ("", token.key)

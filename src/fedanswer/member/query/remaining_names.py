@@ -5,7 +5,7 @@ turns a subject into a notice, and not into a silent omission.
 """
 
 from collections.abc import Iterator
-from itertools import groupby
+from itertools import dropwhile, groupby
 
 from fedanswer.common.protocol.query import Subject
 from fedanswer.member.query.caseless import is_caseless
@@ -27,6 +27,8 @@ _DESCRIBING_FEATURES = frozenset(
 
 def report_remaining_names(question: Question, selected: list[Span]) -> None:
     """Give notice of each run of words that has a name's form, and is at most pattern terms."""
+    for span in selected:
+        _report_affiliation(question, span)
     covered = {token for span in selected for token in span.tokens}.union(question.noticed_tokens)
     known_keys = {token.key for token in covered}
     unknown_count = sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens)
@@ -45,6 +47,15 @@ def report_remaining_names(question: Question, selected: list[Span]) -> None:
             if _DESCRIBING_FEATURES.isdisjoint(list_features(question, span, set())):
                 subject = Subject(name=span.value.removesuffix("'s"))
                 question.add_notice(span.start, span.end, Reason.SETTING, subject)
+
+
+def _report_affiliation(question: Question, span: Span) -> None:
+    """Give notice of the Y of the name "X of Y", which may be a company or a place."""
+    if span.partial_reading and not span.other_reading:
+        right = list(dropwhile(lambda token: token.key != "of", span.tokens))[1:]
+        name = question.create_span(right[0].start, span.end, "name") if right[1:] else None
+        if name and not name.is_collocation:
+            question.add_notice(name.start, name.end, Reason.SETTING, Subject(name=name.value))
 
 
 def _is_unfamiliar(token: Token) -> bool:

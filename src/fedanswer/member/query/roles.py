@@ -90,7 +90,7 @@ def assign_roles(question: Question, spans: list[Span]) -> None:
     """Set the cues, `noun` and `owner` of each of the ordered `spans`."""
     names: list[Span] = []
     for index, span in enumerate(spans):
-        span.add_cues(*list_cues(question, span), find_section_cue(question.text, span))
+        span.add_cues(*list_cues(question, span), find_section_cue(question, span))
         if index and not _opens_main_clause(question, span):
             _link_spans(question, spans[index - 1], span)
         if span.is_name:

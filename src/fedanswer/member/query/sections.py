@@ -2,7 +2,9 @@
 
 import re
 
-from fedanswer.member.query.spans import NO_CUE, Cue, Span
+from fedanswer.member.query.possessors import has_harmed_customer
+from fedanswer.member.query.spans import NO_CUE, Cue, Role, Span
+from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.vocabulary import get_cue
 
 MAX_SECTION_LENGTH = 400
@@ -22,7 +24,14 @@ _FIRST_LINE = re.compile(rf"{_NAME}(?: {_VALUE}){{0,2}}|{_VALUE}")
 _LATER_LINE = re.compile(_VALUE)
 
 
-def find_section_cue(text: str, span: Span) -> Cue:
+def find_section_cue(question: Question, span: Span) -> Cue:
+    """Return the cue of the section of `span`. A customer's or relative's may be a suspect's."""
+    cue = _find_heading_cue(question.text, span)
+    is_unharmed = cue.role is Role.CUSTOMER and not has_harmed_customer(question)
+    return NO_CUE if is_unharmed or cue.role is Role.BYSTANDER else cue
+
+
+def _find_heading_cue(text: str, span: Span) -> Cue:
     """Return the cue of the heading above `span`, if only one party's fields are between them."""
     start, end = max(0, span.start - MAX_SECTION_LENGTH), text.find("\n", span.end)
     *lines, opening = text[start : span.start].split("\n")

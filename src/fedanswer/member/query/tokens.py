@@ -25,6 +25,7 @@ MAX_SIGNATURE_WORDS = 40
 MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting or signature.
 
 _OWN_PARTIES = parse_words("victim customer member complainant claimant originator sender")
+_LOOKUP_WORDS = frozenset(["you", "please", "check", "search", "screen", "run", "holds", "knows"])
 _COMPLAINT_WORDS = frozenset(["i", "my", "why", "how", "what", "where", "when"])
 _LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
@@ -132,7 +133,8 @@ class Question:
                 keys = [token.key for token in tokens if token.is_request]
                 is_inside = MAX_FRAME_SENTENCES <= index < len(self.sentences) - MAX_FRAME_SENTENCES
                 # The story goes on after it, up to a request that addresses the members.
-                is_inside |= 0 < index < last_index and not self.sentences[index + 1][-1].is_request
+                is_told = 0 < index < last_index and not self.sentences[index + 1][-1].is_request
+                is_inside |= is_told and _LOOKUP_WORDS.isdisjoint(keys)
                 is_quoted = is_inside or not _COMPLAINT_WORDS.isdisjoint(keys)
                 is_addressed = index in self.addressed_indexes
                 if (is_quoted and not is_addressed) or is_aside(self.text, tokens, is_addressed):

@@ -199,15 +199,20 @@ def _get_box_state(text: Array, start: int) -> int:
 def _mark_unchecked_items(text: Array, chunks: Chunks, offsets: Array, is_negated: Array) -> None:
     """Mark the label after an empty box, up to the next box: "[ ] Check washing [x] Kiting"."""
     for sentence in range(len(offsets) - 1):
-        scope_end = 0
-        for index in range(offsets[sentence], offsets[sentence + 1]):
+        first, last, scope_end = offsets[sentence], offsets[sentence + 1] - 1, 0
+        if last < first:
+            continue
+        # In "Kiting [ ] Check washing [x]", each box follows its label.
+        last_state = _get_box_state(text, max(chunks.ends[last] - 3, 0))
+        has_final_box = max(last_state, _get_box_state(text, chunks.starts[last])) > _NO_BOX
+        is_reversed = has_final_box and _get_box_state(text, chunks.starts[first]) == _NO_BOX
+        for index in range(first, first if is_reversed else last + 1):
             state = _get_box_state(text, chunks.starts[index])
             if state != _NO_BOX:
                 scope_end = (index + 2 + _MAX_LABEL_CHUNKS) * (state == _EMPTY_BOX)
             is_negated[index] |= index < scope_end
             if chunks.flags[index] & flag.CLAUSE_END:
                 scope_end = 0
-        first, last = offsets[sentence], offsets[sentence + 1] - 1
         if 1 < last - first <= _MAX_LABEL_CHUNKS + 1 and chunks.flags[last] & flag.NEGATIVE_REPLY:
             start = chunks.starts[last - 1]  # "Check washing - no"
             is_dash = text[start] == ord("-") and chunks.ends[last - 1] == start + 1

@@ -214,7 +214,18 @@ def _add_code_value(scan: Workspace, first: Token, last: Token) -> None:
     is_numbered = value.number >= 0 and end - start == 4 and has_reference_label(scan, first.start)
     if is_numbered or (value.kind == layout.ACCOUNT and end - start <= MAX_GROUP_LENGTH):
         add_key(scan, b"last_four:", end - 4, end)
+    if kind != layout.ACCOUNT and _is_truncated_card(scan.readings, start, end):
+        add_key(scan, b"card_last_four:", end - 4, end)
     _add_adjacent_word_keys(scan, first.start, last.end, value.number >= 0)
+
+
+def _is_truncated_card(code: Buffer, start: int, end: int) -> bool:
+    """Return whether `code[start:end]` is a BIN, a mask and four digits: "453914XXXXXX6467"."""
+    if not 13 <= end - start <= 19 or code[start] not in b"23456":
+        return False
+    mask_start = skip_any(code, start, b"0123456789", 8)
+    is_masked = mask_start <= end - 8 and skip_any(code, mask_start, b"xX", 15) == end - 4
+    return is_masked and is_number(code, end - 4, end)
 
 
 def _may_be_group(scan: Workspace, start: int, end: int) -> bool:

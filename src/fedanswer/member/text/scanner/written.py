@@ -88,9 +88,18 @@ def _read_symbol(scan: Workspace, start: int) -> int:
     character, previous = scan.text[start], scan.text[start - 1]
     if not (character in _LEADING_SYMBOLS or is_foreign_letter(character)):
         return start + 1
+    if has_literal(scan.text, start, b"...") and _follows_issuer_number(scan.text, start):
+        return _read_last_four(scan, start, layout.IDENTIFIER) or start + 1
     if is_alphanumeric(previous) or is_foreign_letter(previous):
         return start + 1
     return _read_token(scan, start, 0, 0) or start + 1
+
+
+def _follows_issuer_number(text: Buffer, start: int) -> bool:
+    """Return whether exactly the six digits of a card's BIN end at `start`: "453914...6467"."""
+    if start < 7 or is_alphanumeric(text[start - 7]):
+        return False
+    return text[start - 6] in b"23456" and match_digits(text, start - 6, 6, 6) == start
 
 
 def _read_token(scan: Workspace, start: int, label_kinds: int, label_end: int) -> int:

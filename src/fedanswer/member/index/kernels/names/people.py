@@ -142,8 +142,10 @@ def _count_inner_names(text: Struct, left: Struct, right: Struct) -> int:
         is_particle = flags & flag.LOWER_CASE and get_flags(text, index + 1) & flag.PERIOD  # "v.d."
         if flags & IGNORED & ~flag.HONORIFIC or (is_particle and get_length(text, index) == 1):
             continue
+        is_name = flags & flag.TITLE_CASE and get_length(text, index) == 2  # "Tal Or Levin"
         if (
-            flags & (flag.HONORIFIC | flag.VALUE_LABEL | flag.AND)
+            flags & (flag.HONORIFIC | flag.VALUE_LABEL)
+            or (flags & flag.AND and not is_name)
             or flags & ~get_flags(text, stop) & flag.LOWER_CASE
             or flags & (flag.NON_NAME | flag.TITLE_CASE) == flag.NON_NAME
         ):
