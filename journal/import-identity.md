@@ -85,14 +85,17 @@ A later correction of a reader also changes the new text's hash. So the readers 
 
 ## Remaining costs
 
-Matching rows by content costs CPU time. For 30,000 rows of 60 words with two text columns, in one process on a busy AMD EPYC (one run each, without and with it):
+Matching rows by content costs CPU time. For 30,000 rows of 60 words with two text columns, in one process on a busy AMD EPYC (one run each, which varies by up to 1.5 times):
 
 | Step | Each row has its own hash | About 21 rows share each label and time |
 |---|---|---|
-| First import | 2.7 s, 5.7 s | 3.4 s, 9.0 s |
-| The same rows in another order | 0.2 s, 0.5 s | 5.4 s, 11.7 s |
-| Retracting 10,000 | 0.2 s, 0.4 s | 0.5 s, 0.9 s |
-| That export again, with the retracted rows | 0.3 s, 5.0 s | 0.5 s, 16.5 s |
+| First import | 6.8 s | 8.1 s |
+| The same rows in another order | 0.4 s | 5.7 s |
+| An export that edits and marks 3,000 | 1.6 s | 12.9 s |
+| Retracting 10,000 | 0.7 s | 3.9 s |
+| An export with the retracted rows | 5.3 s | 19.6 s |
+
+A recovery tries each row of a reordered export under each missing ID of its hash. With 30,000 rows of one hash, the first import ends with `recovery_incomplete`, and must be repeated.
 
 A record whose first text column is edited is a new document, and the old one stays until it is retracted. A derived ID does
 not say where its row is. Only a real ID column fixes both.

@@ -365,3 +365,16 @@ def test_recovery_adds_no_sar_that_a_later_file_has_restricted(machine, import_r
 def test_identical_rows_of_several_batches_are_all_stored(import_rows):
     import_rows("a.csv", [WIRE])
     assert import_rows("b.csv", [CALL] * 2, batch_size=1) == [WIRE, CALL, CALL]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a new row of a template")
+def test_retracted_row_without_a_party_stays_blocked_with_another_amount(machine, import_rows):
+    import_rows("a.csv", ["The caller paid $500 for a car."])
+    machine.retract_documents([BASE_ID])
+    assert import_rows("b.csv", ["The caller paid $550 for a car."]) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be another record")
+def test_marking_leaves_no_version_with_an_account_that_it_corrects(import_rows):
+    import_rows("a.csv", [CALL, WIRE])
+    assert import_rows("a.csv", [CALL, STANDARD], [OTHER_WIRE]) == [CALL, STANDARD]
