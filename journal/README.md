@@ -175,6 +175,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [daily-export-replaces-distinct-labelled-rows](bug-daily-export-replaces-distinct-labelled-rows.md) | An overwritten file replaced many distinct rows |
 | [date-phrase-read-as-other-range](bug-date-phrase-read-as-other-range.md) | A date phrase was read as another range |
 | [decayed-index-column](bug-decayed-index-column.md) | A decayed index column can change answers (partly open) |
+| [deceived-customers-source-account-is-sent](bug-deceived-customers-source-account-is-sent.md) | A deceived customer's source account was sent |
 | [deception-cue-sends-relatives-values](bug-deception-cue-sends-relatives-values.md) | A relative's values were sent as the offender's |
 | [decorated-marking-column-ignored](bug-decorated-marking-column-ignored.md) | A marking column with a prefix or suffix marked nothing |
 | [deleted-controls-file-lifts-veto](bug-deleted-controls-file-lifts-veto.md) | A deleted controls file lifted a pause and a veto |
@@ -217,6 +218,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [failed-repeat-reuses-old-screening](bug-failed-repeat-reuses-old-screening.md) | After a failed repeat, the next screening reported old results |
 | [failed-retraction-discards-correction](bug-failed-retraction-discards-correction.md) | After a failed retraction, a correction had no effect |
 | [failed-retraction-undoes-next-retraction](bug-failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
+| [female-offenders-values-read-as-victims](bug-female-offenders-values-read-as-victims.md) | A female offender's values were read as the victim's |
 | [fixed-width-fields-hide-values](bug-fixed-width-fields-hide-values.md) | Fields without separators hid an account and showed a card |
 | [footnote-after-punctuation-hides-holder](bug-footnote-after-punctuation-hides-holder.md) | A footnote after a period hid an account |
 | [form-field-and-long-legend-lose-marking](bug-form-field-and-long-legend-lose-marking.md) | A form's field or check box marked nothing |
@@ -260,6 +262,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [late-reply-hides-share](bug-late-reply-hides-share.md) | A late reply emptied the share dialog's list |
 | [latency-rise-refuses-waiting-calls](bug-latency-rise-refuses-waiting-calls.md) | A longer round trip failed calls that waited for all silos |
 | [later-pause-loses-to-clock-skew](bug-later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
+| [legend-after-banner-releases-privileged-body](bug-legend-after-banner-releases-privileged-body.md) | A legend after any sentence no longer withheld the mail's body |
 | [legend-before-number-or-initial-lost](bug-legend-before-number-or-initial-lost.md) | `SAR - No. 31000123` was read as a denied flag |
 | [legend-beside-empty-box-or-null-lost](bug-legend-beside-empty-box-or-null-lost.md) | A legend beside empty boxes was lost |
 | [legend-in-ruled-pdf-cell-lost](bug-legend-in-ruled-pdf-cell-lost.md) | A legend in a table's cell marked nothing |
@@ -275,10 +278,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [mail-disclaimer-withholds-earlier-messages](bug-mail-disclaimer-withholds-earlier-messages.md) | A stock mail disclaimer withheld the thread below it |
 | [mail-label-of-other-subject-marks-message](bug-mail-label-of-other-subject-marks-message.md) | A mailbox's label restricted its messages |
 | [mapped-identity-column-not-masked](bug-mapped-identity-column-not-masked.md) | A declared identity column was quoted |
+| [marked-redacted-row-keeps-original](bug-marked-redacted-row-keeps-original.md) | A row that is marked and redacted keeps its original |
 | [marked-row-replaces-distinct-labelled-row](bug-marked-row-replaces-distinct-labelled-row.md) | A marked row without an identifier replaces another file's |
+| [marked-row-replaces-whole-group](bug-marked-row-replaces-whole-group.md) | One marked row replaces every row of its group |
 | [marking-column-lost-with-prefix-or-preceding-word](bug-marking-column-lost-with-prefix-or-preceding-word.md) | A fix lost the markings of `sar_submitted` and `FLG_RESTRICTED` |
 | [marking-column-with-party-word-ignored](bug-marking-column-with-party-word-ignored.md) | A marking column that names a party marked nothing |
 | [marking-column-with-unlisted-word-ignored](bug-marking-column-with-unlisted-word-ignored.md) | A marking column with one unknown word marked nothing |
+| [marking-erases-other-calls-about-account](bug-marking-erases-other-calls-about-account.md) | A marking erases the other calls about its account |
 | [marking-leaves-copy-from-dated-export](bug-marking-leaves-copy-from-dated-export.md) | A dated export's edited comment left a second copy |
 | [marking-leaves-labelled-copy-of-dated-export](bug-marking-leaves-labelled-copy-of-dated-export.md) | A restriction left a labelled row's earlier copy |
 | [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
@@ -287,11 +293,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [member-fills-store-disks](bug-member-fills-store-disks.md) | One member could fill every store's disk |
 | [member-frame-stalls-aggregators](bug-member-frame-stalls-aggregators.md) | One member's frame stopped every aggregator |
 | [member-phrase-missed-in-chinese](bug-member-phrase-missed-in-chinese.md) | A member's phrase was not withheld inside Chinese text |
+| [message-table-masks-next-senders-text](bug-message-table-masks-next-senders-text.md) | A phishing text in a table masked the next sender's message |
 | [middle-name-takes-surname-link](bug-middle-name-takes-surname-link.md) | A middle name took the surname's link |
 | [missing-open-log-file-stops-store](bug-missing-open-log-file-stops-store.md) | A store did not recover from the loss of its open log file |
 | [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words was missed |
 | [modern-css-conceals-text](bug-modern-css-conceals-text.md) | Text that newer CSS conceals was quoted |
 | [move-back-after-accept-loss-reverts-restriction](bug-move-back-after-accept-loss-reverts-restriction.md) | Moving back after `accept-loss` reverted a restriction |
+| [name-ending-in-born-drops-date-filter](bug-name-ending-in-born-drops-date-filter.md) | A name that ends in `born` cancelled a date filter |
+| [name-fragment-matches-other-parties](bug-name-fragment-matches-other-parties.md) | A fragment of a name matched other parties |
 | [name-in-separate-fields-not-found](bug-name-in-separate-fields-not-found.md) | A name in separate fields was not found |
 | [named-file-reverts-after-early-recovery](bug-named-file-reverts-after-early-recovery.md) | A named file replaced text after another had completed the recovery |
 | [named-legacy-file-reverts-after-recovery](bug-named-legacy-file-reverts-after-recovery.md) | A named file of 0.3.0 replaced text after another had completed the recovery |
@@ -307,6 +316,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [negated-or-prefixed-field-restricts-record](bug-negated-or-prefixed-field-restricts-record.md) | A fix restricted `not_restricted` and `device_restricted` |
 | [new-export-after-upgrade-loses-correction](bug-new-export-after-upgrade-loses-correction.md) | A new export was taken for an earlier release's file |
 | [new-keys-undo-renewal](bug-new-keys-undo-renewal.md) | New keys undid a renewal |
+| [new-label-forms-misread-neighbors](bug-new-label-forms-misread-neighbors.md) | New label forms misread similar text |
 | [new-member-reads-removed-members-answers](bug-new-member-reads-removed-members-answers.md) | A newcomer under a removed member's name read that member's answers |
 | [new-rejections-refuse-ordinary-rows](bug-new-rejections-refuse-ordinary-rows.md) | New rejections refused ordinary rows |
 | [new-row-shares-label-with-retracted-row](bug-new-row-shares-label-with-retracted-row.md) | A new row was skipped for a retracted row's label (partly open) |
@@ -315,6 +325,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [nul-in-question-raises-index-error](bug-nul-in-question-raises-index-error.md) | A NUL in a question raised `IndexError` |
 | [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
+| [offenders-records-read-as-victims](bug-offenders-records-read-as-victims.md) | An offender's records were read as the victim's |
 | [old-backup-reinstates-merged-messages](bug-old-backup-reinstates-merged-messages.md) | A backup of 0.3.0 reinstated a retracted message inside a merged document |
 | [one-archive-credentials-stop-service](bug-one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
 | [option-object-loses-marking](bug-option-object-loses-marking.md) | A pick list's option lost its marking |
@@ -348,6 +359,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [positioned-cover-reveals-html-text](bug-positioned-cover-reveals-html-text.md) | Text below a positioned box of an HTML page is quoted |
 | [prepare-upgrade-reuses-stale-review](bug-prepare-upgrade-reuses-stale-review.md) | A repeated `prepare-upgrade` reused its first review |
 | [privilege-legend-lost](bug-privilege-legend-lost.md) | A visible legend did not mark its file |
+| [privilege-legend-read-as-footer](bug-privilege-legend-read-as-footer.md) | A lawyer's legend was read as a footer |
 | [prompt-connective-unmasks-reply](bug-prompt-connective-unmasks-reply.md) | A prompt with `and` showed its reply |
 | [proposal-ignores-lapsed-member](bug-proposal-ignores-lapsed-member.md) | A proposal counted a lapsed member toward the quorum |
 | [proxy-never-loads-late-credentials](bug-proxy-never-loads-late-credentials.md) | A proxy that started without credentials never loaded them |
@@ -378,7 +390,9 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-takes-misread-copy-for-correction](bug-recovery-takes-misread-copy-for-correction.md) | A recovery took a copy without a column for a correction |
 | [recovery-with-repeated-rows-never-ends](bug-recovery-with-repeated-rows-never-ends.md) | Identical rows made a recovery endless |
 | [refusal-leaves-stale-preview](bug-refusal-leaves-stale-preview.md) | A refused question had no preview, or that of earlier text |
+| [regressions-of-forms-names-and-requests](bug-regressions-of-forms-names-and-requests.md) | A checked item, a middle name and an early request were lost |
 | [reimport-of-moved-file-keeps-old-copy](bug-reimport-of-moved-file-keeps-old-copy.md) | A misread file that had moved was stored twice |
+| [removed-file-loses-its-correction](bug-removed-file-loses-its-correction.md) | A repeated directory reverts the correction of a file that has left it (partly open) |
 | [removed-member-fails-export-and-corpus](bug-removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
 | [removed-tax-id-is-saved](bug-removed-tax-id-is-saved.md) | A tax ID that an edit removed was saved |
 | [renewal-reinstates-replaced-key](bug-renewal-reinstates-replaced-key.md) | A renewal put a replaced key back in force |
@@ -389,6 +403,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [reply-after-rejection-masked-as-secret](bug-reply-after-rejection-masked-as-secret.md) | The reply to a new request was masked after a rejected secret |
 | [request-id-lost-with-profile](bug-request-id-lost-with-profile.md) | A repeated `request_id` was asked again after the gateway's profile was replaced |
 | [request-without-speaker-unmasks-reply](bug-request-without-speaker-unmasks-reply.md) | A reply without a speaker was quoted |
+| [requested-customer-is-not-searched](bug-requested-customer-is-not-searched.md) | A question about the asker's own mule searched nobody |
 | [resaved-export-undoes-retraction](bug-resaved-export-undoes-retraction.md) | A retracted record returns when its export is saved again |
 | [resent-batch-charges-call-twice](bug-resent-batch-charges-call-twice.md) | A resent batch used up a call's waivers |
 | [restart-forgets-missing-import](bug-restart-forgets-missing-import.md) | A restart during a recovery forgot a missing import |
@@ -404,12 +419,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [resumed-upgrade-import-reverts-corrections](bug-resumed-upgrade-import-reverts-corrections.md) | A resumed import after an upgrade reverted corrections |
 | [retired-code-creates-storage-key](bug-retired-code-creates-storage-key.md) | Retired code created the next storage key |
 | [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
+| [retracted-row-returns-beside-same-account](bug-retracted-row-returns-beside-same-account.md) | A retracted row returns beside a row with its account |
 | [retracted-row-returns-with-masked-account](bug-retracted-row-returns-with-masked-account.md) | A retracted row returned with a masked account |
 | [retraction-list-misread-during-recovery](bug-retraction-list-misread-during-recovery.md) | A retraction list was misread during a recovery |
 | [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |
 | [retraction-misses-alias-on-other-machine](bug-retraction-misses-alias-on-other-machine.md) | A failover undid the retraction of an upgraded file |
 | [retraction-of-absent-row-blocks-its-label](bug-retraction-of-absent-row-blocks-its-label.md) | Open: retracting an absent row blocks its label |
 | [retraction-of-merged-id-misses-messages](bug-retraction-of-merged-id-misses-messages.md) | Retracting merged messages' ID left all but the first |
+| [reversed-two-item-reply-unmasks-secret](bug-reversed-two-item-reply-unmasks-secret.md) | A secret that came first in a two-item reply was quoted |
 | [revocation-ignored-after-clock-skew](bug-revocation-ignored-after-clock-skew.md) | A revocation had no effect on a profile from a faster clock |
 | [revoked-person-reads-screening-hits](bug-revoked-person-reads-screening-hits.md) | A revoked person read a screening's hits |
 | [rolling-coordinator-restart-refuses-websocket-questions](bug-rolling-coordinator-restart-refuses-websocket-questions.md) | A rolling restart of the coordinators refused questions if silos use WebSockets |
@@ -434,9 +451,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [screening-rejects-ordinary-subjects](bug-screening-rejects-ordinary-subjects.md) | The new checks of a list rejected ordinary subjects |
 | [screening-rejects-value-after-email-or-hyphen](bug-screening-rejects-value-after-email-or-hyphen.md) | A fix rejected a phone number after an e-mail address |
 | [screening-repeat-drops-hit](bug-screening-repeat-drops-hit.md) | A repeat discarded a hit that it had found |
+| [screening-role-word-hides-both-names](bug-screening-role-word-hides-both-names.md) | A screening cleared two people whose names a role word joined |
 | [screening-sends-filtered-rows](bug-screening-sends-filtered-rows.md) | A screening sent a workbook's hidden rows |
 | [screening-sends-notes-and-sar-statements](bug-screening-sends-notes-and-sar-statements.md) | A screening sent notes, SAR statements and PINs to every member |
 | [screening-sends-sar-numbers-and-passwords](bug-screening-sends-sar-numbers-and-passwords.md) | A screening sent the numbers of SARs, passwords and allegations |
+| [screening-sends-unpunctuated-note](bug-screening-sends-unpunctuated-note.md) | A screening sent a note in upper case as part of a name |
 | [screening-sends-upper-case-note](bug-screening-sends-upper-case-note.md) | A screening sent a remark in upper case |
 | [sdk-calls-hang-forever](bug-sdk-calls-hang-forever.md) | Calls of the SDK never returned |
 | [sdk-import-drops-notes-and-keys](bug-sdk-import-drops-notes-and-keys.md) | A case's notes from a program replaced each other |
@@ -445,6 +464,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [second-call-about-account-replaces-first](bug-second-call-about-account-replaces-first.md) | A second call about an account replaced the first |
 | [second-rotation-overwrites-standby-key](bug-second-rotation-overwrites-standby-key.md) | A second key rotation overwrote the standby's only current key |
 | [secret-after-other-value-not-masked](bug-secret-after-other-value-not-masked.md) | A secret after another value was quoted |
+| [secret-without-known-label](bug-secret-without-known-label.md) | A secret without a known label is quoted (open) |
 | [served-customer-is-sent](bug-served-customer-is-sent.md) | A narrative sent the customer whom the bank served |
 | [set-paused-integer-corrupts-controls](bug-set-paused-integer-corrupts-controls.md) | `set_paused(1)` corrupted the controls file |
 | [shared-comment-blocks-distinct-rows](bug-shared-comment-blocks-distinct-rows.md) | A standard comment blocked distinct rows |
@@ -494,6 +514,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [transcript-reply-secret-not-masked](bug-transcript-reply-secret-not-masked.md) | A transcript with timestamps quoted its secrets |
 | [transcript-table-reply-not-masked](bug-transcript-table-reply-not-masked.md) | A transcript in a table quoted its replies |
 | [transcript-without-job-name-rejected](bug-transcript-without-job-name-rejected.md) | A Transcribe result without a job name was rejected |
+| [truncated-card-misses-identical-record](bug-truncated-card-misses-identical-record.md) | A truncated card missed the identical record |
 | [truncated-card-question-finds-nothing](bug-truncated-card-question-finds-nothing.md) | A truncated card found nothing |
 | [truncated-retraction-file-crashes-silo](bug-truncated-retraction-file-crashes-silo.md) | A truncated retraction file killed the silo |
 | [two-column-table-read-as-properties](bug-two-column-table-read-as-properties.md) | A first table was skipped as a report's properties |
@@ -525,6 +546,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [upgrade-reimport-undoes-retraction](bug-upgrade-reimport-undoes-retraction.md) | Importing files again after the upgrade from 0.2.0 undid retractions |
 | [upgrade-treats-unreadable-file-as-gone](bug-upgrade-treats-unreadable-file-as-gone.md) | The upgrade took an unreadable file for a deleted one |
 | [upgraded-silo-waits-for-unrepeatable-import](bug-upgraded-silo-waits-for-unrepeatable-import.md) | An upgraded silo waited for an import that no reader could repeat |
+| [upper-case-name-unmasks-health-condition](bug-upper-case-name-unmasks-health-condition.md) | A health condition after a name in upper case is not masked |
 | [usage-omits-new-investigator](bug-usage-omits-new-investigator.md) | `usage` omits a new investigator after the loss of a silo's disk and an aggregator |
 | [user-name-masked-as-password](bug-user-name-masked-as-password.md) | A user name in a password's position was not found |
 | [validity-date-becomes-filter](bug-validity-date-becomes-filter.md) | A document's validity became a filter |
@@ -541,10 +563,12 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [watch-answer-reads-as-all-clear](bug-watch-answer-reads-as-all-clear.md) | A watch's saved answer read as an all-clear |
 | [watch-keeps-first-date](bug-watch-keeps-first-date.md) | A watch kept its answer's first date |
 | [watch-misses-records-across-upgrade](bug-watch-misses-records-across-upgrade.md) | A watch missed records that arrived just before the upgrade |
+| [watch-omits-unsent-name](bug-watch-omits-unsent-name.md) | A watch said "Nothing new." although a name of its question was never sent |
 | [watch-skips-arrival-after-omission](bug-watch-skips-arrival-after-omission.md) | A watch skipped what arrived before a check that left its subject out |
 | [watermark-reveals-covered-text](bug-watermark-reveals-covered-text.md) | A watermark revealed the text under black boxes |
 | [widened-marking-rules-hide-ordinary-notes](bug-widened-marking-rules-hide-ordinary-notes.md) | New marking rules hid ordinary notes |
 | [withdrawn-signing-key-accepted](bug-withdrawn-signing-key-accepted.md) | Tokens of a withdrawn signing key were accepted |
+| [withheld-copy-stalls-recovery](bug-withheld-copy-stalls-recovery.md) | A withheld copy keeps a recovery from ending |
 | [word-symbol-loses-marking](bug-word-symbol-loses-marking.md) | A check mark from Insert Symbol marked nothing |
 | [word-transparent-text-quoted](bug-word-transparent-text-quoted.md) | Word text without a fill was imported |
 | [workbook-cover-legend-lost](bug-workbook-cover-legend-lost.md) | A legend on a cover sheet marked nothing |
