@@ -8,7 +8,7 @@ delete it.`, the forwarded messages and the attachments were withheld, so their 
 **Cause:** One sentence at a time was judged, and the first sentence of such a footer has the words of a privilege legend.
 
 **Fix:** `disclosure/disclaimers.py` judges the run of sentences around the claim. It is a footer if it speaks of its own mail, warns a wrong recipient,
-and follows a closing phrase, directly precedes an earlier message or ends the text. Elsewhere the same words remain a legend
+and directly precedes an earlier message or ends the text. Elsewhere the same words remain a legend
 (see [the leak](bug-legend-after-banner-releases-privileged-body.md) that a broader rule caused).
 
 **Cost:** A footer that neither warns a wrong recipient nor directly precedes an earlier message (`This email is privileged and confidential. Do not forward it.`)

@@ -48,8 +48,6 @@ FOOTERS = [
         ("Ann Ruiz", "On Tue, Mar 3, 2026 at 9:14 AM Bo Ek <bo@bank.example> wrote:\n> "),
         ("Ann Ruiz", "From: Bo Ek\nSent: Monday\n\n"),
         ("Ann Ruiz", "Begin forwarded message:\n\nFrom: Bo\n\n"),
-        ("See the attached notes.\nBest regards,\nAnn", ""),  # An attachment has no separator.
-        ("Notes attached\nThanks,\nAnn Ruiz\nFraud Analyst", ""),
     ],
 )
 def test_footer_withholds_no_later_text(footer, body, separator):
@@ -74,6 +72,10 @@ def test_footer_withholds_no_later_text(footer, body, separator):
         f"{CLAIM} The wire from 5501288170 was unauthorized.\n{EARLIER_MESSAGE}Any news?",
         f"{CLAIM} {WARNING}\n\nFrom: Bo Ek\nTo: Fraud\n\n{ADVICE}",
         f"Harlow & Finch, P.C.\n{CLAIM} {WARNING}\n\nFrom: Bo Ek\nTo: Fraud\n\n{ADVICE}",
+        f"See the attached memo.\nBest regards,\nAnn\n\n{CLAIM} {WARNING}\n\n{ADVICE}",
+        f"MEMORANDUM\nDate: March 3, 2026\n{CLAIM} {WARNING}\nFrom: General Counsel\n\n{ADVICE}",
+        f"See below.\n{CLAIM} {WARNING}\nFrom: General Counsel\nTo: Fraud\n\n{ADVICE}",
+        f"We spoke.\n{CLAIM} Our review of account\n5501288170 shows that it was unlawful.",
         f"We spoke.\n{CLAIM} The wire did not reach the intended recipient.\n{ADVICE}",
     ],
 )

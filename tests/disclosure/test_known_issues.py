@@ -49,8 +49,9 @@ def test_lone_name_after_a_request_for_a_password_is_shown():
     assert "Chase" in disclose_text("Text: Please verify your password. Chase").text
 
 
-def test_attachment_after_a_footer_without_a_closing_phrase_is_kept():
-    assert NOTE in disclose_text(f"See the attached notes.\n\n{FOOTERS[0]}\n\n{NOTE}").text
+@pytest.mark.parametrize("ending", ["", "\nBest regards,\nAnn", "\nThanks,\nAnn Ruiz\nAnalyst"])
+def test_attachment_after_a_footer_that_claims_privilege_is_kept(ending):
+    assert NOTE in disclose_text(f"See the attached notes.{ending}\n\n{FOOTERS[0]}\n\n{NOTE}").text
 
 
 def test_name_before_a_security_answer_in_one_reply_is_shown():

@@ -76,6 +76,16 @@ def test_numeric_password_after_an_english_word_is_not_sent():
     assert "482135" not in read_single_cell("identifier", "dragon:482135")[0]
 
 
+@pytest.mark.parametrize("cell", ["chase:55012881", "customerId:7731642", "deviceid:a1b2c3d4"])
+def test_value_after_a_bank_or_a_field_name_is_searched(cell):
+    assert read_single_cell("identifier", cell)[0] == [cell.split(":")[1]]
+
+
+@pytest.mark.parametrize("cell", ["JOHN SMITH DIABETES SUPPLY", "John Smith Autism Therapy"])
+def test_name_before_a_health_term_is_searched(cell):
+    assert read_single_cell("name", cell) == ([cell[:10]], REJECTED)
+
+
 @pytest.mark.parametrize("separator", ",;")
 def test_password_after_a_list_separator_is_not_sent(separator):
     cell = f"ann@mail.example{separator}Tulip492"

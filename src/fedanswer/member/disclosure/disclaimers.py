@@ -28,7 +28,7 @@ _WARNING = re.compile(
     r"|(?:it|this) \w+ misdirected"
     r"|(?:received?|got) (?:this|it)\b.{0,40}\b(?:in error|by mistake)"
     r"|(?:use|disclosure|distribution|copying|review|access)\b.{0,120} "
-    r"(?:prohibited|forbidden|unlawful))"
+    r"(?:prohibited|forbidden|(?:and|are|be|is) unlawful))"
 )
 _FOOTER_OPENING = re.compile(rf"{_WARNING.pattern}|privileg|confidential|work product")
 _FOOTER_CLOSING = re.compile(
@@ -40,6 +40,7 @@ _EARLIER_MESSAGE = re.compile(
     r"(?i)\s[-_\s]{0,200}(?:(?:original|(?:begin )?forwarded) message|from: |on .{9,99}\swrote:)"
 )
 _SENDER_FIELD = re.compile(r"(?i)\s+from: ")
+_MAIL_SENDER_FIELD = re.compile(r"(?i)\s+from: (?:.{0,200}@|.{0,200}\s+sent: )")
 _HEADER = re.compile(r"(?i)(?:from|to|b?cc|sent|date|subject|re|fwd?): |on .{9,99} wrote:\Z")
 # "Thanks, Bob" may also open a reply.
 _SIGN_OFF = re.compile(
@@ -63,18 +64,16 @@ def is_disclaimer(text: str, sentences: list[ScoredSentence], index: int) -> boo
         return False
     first, last = _find_footer_indexes(text, sentences, index)
     bounds = sentences[first].start, sentences[last].end
-    if _SENDER_FIELD.match(text, bounds[1]) and not _follows_message(text, sentences, first):
+    if _SENDER_FIELD.match(text, bounds[1]) and not (
+        _MAIL_SENDER_FIELD.match(text, bounds[1]) and _follows_message(text, sentences, first)
+    ):
         return False  # It heads a memo, whose own header follows.
     if not _WARNING.search(text, *bounds):
         is_own = _OWN_MESSAGE.search(text, sentence.start, sentence.end)
         return bool(is_own and _EARLIER_MESSAGE.match(text, sentence.end))
-    is_at_end = (
-        _EARLIER_MESSAGE.match(text, bounds[1])
-        or _follows_sign_off(text, sentences, first)
-        or (
-            last + 1 == len(sentences)
-            and all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
-        )
+    is_at_end = _EARLIER_MESSAGE.match(text, bounds[1]) or (
+        last + 1 == len(sentences)
+        and all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
     )
     return bool(is_at_end and _OWN_MESSAGE.search(text, *bounds))
 
@@ -104,14 +103,3 @@ def _follows_message(text: str, sentences: list[ScoredSentence], index: int) -> 
         or words.startswith("FYI")
         for words in (text[each.start : each.end] for each in earlier)
     )
-
-
-def _follows_sign_off(text: str, sentences: list[ScoredSentence], index: int) -> bool:
-    """Return whether only a signature is between a closing phrase and `sentences[index]`."""
-    for sentence in reversed(sentences[max(0, index - MAX_SIGNATURE_LINES) : index]):
-        words = text[sentence.start : sentence.end]
-        if _HEADER.match(words) or _PROSE.search(words):
-            break
-        if _SIGN_OFF.fullmatch(words):
-            return True
-    return False

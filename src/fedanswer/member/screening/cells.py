@@ -45,6 +45,7 @@ _DISPLAY_NAME = re.compile(r"[^<\d]*<[^<>@]+@[^<>]+>\s*")  # As a mail client co
 _COMPANY_PHRASE = re.compile(r"[A-Z][A-Za-z]*(?: (?:[A-Z][A-Za-z]*|[a-z]{2,3})){0,4}")
 # Unlike a spreadsheet's "5.5E+09", it has every digit below 2**53.
 _JAVA_DOUBLE = re.compile(r"[1-9]\.\d{1,14}E(?:[7-9]|1[0-4])")
+_NAME_BEFORE_TERM = re.compile(r"[A-Z][A-Za-z]+ (?:[A-Z]\.? )?[A-Z][A-Za-z]+ ")
 _REMARK_START = re.compile(r"[;|\n(]| -+ ")
 _YEAR = re.compile(r"(?<!\d)\d{4}(?!\d)")
 # What a cell of exact dates has besides them: punctuation, a weekday, an age or a time of day.
@@ -107,6 +108,8 @@ def _remove_private_text(cell: str) -> tuple[str, Notice | None]:
     if is_address and all(is_withheld for _, is_withheld in offsets):
         return cell, None  # "sar.kim@mail.example" is no statement.
     ends = ends or [match.start() for match in _REMARK_START.finditer(text)]
+    is_after_name = _NAME_BEFORE_TERM.fullmatch(text, 0, offsets[0][0]) and not offsets[0][1]
+    ends = ends or ([offsets[0][0]] if is_after_name else [])  # "ANN LEE DIABETES SUPPLY"
     head = text[: ends[0]].strip() if ends else ""
     is_masked = any(start < len(head) and not is_withheld for start, is_withheld in offsets)
     notice = Notice(

@@ -8,6 +8,8 @@ from fedanswer.member.screening.names import has_proper_name
 from fedanswer.member.text.grids import has_heading_words
 from fedanswer.member.text.values import find_values
 
+MIN_ACCOUNT_LENGTH = 7
+
 _MIXED_CASE = r"(?=\S*[a-z])(?=\S*[A-Z])(?=\S*[\d!#%&*])"
 _EMAIL_LOGIN = re.compile(
     r"(?<![\w.+/-])(?P<email>[\w.+-]+@[\w-]+(?:\.[\w-]+)+)"
@@ -67,6 +69,11 @@ def _is_labelled_number(text: str) -> bool:
     """`ticket:48213`, `cif:48213` and `phone2:4155550133` have a label, unlike `bob:48213`."""
     if match := re.fullmatch(r"([A-Za-z]+)\d:\d{7,}", text):
         return has_heading_words(match[1])
-    if not (match := re.fullmatch(r"([a-z]+):[\da-fA-F]+", text)):
+    if re.fullmatch(r"[a-z]{3,}(?:Id|ID|No|Number|Ref):[\da-fA-F]+", text):
+        return True
+    if not (match := re.fullmatch(r"([a-z]+):([\da-fA-F]+)", text)):
         return False
+    is_bank = len(match[2]) >= MIN_ACCOUNT_LENGTH and not has_proper_name(match[1])
+    if is_bank or has_heading_words(re.sub("id$", " id", match[1])):
+        return True
     return not (get_word(match[1]).may_be_name or (len(match[1]) > 4 and has_proper_name(match[1])))
