@@ -6,7 +6,6 @@
 
 **Cause:** Those releases stored no arrival times, so every file counted as newer than their documents.
 
-**Fix:** The [ledger's order](upgrade-repetitions.md) decides. If no document has a time, a file is new if it was modified after the upgraded silo's first
-start.
+**Fix:** The [ledger's order](upgrade-repetitions.md) decides. If no document has a time, a file is new if it was modified after the last segment file.
 
 **Test:** `test_any_later_change_is_kept` in `tests/silo/test_upgrade_repetitions.py`.

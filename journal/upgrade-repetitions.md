@@ -16,8 +16,11 @@ A repeated file has the *rank* of its last import in the earlier release's ledge
 | Its fingerprint is in the ledger | The last source that lists it |
 | In a batch of over 2,000, which lists only its first document | The source whose first document arrived in the same second, or whose batch is stored whole. Otherwise the last source of such a batch. |
 | Outdated | The file that `status` lists |
-| Written by a repeated file | That file, from `Versions.repeated_versions` |
+| Written by a repeated file, also in a recovery | That file, from `Versions.repeated_versions` |
 | Any other import since the upgrade | Later than every repeated file |
+
+A command of over 500 characters is cut off in the ledger. It ranks only the files that it names, and those beside them that no other import names.
+Releases before 0.3.0 stored no times, so the time of their last segment file stands for their last import.
 
 A row replaces a version whose origin does not rank after its file, or that arrived before the file was modified. Otherwise the version is kept and
 named in a `newer_version` notice. The decision is made again under the commit's lock. It does not depend on how often the file was imported, or on
@@ -31,7 +34,11 @@ A row that the ledger does not list is one that the earlier release read differe
 - The origin is a directory or command that has the row's file, and this import goes on to its later files. They then write their own versions.
   This excludes a version that arrived after the file's unchanged rows, because its file may have left the directory.
 - The row adds a marking, and has the same words or may be the version's own row.
-- The ID is derived from a whole file, and the row has the stored type and marking.
+- The ID is derived from a whole file, the row has the stored marking, and it has the stored type or may be the version's own row.
+- It may be the version's own row, and other options have only removed words or set a type.
+
+A file that has moved may not be the last one that had its path. It replaces no version of that path with a row that the ledger lists, lifts no marking,
+and keeps what arrived after its unchanged rows. Of an old file under an unknown name, only the listed rows are repetitions.
 
 ## Limits
 

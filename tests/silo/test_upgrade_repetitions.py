@@ -11,7 +11,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.superseded import write_last_write_time
 from fedanswer.member.silo.admin.file_spans import FileSpan
+from fedanswer.member.silo.admin.messages import MAX_SOURCE_LENGTH
 from fedanswer.member.silo.ledger import encode_entry
 from tests.silo.machines import Machine, Stores, create_legacy_entry
 
@@ -363,3 +365,81 @@ def test_each_file_of_a_directory_gets_its_new_reading(machine, batch_size):
     }
     import_files(machine, "/in", files, batch_size=batch_size)
     assert machine.read_documents() == index_documents(*files.values())
+
+
+def test_cut_off_command_does_not_reorder_the_files_that_others_name(machine):
+    command = ", ".join(f"/in/call-{n}.txt" for n in range(99))[:MAX_SOURCE_LENGTH]
+    imports = ("/in/notes.csv", JANUARY), ("/in/corrections.csv", CORRECTIONS)
+    calls = [Document("K1", "The first call."), Document("K98", "The last call.")]
+    upgrade_silo(machine, *imports, (command, calls))
+    import_files(machine, "/in/notes.csv", {"/in/notes.csv": MARKED})
+    files = {"/in/call-98.txt": [replace(calls[1], type="call_transcript")]}
+    import_files(machine, *files, files)
+    assert machine.read_documents() == EXPECTED | index_documents(calls, *files.values())
+
+
+def test_recovered_versions_keep_the_rank_of_their_files(machine):
+    files = {"/january.csv": JANUARY, "/fixes.csv": CORRECTIONS}
+    upgrade_silo(machine, *files.items())
+    machine.replace_disk()
+    for path, rows in files.items():
+        import_files(machine, path, {path: rows}, batch_size=5)
+    machine.start_silo()
+    import_files(machine, "/january.csv", {"/january.csv": read_again(MARKED)})
+    assert machine.read_documents() == index_documents(read_again(MARKED), CORRECTIONS)
+
+
+@pytest.mark.parametrize("change", [{"type": "call_transcript"}, {"text": "It was Bo's."}], ids=str)
+@pytest.mark.parametrize("row_count", [2, 5])
+def test_file_of_a_directory_may_narrow_its_own_rows(machine, change, row_count):
+    sibling = [replace(JANUARY[1], text="Corrected.")]
+    upgrade_silo(machine, ("/in", JANUARY[:row_count] + sibling))
+    rows = [replace(item, **change) for item in JANUARY[:row_count]]
+    import_files(machine, "/in/1.csv", {"/in/1.csv": rows}, batch_size=5)
+    assert machine.read_documents() == index_documents(rows, sibling)
+
+
+def test_export_that_follows_the_last_segment_without_arrival_times_is_new(machine):
+    write_last_write_time(machine.directory, int(LONG_AGO_S))
+    upgrade_silo(
+        machine, ("/1/export.csv", JANUARY), ("/2/export.csv", CORRECTIONS), untimed_count=2
+    )
+    machine.import_documents("/1/export.csv", MARKED, modified_at_s=LONG_AGO_S)
+    assert machine.read_documents() == EXPECTED
+    machine.import_documents("/3/export.csv", JANUARY, modified_at_s=LONG_AGO_S + 5)
+    assert machine.read_documents() == index_documents(JANUARY)
+
+
+@pytest.mark.parametrize(
+    ("source", "path", "rows"),
+    [
+        ("/export.csv", "/archive/1/export.csv", JANUARY[:3]),
+        ("/export.csv", "/archive/1/export.csv", JANUARY[:1] + read_again(JANUARY[1:3])),
+        ("/export.csv", "/export.csv", JANUARY[:3]),
+        ("/inbox", "/done/1.csv", JANUARY[:3]),
+    ],
+    ids=["archived", "archived_new_reading", "moved_back", "unknown_name"],
+)
+def test_archived_file_keeps_the_versions_of_its_successor(machine, source, path, rows):
+    upgrade_silo(machine, (source, JANUARY[:3]), (source, CORRECTIONS[:2]))
+    import_files(machine, path, {path: rows})
+    assert machine.read_documents() == index_documents(JANUARY[:3], CORRECTIONS[:2])
+
+
+def test_unchanged_repetition_ends_no_accepted_loss(machine, tmp_path):
+    upgrade_silo(machine, ("/january.csv", JANUARY))
+    machine.collection.write_backup(tmp_path / "old")
+    machine.import_documents("/fixes.csv", CORRECTIONS)
+    machine.collection.write_backup(tmp_path / "new")
+    machine.replace_disk(tmp_path / "old")
+    machine.accept_loss()
+    import_files(machine, "/january.csv", {"/january.csv": JANUARY})
+    machine.replace_disk(tmp_path / "new")
+    assert machine.list_missing_sources() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger has neither name nor row")
+def test_new_reading_under_an_unknown_name_keeps_later_versions(machine):
+    upgrade_silo(machine, ("/inbox", JANUARY[:3]), ("/inbox", CORRECTIONS[:2]))
+    import_files(machine, "/done/1.csv", {"/done/1.csv": read_again(JANUARY[1:3])})
+    assert machine.read_documents() == index_documents(JANUARY[:3], CORRECTIONS[:2])

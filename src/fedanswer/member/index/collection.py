@@ -30,7 +30,7 @@ from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore, report_storage_errors
-from fedanswer.member.index.superseded import read_row_keys
+from fedanswer.member.index.superseded import read_last_write_time, read_row_keys
 from fedanswer.member.index.types import (
     CollectionStatistics,
     ImportBatch,
@@ -186,9 +186,10 @@ class Collection:
         return self._store.list_versions()
 
     def get_last_arrival_time(self) -> int:
-        """Return when the newest version arrived, in Unix seconds, or 0 if that is unknown."""
+        """Return by when the newest version had arrived, in Unix seconds, or 0 if unknown."""
         views = self._store.snapshot.views
-        return max((int(view.segment.arrival_times.max(initial=0)) for view in views), default=0)
+        times = (int(view.segment.arrival_times.max(initial=0)) for view in views)
+        return max(times, default=0) or read_last_write_time(self._store.builder.directory.parent)
 
     def find_retracted_keys(self, keys: Array) -> Array:
         """Return whether each of `keys` is that of a retracted document."""

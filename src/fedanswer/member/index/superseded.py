@@ -13,6 +13,7 @@ from fedanswer.common.config import PRIVATE_MODE, write_file
 from fedanswer.common.protocol.document import Document
 
 FILE_NAME = "superseded"
+TIME_FILE_NAME = "last-write-time"
 
 KeysByPath = dict[str, set[int]]
 
@@ -36,6 +37,16 @@ def compute_row_keys(document: Document) -> RowKeys:
 
 def write_row_keys(collection_directory: Path, keys: KeysByPath) -> None:
     write_file(collection_directory / FILE_NAME, msgspec.msgpack.encode(keys), PRIVATE_MODE)
+
+
+def write_last_write_time(collection_directory: Path, time_s: int) -> None:
+    """Keep the time of an earlier release's last segment. A later file is none of its imports."""
+    write_file(collection_directory / TIME_FILE_NAME, time_s.to_bytes(8), PRIVATE_MODE)
+
+
+def read_last_write_time(collection_directory: Path) -> int:
+    path = collection_directory / TIME_FILE_NAME
+    return int.from_bytes(path.read_bytes()) if path.exists() else 0
 
 
 def read_row_keys(collection_directory: Path, roots: list[Path]) -> set[int]:

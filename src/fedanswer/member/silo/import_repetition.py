@@ -7,6 +7,7 @@ also one whose origin the ledger cannot tell. See journal/upgrade-repetitions.md
 """
 
 import math
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import cached_property
@@ -40,14 +41,20 @@ from fedanswer.member.silo.legacy_imports import (
 
 # A ledger entry names the import's whole source instead of more paths than this.
 MAX_RECORDED_ORIGINS = 64
+# Of an old file under an unknown name. Only the rows that the ledger lists are repetitions.
+UNKNOWN_RANK: Rank = (sys.maxsize, 0), ()
 
 
 class RepeatedFile(NamedTuple):
-    """The earlier release knew the file as `original_path`."""
+    """The earlier release knew the file as `original_path`, unless it has `UNKNOWN_RANK`.
+
+    If it `is_moved`, other files may have had that path after it.
+    """
 
     original_path: Path
     rank: Rank
     modified_at_s: float
+    is_moved: bool
 
 
 class _StoredVersion(NamedTuple):
@@ -90,7 +97,7 @@ class Repetition:
         return self.order.find_source_rank(source) <= file.rank
 
     def has_file(self, source: str, file: RepeatedFile) -> bool:
-        return any(map(file.original_path.is_relative_to, list_source_roots(source)))
+        return self.order.has_path(source, file.original_path)
 
     def repeats_later_files(self, source: str, file: RepeatedFile) -> bool:
         """Return whether `source` has `file`, and this import goes on to all its later files."""
@@ -108,10 +115,9 @@ class Repetition:
     def _find_file(self, span: FileSpan) -> RepeatedFile | None:
         if span.modified_at_s >= self.tracker.last_arrival_s + 1:
             return None
-        original_path = self.order.find_original_path(Path(span.path))
-        if original_path and (rank := self.order.find_rank(original_path)):
-            return RepeatedFile(original_path, rank, span.modified_at_s)
-        return None
+        original_path = self.order.find_original_path(path := Path(span.path)) or path
+        rank = self.order.find_rank(original_path) or UNKNOWN_RANK
+        return RepeatedFile(original_path, rank, span.modified_at_s, original_path != path)
 
 
 class RepeatedBatch:
@@ -124,13 +130,14 @@ class RepeatedBatch:
         self._files: dict[tuple[str, str], RepeatedFile | None] = {}  # By ID and text.
         self._origins: dict[str, str | None] = {}  # To record, by ID, if not the row's own file.
         self._import_times: dict[RepeatedFile, int] = {}  # The last arrival of its unchanged rows.
+        self._unchanged_files: set[RepeatedFile | None] = set()
         self._batch_origin: str | None = None
         self.is_selected: list[bool] = []  # Unless an earlier row with its ID outranks it.
         last_files: dict[str, RepeatedFile | None] = {}
         for document, file in zip(documents, files, strict=True):
             # Rows that share a derived ID may be distinct records.
             rival = file if ROW_ID.fullmatch(document.id) else last_files.get(document.id, file)
-            self.is_selected.append(not file or bool(rival and rival.rank <= file.rank))
+            self.is_selected.append(_get_rank(rival) <= _get_rank(file))
             if self.is_selected[-1]:
                 last_files[document.id] = file
                 self._files[document.id, document.text] = self._files["", document.text] = file
@@ -177,6 +184,16 @@ class RepeatedBatch:
                 kept_ids.add(document.id)
         return kept_ids
 
+    def assign_recovered_origins(self, plan: ImportPlan) -> None:
+        """Call this in place of `find_kept_ids` if a recovery has selected the versions."""
+        origins = map(self._repetition.origins.list_sources, list_fingerprints(plan.documents)[0])
+        pairs = zip(plan.document_ids, origins, strict=True)
+        self._origins = {name: sources[-1] for name, sources in pairs if sources}
+
+    def find_repeated_rows(self, plan: ImportPlan) -> Array:
+        ranks = (_get_rank(self._get_file(document)) for document in plan.documents)
+        return np.array([rank != UNKNOWN_RANK for rank in ranks], np.bool_)
+
     def list_origins(
         self, plan: ImportPlan, is_stored: Array, is_written: Array
     ) -> tuple[tuple[str, bytes], ...]:
@@ -186,7 +203,8 @@ class RepeatedBatch:
         is_unconfirmed = is_stored & self._repetition.tracker.find_unconfirmed(keys)
         for index in np.flatnonzero(is_written | is_unconfirmed).tolist():
             file = self._get_file(document := plan.documents[index])
-            if file and (origin := self._origins.get(document.id, str(file.original_path))):
+            own_path = str(file.original_path) if file and file.rank != UNKNOWN_RANK else None
+            if file and (origin := self._origins.get(document.id, own_path)):
                 indexes[origin].append(index)
         if len(indexes) > MAX_RECORDED_ORIGINS:
             indexes = {self._repetition.source: [i for group in indexes.values() for i in group]}
@@ -203,7 +221,7 @@ class RepeatedBatch:
     def _date_files(self, unchanged: Iterable[Document], arrival_times: list[int]) -> None:
         self._import_times, last_arrival_s = {}, self._repetition.tracker.last_arrival_s
         for document, time_s in zip(unchanged, arrival_times, strict=True):
-            file = self._get_file(document)
+            self._unchanged_files.add(file := self._get_file(document))
             if file and int(file.modified_at_s) <= time_s <= last_arrival_s:
                 self._import_times[file] = max(time_s, self._import_times.get(file, 0))
 
@@ -260,10 +278,25 @@ class RepeatedBatch:
         repetition, stored = self._repetition, version.document
         if 0 < version.arrival_time_s < int(file.modified_at_s):
             return True
+        if file.rank == UNKNOWN_RANK:
+            return bool(stored.outdated_source) or not self._is_listed(document)
         if origin is None:
             return False
+        marking, stored_marking = get_marking(document), get_marking(stored)
+        lifts_marking = marking.combine(stored_marking) != marking
+        # Another file, which may have left that path or directory, has supplied a later version.
+        last_arrival_s = repetition.tracker.last_arrival_s
+        is_later = self._import_times.get(file, math.inf) < version.arrival_time_s <= last_arrival_s
         if repetition.is_not_later(origin, file):
-            return not self._may_be_restored(version, document, file)
+            if stored.outdated_source or not repetition.has_file(origin, file):
+                return not self._may_be_restored(version, document, file)
+            if not file.is_moved and version.arrival_time_s > last_arrival_s:
+                return True
+            if self._is_listed(document):
+                return False
+            return not (
+                file.is_moved and (lifts_marking or (is_later and marking == stored_marking))
+            )
         is_file = bool(DERIVED_ID_SUFFIX.search(stored.id)) and not ROW_ID.fullmatch(stored.id)
         if stored.outdated_source:
             return is_file or repetition.repeats_later_files(origin, file)
@@ -277,16 +310,23 @@ class RepeatedBatch:
         sources = repetition.origins.list_sources(list_fingerprints([stored])[0][0])
         if str(file.original_path) in sources:
             return True
-        # The file that supplied a version after this one may have left the directory.
-        is_later = version.arrival_time_s > self._import_times.get(file, math.inf)
         if not is_later and repetition.repeats_later_files(origin, file):
             return True
-        # A later file may have the same record, as the earlier release misread it.
-        marking, stored_marking = get_marking(document), get_marking(stored)
-        if marking != stored_marking and marking.combine(stored_marking) == marking:
+        if lifts_marking:
+            return False
+        may_be_own = repetition.has_file(origin, file)
+        if marking != stored_marking:  # A later file may have the record, and have been misread.
             is_same_text = normalize_words(stored.text) == normalize_words(document.text)
-            return is_file or is_same_text or not sources or repetition.has_file(origin, file)
-        return is_file and marking == stored_marking and stored.type == document.type
+            return is_file or is_same_text or not sources or may_be_own
+        if is_file:
+            return may_be_own or stored.type == document.type
+        # In a large batch with unchanged rows, `document` may be unlisted only because of others.
+        is_read_anew = bool(sources) or file not in self._unchanged_files
+        return may_be_own and is_read_anew and not is_later and _is_narrower(document, stored)
+
+
+def _get_rank(file: RepeatedFile | None) -> Rank:
+    return file.rank if file else UNKNOWN_RANK
 
 
 def _list_arrival_times(snapshot: Snapshot, locations: Array) -> list[int]:
@@ -294,6 +334,14 @@ def _list_arrival_times(snapshot: Snapshot, locations: Array) -> list[int]:
         int(snapshot.views[location >> 32].segment.arrival_times[location & INDEX_MASK])
         for location in locations.tolist()
     ]
+
+
+def _is_narrower(document: Document, stored: Document) -> bool:
+    """Return whether `document` has no word that `stored` lacks, and keeps a specific type."""
+    words, stored_words = (
+        {*normalize_words(f"{item.title or ''} {item.text}").split()} for item in (document, stored)
+    )
+    return words <= stored_words and stored.type in ("case_note", document.type)
 
 
 def _has_same_input(stored: Document, document: Document) -> bool:

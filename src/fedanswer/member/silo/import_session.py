@@ -149,7 +149,7 @@ class ImportSession:
                 digests = map(compute_batch_digest, list_fingerprints(decode_documents(encoded)))
                 recorder.is_repetition = not self.tracker.legacy_digests.isdisjoint(digests)
             self._is_last_batch_recorded = recorder.is_repetition
-        else:
+        if not self.replay:
             recorder.repeated_batch = self._repetition.create_batch(encoded, spans)
         self._received_count += sum(span.document_count for span in spans)
         return ImportBatch(encoded, None, report_blocked, recorder, self.is_dry_run)
@@ -236,16 +236,18 @@ class _BatchRecorder:
         self._token = secrets.token_bytes(TOKEN_BYTES)
 
     def omit_superseded(self, documents: list[Document]) -> list[Document]:
-        if batch := self.repeated_batch:
+        if self._session.recovery:
+            if self._session.is_source_missing:
+                documents = self._omit_outranked(documents)
+        elif batch := self.repeated_batch:
             documents = list(compress(documents, batch.is_selected))
-        elif self._session.recovery and self._session.is_source_missing:
-            documents = self._omit_outranked(documents)
         if keys := self._session.superseded_keys:
             documents = [d for d in documents if not any(k in keys for k in compute_row_keys(d))]
         return documents
 
     def find_kept_ids(self, store: DocumentStore, plan: ImportPlan) -> set[str]:
-        return self.repeated_batch.find_kept_ids(store, plan) if self.repeated_batch else set()
+        batch = None if self._session.recovery else self.repeated_batch
+        return batch.find_kept_ids(store, plan) if batch else set()
 
     def record_exceptions(
         self,
@@ -323,6 +325,10 @@ class _BatchRecorder:
         if session.is_dry_run:
             session.has_progressed |= bool(commit.is_written.any())
             return
+        batch = self.repeated_batch
+        if session.recovery and batch:
+            batch.assign_recovered_origins(plan)
+        is_repeated = batch.find_repeated_rows(plan) if batch else np.zeros_like(is_stored)
         recovered_count = self._tracker.record_batch(
             self._token,
             session.origin,
@@ -331,9 +337,8 @@ class _BatchRecorder:
             plan.digests[is_stored],
             commit.is_written[is_stored],
             _list_replaced_versions(plan, commit),
-            batch.list_origins(plan, is_stored, commit.is_written)
-            if (batch := self.repeated_batch)
-            else (),
+            batch.list_origins(plan, is_stored, commit.is_written) if batch else (),
+            is_repeated[is_stored],
         )
         session.has_progressed |= bool(recovered_count or commit.is_written.any())
 

@@ -153,23 +153,26 @@ class ImportTracker:
         is_written: Array,
         replaced_rows: tuple[Array, Array],
         repeated_versions: tuple[tuple[str, bytes], ...],
+        is_repeated: Array,
     ) -> int:
         """Add the entry of a commit after which the disk has these versions.
 
         Even an unchanged batch gets one, which supersedes other disks' failed imports. It has the
         keys and digests `replaced_rows` too, so that a recovery knows them to be older. Return how
-        many of the documents were missing. Hold `lock`.
+        many of the documents were missing. An unchanged row that `is_repeated` from an earlier
+        release's file ends no accepted loss. Hold `lock`.
         """
         if stored_token := self.get_catalog_token(token):
             self._stored_token, self._token_count = stored_token, self._token_count + 1
         is_recorded, recovered_count = is_written.copy(), 0
         rank = None if self.is_complete else self.get_legacy_rank(origin.source)
+        is_confirming = is_written | ~is_repeated | ~find_sorted(self._lost_keys, keys)[0]
         if self.recovery and rank is not None:
             is_kept = ~self.recovery.defer_versions(keys, digests, rank)
             keys, digests, recovered_count = keys[is_kept], digests[is_kept], int((~is_kept).sum())
-        is_confirming = np.ones(len(keys), np.bool_)
+            is_confirming = is_confirming[is_kept]
         if recovery := self.recovery:
-            is_confirming = ~recovery.find_repeated_losses(keys, digests, origin, import_digest)
+            is_confirming &= ~recovery.find_repeated_losses(keys, digests, origin, import_digest)
             is_recorded, count = recovery.add_versions(keys, digests, origin)
             recovered_count += count
         is_found, positions = find_sorted(self._unrecorded_keys, keys)

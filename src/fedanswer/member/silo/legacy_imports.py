@@ -11,7 +11,7 @@ from pathlib import Path
 from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.silo.admin.batching import get_legacy_form
-from fedanswer.member.silo.admin.messages import MissingImport, list_source_roots
+from fedanswer.member.silo.admin.messages import MAX_SOURCE_LENGTH, MissingImport, list_source_roots
 from fedanswer.member.silo.ledger import Import
 
 Rank = tuple[tuple[int, int], tuple[str, ...]]  # Of an import and its root, and a file's path.
@@ -95,11 +95,13 @@ class SourceOrder:
     def __init__(self, entries: list[Import]) -> None:
         sources = (entry.source for entry in sorted(entries, key=lambda entry: entry.sequence))
         self._indexes = {source: index for index, source in enumerate(sources)}
-        self._ranks = {
-            root: (index, number)
-            for source, index in sorted(self._indexes.items(), key=lambda item: item[1])
-            for number, root in enumerate(list_source_roots(source))
-        }
+        self._ranks: dict[Path, tuple[int, int]] = {}
+        self._possible_ranks: dict[Path, tuple[int, int]] = {}  # Of a long source's other paths.
+        for source, index in sorted(self._indexes.items(), key=lambda item: item[1]):
+            self._ranks |= {root: (index, n) for n, root in enumerate(_list_named_roots(source))}
+            if len(source) == MAX_SOURCE_LENGTH:
+                rank = index, MAX_SOURCE_LENGTH
+                self._possible_ranks |= dict.fromkeys(list_source_roots(source), rank)
         self._roots_by_name: dict[str, list[Path]] = defaultdict(list)
         for root in sorted(self._ranks, key=self._ranks.__getitem__):
             self._roots_by_name[root.name].append(root)
@@ -117,13 +119,31 @@ class SourceOrder:
 
     def find_rank(self, path: Path) -> Rank | None:
         """Return the rank of the last file in `path`. A directory's files are in path order."""
-        ranks = [self._ranks[each] for each in (path, *path.parents) if each in self._ranks]
-        return (max(ranks), list_last_parts(path)) if ranks else None
+        for table in (self._ranks, self._possible_ranks):
+            if ranks := [table[each] for each in (path, *path.parents) if each in table]:
+                return max(ranks), list_last_parts(path)
+        return None
+
+    def has_path(self, source: str, path: Path) -> bool:
+        """Return whether `source` had `path`. Its cut-off part has no path that another names."""
+        rank = self.find_rank(path)
+        if rank and rank[0] == (self._indexes.get(source), MAX_SOURCE_LENGTH):
+            return True
+        is_legacy = source in self._indexes
+        roots = _list_named_roots(source) if is_legacy else list_source_roots(source)
+        return any(map(path.is_relative_to, roots))
 
     def _find_source_rank(self, source: str) -> Rank:
         """Return the rank of the last file of `source`. That of an unknown one is the least."""
+        number = MAX_SOURCE_LENGTH + 1 if len(source) == MAX_SOURCE_LENGTH else 0
         ranks = filter(None, map(self.find_rank, list_source_roots(source)))
-        return max(ranks, default=((self._indexes.get(source, -1), 0), ()))
+        return max([((self._indexes.get(source, -1), number), ()), *ranks])
+
+
+def _list_named_roots(source: str) -> list[Path]:
+    """Return the paths of `source`, without a guess at those that were cut off."""
+    is_cut_off = len(source) == MAX_SOURCE_LENGTH
+    return list_source_roots(source.rpartition(", /")[0] if is_cut_off else source)
 
 
 def _count_common_suffix(path: Path, other: Path) -> int:

@@ -54,7 +54,7 @@ OPTIONS_DIGEST_BYTES = 8
 
 _NOTICES = {
     "newer_version": (
-        "keeps its stored version, which was imported after this file; to replace it, import a "
+        "keeps its stored version, which may be newer than this file; to replace it, import a "
         "copy of the file under another name"
     ),
     "replaced_row": (

@@ -22,7 +22,7 @@ from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuild
 from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.index.snapshot import SegmentView
 from fedanswer.member.index.store import DocumentStore
-from fedanswer.member.index.superseded import KeysByPath, write_row_keys
+from fedanswer.member.index.superseded import KeysByPath, write_last_write_time, write_row_keys
 from fedanswer.member.index.upgrade import KeySet, PreparedIndex, open_segments
 from fedanswer.member.index.warm_up import prepare_kernels
 from fedanswer.member.index.workers import WorkerPool
@@ -94,6 +94,8 @@ def upgrade_store(config: SiloConfig, store: DocumentStore) -> None:
             log_event("markings_reviewed", unchecked_import_count=len(review.unchecked_sources))
             if review.superseded_keys:
                 write_row_keys(config.collection_directory, review.superseded_keys)
+            time_s = max(view.segment.path.stat().st_mtime for view in views)
+            write_last_write_time(config.collection_directory, int(time_s))
             index.replace_segments(store, views, review.outdated)
     with suppress(FileNotFoundError):
         shutil.rmtree(_get_directory(config))
