@@ -25,6 +25,14 @@ With two pauses of 1.5 to 1.6 s, beyond the scenario's range, 23 of 80 runs refu
 
 **Failed attempts:** The first fix alone left 25 of those 80, and a wait of 0.3 s left 4. A wait of 1 s starved the aggregator with the smallest window.
 
+The first run of a fourth 2,000 (from 12,000,000) had two failures, `slow_silos` 12001582 and 12001862. Both pass in `c2f7c86`, so the wait in a stall probably exposed them.
+All clients had turned to the last aggregator to notice the pause. Now all count as `STALLED` once most are, and a call that an outage's backlog displaces is retried at a congested one.
+With pauses of 1.1 to 1.5 s, the retry alone left 2 of 450 runs failing, and both changes none, as in `c2f7c86`.
+
+**Still open:** The first run of a fifth 2,000 (from 13,000,000) had one failure, `faults` 13001057, which passes in `c2f7c86`. A paused coordinator lost three calls, and their clients never noticed.
+The modelled aggregator had never ended an older request, so its reports said that all later ones might still be in progress. A real aggregator ends every request by its deadline, so the model is probably wrong. It has not been changed.
+`test_lost_call_is_repeated_although_its_aggregator_keeps_an_older_request` is expected to fail.
+
 **Cost:** In overload, a call that lost an attempt can be refused by two aggregators instead of one.
 
 **Tests:** `test_requirements_hold_in_runs_that_once_failed` and `test_requirements_hold_when_faults_coincide` in `tests/client/test_simulation.py`, the stall tests of `tests/aggregator/test_admission.py`, and `test_coordinator_returns_no_last_attempt`.

@@ -14,6 +14,7 @@ These are single runs of 20 s, with five silos at 1.2 times their use and 150 ms
 | Silos; queries/s | 0.3.0 | `9de34c4` | With both fixes | Load average, 32 cores |
 |---|---|---|---|---|
 | 24; 400 | 100% | 100% | | About 20 to 35 |
+| 24; 200 | 100% | | 100% | 29 to 48 |
 | 15; 400 | 99.7% | 95.3% | | 62 to 77, and both refused questions |
 | 15; 200 | 100%, 100% | 100% | 100% | 28 to 80 |
 | 15; 100 | 100% | | 100% | 35 to 90 |

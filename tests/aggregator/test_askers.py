@@ -5,6 +5,7 @@ from fedanswer.common.protocol.encoding import decode_message, remove_padding
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY, KnownAskers
 from fedanswer.enclave.aggregator.askers import MAX_ASKERS, AskerHistory, AskerReport, encode_askers
 from fedanswer.enclave.aggregator.peers import MAX_QUEUED_ASKER_BYTES, PeerLinks
+from tests.aggregator.test_fanout import Harness, create_query
 
 
 def add_askers(history, timestamp_s, askers, excluded=frozenset()):
@@ -60,9 +61,9 @@ def test_late_report_of_yesterday_does_not_erase_todays_askers():
 def test_peers_of_the_same_code_learn_of_earlier_and_later_askers(monkeypatch):
     peers, now_s = PeerLinks(0, "code"), 1000.0
     monkeypatch.setattr("time.time", lambda: now_s)
-    peers.report_askers(AskerReport(now_s, {"a/alice": frozenset("b")}), 256, 1)
+    peers.report_askers(AskerReport(now_s, {"a/alice": frozenset("b")}), 256)
     same, other = open_peer_link(peers), open_peer_link(peers, "other code")
-    peers.report_askers(AskerReport(now_s, {"a/bob": frozenset()}), 256, 1)
+    peers.report_askers(AskerReport(now_s, {"a/bob": frozenset()}), 256)
     expected = [{"a/alice": frozenset("b")}, {"a/bob": frozenset()}]
     assert [report.exclusions for report in list_reports(same)] == expected
     assert list_reports(other) == []
@@ -71,7 +72,7 @@ def test_peers_of_the_same_code_learn_of_earlier_and_later_askers(monkeypatch):
 def test_batch_report_reveals_neither_new_askers_nor_their_number():
     link = open_peer_link(peers := PeerLinks(0, "code"))
     for askers in (["a/alice"], ["a/alice"], ["a/alice", "a/" + "b" * 128]):
-        peers.report_askers(AskerReport(0.0, dict.fromkeys(askers, frozenset("b"))), 512, 2)
+        peers.report_askers(AskerReport(0.0, dict.fromkeys(askers, frozenset("b"))), 512)
     first_size, *other_sizes = map(len, list_payloads(link))
     assert other_sizes == [first_size] * 2
 
@@ -89,5 +90,19 @@ def test_day_report_keeps_its_size_and_the_newest_of_too_many_long_names():
 def test_peer_that_stops_reading_is_dialed_again():
     link = open_peer_link(peers := PeerLinks(0, "code"))
     link.queued_bytes = MAX_QUEUED_ASKER_BYTES
-    peers.report_askers(AskerReport(0.0, {"a/alice": frozenset()}), 256, 1)
+    peers.report_askers(AskerReport(0.0, {"a/alice": frozenset()}), 256)
     assert (link.close.call_count, link.send.call_count) == (1, 0)
+
+
+async def test_batch_report_does_not_reveal_that_a_disconnected_silo_was_excluded():
+    harness = Harness(member_count=6)
+    link = open_peer_link(peers := PeerLinks(0, "code"))
+    harness.peers.report_askers = peers.report_askers
+    harness.fan_out.handle_close(harness.links[4])
+    known = []
+    for excluded in (["bank-4"], []):
+        batch = harness.fan_out.send_batch([create_query(excluded)])
+        (history := AskerHistory()).add_report(list_reports(link)[-1])
+        known.append(history.get_askers("bank-4", batch.timestamp_s).askers)
+    assert len(set(map(len, list_payloads(link)))) == 1
+    assert known == [[], ["a/b"]]

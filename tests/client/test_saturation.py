@@ -156,3 +156,12 @@ def test_early_stall_of_the_caller_extends_a_call_only_outside_an_overload(has_l
     while not harness.refused:
         run_late_tick(harness, 0.05)
     assert (harness.refused[0][2] + 0.4 < 3) is has_long_queue
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-overload-on-10-cpus.md")
+def test_call_ends_in_time_although_its_clients_lag_grows_near_the_deadline():
+    harness = create_harness(State.CONGESTED)
+    harness.add_calls(1)
+    for interval_s in [0.2] * 13 + [0.5]:
+        run_late_tick(harness, interval_s)
+    assert harness.refused[0][2] < 3

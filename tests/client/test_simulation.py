@@ -107,3 +107,14 @@ def test_overload_ends_calls_in_time_although_its_onset_saturates_the_clients_cp
 )
 def test_requirements_hold_when_faults_coincide(scenario, seed):
     assert find_violations(scenario, seed) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-routing-seeds.md")
+def test_lost_call_is_repeated_although_its_aggregator_keeps_an_older_request():
+    assert find_violations("faults", 13_001_057) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-overload-on-10-cpus.md")
+def test_light_calls_overtake_requests_that_an_aggregator_has_yet_to_read(monkeypatch):
+    monkeypatch.setattr(routing_nodes, "AUTHENTICATION_S", 0.002)
+    assert not any("wrongful_refusal_count" in each for each in find_violations("overload", 3))

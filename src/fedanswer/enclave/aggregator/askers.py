@@ -19,6 +19,7 @@ class AskerReport(NamedTuple):
 
     timestamp_s: float
     exclusions: dict[str, frozenset[str]]
+    batch_exclusions: frozenset[str] = frozenset()  # Those of each asker that lists none.
 
 
 def _count_fitting_items(items: Iterable[object]) -> int:
@@ -32,14 +33,6 @@ def encode_askers(known: KnownAskers) -> bytes:
     return add_padding(content, MAX_NAME_BYTES + ENVELOPE_BYTES)
 
 
-def encode_batch_report(report: AskerReport, batch_size: int, query_count: int) -> bytes:
-    """Pad `report` by public values: its batch's size in bytes, its queries and its recipients."""
-    excluded = next(iter(report.exclusions.values()))
-    return add_padding(
-        encode_message(report), batch_size + query_count * len(encode_message(excluded))
-    )
-
-
 class AskerHistory:
     """Remembers who has asked, and which silos all of their queries excluded."""
 
@@ -50,7 +43,8 @@ class AskerHistory:
         exclusions = self._days.pop(day := report.timestamp_s // SECONDS_PER_DAY, {})
         if len(exclusions) > MAX_ASKERS:
             exclusions = dict(islice(exclusions.items(), len(exclusions) - MAX_ASKERS // 2, None))
-        for asker, excluded in report.exclusions.items():
+        for asker, own_exclusions in report.exclusions.items():
+            excluded = own_exclusions or report.batch_exclusions
             if earlier := exclusions.setdefault(asker, excluded):
                 exclusions[asker] = earlier & excluded
         self._days[day] = exclusions

@@ -119,8 +119,11 @@ class FanOut:
             session.monitor.record_send(batch.id, batch.sent_at_s)
             session.link.send(FanoutKind.BATCH, payload)
         batch.boots, batch.fence_read = boots, self._store.start_fence_read()
-        report = AskerReport(batch.timestamp_s, dict.fromkeys(batch.askers, excluded))
-        self._peers.report_askers(report, len(payload), len(queries))
+        # The host sees the batch's size and which silos did not get it, but not why.
+        absent = frozenset(policy.member_names[silo] for silo in absences)
+        askers = dict.fromkeys(batch.askers, frozenset[str]())
+        report = AskerReport(batch.timestamp_s, askers, excluded & absent)
+        self._peers.report_askers(report, len(payload) + len(encode_message(absent)))
         self.batches[batch.id] = batch
         oldest_s = min(query.received_at_s for query in queries)
         self._metrics.count_stage("queue", batch.sent_at_s - oldest_s)

@@ -4,8 +4,8 @@ import time
 
 from fedanswer.common.network.links import Link
 from fedanswer.common.network.session import VerifiedMember
-from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.enclave.aggregator.askers import AskerHistory, AskerReport, encode_batch_report
+from fedanswer.common.protocol.encoding import add_padding, encode_message
+from fedanswer.enclave.aggregator.askers import AskerHistory, AskerReport
 from fedanswer.enclave.aggregator.key_manager import PeerKind
 
 MAX_QUEUED_BYTES = 2**16  # A report of late silos that waits behind more would be obsolete.
@@ -30,10 +30,10 @@ class PeerLinks:
             if link.queued_bytes < MAX_QUEUED_BYTES:
                 link.send(PeerKind.LATE_SILOS, payload)
 
-    def report_askers(self, report: AskerReport, batch_size: int, query_count: int) -> None:
+    def report_askers(self, report: AskerReport, capacity: int) -> None:
         """Call it for every batch, so that the host cannot tell which has a new asker."""
         self.askers.add_report(report)
-        payload = encode_batch_report(report, batch_size, query_count)
+        payload = add_padding(encode_message(report), capacity)
         for link in list(filter(self._runs_same_code, self._links)):
             if link.queued_bytes < MAX_QUEUED_ASKER_BYTES:
                 link.send(PeerKind.ASKERS, payload)
