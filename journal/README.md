@@ -116,6 +116,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [animation-reveals-transparent-text](bug-animation-reveals-transparent-text.md) | Any animation revealed transparent text |
 | [appended-mailbox-duplicates-split-message](bug-appended-mailbox-duplicates-split-message.md) | A split message was stored twice after its mailbox grew |
 | [archive-refill-reported-healthy](bug-archive-refill-reported-healthy.md) | An emptied archive was reported as working |
+| [archived-file-reverts-later-corrections](bug-archived-file-reverts-later-corrections.md) | An archived file reverted its successor's restriction (partly open) |
 | [async-import-loses-reused-mapping](bug-async-import-loses-reused-mapping.md) | The asynchronous import lost the records of a reused mapping |
 | [back-shows-refined-search-above-old-answer](bug-back-shows-refined-search-above-old-answer.md) | Back left a refined search above the first answer |
 | [backup-cannot-repair-grown-release-log](bug-backup-cannot-repair-grown-release-log.md) | A backup did not repair a release log file that had grown |
@@ -195,6 +196,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [edited-comment-undoes-row-retraction](bug-edited-comment-undoes-row-retraction.md) | An edited comment undid a row's retraction |
 | [edited-copy-without-identifier-survives-marking](bug-edited-copy-without-identifier-survives-marking.md) | An edited row's earlier copy survives its marking |
 | [edited-row-of-old-release-is-not-replaced](bug-edited-row-of-old-release-is-not-replaced.md) | An edited row of 0.3.0 was kept beside its new version |
+| [edited-row-without-shared-value](bug-edited-row-without-shared-value.md) | Open: an edit removes all that links a row without an ID to its version |
 | [edited-rows-exchange-ids](bug-edited-rows-exchange-ids.md) | Edited rows of one template exchanged their IDs |
 | [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |
 | [editor-saves-removed-added-ssn](bug-editor-saves-removed-added-ssn.md) | An SSN that was added and removed in the editor was saved |
@@ -219,6 +221,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [failed-retraction-discards-correction](bug-failed-retraction-discards-correction.md) | After a failed retraction, a correction had no effect |
 | [failed-retraction-undoes-next-retraction](bug-failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
 | [female-offenders-values-read-as-victims](bug-female-offenders-values-read-as-victims.md) | A female offender's values were read as the victim's |
+| [file-of-directory-cannot-correct-its-records](bug-file-of-directory-cannot-correct-its-records.md) | A file of an imported directory could not correct its records |
 | [fixed-width-fields-hide-values](bug-fixed-width-fields-hide-values.md) | Fields without separators hid an account and showed a card |
 | [footnote-after-punctuation-hides-holder](bug-footnote-after-punctuation-hides-holder.md) | A footnote after a period hid an account |
 | [form-field-and-long-legend-lose-marking](bug-form-field-and-long-legend-lose-marking.md) | A form's field or check box marked nothing |
@@ -270,6 +273,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [license-label-forms-not-masked](bug-license-label-forms-not-masked.md) | Rarer forms of a label masked nothing |
 | [line-joining-loses-or-leaks-values](bug-line-joining-loses-or-leaks-values.md) | Joined lines lost labels and values |
 | [listed-value-form-not-found](bug-listed-value-form-not-found.md) | Attached characters hid a value |
+| [long-command-reorders-earlier-files](bug-long-command-reorders-earlier-files.md) | A long command reordered the files beside it |
 | [long-cr-mailbox-crashes-import](bug-long-cr-mailbox-crashes-import.md) | A long mailbox with CR line ends crashed the import |
 | [long-notice-list-freezes-gateway](bug-long-notice-list-freezes-gateway.md) | A long list of notices froze a gateway |
 | [long-questions-wait-without-limit](bug-long-questions-wait-without-limit.md) | An overload of long questions took up to 32 s a call |
@@ -293,6 +297,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [member-fills-store-disks](bug-member-fills-store-disks.md) | One member could fill every store's disk |
 | [member-frame-stalls-aggregators](bug-member-frame-stalls-aggregators.md) | One member's frame stopped every aggregator |
 | [member-phrase-missed-in-chinese](bug-member-phrase-missed-in-chinese.md) | A member's phrase was not withheld inside Chinese text |
+| [memo-legend-after-cover-mail-releases-advice](bug-memo-legend-after-cover-mail-releases-advice.md) | A memo's legend after a cover mail was read as a footer |
 | [message-table-masks-next-senders-text](bug-message-table-masks-next-senders-text.md) | A phishing text in a table masked the next sender's message |
 | [middle-name-takes-surname-link](bug-middle-name-takes-surname-link.md) | A middle name took the surname's link |
 | [missing-open-log-file-stops-store](bug-missing-open-log-file-stops-store.md) | A store did not recover from the loss of its open log file |
@@ -350,6 +355,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [payers-birth-date-removes-payee](bug-payers-birth-date-removes-payee.md) | A payer's birth date removed the payee's holder |
 | [pdf-table-with-close-columns-not-masked](bug-pdf-table-with-close-columns-not-masked.md) | A PDF's table with close columns lost its headings |
 | [pdf-title-and-empty-cell-shift-headings](bug-pdf-title-and-empty-cell-shift-headings.md) | A title and an empty cell shifted a PDF's headings |
+| [pending-export-is-taken-for-repetition](bug-pending-export-is-taken-for-repetition.md) | An export of the downtime was taken for a repetition |
 | [phrase-across-a-cut](bug-phrase-across-a-cut.md) | A phrase was missed where the index divided its record |
 | [phrase-respaced-twice](bug-phrase-respaced-twice.md) | A phrase that was respaced in two places was missed |
 | [phrase-spacing-not-ignored](bug-phrase-spacing-not-ignored.md) | A phrase depended on spacing |
@@ -379,6 +385,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [record-read-as-further-header](bug-record-read-as-further-header.md) | A record was read as a further header |
 | [records-dropped-silently](bug-records-dropped-silently.md) | Whole records were dropped or overwritten |
 | [records-of-one-command-overwritten](bug-records-of-one-command-overwritten.md) | Records with inferred IDs replaced each other |
+| [recovered-documents-refuse-their-own-files](bug-recovered-documents-refuse-their-own-files.md) | Recovered documents refused their own files |
 | [recovery-accepts-import-without-options](bug-recovery-accepts-import-without-options.md) | A recovery took a file without its options for a correction |
 | [recovery-accepts-superseded-row](bug-recovery-accepts-superseded-row.md) | A recovery took a row that its own command had replaced for a correction |
 | [recovery-names-import-forever](bug-recovery-names-import-forever.md) | `status` named one export forever |
@@ -449,10 +456,12 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [screening-list-formats-silently-missed](bug-screening-list-formats-silently-missed.md) | Ordinary list formats read as an all-clear |
 | [screening-qualifier-of-other-party](bug-screening-qualifier-of-other-party.md) | A screening gave one party's birth date or routing number to another |
 | [screening-rejects-ordinary-subjects](bug-screening-rejects-ordinary-subjects.md) | The new checks of a list rejected ordinary subjects |
+| [screening-rejects-upper-case-business-name](bug-screening-rejects-upper-case-business-name.md) | A screening dropped the name before a health term |
 | [screening-rejects-value-after-email-or-hyphen](bug-screening-rejects-value-after-email-or-hyphen.md) | A fix rejected a phone number after an e-mail address |
 | [screening-repeat-drops-hit](bug-screening-repeat-drops-hit.md) | A repeat discarded a hit that it had found |
 | [screening-role-word-hides-both-names](bug-screening-role-word-hides-both-names.md) | A screening cleared two people whose names a role word joined |
 | [screening-sends-filtered-rows](bug-screening-sends-filtered-rows.md) | A screening sent a workbook's hidden rows |
+| [screening-sends-label-instead-of-value](bug-screening-sends-label-instead-of-value.md) | A screening took a labelled value for a password |
 | [screening-sends-notes-and-sar-statements](bug-screening-sends-notes-and-sar-statements.md) | A screening sent notes, SAR statements and PINs to every member |
 | [screening-sends-sar-numbers-and-passwords](bug-screening-sends-sar-numbers-and-passwords.md) | A screening sent the numbers of SARs, passwords and allegations |
 | [screening-sends-unpunctuated-note](bug-screening-sends-unpunctuated-note.md) | A screening sent a note in upper case as part of a name |
@@ -492,6 +501,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [statement-about-secret-hides-next-turn](bug-statement-about-secret-hides-next-turn.md) | A statement about a password masked the next turn |
 | [statement-amid-unpunctuated-narrative](bug-statement-amid-unpunctuated-narrative.md) | A restricted statement amid an unpunctuated narrative was quoted |
 | [statement-line-read-as-fedwire-id](bug-statement-line-read-as-fedwire-id.md) | A statement's line was read as one code |
+| [step-9-after-accept-loss-reverts-restriction](bug-step-9-after-accept-loss-reverts-restriction.md) | An unchanged repetition ended an accepted loss |
 | [step-9-restores-superseded-row-without-id](bug-step-9-restores-superseded-row-without-id.md) | A repeated file restored a replaced row without an ID |
 | [step-9-reverts-correction-from-other-file](bug-step-9-reverts-correction-from-other-file.md) | A repeated file reverted another file's correction |
 | [step-9-reverts-corrections-of-0-2-0](bug-step-9-reverts-corrections-of-0-2-0.md) | A repeated file reverted the corrections of 0.2.0 |
