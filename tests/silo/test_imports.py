@@ -1,7 +1,7 @@
 """Recovery of imports, one case at a time. See also test_import_model.py."""
 
 from contextlib import suppress
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from fedanswer.member.silo import imports
 from fedanswer.member.silo.admin.messages import MissingImport
 from fedanswer.member.silo.import_session import open_session
 from fedanswer.member.silo.ledger import encode_entry
+from tests.index.support import find_ids
 from tests.silo.machines import Machine, Stores, create_legacy_entry
 from tests.support import expect_error
 
@@ -132,6 +133,24 @@ def test_accepted_loss_does_not_revert_a_disk_that_has_the_version(primary, stan
         assert_recovery(standby, files, ["export"] * (later_step == "new_disk"), EXPORT)
     primary.start_silo()
     assert_recovery(primary, files, [], CURRENT_EXPORT)
+
+
+def test_version_that_a_standby_gave_up_arrives_again_after_the_move_back(primary, standby):
+    with patch("time.time", return_value=1e9):
+        primary.import_documents("export", create_rows("a", "Account 71100001 got a wire."))
+        backup = write_backup(primary)
+        primary.import_documents("lost", create_rows("b", "Account 71100001 sent it on."))
+    standby.replace_disk(backup)
+    standby.accept_loss()
+    for time_s, since_s, expected_ids in [
+        (1.1e9, 1.05e9, {"b"}),
+        (1.2e9, 1.05e9, {"b"}),
+        (1.3e9, 1.15e9, set()),
+    ]:
+        with patch("time.time", return_value=time_s):
+            primary.start_silo()
+        ids = find_ids(primary.collection, "", ["account:71100001"], imported_since=int(since_s))
+        assert set(ids) == expected_ids
 
 
 def test_disk_between_the_accepted_and_the_lost_version_awaits_the_lost_one(primary, standby):

@@ -185,6 +185,10 @@ class Collection:
         """Return each document's key, which is 8 bytes of its reference, and digest, as uint64."""
         return self._store.list_versions()
 
+    @report_storage_errors()
+    def renew_arrival_times(self, keys: Array, after_s: int) -> None:
+        self._store.renew_arrival_times(keys, after_s)
+
     def get_last_arrival_time(self) -> int:
         """Return by when the newest version had arrived, in Unix seconds, or 0 if unknown."""
         views = self._store.snapshot.views

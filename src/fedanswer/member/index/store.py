@@ -369,11 +369,12 @@ class DocumentStore:
         """
         for view in sources:  # Otherwise `outputs` would give damaged text a valid checksum.
             view.segment.verify_mapping()
-        times = np.concatenate([view.segment.arrival_times[view.is_live] for view in sources])
         for segment in outputs:
             segment.load_index()
-            segment.arrival_times[:], times = np.split(times, [segment.document_count])
         with self._lock:
+            times = np.concatenate([view.segment.arrival_times[view.is_live] for view in sources])
+            for segment in outputs:
+                segment.arrival_times[:], times = np.split(times, [segment.document_count])
             current = {view.segment: view.is_live for view in self.snapshot.views}
             is_live = np.concatenate([current[view.segment][view.is_live] for view in sources])
             commit = Commit(removed_segments=[view.segment.name for view in sources])
@@ -449,6 +450,24 @@ class DocumentStore:
     def add_import_token(self, token: bytes) -> None:
         with self._lock:
             self._catalog.write_commit(Commit(import_token=token))
+
+    def renew_arrival_times(self, keys: Array, after_s: int) -> None:
+        """Let the documents of `keys` arrive now, unless they arrived by `after_s`."""
+        with self._lock:
+            views, commit = list(self.snapshot.views), Commit()
+            for index, view in enumerate(views):
+                segment = view.segment
+                is_renewed = np.isin(get_prefixes(segment.columns.references.reshape(-1, 3)), keys)
+                if (is_renewed := is_renewed & (segment.arrival_times > after_s)).any():
+                    segment.arrival_times[is_renewed] = int(time.time())
+                    commit.arrival_times[segment.name] = segment.arrival_times
+                    is_searchable = self.builder.is_searchable(segment)
+                    views[index] = SegmentView(
+                        segment, view.is_live, view.deleted_at, view, is_searchable
+                    )
+            if commit.arrival_times:
+                self._catalog.write_commit(commit)
+                self.snapshot = Snapshot(views)
 
     def list_versions(self) -> tuple[Array, Array]:
         """Return the first 8 bytes of each live document's reference, and its digest."""

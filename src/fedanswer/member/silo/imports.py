@@ -346,6 +346,9 @@ class ImportTracker:
         stored_digests[positions] = digests[is_expected]
         is_expected[is_expected] = stored_digests[positions] == expected.digests[positions]
         self._unrecorded_keys = keys[~is_expected]
+        if len(self._unrecorded_keys) and not self._stored_token:
+            # Another disk may have answered watches without these versions.
+            self.collection.renew_arrival_times(self._unrecorded_keys, self.last_arrival_s)
         self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
         is_given_up = expected.digests == NO_VERSION  # It may be absent, but not be replaced text.
         if (is_lost := resolve_losses(chain, expected, stored_digests)).any():
