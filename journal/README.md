@@ -304,6 +304,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words was missed |
 | [modern-css-conceals-text](bug-modern-css-conceals-text.md) | Text that newer CSS conceals was quoted |
 | [move-back-after-accept-loss-reverts-restriction](bug-move-back-after-accept-loss-reverts-restriction.md) | Moving back after `accept-loss` reverted a restriction |
+| [move-back-hides-arrival-from-watch](bug-move-back-hides-arrival-from-watch.md) | Moving back hid a record from watches |
 | [name-ending-in-born-drops-date-filter](bug-name-ending-in-born-drops-date-filter.md) | A name that ends in `born` cancelled a date filter |
 | [name-fragment-matches-other-parties](bug-name-fragment-matches-other-parties.md) | A fragment of a name matched other parties |
 | [name-in-separate-fields-not-found](bug-name-in-separate-fields-not-found.md) | A name in separate fields was not found |
