@@ -378,3 +378,29 @@ def test_retracted_row_without_a_party_stays_blocked_with_another_amount(machine
 def test_marking_leaves_no_version_with_an_account_that_it_corrects(import_rows):
     import_rows("a.csv", [CALL, WIRE])
     assert import_rows("a.csv", [CALL, STANDARD], [OTHER_WIRE]) == [CALL, STANDARD]
+
+
+@pytest.mark.parametrize("added_rows", [[], [CALL]])
+def test_recovery_adds_no_original_of_equal_redactions(machine, tmp_path, added_rows):
+    rows = [f"The wire went to account {71100050 + index}." for index in range(3)]
+    exports = {}
+    for day, marked_count in enumerate([0, 1, 1, 2]):
+        path = tmp_path / f"{day}.csv"
+        documents = read_table(path, rows[: 3 - marked_count], ["[Withheld]"] * marked_count)
+        if day >= 2 and added_rows:  # The recovery then names a third export.
+            documents += read_table(path, added_rows, first="Letter sent")
+        exports[path.name] = documents
+        machine.import_documents(path.name, documents, batch_size=100)
+    searched = sorted(rows[:1] + added_rows)
+    assert list_searched(machine) == searched
+    machine.replace_disk()
+    for name in machine.list_missing_sources():
+        machine.import_documents(name, exports[name], batch_size=100)
+        assert rows[1] not in list_searched(machine)
+    assert (machine.imports.is_complete, list_searched(machine)) == (True, searched)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its batch repeats no stored row")
+def test_redaction_in_a_later_batch_replaces_its_original(import_rows):
+    import_rows("a.csv", [WIRE, OTHER_WIRE])
+    assert import_rows("b.csv", [WIRE], ["[Withheld]"], batch_size=1) == [WIRE]

@@ -171,7 +171,9 @@ class GroupAssigner:
 
     def _may_be_superseded(self, record: Record, is_source_missing: bool) -> bool:
         """Return whether the ledger may have a later version of `record`, which no ID fits."""
-        if self._missing or record in self._restricted_records:
+        if self._missing or self._restricted_records:
+            return True
+        if is_source_missing and self._matcher.has_withheld_copy:  # It may have this record's ID.
             return True
         rows, last = self._group.index.rows, record.last_version
         if not self._stale_ids.isdisjoint(self._group.index.find_copies(last.words_key)):

@@ -322,6 +322,11 @@ class VersionMatcher:
         return {token for token in tokens if not is_template(token)}
 
     @cached_property
+    def has_withheld_copy(self) -> bool:
+        """Whether one of `candidate_ids` has a withheld copy. Read this after the matching."""
+        return any(self._is_withheld_copy(self._index.rows[name]) for name in self.candidate_ids)
+
+    @cached_property
     def _following_ids(self) -> dict[str, str]:
         """By the ID of each row's document, the ID of the next row."""
         rows = sorted(self._index.rows.items(), key=lambda item: (len(item[0]), item[0]))
