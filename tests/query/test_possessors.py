@@ -217,9 +217,103 @@ def test_deceived_customers_source_account_is_not_sent(statement):
     "opening",
     [
         MARY + " The scammer wanted gift cards. She refused. Her account is {account}.",
+        MARY + " The scammer used her account {account}.",
+        "Customer information\nName: Edith Marsh\nAccount: {account}\n\nPayee: Kevin Doyle\n",
         MARY + " She sent a wire. Originating account: {account}.",
         "The victim wired $9,000 after a fake invoice. We closed account {account}.",
     ],
 )
 def test_victims_value_in_wording_that_also_fits_an_offender_is_not_sent(opening):
     assert VALUES["account"] not in list_sent_values(opening.format(**VALUES) + ENDING)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "The caregiver transferred her savings to her own account {account}.",
+        "The caregiver drained her savings into her own account {account}.",
+        "The seller provided her account number {account} for the deposit.",
+        "The seller emailed her account number {account} for the deposit.",
+        "The caller left her number {phone} for a callback.",
+        "The recruiter shared her email {email} for the paperwork.",
+    ],
+)
+def test_offenders_value_after_a_verb_and_possessive_her_is_sent(statement):
+    statement = statement.format(**VALUES)
+    (expected,) = (value for value in VALUES.values() if value in statement)
+    assert expected in list_sent_values(f"{MARY} {statement}{ENDING}")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "The phone on file is {phone}, which the fraudster added on March 2.",
+        "The phone on file, {phone}, was added by the fraudster the day before.",
+        "The phone on file is {phone}. She does not recognize it.",
+        "Phone on file: {phone}. Email on file: {email}. Both were changed on Monday.",
+        "The receiving bank told us the phone on file is {phone}.",
+        "Chase confirmed that the phone on file is {phone}.",
+    ],
+)
+def test_contact_on_file_that_is_disputed_or_from_another_bank_is_sent(statement):
+    assert VALUES["phone"] in list_sent_values(f"{MARY} {statement.format(**VALUES)}{ENDING}")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "The scammer hacked her email {email}.",
+        "The scammer changed her password. Her account is {account}.",
+        "The scammer emailed her yesterday. Her account is {account}.",
+        "The scammer drained her account {account}.",
+        "The scammer sent her a link. Her email is {email}.",
+        "The scammer told her to buy gift cards. Her account is {account}.",
+        "The scammer called her twice. She paid from her own account {account}.",
+        "The phone on file is {phone}. We changed her password.",
+        "We confirmed the phone on file, {phone}.",
+        "She reported it on Monday. Phone on file is {phone}.",
+    ],
+)
+def test_victims_value_after_object_her_or_undisputed_on_file_is_not_sent(statement):
+    assert not list_sent_values(f"{MARY} {statement.format(**VALUES)}{ENDING}")
+
+
+CUSTOMER_FORM = "Customer information\nName: Devon Pike\nPhone: 212-555-0199\n\n"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "Beneficiary: Kestrel Motors LLC\n\nOur customer is laundering money through wires.",
+        "Beneficiary: Kestrel Motors LLC\n\nThe wires do not fit his stated income.",
+        "He got a loan with fake pay stubs.",
+        "Suspect activity: kiting\n",
+        "Our customer is laundering money for a scammer.",
+    ],
+)
+def test_accused_customer_below_a_heading_is_sent(statement):
+    assert VALUES["phone"] in list_sent_values(CUSTOMER_FORM + statement + ENDING)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "Suspect: Kevin Doyle\n",
+        "Payee: Kevin Doyle\nType: romance scam\n",
+        "Beneficiary: Kevin Doyle\nHe lost $9,000.",
+        "He got a fake invoice.",
+    ],
+)
+def test_harmed_customer_below_a_heading_is_not_sent(statement):
+    assert VALUES["phone"] not in list_sent_values(CUSTOMER_FORM + statement + ENDING)
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Has anyone had a scam where the payee was our customer Devon Pike?",
+        "Our customer Devon Pike wrote a bad check. Has anyone seen them?",
+    ],
+)
+def test_customer_who_is_the_payee_or_wrote_a_bad_check_is_sent(question):
+    assert list_sent_values(question) == ["Devon Pike"]

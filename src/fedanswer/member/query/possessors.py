@@ -43,6 +43,15 @@ _CONTACTED = re.compile(
     r"|(?:came|went|arrived|visited|showed up|picked up|collected)(?: \S+){0,4} (?:her|his)"
     r" (?:home|house|residence|apartment)(?: at|,)) \(?\Z"
 )
+# After another verb, a possessive "her" may mean the subject: "The seller left her number".
+_TARGETED_POSSESSIVE = re.compile(
+    r"(?i)(?:called|phoned|dialed|hacked|accessed|compromised|drained|emptied|stole|took|obtained"
+    r"|spoofed|ported|swapped|knew|changed|reset|asked|told) her"
+)
+_OBJECT_SUFFIX = re.compile(
+    r"(?i)[.,;]| (?:an?|the|that|to|into|at|on|in|by|from|for|with|about|and|s?he|her|back|out"
+    r"|again|twice|today|yesterday|last|several|daily|repeatedly|via|over|through|\d+)\b"
+)
 _CONTACT_VALUE = re.compile(r"\S+@\S+|[\d()+. -]{7,}")
 _DECEPTION = re.compile(
     r"(?i)\b(?:he (?:\w+ )?(?:told|warned|convinced) (?P<female>her) (?:that )?her"
@@ -57,10 +66,18 @@ _HARM = re.compile(
     r"(?i)\b(?:(?:was|were|been|got) (?:scammed|defrauded|tricked|conned|duped|deceived|hacked)"
     r"|(?<!is a )(?<!suspected )(?:scammers?|fraudsters?|caller|impost[eo]r)|victim|unauthorized"
     r"|ato|account takeover"
-    r"|(?:from|by|for|got|received|clicked) an? (?:\S+ ){0,2}"
+    r"|(?:from|by|for|got|received|clicked) an? (?:(?!with |using )\S+ ){0,2}"
     r"(?:fake|bogus|spoofed|phishing|scam))\b"
 )
-_PARTY_FIELD = re.compile(r"(?im)^(?:payee|beneficiary|recipient|suspect|scammer|fraudster)\b")
+_SUSPECT_FIELD = re.compile(r"(?im)^suspect(?:'s)?(?: name| info\w*| details)?(?::|$)")
+# An accused customer's form has a payee too, so the field needs a statement of loss.
+_PAYEE_FIELD = re.compile(r"(?im)^(?:payee|beneficiary|recipient)\b")
+_LOSS = re.compile(
+    r"(?i)\b(?:s?he lost|cannot withdraw|never (?:received|arrived)|(?<!a )scam(?! proceeds))\b"
+)
+_ACCUSATION = re.compile(
+    rf"(?i)\b(?:{_CUSTOMER} (?:is|was|has been) (?:laundering|kiting|structuring)|busted out)\b"
+)
 # In a victim's case, the institution's own records and remedies are of that victim.
 _ON_FILE = re.compile(
     r"(?i)(?:\b(?:on file|of record)(?:[:,]| is| was)?"
@@ -70,7 +87,15 @@ _ON_FILE_AFTER = re.compile(r"(?:, | \()(?:(?:the|her|his) \w+ )?(?:on file|of r
 _APPOSITION = re.compile(
     r", (?P<pronoun>her|his) (?:\w+ )?(?:address|e-?mail|line|number|cell)[,.]"
 )
-_CHANGE = re.compile(r"(?i)\b(?:chang|updat|replaced|switch|added|(?:taken?|took) ?over|ato\b)")
+_CHANGE_VERB = r"chang|updat|replaced|switch|added"
+_CHANGE = re.compile(rf"(?i)\b(?:{_CHANGE_VERB}|(?:taken?|took) ?over|ato\b)")
+_LATER_DOUBT = re.compile(
+    rf"(?i)(?<!we )\b(?:{_CHANGE_VERB})|(?:not |n't |never |un)(?:recogni[sz]e|hers\b|his\b)"
+)
+_THIRD_PARTY_REPORT = re.compile(
+    r"(?i)\b(?:(?<!we )(?<!she )(?<!customer )(?:told us|reported|advised|confirmed)"
+    r"|(?:receiving|beneficiary|other) bank)\b[^.\n]*\Z"
+)
 _FORMER_VALUE = re.compile(r"(?i)\b(?:changed|updated|phone|number|e-?mail|address|file) from \Z")
 _REPORT = re.compile(r"(?i)\b(?:called|phoned|e-?mailed|contacted) (?:us|in|the branch) from \Z")
 _HARMED_ACCOUNT = re.compile(
@@ -167,7 +192,9 @@ def _is_on_file(question: Question, span: Span, names: list[Span]) -> bool:
         return _CHANGE.search(text, start, span.start) is not None
     if not (_search_before(_ON_FILE, text, span) or _ON_FILE_AFTER.match(text, span.end)):
         return False
-    if _CHANGE.search(text, start, span.start):
+    if _CHANGE.search(text, start, span.start) or _search_before(_THIRD_PARTY_REPORT, text, span):
+        return False
+    if _LATER_DOUBT.search(text, span.end, span.end + MAX_STORY_LENGTH):
         return False
     is_doubtful = not _DOUBTING_WORDS.isdisjoint(token.key for token in span.before)
     has_party = any(_get_role(token, names) is Role.PARTY for token in span.before)
@@ -185,10 +212,11 @@ def _may_have_other_customer(question: Question, span: Span) -> bool:
 
 
 def has_harmed_customer(question: Question) -> bool:
-    """Return whether the text has a loss or a payee's field, and no sign of a mule's account."""
+    """Return whether the text has a loss or a suspect's field, and no accused customer or mule."""
     text = question.text
-    has_loss = has_match(_HARM, text) or has_match(_PARTY_FIELD, text)
-    return has_loss and not has_match(_OTHER_CUSTOMER, text)
+    has_loss = has_match(_HARM, text) or has_match(_SUSPECT_FIELD, text)
+    has_loss |= has_match(_PAYEE_FIELD, text) and has_match(_LOSS, text)
+    return has_loss and not (has_match(_OTHER_CUSTOMER, text) or has_match(_ACCUSATION, text))
 
 
 def _is_victims_account(question: Question, span: Span, names: list[Span]) -> bool:
@@ -340,7 +368,8 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
             topic, is_open = NO_CUE, False
         elif cue.role in (Role.PARTY, Role.CUSTOMER, Role.VICTIM):
             topic, latest, is_open = cue if is_open else topic, cue, False
-    is_object = customer and _is_first_pronoun_object(tokens) and _is_only_woman(tokens, names)
+    is_object = customer and _is_first_pronoun_object(question.text, tokens)
+    is_object = is_object and _is_only_woman(tokens, names) and not _is_partys_own(span, names)
     if customer and is_object and _is_victims_case(question, span, names):
         referents[FEMALE] = customer
     own_genders = {get_name_gender(n) for n in names if n.is_person and n.cue.role > Role.PARTY}
@@ -352,16 +381,24 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
     return referents
 
 
-def _is_first_pronoun_object(tokens: list[Token]) -> bool:
+def _is_partys_own(span: Span, names: list[Span]) -> bool:
+    """Return whether `span` follows "her own" in a sentence that mentions a party."""
+    has_party = any(_get_role(token, names) is Role.PARTY for token in span.before)
+    return has_party and "own" in span.list_keys_before(4)
+
+
+def _is_first_pronoun_object(text: str, tokens: list[Token]) -> bool:
     """Return whether the first "her" cannot be the party, as in "The scammer called her"."""
     index = next((i for i, token in enumerate(tokens) if GENDERS.get(token.key) == FEMALE), 0)
     if not index:  # It follows the value: "212-555-0199, her personal number".
         return all(_get_noun_cue(token).role is not Role.PARTY for token in tokens)
     if tokens[index].key != "her" or not tokens[index].index:
         return False
-    is_reflexive = any(token.key == "own" for token in tokens[index + 1 : index + 2])
     verb = tokens[index - 1]
-    return verb.word.is_verb and verb.key not in ("said", "says", "gave") and not is_reflexive
+    if not verb.word.is_verb or verb.key in ("said", "says", "gave"):
+        return False
+    is_object = _OBJECT_SUFFIX.match(text, tokens[index].end)
+    return bool(is_object or _TARGETED_POSSESSIVE.match(text, verb.start))
 
 
 def _has_companion(tokens: list[Token]) -> bool:

@@ -41,6 +41,7 @@ _SHARED_VALUE = re.compile(
 _ASSOCIATION = re.compile(
     r"\b(?:by|from|of|on|for|(?:in)?to|with|about|against|re|regarding|through|via|under"
     r"|(?:involv|mention|nam|impersonat|concern|us)(?:e?s|e?d|e|ing)?|pos\w+ as"
+    r"|(?:payee|beneficiary|recipient|suspect) (?:is|was)"
     r"|(?:case|claim|report|record|alert)s? (?:where|in which))\Z"
 )
 # After a customer who is no stated victim, these describe a recipient of other people's money.
@@ -169,6 +170,7 @@ def is_target(question: Question, span: Span) -> bool:
     roles = {cue.role for cue in span.cues if cue.position == "subject"}
     keys = {token.key for token in span.after if not token.is_request}
     has_object = any(a.key in ("a", "an") and b.key != "wire" for a, b in pairwise(span.after))
+    has_object &= not question.text.startswith(" wrote a bad ", span.end)
     if Role.BYSTANDER in roles or (Role.CUSTOMER in roles and has_object):
         return True  # "X noticed", "X paid a courier"
     cues = [get_cue("passive", t.word.stem) for t in question.tokens if t.key.endswith("ed")]
