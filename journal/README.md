@@ -109,6 +109,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [accept-loss-during-repetition-skips-confirmed-versions](bug-accept-loss-during-repetition-skips-confirmed-versions.md) | `accept-loss` made a running import skip its restrictions |
 | [accept-loss-forgets-current-export](bug-accept-loss-forgets-current-export.md) | `accept-loss` dropped the current export from the ledger |
 | [accept-loss-lets-backup-serve-replaced-text](bug-accept-loss-lets-backup-serve-replaced-text.md) | After `accept-loss`, an old backup served a replaced version |
+| [accused-customer-below-heading-is-not-searched](bug-accused-customer-below-heading-is-not-searched.md) | An accused customer below `Customer information` was withheld |
 | [added-label-changes-derived-id](bug-added-label-changes-derived-id.md) | A new label changed a file's ID |
 | [added-member-holds-no-share](bug-added-member-holds-no-share.md) | An added member held no share |
 | [address-fields-misread](bug-address-fields-misread.md) | An address's fields were misread |
@@ -173,6 +174,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [count-of-111-withheld-as-filing](bug-count-of-111-withheld-as-filing.md) | A count of 111 was withheld as a filing |
 | [cr-mailbox-undoes-retraction](bug-cr-mailbox-undoes-retraction.md) | A mailbox with CR line ends undid a retraction |
 | [css-table-separates-values-from-labels](bug-css-table-separates-values-from-labels.md) | A CSS table moved values away from their labels |
+| [customer-as-payee-or-check-writer-is-not-searched](bug-customer-as-payee-or-check-writer-is-not-searched.md) | A customer who was the payee or wrote a bad check was withheld |
 | [daily-export-replaces-distinct-labelled-rows](bug-daily-export-replaces-distinct-labelled-rows.md) | An overwritten file replaced many distinct rows |
 | [date-phrase-read-as-other-range](bug-date-phrase-read-as-other-range.md) | A date phrase was read as another range |
 | [decayed-index-column](bug-decayed-index-column.md) | A decayed index column can change answers (partly open) |
@@ -332,6 +334,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
 | [offenders-records-read-as-victims](bug-offenders-records-read-as-victims.md) | An offender's records were read as the victim's |
+| [offenders-value-after-verb-and-her-is-not-searched](bug-offenders-value-after-verb-and-her-is-not-searched.md) | An offender's value after a verb and `her` was withheld |
 | [old-backup-reinstates-merged-messages](bug-old-backup-reinstates-merged-messages.md) | A backup of 0.3.0 reinstated a retracted message inside a merged document |
 | [one-archive-credentials-stop-service](bug-one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
 | [option-object-loses-marking](bug-option-object-loses-marking.md) | A pick list's option lost its marking |
@@ -394,9 +397,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-of-resorted-export-fails](bug-recovery-of-resorted-export-fails.md) | A recovery from a sorted export never ended |
 | [recovery-order-loses-variant-row](bug-recovery-order-loses-variant-row.md) | Rows with one hash could be recovered only in their first order |
 | [recovery-refuses-first-named-variant-row](bug-recovery-refuses-first-named-variant-row.md) | A recovery refused a row that equalled a replaced one |
+| [recovery-restores-redacted-original](bug-recovery-restores-redacted-original.md) | A recovery restored the original of a redacted row |
 | [recovery-serves-replaced-text](bug-recovery-serves-replaced-text.md) | Following `status` after a restore served replaced text |
 | [recovery-takes-misread-copy-for-correction](bug-recovery-takes-misread-copy-for-correction.md) | A recovery took a copy without a column for a correction |
 | [recovery-with-repeated-rows-never-ends](bug-recovery-with-repeated-rows-never-ends.md) | Identical rows made a recovery endless |
+| [redaction-in-later-batch-leaves-original](bug-redaction-in-later-batch-leaves-original.md) | A redaction in a later batch leaves its original |
 | [refusal-leaves-stale-preview](bug-refusal-leaves-stale-preview.md) | A refused question had no preview, or that of earlier text |
 | [regressions-of-forms-names-and-requests](bug-regressions-of-forms-names-and-requests.md) | A checked item, a middle name and an early request were lost |
 | [reimport-of-moved-file-keeps-old-copy](bug-reimport-of-moved-file-keeps-old-copy.md) | A misread file that had moved was stored twice |
@@ -516,6 +521,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [superseded-silo-overwrites-veto](bug-superseded-silo-overwrites-veto.md) | A superseded silo kept erasing its standby's veto |
 | [surname-sar-withheld](bug-surname-sar-withheld.md) | A party with the surname Sar was withheld |
 | [tag-list-loses-marking](bug-tag-list-loses-marking.md) | A tag list and negative names lost a marking |
+| [takeover-contact-on-file-is-not-searched](bug-takeover-contact-on-file-is-not-searched.md) | An offender's contact on file was withheld |
 | [tax-id-read-as-routing-number](bug-tax-id-read-as-routing-number.md) | An unlabelled tax ID that is a valid routing number was quoted |
 | [throttled-silos](bug-throttled-silos.md) | Silos with just enough CPU time fell behind |
 | [timed-caption-splits-restricted-sentence](bug-timed-caption-splits-restricted-sentence.md) | A caption's time divided a restricted sentence |

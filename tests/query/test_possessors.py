@@ -218,6 +218,7 @@ def test_deceived_customers_source_account_is_not_sent(statement):
     [
         MARY + " The scammer wanted gift cards. She refused. Her account is {account}.",
         MARY + " The scammer used her account {account}.",
+        MARY + " The account on file is {account}. The fraudster changed her password.",
         "Customer information\nName: Edith Marsh\nAccount: {account}\n\nPayee: Kevin Doyle\n",
         MARY + " She sent a wire. Originating account: {account}.",
         "The victim wired $9,000 after a fake invoice. We closed account {account}.",
