@@ -404,3 +404,23 @@ def test_recovery_adds_no_original_of_equal_redactions(machine, tmp_path, added_
 def test_redaction_in_a_later_batch_replaces_its_original(import_rows):
     import_rows("a.csv", [WIRE, OTHER_WIRE])
     assert import_rows("b.csv", [WIRE], ["[Withheld]"], batch_size=1) == [WIRE]
+
+
+@pytest.mark.parametrize("marked_index", [0, 3])
+def test_marking_of_a_stored_row_keeps_its_customers_other_calls(
+    machine, import_rows, marked_index
+):
+    events = "had the password reset", "deposited a check", "raised the limit", "bought gift cards"
+    rows = [f"June Roe, account 71100050, {event}.|Open." for event in events]
+    for day, row in enumerate(rows):
+        import_rows(f"{day}.csv", [row])
+    marked_rows = [rows.pop(marked_index)]
+    for name in ("marked.csv", "repeated.csv"):
+        assert (import_rows(name, [], marked_rows), machine.guessed_ids) == (sorted(rows), [])
+
+
+def test_marking_of_a_stored_row_withholds_a_similar_narrative(import_rows):
+    rows = [f"June Roe, account 71100050, paid ${amount} for a used car." for amount in (500, 550)]
+    import_rows("a.csv", rows[:1])
+    assert import_rows("b.csv", rows[1:]) == rows
+    assert import_rows("marked.csv", [], rows[1:]) == []

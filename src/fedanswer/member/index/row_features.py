@@ -93,12 +93,16 @@ class Row:
         documents = other.document, self.document
         return row_text.is_extension(*documents) or row_text.is_comment_edit(*documents)
 
-    def has_similar_narrative(self, other: "Row") -> bool:
-        """Return whether the narratives share a name, or half of all their words."""
-        first, second = self.narrative_tokens, other.narrative_tokens
-        return bool(first.intersection(other.narrative_names)) or 2 * len(first & second) >= len(
-            first | second
-        )
+    def has_similar_narrative(self, other: "Row", *, ignore_names: bool) -> bool:
+        """Return whether the narratives share a name, or half of all their words.
+
+        If `ignore_names`, only the words besides the shared names count.
+        """
+        names = self.narrative_tokens.intersection(other.narrative_names)
+        if names and not ignore_names:
+            return True
+        first, second = self.narrative_tokens - names, other.narrative_tokens - names
+        return 2 * len(first & second) >= len(first | second)
 
     def has_other_comment(self, other: "Row") -> bool:
         """Return whether both have one narrative, which is a sentence about a party."""

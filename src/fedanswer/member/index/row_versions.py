@@ -134,9 +134,12 @@ class VersionMatcher:
         ]
         pairs.sort(key=lambda pair: _compute_similarity(rows[pair[0]], pair[1]), reverse=True)
         origins, ids = {replaced.origin} if replaced and is_new else set(), []
+        has_copy = is_new and replaced is not None and replaced.words_key == last.words_key
         for name, row in pairs:
             is_first = rows[name].origin not in origins and (is_new or name in imported_ids)
-            is_first &= not self._is_labelled(rows[name]) or row.has_similar_narrative(rows[name])
+            is_first &= not self._is_labelled(rows[name]) or row.has_similar_narrative(
+                rows[name], ignore_names=has_copy
+            )
             if (
                 name in self.candidate_ids
                 and self.may_be_version(name, row, record)
