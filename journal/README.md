@@ -249,6 +249,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [import-during-recovery-replaces-distinct-record](bug-import-during-recovery-replaces-distinct-record.md) | A new record replaced a missing one during a recovery |
 | [incidental-date-becomes-filter](bug-incidental-date-becomes-filter.md) | An incidental date became a filter |
 | [inclusive-phrase-becomes-exclusion](bug-inclusive-phrase-becomes-exclusion.md) | An inclusive phrase or a comment became an exclusion |
+| [incremental-export-confuses-rows](bug-incremental-export-confuses-rows.md) | Incremental exports of rows without an ID can lose a row or keep a redacted one |
 | [indirect-statement-not-withheld](bug-indirect-statement-not-withheld.md) | An indirect statement about a filing was quoted |
 | [inferred-id-replaces-explicit-id](bug-inferred-id-replaces-explicit-id.md) | An inferred ID replaced a record that had an explicit one |
 | [inserted-name-breaks-birth-date-and-values](bug-inserted-name-breaks-birth-date-and-values.md) | The inserted whole name hid a birth date and joined two people |
@@ -290,6 +291,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [marking-column-lost-with-prefix-or-preceding-word](bug-marking-column-lost-with-prefix-or-preceding-word.md) | A fix lost the markings of `sar_submitted` and `FLG_RESTRICTED` |
 | [marking-column-with-party-word-ignored](bug-marking-column-with-party-word-ignored.md) | A marking column that names a party marked nothing |
 | [marking-column-with-unlisted-word-ignored](bug-marking-column-with-unlisted-word-ignored.md) | A marking column with one unknown word marked nothing |
+| [marking-erases-customers-calls-in-other-files](bug-marking-erases-customers-calls-in-other-files.md) | A marking erased its customer's calls in other files |
 | [marking-erases-other-calls-about-account](bug-marking-erases-other-calls-about-account.md) | A marking erases the other calls about its account |
 | [marking-leaves-copy-from-dated-export](bug-marking-leaves-copy-from-dated-export.md) | A dated export's edited comment left a second copy |
 | [marking-leaves-labelled-copy-of-dated-export](bug-marking-leaves-labelled-copy-of-dated-export.md) | A restriction left a labelled row's earlier copy |

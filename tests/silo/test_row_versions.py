@@ -424,3 +424,15 @@ def test_marking_of_a_stored_row_withholds_a_similar_narrative(import_rows):
     import_rows("a.csv", rows[:1])
     assert import_rows("b.csv", rows[1:]) == rows
     assert import_rows("marked.csv", [], rows[1:]) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a correction")
+def test_incremental_export_under_one_name_replaces_no_other_row(import_rows):
+    import_rows("a.csv", [WIRE])
+    assert import_rows("a.csv", [CALL]) == sorted([WIRE, CALL])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says which row it redacts")
+def test_incremental_export_of_a_redacted_row_withholds_its_original(import_rows):
+    import_rows("a.csv", [WIRE, OTHER_WIRE])
+    assert WIRE not in import_rows("b.csv", [], ["[Withheld]"])
