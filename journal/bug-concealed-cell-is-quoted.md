@@ -8,6 +8,6 @@
 
 **Fix:** A row is rejected if such a cell is in an imported column. A tinted or theme color other than black and white counts as legible.
 
-**Cost:** Conditional formats are not evaluated, so white text in an unfilled cell of a conditional format's range, or of a table with a dark style, counts as legible.
+**Cost:** Conditional formats are not evaluated, so white text in an unfilled cell counts as legible in a table with a dark style, and in the range of a rule that sets a fill or font color other than white.
 
 **Test:** `CONCEALING_STYLES` in `tests/importers/test_accounting.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** An unfilled cell in such a range has an unknown background. A fragment is neither empty nor a flag. A slashed date is rejected only if its reading with the year first is over 10 years later.
 
-**Cost:** As in 0.3.0, white text is quoted if its conditional format gives no dark fill, and `25/03/24` is misdated if its year is first. Both have expected failures.
+**Cost:** As in 0.3.0, `25/03/24` is misdated if its year is first, which has an expected failure. Rejecting it would reject every ordinary `DD/MM/YY` export, since the two give the same bytes.
 
 **Test:** the last four tests in `tests/importers/test_marking_boundaries.py`.

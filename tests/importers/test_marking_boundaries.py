@@ -4,8 +4,8 @@ from datetime import date
 
 import openpyxl
 import pytest
-from openpyxl.formatting.rule import FormulaRule
-from openpyxl.styles import Font, PatternFill
+from openpyxl.formatting.rule import ColorScaleRule, FormulaRule
+from openpyxl.styles import Color, Font, PatternFill
 from openpyxl.worksheet.table import Table, TableStyleInfo
 
 from fedanswer.importers.markings import UNMARKED, get_marking
@@ -40,12 +40,17 @@ KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError)
         ("Card   Status   Restricted|1234   Open   Y", UNMARKED),
         ("Date   Type   Description|3/2   Wire SAR   Rent", UNMARKED),
         ("ID   Type   Notes|14   SAR   Rent", SAR),
+        ("Case   Analyst   Restricted|14   Bo   Y", RESTRICTED),
+        ("Case Number   Opened   Privileged|14   3/2   Yes", RESTRICTED),
+        ("Case   Analyst   Restricted|14   Bo   N", UNMARKED),
+        ("Case   Account   Restricted|14   5501288171   Y", UNMARKED),
+        ("Case   Type   Analyst|14   SAR   Bo", UNMARKED),
+        ("ID   Name   Restricted|14   Bo   Y", UNMARKED),
         ("THIS MAY HAVE DATA THAT IS|PRIVILEGED AND CONFIDENTIAL AND EXEMPT BY LAW.", UNMARKED),
         ("Thanks|Privileged and Confidential Information is in this message.", UNMARKED),
         ('The letter was headed|"PRIVILEGED AND CONFIDENTIAL" and demanded $4,000.', UNMARKED),
         ("Case 14|Privileged and Confidential Review of Branch 12", RESTRICTED),
         pytest.param(f"Case 14|Close account|{FORM_NAME}|Monitor", UNMARKED, marks=KNOWN_ISSUE),
-        pytest.param("Case   Analyst   Restricted|14   Bo   Y", RESTRICTED, marks=KNOWN_ISSUE),
     ],
 )
 def test_first_lines_of_a_note(read_file, lines, expected):
@@ -139,10 +144,11 @@ def test_instructions_in_the_first_sheet_mark_nothing(read_file, rows, expected)
     ("reference", "style", "expected_codes"),
     [
         ("A2:B9", "C00000", []),
+        ("A2:B9", "000000", []),
         ("A2:A9", "C00000", ["hidden_cells"]),
         ("A1:B2", "TableStyleDark2", []),
         ("A1:B2", "TableStyleLight1", ["hidden_cells"]),
-        pytest.param("A2:B9", "FFFFFF", ["hidden_cells"], marks=KNOWN_ISSUE),
+        ("A2:B9", "FFFFFF", ["hidden_cells"]),
     ],
 )
 def test_white_text_on_the_fill_of_a_range(read_file, reference, style, expected_codes):
@@ -154,6 +160,26 @@ def test_white_text_on_the_fill_of_a_range(read_file, reference, style, expected
         else:
             rule = FormulaRule(formula=["TRUE"], fill=PatternFill("solid", bgColor=style))
             sheet.conditional_formatting.add(reference, rule)
+
+    content = writers.edit_workbook([["ID", "Notes"], [1, TEXT]], set_styles)
+    assert [each.code for each in read_file("a.xlsx", content)[1]] == expected_codes
+
+
+@pytest.mark.parametrize(
+    ("rule", "expected_codes"),
+    [
+        (FormulaRule(formula=["TRUE"], font=Font(bold=True)), ["hidden_cells"]),
+        (FormulaRule(formula=["TRUE"], font=Font(color="FFFFFF")), ["hidden_cells"]),
+        (FormulaRule(formula=["TRUE"], font=Font(color="C00000")), []),
+        (FormulaRule(formula=["TRUE"], fill=PatternFill("solid", fgColor="000080")), []),
+        (FormulaRule(formula=["TRUE"], fill=PatternFill(bgColor=Color(theme=4))), []),
+        (ColorScaleRule("min", None, "000080", end_type="max", end_color="C00000"), []),
+    ],
+)
+def test_white_text_is_imported_only_if_a_rule_can_show_it(read_file, rule, expected_codes):
+    def set_styles(sheet):
+        sheet["B2"].font = Font(color="FFFFFF")
+        sheet.conditional_formatting.add("A2:B9", rule)
 
     content = writers.edit_workbook([["ID", "Notes"], [1, TEXT]], set_styles)
     assert [each.code for each in read_file("a.xlsx", content)[1]] == expected_codes

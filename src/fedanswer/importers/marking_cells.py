@@ -86,6 +86,12 @@ def has_other_subject(words: list[str]) -> bool:
     return not _is_record(next(nouns, "record"))
 
 
+def is_record_list(header: list[str]) -> bool:
+    """Return whether the first column names a record, and no later one names another subject."""
+    first, *others = map(list_name_words, header)
+    return any(map(_is_record, first[:1])) and not any(map(has_other_subject, others))
+
+
 def _is_record(word: str) -> bool:
     return bool(_RECORD_NOUN.fullmatch(word))
 

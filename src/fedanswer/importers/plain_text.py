@@ -9,6 +9,7 @@ from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.headers import MAX_HEADER_ROW
+from fedanswer.importers.marking_cells import is_record_list
 from fedanswer.importers.marking_columns import MarkingColumns, find_marking_columns
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import Marking, read_legends
@@ -60,12 +61,13 @@ def is_table(source: Source) -> bool:
 def _find_aligned_columns(names: list[str]) -> MarkingColumns | None:
     """A table that is pasted into a note describes accounts or payments, and marks nothing.
 
-    A table of records has a text column. Its categories count only beside an ID column.
+    A table of records has a text column, or lists only cases or notes. Its categories count only
+    beside a text column and an ID column.
     """
     fields, columns = find_layout(names, ()).indexes, find_marking_columns(names)
-    if "text" not in fields:
+    if "text" not in fields and not is_record_list(names):
         return None
-    return columns if "id" in fields else columns._replace(categories=[])
+    return columns if {"id", "text"} <= fields.keys() else columns._replace(categories=[])
 
 
 def _list_row_markings(text: str) -> Iterator[Marking]:

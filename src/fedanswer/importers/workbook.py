@@ -39,7 +39,7 @@ from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import read_table
-from fedanswer.importers.workbook_styles import CellStyles
+from fedanswer.importers.workbook_styles import CellStyles, can_show_white_text
 
 # openpyxl streams worksheets, but keeps the other parts, such as shared strings, in memory.
 MAX_RESIDENT_BYTES = 2**30
@@ -53,6 +53,7 @@ _CELL_TAG, _FORMULA_TAG, _VALUE_TAG, _INLINE_TAG = (
 )
 _FORMULA_CAUSE = "a formula has no saved result; open and save the file in a spreadsheet program"
 _MARGINS_TAG, _EXTENSIONS_TAG = f"{SHEET_MAIN_NS} headerFooter", f"{SHEET_MAIN_NS} extLst"
+_RULE_TAG = f"{SHEET_MAIN_NS} cfRule"
 _CONDITIONAL_FORMAT_TAG = f"{SHEET_MAIN_NS} conditionalFormatting"
 _MERGE_TAG, _LINK_TAG = f"{SHEET_MAIN_NS} mergeCell", f"{SHEET_MAIN_NS} hyperlink"
 _DARK_TABLE = re.compile(r'\A(?=.*"TableStyleDark[1-7]").*?\sref="([A-Z\d:]+)"', re.S)
@@ -68,7 +69,7 @@ class SheetView(NamedTuple):
     `links` has the column index and the target of each hyperlink, by row.
     `merged_columns` has the column indexes of each merge of columns, by its first row.
     `read_cells` adds the columns of each row whose values are concealed to `concealed_indexes`.
-    `filled_ranges` has the references of conditional formats and of tables with a dark style.
+    `filled_ranges` has the references of dark tables and of rules that can show white text.
     """
 
     hidden_row_numbers: set[int]
@@ -215,6 +216,7 @@ def read_sheet_view(worksheet: Any) -> SheetView:
     view = SheetView(set(), [], [], {}, {}, {}, {}, {}, _list_dark_tables(worksheet))
     targets = {item.Id: item.Target for item in _list_relationships(worksheet)}
     formula: list[str] = []
+    rule_ranges: list[str] = []
     row_number = column_number = 0
     cell_type, has_formula, texts = "", False, list[str]()
     # A library that cannot calculate saves no result, or 0 and a request to calculate.
@@ -262,7 +264,10 @@ def read_sheet_view(worksheet: Any) -> SheetView:
             if column and first_number and last_number and last_number > first_number:
                 view.merged_ranges.setdefault(first_number, []).append((column - 1, last_number))
         elif tag == _CONDITIONAL_FORMAT_TAG:
-            view.filled_ranges.extend(attributes.get("sqref", "").split())
+            rule_ranges[:] = attributes.get("sqref", "").split()
+        elif tag == _RULE_TAG and can_show_white_text(worksheet.parent, attributes.get("dxfId")):
+            view.filled_ranges.extend(rule_ranges)
+            rule_ranges.clear()
         elif tag == _MARGINS_TAG:  # It follows all cells.
             parser.CharacterDataHandler = view.margin_texts.append
         elif tag == _EXTENSIONS_TAG:

@@ -3,12 +3,14 @@
 from collections.abc import Iterable
 from typing import Any
 
+from openpyxl.styles import PatternFill
 from openpyxl.styles.colors import COLOR_INDEX
 from openpyxl.utils import range_boundaries
 
 from fedanswer.importers.colors import BLACK, WHITE, Color, has_contrast
 
 _THEME_COLORS = {0: WHITE, 1: BLACK}  # Of the background and the text.
+_UNSET_COLOR = PatternFill().fgColor
 _FIXED_INDEXES = range(10)  # A workbook may redefine the other colors of the palette.
 
 
@@ -39,6 +41,23 @@ class CellStyles:
             and (top or 1) <= cell.row <= (bottom or cell.row)
             for left, top, right, bottom in self._filled_bounds
         )
+
+
+def can_show_white_text(workbook: Any, style_id: str | None) -> bool:
+    """Return whether a conditional format with `style_id` may give a cell or its text a color.
+
+    A color scale and a data bar have no `style_id`.
+    """
+    styles = workbook._differential_styles.styles
+    if style_id is None or int(style_id) >= len(styles):
+        return True
+    style = styles[int(style_id)]
+    fill_colors = (getattr(style.fill, name, _UNSET_COLOR) for name in ("fgColor", "bgColor"))
+    colors = [color for color in fill_colors if color != _UNSET_COLOR]
+    if style.fill and not colors:  # A gradient, or the default color.
+        return True
+    colors += [style.font.color] if style.font and style.font.color else []
+    return any(color is None or has_contrast(color, WHITE) for color in map(_parse_color, colors))
 
 
 def _parse_color(color: Any) -> Color | None:
