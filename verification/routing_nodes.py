@@ -224,18 +224,22 @@ class Aggregator(Node):
             world.silos_busy_until_s = started_at_s + BATCH_OVERHEAD_S + cost / world.capacity
             delay_s = world.silos_busy_until_s - now_s + SILO_ROUND_TRIP_S
             live = [request for request in batch if request.deadline_s > now_s]
-            self._schedule_task(delay_s, self._answer_batch, live, sent_at_s, cost)
+            self._schedule_task(delay_s, self._answer_batch, live, sent_at_s, now_s + delay_s, cost)
             for request in live:
                 if request.deadline_s < now_s + delay_s:
                     world.schedule_event(request.deadline_s - now_s, self._refuse_expired, request)
 
-    def _answer_batch(self, batch: list[Request], sent_at_s: float, cost: int) -> None:
+    def _answer_batch(
+        self, batch: list[Request], sent_at_s: float, due_at_s: float, cost: int
+    ) -> None:
         self._queue.record_duration(self._world.now_s - sent_at_s, cost)
         for request in batch:
             self._outstanding_cost -= request.cost
             request.question.search_count += 1
             if self._world.now_s <= request.deadline_s:
                 self._send_result(request, None)
+            elif request.deadline_s >= due_at_s:  # A busy CPU has delayed it past its deadline.
+                self._refuse_expired(request)
 
 
 class Coordinator(Node):

@@ -109,8 +109,7 @@ def test_requirements_hold_when_faults_coincide(scenario, seed):
     assert find_violations(scenario, seed) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-routing-seeds.md")
-def test_lost_call_is_repeated_although_its_aggregator_keeps_an_older_request():
+def test_lost_call_is_repeated_after_an_older_request_has_expired():
     assert find_violations("faults", 13_001_057) == []
 
 
