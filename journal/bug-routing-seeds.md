@@ -1,6 +1,6 @@
 # Rare wrongful refusals in the routing simulation
 
-**Found by:** runs of `verification.routing` with unused seeds. Each refused one or two calls. The simulation itself is unchanged.
+**Found by:** runs of `verification.routing` with unused seeds. Each refused one or two calls.
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -29,10 +29,10 @@ The first run of a fourth 2,000 (from 12,000,000) had two failures, `slow_silos`
 All clients had turned to the last aggregator to notice the pause. Now all count as `STALLED` once most are, and a call that an outage's backlog displaces is retried at a congested one.
 With pauses of 1.1 to 1.5 s, the retry alone left 2 of 450 runs failing, and both changes none, as in `c2f7c86`.
 
-**Still open:** The first run of a fifth 2,000 (from 13,000,000) had one failure, `faults` 13001057, which passes in `c2f7c86`. A paused coordinator lost three calls, and their clients never noticed.
-The modelled aggregator had never ended an older request, so its reports said that all later ones might still be in progress. A real aggregator ends every request by its deadline, so the model is probably wrong. It has not been changed.
-`test_lost_call_is_repeated_although_its_aggregator_keeps_an_older_request` is expected to fail.
+The first run of a fifth 2,000 (from 13,000,000) had one failure, `faults` 13001057. A paused coordinator lost three calls, and their clients never noticed.
+The model was wrong. If a busy CPU delayed an answer past its deadline, the modelled aggregator kept the request for ever, so its reports said that all later ones might still be in progress.
+It now refuses such a request, since a real aggregator ends every one. The scenarios and their requirements are unchanged. The first run of a sixth 2,000 (from 14,000,000) had no failure.
 
 **Cost:** In overload, a call that lost an attempt can be refused by two aggregators instead of one.
 
-**Tests:** `test_requirements_hold_in_runs_that_once_failed` and `test_requirements_hold_when_faults_coincide` in `tests/client/test_simulation.py`, the stall tests of `tests/aggregator/test_admission.py`, and `test_coordinator_returns_no_last_attempt`.
+**Tests:** `test_requirements_hold_in_runs_that_once_failed`, `test_lost_call_is_repeated_after_an_older_request_has_expired` and `test_requirements_hold_when_faults_coincide` in `tests/client/test_simulation.py`, the stall tests of `tests/aggregator/test_admission.py`, and `test_coordinator_returns_no_last_attempt`.
