@@ -40,7 +40,9 @@ def test_name_before_a_long_note_is_searched():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A company can have such a name")
-@pytest.mark.parametrize("cell", ["Branch Visit", "MARA QUILLON CALLED BRANCH"])
+@pytest.mark.parametrize(
+    "cell", ["Branch Visit", "MARA QUILLON CALLED BRANCH", "MARA QUILLON PW TULIP"]
+)
 def test_note_with_the_form_of_a_company_name_is_not_sent(cell):
     assert cell not in read_single_cell("name", cell)[0]
 
