@@ -8,6 +8,6 @@
 
 **Fix:** That guess is removed. A footer must precede an earlier message or end the text. An outright claim of attorney-client privilege or work product is never a footer, nor is a legend above a memo's own `From:` line.
 
-**Cost:** Open, as before that fix: an attachment after an outright footer is withheld. Its text has no separator, so it reads exactly like a body below a legend.
+**Cost:** [An attachment after an outright footer](bug-footer-withholds-attachment.md) needs a boundary from the importer.
 
-**Test:** `tests/disclosure/test_disclaimers.py`, and `test_attachment_after_a_footer_that_claims_privilege_is_kept` (expected to fail).
+**Test:** `tests/disclosure/test_disclaimers.py`.

@@ -111,3 +111,46 @@ def test_repeated_footers_take_linear_time():
     small, large = (f"FYI.\n{FOOTERS[0]}\n" * count + NOTE for count in (100, 400))
     disclose_text(small)
     assert count_calls(large) < 6 * count_calls(small)
+
+
+@pytest.mark.parametrize("footer", FOOTERS[:4])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "FYI.\n{footer}\n-----Original Message-----\nFrom: Pat Lee, General Counsel\n\n{advice}",
+        "FYI.\n{footer}\nFrom: Pat Lee <pat@harlowlaw.example>\nSent: Monday\n\n{advice}",
+        "FYI.\n{footer}\nFrom: Legal <office@bank.example>\nSent: Monday\n\n{advice}",
+        "FYI.\n{footer}\nFrom: Bo\nSent: Monday\nTo: legal@bank.example\n\n{advice}",
+        "FYI.\n{footer}\nOn Tue, Mar 3, 2026 Pat Lee, Esq. <pat@hf.example> wrote:\n> {advice}",
+        "FYI.\n{footer}\nOn Tue, Mar 3, 2026 Pat Lee (Legal) <pat@hf.example> wrote:\n> {advice}",
+        "FYI.\n{footer}\n{header}{advice}\n\nRegards,\nPat Lee\nAssociate General Counsel",
+        "FYI.\n{footer}\n{header}{advice}\n\nPat Lee | Attorney at Law | pat.lee@hf.example",
+        "FYI.\n{footer}\n{header}{advice}\n\nPat Lee, Partner\nHarlow & Finch LLP",
+        "FYI.\n{footer}\n{header}{advice}\n\nPat Lee, Senior Counsel | Tel: 614-555-0142",
+        "FYI.\n{footer}\n{header}{advice}\n\nPat Lee\nIn-house counsel",
+        "FYI.\n{footer}\n{header}See below.\n{header}{advice}\n\nPat Lee\nLegal Department",
+        "I agree.\n\nPat Lee\nGeneral Counsel\n\n{footer}\n{header}{advice}",
+    ],
+)
+def test_footer_withholds_the_thread_of_a_lawyer(footer, template):
+    text = template.format(footer=footer, header=EARLIER_MESSAGE, advice=ADVICE)
+    assert "5501288170" not in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        *["Subject: Fake attorney scam", "From: Bo Law <bo@lawson.example>", "Power of Attorney"],
+        *["Bo Ek\nLaw Enforcement Liaison", "Bo Ek\nFinancial Counselor", "Legal Name: Devon Pike"],
+        *["Payee: Harlow & Finch LLP", "The caller posed as an attorney.", "Legal Notice"],
+        *["From: Bo Ek, Assistant District Attorney", "Cc: Office of the Attorney General"],
+        *["To: bo@delaware.example", "Her son hired a law firm", "From: Al <al@shawlaws.example>"],
+    ],
+)
+def test_footer_withholds_no_thread_without_a_lawyer(line):
+    assert NOTE in disclose_text(f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{line}\n\n{NOTE}").text
+
+
+def test_footer_withholds_no_earlier_text_of_a_lawyer():
+    text = f"{NOTE}\n\nPat Lee\nParalegal"
+    assert disclose_text(f"{text}\n\n{CLAIM} Any other use is prohibited.").text.startswith(NOTE)

@@ -4,7 +4,7 @@ import pytest
 
 from fedanswer.member.disclosure import disclose_text
 from fedanswer.member.text.lookups import NO_LOOKUP
-from tests.disclosure.test_disclaimers import FOOTERS, NOTE
+from tests.disclosure.test_disclaimers import EARLIER_MESSAGE, FOOTERS, NOTE
 from tests.disclosure.test_unpunctuated import insert_statement
 from tests.text.support import is_match
 
@@ -50,8 +50,13 @@ def test_lone_name_after_a_request_for_a_password_is_shown():
 
 
 @pytest.mark.parametrize("ending", ["", "\nBest regards,\nAnn", "\nThanks,\nAnn Ruiz\nAnalyst"])
-def test_attachment_after_a_footer_that_claims_privilege_is_kept(ending):
+def test_pasted_attachment_after_a_footer_that_claims_privilege_is_kept(ending):
     assert NOTE in disclose_text(f"See the attached notes.{ending}\n\n{FOOTERS[0]}\n\n{NOTE}").text
+
+
+def test_forwarded_advice_of_a_lawyer_without_a_title_is_withheld():
+    advice = "In my view the bank is exposed on account 5501288170."
+    assert advice not in disclose_text(f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{advice}").text
 
 
 def test_name_before_a_security_answer_in_one_reply_is_shown():

@@ -1,6 +1,8 @@
 """Tells a mail's stock footer from a privilege legend, which withholds everything after it."""
 
 import re
+from bisect import bisect_left
+from collections.abc import Sequence
 from functools import partial
 from itertools import takewhile
 
@@ -48,38 +50,78 @@ _SIGN_OFF = re.compile(
     r"|(?i:(?:many )?thanks|thank you|best|cheers),(?:(?: [A-Z][\w'.-]*){2,6})?"
 )
 _PROSE = re.compile(r" [a-z]{2}.{0,200}[.!?:]\Z")
+# A header that names a correspondent, or a field of a signature: no label and no word of prose.
+_CORRESPONDENT = re.compile(
+    r"(?m)^(?i:from|to|b?cc|author): .{1,2000}|\bOn .{9,200}? wrote:|(?:^|(?<=\| ))"
+    r"(?:(?:[^\sa-z:|][^\s:|]*|[a-z][^\s@]*@\S+"
+    r"|at|of|and|regards,?|you,|counsel|attorney)(?: |$)){1,16}"
+    r"(?=\||$|\w+: \S*[\d@])"
+)
+_LAWYER = re.compile(
+    r"(?i)\b(?:counsel|esq|esquire|llp|paralegal|solicitors?|law (?:firm|group|offices?)"
+    r"|(?<!power of )(?<!district )attorneys?(?! general|'s|.client| work)"
+    r"|legal(?= (?:affairs|dep(?:artmen)?t|division|team)| ?[<>)@;,]|\W*\Z))\b"
+    r"|@[\w.-]{0,64}(?:law|lawfirm|lawgroup|legal|llp)\."
+)
 
 
-def is_disclaimer(text: str, sentences: list[ScoredSentence], index: int) -> bool:
-    """Return whether `sentences[index]` is in a mail's footer, to which nothing refers.
+def find_disclaimers(
+    text: str, sentences: list[ScoredSentence], attachment_starts: Sequence[int] = ()
+) -> set[int]:
+    """Return the indexes of the `sentences` that are in a mail's footer, to which nothing refers.
+
+    If a lawyer is a correspondent, a footer's claim of privilege is a legend for all later text.
+    """
+    starts = [sentence.start for sentence in sentences]
+    stops = {len(sentences), *(bisect_left(starts, start) for start in attachment_starts)}
+    indexes = {index for index, each in enumerate(sentences) if each.concepts & _DISCLAIMER}
+    footers = {
+        index: _find_footer_indexes(text, sentences, index, stops)
+        for index, each in enumerate(sentences)
+        if index not in indexes and _CLAIM.search(text, each.start, each.end)
+    }
+    if footers and any(map(_LAWYER.search, _CORRESPONDENT.findall(text))):
+        footers = {index: run for index, run in footers.items() if run.stop == len(sentences)}
+    return indexes | {
+        index
+        for index, run in footers.items()
+        if _is_footer(text, sentences, index, run, ends_part=run.stop in stops)
+    }
+
+
+def _is_footer(
+    text: str, sentences: list[ScoredSentence], index: int, run: range, ends_part: bool
+) -> bool:
+    """Return whether the sentences of `run`, in which `index` claims privilege, are a footer.
 
     A footer speaks of its own mail, and ends it. A legend with the same words precedes the body.
+    If `ends_part`, an attachment or the end of `text` follows `run`.
     """
     sentence = sentences[index]
-    if sentence.concepts & _DISCLAIMER:
-        return True
-    if sentence.concepts & _OTHER_TOPICS or not _CLAIM.search(text, sentence.start, sentence.end):
+    if sentence.concepts & _OTHER_TOPICS or _LEGAL_CLAIM.match(text, sentence.start, sentence.end):
         return False
-    if _LEGAL_CLAIM.match(text, sentence.start, sentence.end):
-        return False
-    first, last = _find_footer_indexes(text, sentences, index)
-    bounds = sentences[first].start, sentences[last].end
+    bounds = sentences[run.start].start, sentences[run[-1]].end
     if _SENDER_FIELD.match(text, bounds[1]) and not (
-        _MAIL_SENDER_FIELD.match(text, bounds[1]) and _follows_message(text, sentences, first)
+        _MAIL_SENDER_FIELD.match(text, bounds[1]) and _follows_message(text, sentences, run.start)
     ):
         return False  # It heads a memo, whose own header follows.
     if not _WARNING.search(text, *bounds):
         is_own = _OWN_MESSAGE.search(text, sentence.start, sentence.end)
         return bool(is_own and _EARLIER_MESSAGE.match(text, sentence.end))
     is_at_end = _EARLIER_MESSAGE.match(text, bounds[1]) or (
-        last + 1 == len(sentences)
-        and all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
+        ends_part
+        and (
+            run.stop < len(sentences)
+            or all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
+        )
     )
     return bool(is_at_end and _OWN_MESSAGE.search(text, *bounds))
 
 
-def _find_footer_indexes(text: str, sentences: list[ScoredSentence], index: int) -> tuple[int, int]:
-    """Return the first and last of the sentences around `index` that say how to handle a mail."""
+def _find_footer_indexes(
+    text: str, sentences: list[ScoredSentence], index: int, stops: set[int]
+) -> range:
+    """Return the sentences around `index` that say how to handle a mail, up to any of `stops`."""
 
     def is_boilerplate(pattern: re.Pattern[str], sentence: ScoredSentence) -> bool:
         words = text[sentence.start : sentence.end]
@@ -87,10 +129,11 @@ def _find_footer_indexes(text: str, sentences: list[ScoredSentence], index: int)
         return bool(pattern.search(words)) and not (is_boundary or _CASE_DETAIL.search(words))
 
     before = reversed(sentences[max(0, index - MAX_FOOTER_SENTENCES) : index])
-    after = sentences[index + 1 : index + 1 + MAX_FOOTER_SENTENCES]
+    limit = index + 1 + MAX_FOOTER_SENTENCES
+    after = sentences[index + 1 : min(stops.intersection(range(index + 1, limit)), default=limit)]
     opening = list(takewhile(partial(is_boilerplate, _FOOTER_OPENING), before))
     closing = list(takewhile(partial(is_boilerplate, _FOOTER_CLOSING), after))
-    return index - len(opening), index + len(closing)
+    return range(index - len(opening), index + len(closing) + 1)
 
 
 def _follows_message(text: str, sentences: list[ScoredSentence], index: int) -> bool:

@@ -3,7 +3,6 @@
 import re
 
 from fedanswer.member.disclosure.concepts import TOPICAL, encode_concepts
-from fedanswer.member.disclosure.disclaimers import is_disclaimer
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence
 from fedanswer.member.disclosure.turns import match_turn
@@ -45,8 +44,13 @@ _CAPTION_LINE = re.compile(r"[\d:.,>\[\] -]+")
 _COMPLETE_END = re.compile(r"""[.!?]["')\]]*\Z""")
 
 
-def add_references(text: str, sentences: list[ScoredSentence], verdicts: dict[int, str]) -> None:
-    """Add to `verdicts`, by their index, the `sentences` of `text` that depend on those in it."""
+def add_references(
+    text: str, sentences: list[ScoredSentence], verdicts: dict[int, str], footers: set[int]
+) -> None:
+    """Add to `verdicts`, by their index, the `sentences` of `text` that depend on those in it.
+
+    No sentence whose index is in `footers` is a legend.
+    """
     texts = [text[sentence.start : sentence.end] for sentence in sentences]
     for first, last in _find_interruptions(texts, sentences):
         if first in verdicts or last in verdicts:
@@ -76,9 +80,7 @@ def add_references(text: str, sentences: list[ScoredSentence], verdicts: dict[in
                 or (is_reference and not _introduces_event(texts[index], concepts))
             ):
                 verdicts[index] = "back_reference"
-        is_under_legend |= concepts & _LEGEND != 0 and not (
-            index not in verdicts or is_disclaimer(text, sentences, index)
-        )
+        is_under_legend |= concepts & _LEGEND != 0 and index in verdicts and index not in footers
         has_speaker = index in verdicts and (has_speaker or bool(concepts & _OFFICIAL))
 
 

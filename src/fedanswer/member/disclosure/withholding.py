@@ -2,11 +2,12 @@
 
 import re
 from bisect import bisect_right
+from collections.abc import Sequence
 
 from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
 from fedanswer.member.disclosure.clauses import add_margins, divide_sentences
 from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS, choose_topic, encode_concepts
-from fedanswer.member.disclosure.disclaimers import is_disclaimer
+from fedanswer.member.disclosure.disclaimers import find_disclaimers
 from fedanswer.member.disclosure.form_numbers import find_form_numbers
 from fedanswer.member.disclosure.homonyms import PLACEHOLDER, replace_homonyms
 from fedanswer.member.disclosure.references import add_references, add_replies
@@ -27,7 +28,10 @@ _CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]+) ([A-Z][a-z]+))")
 
 
 def withhold_sentences(
-    original: ScoredText, rules: DisclosureRules, max_prior: int = 0
+    original: ScoredText,
+    rules: DisclosureRules,
+    max_prior: int = 0,
+    attachment_starts: Sequence[int] = (),
 ) -> tuple[str, list[tuple[int, int, str]]]:
     """Return what remains of `original`, and each withheld sentence's (start, end, rule).
 
@@ -42,7 +46,7 @@ def withhold_sentences(
     withheld: list[tuple[int, int, str]] = []
     labels: dict[int, str] = {}  # By the start of the sentence that inherits one.
     for _ in range(MAX_PASS_COUNT):
-        if not (spans := _list_restricted_spans(text, remainder, rules)):
+        if not (spans := _list_restricted_spans(text, remainder, rules, attachment_starts)):
             text, _ = _join_spans(original.text, sentences, labels, keeps_markers=False)
             return text, sorted(withheld)
         # Two sentences that a deleted one separated may now be read as one.
@@ -58,6 +62,7 @@ def withhold_sentences(
         sentences = [each for index, each in enumerate(sentences) if index not in verdicts]
         text, remainder_starts = _join_spans(original.text, sentences, labels, keeps_markers=True)
         remainder = divide_sentences(score_text(text, max_prior), max_prior)
+        attachment_starts = ()  # They are offsets in `original`, whose footers are now deleted.
     return "", sorted(withheld + [(each.start, each.end, "back_reference") for each in sentences])
 
 
@@ -92,7 +97,7 @@ def _join_spans(
 
 
 def _list_restricted_spans(
-    text: str, scored: ScoredText, rules: DisclosureRules
+    text: str, scored: ScoredText, rules: DisclosureRules, attachment_starts: Sequence[int]
 ) -> list[tuple[int, int, str]]:
     """Return the start, end and rule of each withheld sentence of `scored`, the divided `text`."""
     matches = [(match.span(), "suspicious_activity_report") for match in find_form_numbers(text)]
@@ -109,12 +114,12 @@ def _list_restricted_spans(
         verdicts |= dict.fromkeys(indexes, rule)
     is_certain = bool(verdicts)
     is_staff_text = min([each.prior for each in sentences], default=0) >= MIN_UNMARKED_LINE_PRIOR
-    disclaimers = {}
+    footers, disclaimers = find_disclaimers(text, sentences, attachment_starts), {}
     for index, sentence in enumerate(sentences):
         score = sentence.score + sentence.prior
         if score >= 0:
             score = _score_without_names(text[sentence.start : sentence.end], sentence)
-        if score >= 0 and is_disclaimer(text, sentences, index):
+        if score >= 0 and index in footers:
             disclaimers[index] = choose_topic(sentence.concepts)
         elif score >= 0:
             verdicts.setdefault(index, choose_topic(sentence.concepts))
@@ -122,7 +127,7 @@ def _list_restricted_spans(
                 is_staff_text or bool(sentence.concepts & TOPICS)
             )
     if is_certain:
-        add_references(text, sentences, verdicts)
+        add_references(text, sentences, verdicts, footers)
     add_replies(text, sentences, verdicts)
     if verdicts and scored.text != text:
         add_margins(text, scored, verdicts)
