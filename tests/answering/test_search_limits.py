@@ -99,6 +99,45 @@ def test_member_with_too_many_complete_passages_releases_one(tmp_path):
         assert find_ids(collection, "check washing", top_k=3) == ["1-0", "1-1", "1-3"]
 
 
+@pytest.mark.parametrize("count", [3, MAX_COMPLETE_PASSAGES - 1, 4 * MAX_COMPLETE_PASSAGES])
+@pytest.mark.parametrize("question", ["check washing", "days taken", "next pay day"])
+def test_any_number_of_passages_with_scattered_words_loses_no_holder(question, count):
+    first_word, _, other_words = question.partition(" ")
+    scattered = f"{other_words}. {FILLER * 5}{first_word}."
+    background = [f"{word} {word}." for word in question.split()] * 500
+    holder = [f"{FILLER * 30}We confirmed the {question}."]
+    silos = [[scattered] * count + background + holder, background + holder, background]
+    assert set(get_grades(ask_question(silos, question))) == {0, 1}
+
+
+@pytest.mark.parametrize("background_count", [0, 3000])  # Only then do the terms have postings.
+@pytest.mark.parametrize("decoy_count", [0, 3, 40])
+@pytest.mark.parametrize(
+    ("question", "phrase"),
+    [
+        ("mobile check washing", "check washing"),
+        ("forged lavozak voucher check", "forged lavozak voucher"),
+    ],
+)
+def test_short_passages_do_not_hide_a_record_that_lacks_one_word(
+    question, phrase, decoy_count, background_count
+):
+    texts = [f"{FILLER * 20}We confirmed {phrase}.", *["Washing.", "Lavozak."] * decoy_count]
+    texts += ["The check was paid.", "A mobile deposit.", "It was forged.", "A voucher."] * 100
+    assert get_grades(ask_question([texts + ["Open."] * background_count], question))
+
+
+def test_passage_that_lacks_one_word_is_on_one_page_only(tmp_path):
+    texts = [HOLDER, *["Washing."] * 7, *["The check was paid."] * 7, *["Open."] * 50]
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(create_documents(texts))
+        pages = [find_ids(collection, "mobile check washing", top_k=3, page=n) for n in range(1, 7)]
+        collection.retract_documents(["1-0"])
+        assert "1-0" not in find_ids(collection, "mobile check washing", top_k=3)
+    assert "1-0" in pages[0]
+    assert sorted(name for page in pages for name in page) == sorted(f"1-{i}" for i in range(15))
+
+
 def test_retracted_or_filtered_passage_is_not_promoted(tmp_path):
     with open_collection(tmp_path) as collection:
         collection.add_documents(create_documents(["Washing."] * 3 + BACKGROUND, day=2))

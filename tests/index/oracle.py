@@ -20,27 +20,33 @@ from fedanswer.member.index.kernels.scoring import (
 
 
 @numba.njit(_nrt=False)
-def has_all_terms(workspace, first_sentence, stop_sentence):
+def find_missing_terms(workspace, first_sentence, stop_sentence):
     query, passage, found_terms = workspace.query, workspace.passage, 0
     offsets = passage.token_offsets
     for position in range(offsets[first_sentence], offsets[stop_sentence]):
         for column in range(query.term_count):
             found_terms |= (passage.tokens[position] == query.term_indexes[column]) << column
-    return found_terms == (1 << query.term_count) - 1
+    return found_terms ^ (1 << query.term_count) - 1
 
 
 @numba.njit(_nrt=False)
-def is_complete(segments, saturations, workspace, passage):
+def has_terms(workspace, first_sentence, stop_sentence, is_partial):
+    missing = find_missing_terms(workspace, first_sentence, stop_sentence)
+    return (missing & missing - 1 if is_partial else missing) == 0
+
+
+@numba.njit(_nrt=False)
+def is_complete(segments, saturations, workspace, passage, is_partial):
     if passage == ABSENT:
         return False
     segment = segments[passage >> 32]
     bind_query(workspace.query, segment)
     score_passage(workspace, segment, passage & INDEX_MASK, workspace.query.weights, saturations)
-    return has_all_terms(workspace, 0, workspace.passage.sentence_count)
+    return has_terms(workspace, 0, workspace.passage.sentence_count, is_partial)
 
 
 @numba.njit(_nrt=False)
-def find_best_complete_passage(segments, saturations, workspace, skipped_count):
+def find_best_complete_passage(segments, saturations, workspace, skipped_count, omitted_terms):
     query, results = workspace.query, workspace.collector.results
     best_key, best_passage, best_document, count = (False, 0), ABSENT, ABSENT, 0
     for segment in segments:
@@ -53,17 +59,31 @@ def find_best_complete_passage(segments, saturations, workspace, skipped_count):
             if not is_candidate or count == MAX_COMPLETE_PASSAGES:
                 continue
             score = score_passage(workspace, segment, index, query.weights, saturations)
-            if not has_all_terms(workspace, 0, workspace.passage.sentence_count):
+            if find_missing_terms(workspace, 0, workspace.passage.sentence_count) & ~omitted_terms:
                 continue
             count += 1
             is_together = query.term_count > MAX_RANKING_TERMS
             for sentence in range(workspace.passage.sentence_count):
-                is_together |= has_all_terms(workspace, sentence, sentence + 1)
+                is_together |= has_terms(workspace, sentence, sentence + 1, omitted_terms != 0)
             if (is_together, score) > best_key:
                 best_key, best_document = (is_together, score), document
                 best_passage = segment.location | index
-    is_found = best_key[0] or count == MAX_COMPLETE_PASSAGES
-    return best_passage if is_found else ABSENT, best_document
+    is_found = best_key[0] or (count == MAX_COMPLETE_PASSAGES and not omitted_terms)
+    return best_passage if is_found else ABSENT, best_document, best_key[1]
+
+
+@numba.njit(_nrt=False)
+def find_best_partial_passage(segments, saturations, workspace, top_k):
+    best, term_count = (ABSENT, ABSENT, 0), workspace.query.term_count
+    for rank in range(top_k):
+        passage = workspace.collector.results[rank].passage
+        if is_complete(segments, saturations, workspace, passage, True):
+            return best
+    for column in range(term_count if 3 <= term_count <= MAX_RANKING_TERMS else 0):
+        found = find_best_complete_passage(segments, saturations, workspace, 0, 1 << column)
+        if found[0] != ABSENT and found[2] > best[2]:
+            best = found
+    return best
 
 
 @numba.njit(_nrt=False)
@@ -72,11 +92,15 @@ def promote_passages(segments, saturations, workspace, top_k, page):
     for last in range(top_k - 1, page * top_k):
         first, has_complete = 0 if last < top_k else last, False
         for rank in range(first, last + 1):
-            has_complete |= is_complete(segments, saturations, workspace, results[rank].passage)
+            passage = results[rank].passage
+            has_complete |= is_complete(segments, saturations, workspace, passage, False)
         if has_complete:
             continue
-        best = find_best_complete_passage(segments, saturations, workspace, first)
-        passage, document = best
+        best = find_best_complete_passage(segments, saturations, workspace, first, 0)
+        is_last = best[0] == ABSENT
+        if is_last and last < top_k:
+            best = find_best_partial_passage(segments, saturations, workspace, top_k)
+        passage, document, _ = best
         if passage == ABSENT:
             return
         for rank in range(workspace.collector.capacity):
@@ -87,6 +111,8 @@ def promote_passages(segments, saturations, workspace, top_k, page):
                 result.document, document = document, result.document
             if is_replaced:
                 break
+        if is_last:
+            return
 
 
 @numba.njit(_nrt=False)

@@ -113,7 +113,7 @@ def _grade_group(
     is_held = is_equal | is_term & (group.term_similarities >= RELATED_SIMILARITY)
     missing_terms = np.bitwise_or.reduce(~is_held * term_bits[..., None], axis=1)
     rarities = group.statistics.rarities * (term_bits > 0)
-    # The model never unlists the exact phrase, nor all the words of a distinctive pattern.
+    # The model never unlists all the words: a silo can release them in place of the exact phrase.
     is_distinctive = features.pattern_weight >= MIN_DISTINCTIVE_LOG_WEIGHT
     is_complete = (is_equal | ~is_term).all(axis=1)
     is_phrase = is_complete & (features.phrase_weight >= group.max_phrase_weights - 1e-4)
@@ -125,7 +125,7 @@ def _grade_group(
     is_rare = is_distinctive & (rarities.sum(axis=1, keepdims=True) >= MIN_PHRASE_RARITY)
     is_topic = features.sentence_coverage >= MIN_TYPOLOGY_SENTENCE_COVERAGE * group.has_cues
     is_match |= is_phrase & is_rare & is_topic
-    is_listed |= is_match | is_phrase | (is_complete & is_distinctive)
+    is_listed |= is_match | is_complete
     is_name = rarities >= MIN_NAME_RARITY
     has_only_names = (is_name | (term_bits == 0)).all(axis=1, keepdims=True)
     is_listed |= has_only_names & is_equal.any(axis=1)

@@ -3,6 +3,7 @@
 Short passages that repeat the rarest word can outscore a long one with the exact phrase, whose
 member would then not be listed, or whose page not announced. Only the enclave knows the order of
 the words. A pattern of over MAX_RANKING_TERMS is a narrative's, so it needs no single sentence.
+If no passage is complete, the first page gets one that lacks a single term.
 """
 
 from fedanswer.member.index.kernels.candidates import (
@@ -29,30 +30,34 @@ from fedanswer.member.index.kernels.scoring import score_passage
 # Past this many passages with all terms, the best is promoted even if no sentence has them all.
 MAX_COMPLETE_PASSAGES = 256
 _SENTENCE_BONUS = 1 << 32
+_MIN_PARTIAL_TERMS = 2
 
 
 @subroutine
-def _has_terms(workspace: Struct, first: int, stop: int) -> bool:
-    """Return whether the sentences `first` to `stop` of the decoded passage have every term."""
+def _has_terms(workspace: Struct, first: int, stop: int, max_missing: int) -> bool:
+    """Return whether the decoded sentences `first` to `stop` lack at most `max_missing` terms."""
     query, offsets = workspace.query, workspace.passage.token_offsets
     for column in range(query.term_count):
         term = query.term_indexes[column]
-        if not count_term(workspace.passage, term, offsets[first], offsets[stop]):
+        max_missing -= not count_term(workspace.passage, term, offsets[first], offsets[stop])
+        if max_missing < 0:
             return False
     return True
 
 
 @subroutine
-def _select_complete_passages(query: Struct, segment: Struct, word: int, bits: int) -> int:
-    """Return those of the passages `bits` of `word` that are eligible and have every term."""
-    columns = get_columns(segment)
+def _select_complete_passages(workspace: Struct, segment: Struct, word: int, bits: int) -> int:
+    """Return the eligible passages `bits` of `word` that have every term but `omitted_column`."""
+    query, columns = workspace.query, get_columns(segment)
+    omitted_column = workspace.collector.omitted_column
     for column in range(query.term_count):
         term = query.term_indexes[column]
-        if bits and term < segment.frequent_term_count:
+        if bits and column != omitted_column and term < segment.frequent_term_count:
             bits &= columns.bitmaps[columns.bitmap_offsets[term] * segment.word_count + word]
     for column in range(query.term_count):
         term = query.term_indexes[column]
-        if bits and term >= segment.frequent_term_count:  # Then `bits` is one passage.
+        if bits and column != omitted_column and term >= segment.frequent_term_count:
+            # Here `bits` is one passage.
             passage, offsets = 64 * word + find_lowest_bit(bits), columns.posting_offsets
             position = find_posting(columns.postings, offsets[term], offsets[term + 1], passage)
             bits *= columns.postings[position] >> FREQUENCY_BITS == passage
@@ -60,12 +65,14 @@ def _select_complete_passages(query: Struct, segment: Struct, word: int, bits: i
 
 
 @subroutine
-def _find_first_class(query: Struct, saturations: Array, max_score: int) -> int:
-    """Return the first length class in which a passage with all terms can have `max_score`."""
+def _find_first_class(workspace: Struct, saturations: Array, max_score: int) -> int:
+    """Return the first length class in which a passage with the terms can have `max_score`."""
+    query = workspace.query
     for length_class in range(LENGTH_CLASS_COUNT):
         score = 0
         for column in range(query.term_count):
-            score += compute_impact(query.weights[column], saturations[length_class, 1])
+            if column != workspace.collector.omitted_column:
+                score += compute_impact(query.weights[column], saturations[length_class, 1])
         if score <= max_score:
             return length_class
     return LENGTH_CLASS_COUNT
@@ -85,6 +92,7 @@ def _offer_passages(
     workspace: Struct, segment: Struct, saturations: Array, word: int, bits: int
 ) -> None:
     collector = workspace.collector
+    max_missing = int(collector.omitted_column != ABSENT)
     while bits and collector.complete_count < MAX_COMPLETE_PASSAGES:
         index, bits = 64 * word + find_lowest_bit(bits), bits & bits - 1
         document = segment.location | get_columns(segment).passage_documents[index]
@@ -93,7 +101,7 @@ def _offer_passages(
         score = score_passage(workspace, segment, index, workspace.query.weights, saturations)
         score |= _SENTENCE_BONUS * (workspace.query.term_count > MAX_RANKING_TERMS)
         for sentence in range(workspace.passage.sentence_count):
-            score |= _SENTENCE_BONUS * _has_terms(workspace, sentence, sentence + 1)
+            score |= _SENTENCE_BONUS * _has_terms(workspace, sentence, sentence + 1, max_missing)
         collector.complete_count += 1
         if score > collector.complete_score:
             collector.complete_score, collector.complete_passage = score, segment.location | index
@@ -101,10 +109,12 @@ def _offer_passages(
 
 @subroutine
 def _search_segment(workspace: Struct, segment: Struct, saturations: Array, first: int) -> None:
-    """Offer the passages from `first` on that have every term."""
+    """Offer the passages from `first` on that have every term but `omitted_column`."""
     query, columns, rarest = workspace.query, get_columns(segment), 0
     bind_query(query, segment)
     for column in range(query.term_count):  # Terms are numbered by descending frequency.
+        if column == workspace.collector.omitted_column:
+            continue
         if query.term_indexes[column] == ABSENT:
             return
         rarest = max(rarest, query.term_indexes[column])
@@ -117,7 +127,7 @@ def _search_segment(workspace: Struct, segment: Struct, saturations: Array, firs
             return
         passage = 64 * position if is_frequent else columns.postings[position] >> FREQUENCY_BITS
         bits = -1 if is_frequent else 1 << (passage & 63)
-        bits = _select_complete_passages(query, segment, passage >> 6, bits)
+        bits = _select_complete_passages(workspace, segment, passage >> 6, bits)
         _offer_passages(workspace, segment, saturations, passage >> 6, bits)
 
 
@@ -134,16 +144,37 @@ def _insert_result(collector: Struct, segment: Struct, max_rank: int) -> None:
 
 
 @subroutine
+def _search_segments(
+    workspace: Struct, segments: Array, saturations: Array, max_score: int, omitted_column: int
+) -> None:
+    workspace.collector.omitted_column, workspace.collector.complete_count = omitted_column, 0
+    length_class = _find_first_class(workspace, saturations, max_score)
+    for segment in segments[: len(segments) * (length_class < LENGTH_CLASS_COUNT)]:
+        first = get_columns(segment).class_offsets[length_class]
+        _search_segment(workspace, segment, saturations, first)
+
+
+@subroutine
+def _promote_partial_passage(
+    workspace: Struct, segments: Array, saturations: Array, max_score: int, rank: int
+) -> None:
+    """Give `rank` to the best passage that has all terms but one in a sentence, if any."""
+    collector, term_count = workspace.collector, workspace.query.term_count
+    collector.complete_score = 0
+    for column in range(term_count * (_MIN_PARTIAL_TERMS < term_count <= MAX_RANKING_TERMS)):
+        _search_segments(workspace, segments, saturations, max_score, column)
+    if collector.complete_score & _SENTENCE_BONUS:
+        _insert_result(collector, segments[collector.complete_passage >> 32], rank)
+
+
+@subroutine
 def _find_complete_passage(
     workspace: Struct, segments: Array, saturations: Array, max_score: int
 ) -> bool:
     """Set `complete_passage`, or return False if the documents after `fixed_count` have none."""
     collector = workspace.collector
-    length_class = _find_first_class(workspace.query, saturations, max_score)
-    collector.complete_count = collector.complete_score = 0
-    for segment in segments[: len(segments) * (length_class < LENGTH_CLASS_COUNT)]:
-        first = get_columns(segment).class_offsets[length_class]
-        _search_segment(workspace, segment, saturations, first)
+    collector.complete_score = 0
+    _search_segments(workspace, segments, saturations, max_score, ABSENT)
     is_limited = collector.complete_count >= MAX_COMPLETE_PASSAGES
     return bool(collector.complete_score & _SENTENCE_BONUS or is_limited)
 
@@ -158,7 +189,7 @@ def promote_complete_passages(
         return
     load_query(query, batch, collector.query_index)
     # Only a rescored ranking can have passed over a higher score than its own.
-    max_score, has_complete = MAX_SCORE * query.is_rescored, False
+    max_score, has_complete, has_partial = MAX_SCORE * query.is_rescored, False, False
     for rank in range(get_fields(batch).pages[collector.query_index] * top_k):
         passage = collector.results[rank].passage
         if passage != ABSENT:
@@ -168,12 +199,15 @@ def promote_complete_passages(
                 workspace, segment, passage & INDEX_MASK, query.weights, saturations
             )
             max_score = max(max_score, score)
-            has_complete |= _has_terms(workspace, 0, workspace.passage.sentence_count)
+            has_complete |= _has_terms(workspace, 0, workspace.passage.sentence_count, 0)
+            has_partial |= _has_terms(workspace, 0, workspace.passage.sentence_count, 1)
         if rank < top_k - 1:
             continue
         if not has_complete:
             collector.fixed_count = rank * (rank >= top_k)
             if not _find_complete_passage(workspace, segments, saturations, max_score):
+                if rank < top_k and not has_partial:
+                    _promote_partial_passage(workspace, segments, saturations, max_score, rank)
                 return
             _insert_result(collector, segments[collector.complete_passage >> 32], rank)
         has_complete = False
