@@ -91,3 +91,57 @@ def test_account_title_has_two_names(link):
 )
 def test_values_with_a_shared_part_find_the_holder_of_each(question, record, is_listed):
     assert bool(grade_record(record, f"Who has seen {question}?")) == is_listed
+
+
+@pytest.mark.parametrize(
+    ("record", "question", "expected"),
+    [
+        ("Memo TRF6612099341TO7731004599", "6612099341", "match"),
+        ("Memo TRF6612099341TO7731004599", "account 7731004599", "match"),
+        ("Memo 6612099341REF12", "6612099341", "match"),
+        (ACCOUNT_RECORD, "TRF6612099341TO7731004599", "possible"),
+        ("Memo TRF6612099341TO7731004599", "7731004598", None),
+        ("Memo TRF6612099341TO7731004599", "661209934", None),
+        ("Hash ab66120993cd12ef", "66120993", None),
+        ("IBAN GB82WEST12345698765432", "GB82WEST12345698765433", None),
+        ("IMAD 20260315IOREDHAS00247385", "20260315IOREDHAS00247386", None),
+        ("Share 6612099341S01", "6612099341S02", None),
+    ],
+)
+def test_long_number_amid_other_fields_is_found(record, question, expected):
+    assert grade_record(record, question) == expected
+
+
+@pytest.mark.parametrize(
+    ("link", "expected"),
+    [
+        ("t.me/mule77", "possible"),
+        ("https://www.instagram.com/mule77/", "possible"),
+        ("cash.app/$mule77", "possible"),
+        ("tiktok.com/@mule77", "possible"),
+        ("venmo.com/u/mule77", "possible"),
+        ("t.me/mule78", None),
+        ("t.me/support", None),
+        ("pay.example/mule77", None),
+    ],
+)
+def test_link_to_a_profile_finds_the_holder_of_its_user_name(link, expected):
+    assert grade_record("User mule77 wrote to support.", f"Who has seen {link}?") == expected
+
+
+@pytest.mark.parametrize("name", ["Devon Pike", "Mara Quillon"])
+def test_two_names_without_a_separator_find_the_holder_of_each(name):
+    assert grade_record(f"We paid {name}.", "Who has seen Devon Pike Mara Quillon?") == "possible"
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "Jose Luis Munoz Garcia",
+        "Maria Elena Rosa Garcia",
+        "Mary Ann Lee Smith",
+        "Tran Van Minh Duc",
+    ],
+)
+def test_name_of_four_words_stays_one_subject(name):
+    assert format_subjects(f"Who has seen {name}?") == name

@@ -21,6 +21,13 @@ PERSON = "Mara Quillon DOB 02/17/1984"
         ("Devon Pike or Mara Quillon", "match"),
         ("QUILLON, DEVON & MARA", "possible"),
         ("QUILLON DEVON OR MARA", "possible"),
+        ("Mara/Devon Quillon", "possible"),
+        ("MARA / DEVON K QUILLON", "possible"),
+        ("Mara\nDevon Quillon", None),
+        ("Mara, Devon Quillon", None),
+        ("Mara Pike/Devon Quillon", None),
+        ("Ann Mara/Devon Quillon", None),
+        ("Mara/Acme Roofing Quillon", None),
         ("Mara Pike & Devon Quillon", None),
         ("Mara Pike or Devon Quillon", None),
         ("Mara or Quillon", None),
@@ -85,6 +92,7 @@ def test_only_the_city_of_an_address_contradicts_it(text, is_match):
         ("Check washing: N", "possible"),
         ("Check washing (Y/N): N", "possible"),
         ("Check washing? Nope.", "possible"),
+        ("Type: check washing Suspect: N/A", "match"),
         ("Check washing - no", "possible"),
         ("Check washing - no suspect", "match"),
         ("Check washing, suspect - none", "match"),
@@ -135,7 +143,18 @@ def test_truncated_card_of_a_record_is_found_by_its_last_four_digits(card):
 
 
 @pytest.mark.parametrize(
-    "record", ["Kiting [ ] Check washing [x]", "Kiting \u2610 Check washing \u2612"]
+    "record",
+    [
+        "Kiting [ ] Check washing [x]",
+        "Kiting \u2610 Check washing \u2612",
+        "Check washing [x] Kiting [ ]",
+        "Check washing \u2612 Kiting \u2610",
+        "Check washing No [ ] Yes [x]",
+        "Check washing: Yes [x] No [ ]",
+        "Check washing: Suspected [ ] Confirmed [x]",
+        "We confirmed check washing. Police notified [ ]",
+        "We confirmed check washing\nPolice notified [ ]",
+    ],
 )
 def test_item_before_a_checked_box_is_a_full_match(record):
     assert grade_record(record, "check washing") == "match"
@@ -161,6 +180,20 @@ def test_fragment_of_a_name_finds_no_other_party(name, other_name):
     assert not grade_record(f"The wire came from {other_name}.", question)
 
 
+@pytest.mark.parametrize(
+    "record",
+    [
+        "Check washing [ ] Kiting [x]",
+        "Kiting [x] Check washing [ ]",
+        "Check washing \u2610 Kiting \u2612",
+        "Check washing: [ ]",
+        "Check washing Yes [ ] No [x]",
+    ],
+)
+def test_item_before_an_empty_box_is_no_full_match(record):
+    assert grade_record(record, "check washing") == "possible"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_item_before_an_empty_box_is_no_full_match():
-    assert grade_record("Check washing [ ] Kiting [x]", "check washing") == "possible"
+def test_inapplicable_item_of_a_form_is_no_full_match():
+    assert grade_record("Check washing: N/A", "check washing") == "possible"

@@ -8,6 +8,7 @@ from fedanswer.common.protocol.query import Part, PartKind, Subject
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Reason, Span
 from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.text.addresses import match_address
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 
 MAX_GROUP_LETTERS, MAX_ADDED_GROUPS = 4, 2
@@ -21,13 +22,24 @@ _SUFFIXED_NUMBER = re.compile(r"(\d{7,})(?:[-/._][A-Za-z]?| [SL])\d{2,4}")
 _TELEPHONE_LINES = re.compile(r"(\(?\d{3}\W{1,2}\d{3}\W)(\d{4}) ?/ ?(\d{4})")  # "415-555-0133/0134"
 _HOUSE_NUMBERS = re.compile(r"\b(\d{2,5})(?:-|/| (?:and|&) )(\d{2,5}) (.+)")
 _MAX_HOUSE_DISTANCE = 10
+_ATTACHED_DIRECTION = re.compile(r"(?i)^(\d+)([nsew] )(?![nsew]\b)")  # "418N Larkspur Ave"
+_JOINED_NUMBERS = re.compile(r"(?i)[a-z]*(\d{8,})(?:to|from)(\d{8,})")
+# The page of a user of a messaging, social or payment service.
+_PROFILE_LINK = re.compile(
+    r"(?i)(?:https?://)?(?:www\.)?(?:t(?:elegram)?\.me(?:/s)?|paypal\.me|m\.me|cash\.app"
+    r"|(?:instagram|twitter|x|facebook|tiktok|venmo|snapchat|reddit)\.com(?:/u|/user|/add)?)"
+    r"/[@$]?([a-z]\w{3,40})/?(?:\?\S*)?"
+)
 _COUNT = re.compile(r"\d\d?x")
 
 
 def list_other_readings(question: Question, span: Span) -> list[Part]:
     """Return the values that the asker may mean by `span`, whose holders are possible matches."""
     if span.kind == "address":
-        return _list_neighboring_addresses(question, span)
+        return _list_neighboring_addresses(question, span) + _list_address_readings(question, span)
+    if link := _PROFILE_LINK.fullmatch(span.value):
+        is_word = link[1].isalpha() and any(get_word(link[1].lower()).frequencies)
+        return [] if is_word else [Part("identifier", link[1])]
     if lines := _TELEPHONE_LINES.fullmatch(span.value):
         return [Part("phone", lines[1] + ending) for ending in lines.group(2, 3)]
     if span.kind not in ("identifier", "account"):
@@ -37,6 +49,8 @@ def list_other_readings(question: Question, span: Span) -> list[Part]:
         return [Part("prefix", span.value)]
     if span.is_masked:
         return []
+    if numbers := _JOINED_NUMBERS.fullmatch(span.value):
+        return [Part("identifier", number) for number in numbers.groups()]
     items = _ITEM_SEPARATOR.split(span.value)
     values = [item for item in items if not item.isalpha()]  # "IG/mule77" has a label.
     if items[1:] and all(map(_WHOLE_VALUE.fullmatch, values)):
@@ -55,6 +69,15 @@ def _list_neighboring_addresses(question: Question, span: Span) -> list[Part]:
         return []
     values = [f"{number} {match[3]}" for number in match.group(1, 2)]
     return [Part("address", value) for value in values if value != span.value]
+
+
+def _list_address_readings(question: Question, span: Span) -> list[Part]:
+    """Return the address `span` without its doubtful fields, and with its direction detached."""
+    address, value = match_address(question.text, span.start, span.start + 1), span.value
+    if address and address.doubtful_start:
+        value = question.text[span.start : address.doubtful_start].rstrip(" ,")
+    value = _ATTACHED_DIRECTION.sub(r"\1 \2", value)
+    return [Part("address", value)] if value != span.value else []
 
 
 def report_suffixes(question: Question, spans: list[Span]) -> None:

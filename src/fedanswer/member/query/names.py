@@ -115,9 +115,18 @@ def _create_name(question: Question, start: int, end: int, shape: str) -> Span:
         is_surname = surname.gap == " " and surname.word.word_class in ("name", "rare")
         if given.word.is_given_name and is_surname:
             span.values, span.confidence = (f"{value} {surname.text}",), Confidence.CERTAIN
+    elif re.fullmatch("[gh][nrsg][gh][nrsg]", shape.lower()) and _are_two_persons(span.tokens):
+        span.partial_reading = [Part("name", question.text[start : span.tokens[1].end])]
+        span.other_reading = Part("name", value[span.tokens[2].start - start :])
     else:
         _add_inner_names(question, span)
     return span
+
+
+def _are_two_persons(tokens: list[Token]) -> bool:
+    """Return whether four words may be a list without its comma: "Devon Pike Mara Quillon"."""
+    surnames = [token.word.frequencies for token in tokens[1::2]]
+    return all(each.surname >= each.given_name for each in surnames)
 
 
 def _add_inner_names(question: Question, span: Span) -> None:

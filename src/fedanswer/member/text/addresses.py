@@ -57,6 +57,9 @@ STATE_NAME = "|".join(
     for name in sorted(_STATES.keys() - _STATE_CODES)
 )
 _AMBIGUOUS_STATES = ("MD", "PA", "MA", "MS", "DC", "ID", "OK")  # They are also degrees or words.
+_COMPANY_STATES = ("CO", "PA")  # They are also legal forms.
+_FOREIGN_REGIONS = parse_words("AB BC MB NB NL NS NT NU ON PE QC SK YT UK GB MX")
+_PLACE_WORDS = frozenset([*_SPELLINGS, *parse_words("city town township rock college")])
 _NO_CITY = re.compile(r"(?i)unknown|unk|null|none|n\.?a\.?|tbd|not \w+|.+ (?:county|parish)")
 _STATE_MODIFIERS = parse_words("dl id license issuing issue birth plate registration incorporation")
 _MIN_NAME_SHARE = 3e-5
@@ -80,7 +83,8 @@ _STREET_TYPE = (
     rf"(?!\s(?:{_NAME_WORD}\s)?{join_alternatives(STREET_TYPES)}\b))"
 )
 _ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
-    (?: (?P<number>\d{{1,6}}(?:-\d{{1,4}}|-?[a-z]|\ 1/2)?),?\s
+    (?: (?P<number>\d{{1,6}}(?:-\d{{1,4}}|-?[a-z]|\ 1/2)?)
+        (?:,?\s|(?<=\d)(?=(?-i:[NS][EW]\.?|[NSEW]\.)\ ))
         (?:(?P<direction>{_DIRECTION})\.?\s)?
         (?P<street>(?:\d{{1,3}}\s|(?:{_NAME_WORD}\s){{1,4}}?|(?=(?:highway|hwy|route|rte)\ \d))
             {_STREET_TYPE}
@@ -111,6 +115,8 @@ _CITY_AND_STATE = re.compile(r"(?:\w,|[A-Z][\w.]+|[Ss]tate:)\s([A-Z]{2})\W{1,3}\
 _NUMBERED_SENTENCE = re.compile(r"(?:\. |.\n)\d{5} [a-z]")  # Its number is no ZIP code.
 _OTHER_PLACE = re.compile(r"(?i)(?:to|from|and|or|then) ")  # "7 Elm St to Dayton, OH 45402"
 _NAME_AFTER_INITIAL = re.compile(r"\. [A-Z][a-z]")
+_NEXT_WORD = re.compile(r" ([a-z]+)\b(?!:)")
+_ATTACHED_DIRECTION = re.compile(r"(\d+)([nsew]) (.+)")  # "418n larkspur ave"
 _ORDINAL_SUFFIX = re.compile(r"(?<=\d)(?:st|nd|rd|th)\b")
 
 
@@ -129,9 +135,21 @@ class Address(NamedTuple):
     city: str
     postal_code: str
     street_start: str  # Its number and its street's first word as written: "418larkspur".
+    doubtful_start: int  # Of the last fields, if they may be other text. Otherwise 0.
+
+    def list_index_terms(self) -> list[int]:
+        """Return the terms of a record's address, with both readings of "418N Larkspur Ave".
+
+        Without its house number's term, an address whose fields differ is a possible match.
+        """
+        terms = self.list_terms()[: -1 if self.doubtful_start else None]
+        if not self.direction and (match := _ATTACHED_DIRECTION.fullmatch(self.street)):
+            other = self._replace(street=f"{match[1]} {match[3]}", direction=match[2])
+            terms += other.list_index_terms()
+        return terms
 
     def list_terms(self) -> list[int]:
-        """Return the consecutive terms under which it is indexed. `checks` has their order."""
+        """Return its consecutive terms. `checks` has their order."""
         fields = self.direction, self.route, self.unit, self.state
         return [
             hash_key(f"address:{self.street}"),
@@ -237,6 +255,26 @@ def _is_other_text(fields: dict[str, str], state: str) -> bool:
     return state == "MD" and fields["state"].startswith(",") and is_person and not last.is_word
 
 
+def _find_doubtful_start(match: re.Match[str], fields: dict[str, str]) -> int:
+    """Return the offset of fields that may be an amount or a party, or else 0.
+
+    Those are "15000" in "7 Elm St 15000 wire", and "Acme Roofing, CO" without a ZIP code.
+    """
+    if fields["postal_code"]:
+        start, end = match.span("postal_code")
+        is_bare = not (fields["city"] or fields["town"] or match.string[start - 2] == ":")
+        word = _NEXT_WORD.match(match.string, end)
+        is_amount = fields["postal_code"].endswith("00") or (word and word[1] not in FUNCTION_WORDS)
+        return start if is_bare and is_amount else 0
+    if not fields["city"] or fields["label"] or not match["state"].startswith(","):
+        return 0
+    code, (*first_words, last_word) = match["state"][2:], split_words(fields["city"])
+    is_company = code in _COMPANY_STATES and bool(first_words) and last_word not in _PLACE_WORDS
+    is_company = is_company and get_frequencies(last_word).is_word
+    is_title = not fields["state"] and code not in _FOREIGN_REGIONS  # "Ann Lee, VP"
+    return match.start("break") if is_company or is_title else 0
+
+
 def _parse_address(match: re.Match[str]) -> Address:
     fields, end = _read_fields(match)
     fields["number"] = re.sub(r"-(?=\D)", "", fields["number"])
@@ -260,4 +298,5 @@ def _parse_address(match: re.Match[str]) -> Address:
         city=_normalize_spelling(fields["city"]),
         postal_code="" if fields["postal_code"] in _PLACEHOLDER_CODES else fields["postal_code"],
         street_start=number + name_words[0] if name_words else "",
+        doubtful_start=_find_doubtful_start(match, fields),
     )

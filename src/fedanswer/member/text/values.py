@@ -124,7 +124,7 @@ def read_hints(scan: Scan, is_strict: bool, url_depth: int = 0) -> Iterator[Valu
             # An address without a street type hides no other: "12 Acme Suite 200 Main St".
             address_end = address.end if address.has_type else address.start + 1
             if not (is_strict and address.is_ambiguous):
-                terms = address.list_terms()
+                terms = address.list_index_terms()
                 yield Value(address.start, address.end, "address", [address.street], terms)
     if spelled_offsets and url_depth == 0:
         sentences = pairwise([*period_offsets, len(scan.text)])

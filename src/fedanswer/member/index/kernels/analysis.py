@@ -196,8 +196,24 @@ def _get_box_state(text: Array, start: int) -> int:
 
 
 @subroutine
+def _mark_leading_labels(
+    text: Array, chunks: Chunks, first: int, stop: int, is_negated: Array
+) -> None:
+    """Mark the label before each empty box of the chunks `first` to `stop`: "Kiting [ ]"."""
+    label_start = first
+    for index in range(first + 1, stop):
+        state = _get_box_state(text, chunks.starts[index])
+        is_option = chunks.flags[index - 1] & flag.NEGATIVE_REPLY != 0  # "Kiting No [ ] Yes [x]"
+        if state == _EMPTY_BOX and not is_option:
+            for earlier in range(max(label_start, index - _MAX_LABEL_CHUNKS), index):
+                is_negated[earlier] = True
+        if state != _NO_BOX or chunks.flags[index - 1] & flag.CLAUSE_END:
+            label_start = index
+
+
+@subroutine
 def _mark_unchecked_items(text: Array, chunks: Chunks, offsets: Array, is_negated: Array) -> None:
-    """Mark the label after an empty box, up to the next box: "[ ] Check washing [x] Kiting"."""
+    """Mark the label of each empty box: "[ ] Check washing [x] Kiting"."""
     for sentence in range(len(offsets) - 1):
         first, last, scope_end = offsets[sentence], offsets[sentence + 1] - 1, 0
         if last < first:
@@ -206,6 +222,8 @@ def _mark_unchecked_items(text: Array, chunks: Chunks, offsets: Array, is_negate
         last_state = _get_box_state(text, max(chunks.ends[last] - 3, 0))
         has_final_box = max(last_state, _get_box_state(text, chunks.starts[last])) > _NO_BOX
         is_reversed = has_final_box and _get_box_state(text, chunks.starts[first]) == _NO_BOX
+        if is_reversed:
+            _mark_leading_labels(text, chunks, first, last + 1, is_negated)
         for index in range(first, first if is_reversed else last + 1):
             state = _get_box_state(text, chunks.starts[index])
             if state != _NO_BOX:

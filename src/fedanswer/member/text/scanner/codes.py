@@ -19,6 +19,7 @@ from fedanswer.member.text.scanner.output import add_key, append_character
 MAX_GROUP_LENGTH = 5  # A longer group may be an identifier by itself.
 MIN_WHOLE_LENGTH = 7  # From this length, a number is complete without the groups beside it.
 MIN_PHONE_LENGTH = 9
+MIN_INNER_LENGTH = 8  # Of a number amid the letters and other numbers of a code.
 MIN_WALLET_LENGTH = 26
 SHORT_PREFIX_LENGTH, LONG_PREFIX_LENGTH = 4, 6
 
@@ -118,8 +119,25 @@ def add_code_keys(scan: Workspace, start: int, end: int, has_plus: bool) -> None
             add_key(scan, b"number:", offset, scan.reading_size)
             add_key(scan, b"national:", national_start, scan.reading_size)
             scan.reading_size = offset
-    elif first > start and end - first >= MIN_WHOLE_LENGTH:
+        return
+    if first > start and end - first >= MIN_WHOLE_LENGTH:
         add_key(scan, b"", first, end)
+    _add_inner_number_keys(scan, start, end)
+
+
+def _add_inner_number_keys(scan: Workspace, start: int, end: int) -> None:
+    """Add the long numbers of "trf6612099341to7731004599". Those of a hash are only chance."""
+    code, is_hexadecimal = scan.readings, True
+    for index in range(_skip_wallet_prefix(code, start, end), end):
+        is_hexadecimal &= code[index] in b"0123456789abcdef"
+    while start < end and not is_hexadecimal:
+        stop = start
+        while stop < end and is_digit(code[stop]):
+            stop += 1
+        is_date = stop - start == len(b"20260315") and has_literal(code, start, b"20")
+        if stop - start >= MIN_INNER_LENGTH and not is_date:
+            add_exact_key(scan, start, stop)
+        start = stop + 1
 
 
 def _is_suffix(code: Buffer, start: int, end: int) -> bool:

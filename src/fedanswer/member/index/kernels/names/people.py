@@ -132,10 +132,22 @@ def _is_couple(text: Struct, left: Struct, right: Struct) -> bool:
 
 
 @subroutine
+def _is_slashed_couple(text: Struct, left: Struct, right: Struct) -> bool:
+    """Return whether two links are the ends of "Jose/Ana Munoz", which may also be two fields."""
+    index, separator = left.stop, get_flags(text, left.stop) & flag.SEPARATOR
+    is_divided = separator & ~flag.SPACE == flag.DIVIDER and left.index < right.index
+    is_divided &= get_flags(text, right.start) & flag.ADJACENT != 0
+    # A line break has both flags too, but no space on each side.
+    gap = text.words[index].start - text.words[index - 1].end
+    is_divided &= gap == (len(" / ") if separator & flag.SPACE else 1)
+    return bool(is_divided and right.start == _skip_given_name(text, index, right.start))
+
+
+@subroutine
 def _count_inner_names(text: Struct, left: Struct, right: Struct) -> int:
     """Return the further names between two links, or NO_MATCH if another word is there."""
     start, stop, count = left.stop, right.start, 0
-    if _is_couple(text, left, right):
+    if _is_couple(text, left, right) or _is_slashed_couple(text, left, right):
         return 0
     for index in range(start, stop):
         flags = get_flags(text, index)
@@ -168,6 +180,8 @@ def _get_order_cost(name: Struct, text: Struct, left: Struct, right: Struct) -> 
         return NO_MATCH
     if _is_couple(text, left, right) and not get_flags(text, right.start) & flag.DIVIDER:
         return 0 if left.index < right.index else LOOSE  # It may be a list of three people.
+    if _is_slashed_couple(text, left, right):
+        return LOOSE
     if flags & flag.AMPERSAND:
         return NO_MATCH
     if left.index < right.index:  # With a divider, the question may have the surname first.
