@@ -7,8 +7,13 @@ directory is imported after the upgrade. An older row that the ledger does not l
 
 **Cause:** The ledger names the directory, and not the file, so the stored version may be that row's earlier reading.
 
-**Fix:** A version that arrived after the older file's unchanged rows is kept. That needs such a row in the same batch, and an arrival time, which
-releases before 0.3.0 lack. Without them, the ledger is the same for a correction and for an earlier reading. Keeping both would stop a directory's
-import from storing what the earlier release skipped.
+**Fix:** The row replaces the version only if arrival times, the ledger and the two texts show an [earlier reading](upgrade-repetitions.md#earlier-readings).
+Otherwise the version is kept, and named. A new marking still replaces it.
 
-**Test:** `test_correction_of_a_removed_file_is_kept` in `tests/silo/test_upgrade_repetitions.py`. Its case `all_rows_differ` is expected to fail.
+**Open:** A batch of over 2,000 lists only its first document. If a correction only cut off the end of such a row's text, and arrived together with the file's
+other rows, the disk and the ledger are the same as after a reading that skipped that end. Keeping the version then would stop every large
+directory from getting its skipped parts, which was [a bug of its own](bug-large-file-keeps-old-reading-after-upgrade.md).
+
+**Cost:** Where an earlier import may have had the file and no row is unchanged, a new reading that does more than append paragraphs is skipped, and named.
+
+**Test:** `tests/silo/test_upgrade_readings.py`. `test_removed_end_of_a_text_in_a_large_batch_is_kept` is expected to fail.

@@ -32,20 +32,39 @@ A row that the ledger does not list is one that the earlier release read differe
 
 - The ledger lists that version for the row's own file too.
 - The origin is a directory or command that has the row's file, and this import goes on to its later files. They then write their own versions.
-  This excludes a version that arrived after the file's unchanged rows, because its file may have left the directory.
+  This excludes a version that [another file may have supplied](#earlier-readings), because that file may have left the directory.
 - The row adds a marking, and has the same words or may be the version's own row.
 - The ID is derived from a whole file, the row has the stored marking, and it has the stored type or may be the version's own row.
-- It may be the version's own row, and other options have only removed words or set a type.
+- It may be the version's own row, and other options have only removed words or set a type, or the row appends paragraphs to a listed version.
 
 A file that has moved may not be the last one that had its path. It replaces no version of that path with a row that the ledger lists, lifts no marking,
-and keeps what arrived after its unchanged rows. Of an old file under an unknown name, only the listed rows are repetitions.
+and keeps what another file may have supplied.
+
+An old file under an unknown name may have been in a directory, archive or pipe, or may never have been imported. Its unlisted rows replace a version that
+arrived before the file was modified, lacks their marking, or is their earlier reading. If the ledger has such a source, they keep versions from after
+the upgrade, except those of other such files: of two that replace an earlier release's version, the one with the later time wins.
+
+## Earlier readings
+
+The ledger names a directory and not its files. `member/silo/earlier_readings.py` decides whether a stored version is the row's own earlier reading.
+It uses the fact that readers append what they newly read as paragraphs. The first line that applies decides:
+
+| Evidence | The row replaces the version |
+|---|---|
+| The version arrived after the file's unchanged rows | No |
+| The ledger lists the row without its last paragraphs, and that is longer than the version | No |
+| The version is from the file's own import, as unchanged rows show or because no earlier one can have had the file | If the import was of this file alone. Otherwise if it only adds words, only removes words, or changes one of type, time and marking. Beside unchanged rows of a large batch, only if it appends text. |
+| The earlier imports list all their documents | If it only appends paragraphs |
+| An earlier import has a large batch | If it only appends paragraphs, and the version arrived with other rows of the file, and not after them |
 
 ## Limits
 
 - A file that was copied or touched since the upgrade is a new file. Only the review's `superseded` keys protect the files that `status` lists.
 - Releases before 0.3.0 stored no arrival times. In their large batches, other text for a row is kept out and named if the batch has a corrected row
   and another large batch came later.
-- A version whose file has left the directory can be [replaced](bug-removed-file-loses-its-correction.md) if no unchanged row dates the older file.
+- A correction that only cuts off the end of a text can be [replaced](bug-removed-file-loses-its-correction.md) if the older row was in a large batch.
+- A renamed file that was imported alone is recognized only by its unchanged rows, or by rows that the ledger lists.
+- A batch counts as the continuation of an import only after one of 10,000 documents. After one that was cut at 16 MiB, other readings than appended paragraphs are kept out and named.
 
 ## Options that lost
 

@@ -105,11 +105,12 @@ def test_repetition_keeps_later_versions(
 
 @pytest.mark.parametrize(
     ("source", "modified_at_s"),
-    [("/january.csv", time.time() + 1e6), ("/undo.csv", LONG_AGO_S), ("/january.csv", None)],
+    [("/january.csv", time.time() + 1e6), ("/undo.csv", LONG_AGO_S + 25), ("/january.csv", None)],
     ids=["modified", "other_file", "pipe"],
 )
 def test_other_imports_replace_by_id(machine, source, modified_at_s):
-    upgrade_silo(machine, ("/january.csv", JANUARY), ("/february.csv", CORRECTIONS))
+    imports = ("/january.csv", JANUARY), ("/february.csv", CORRECTIONS)
+    upgrade_silo(machine, *imports, ("/march.csv", [replace(JANUARY[4], title="March")]))
     machine.import_documents(source, MARKED, modified_at_s=modified_at_s)
     assert machine.read_documents() == {item.id: item for item in MARKED}
 
@@ -335,19 +336,7 @@ def test_crash_between_the_files_of_a_directory_is_repaired_by_the_next_import(m
     assert machine.read_documents() == index_documents(*files.values())
 
 
-@pytest.mark.parametrize(
-    "unchanged_count",
-    [
-        1,
-        pytest.param(
-            0,
-            id="all_rows_differ",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="Nothing dates the file"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("unchanged_count", [1, 0])
 def test_correction_of_a_removed_file_is_kept(machine, unchanged_count):
     upgrade_silo(machine, ("/in", JANUARY), ("/in", CORRECTIONS))
     rows = JANUARY[:unchanged_count] + read_again(JANUARY[unchanged_count:])
@@ -438,7 +427,6 @@ def test_unchanged_repetition_ends_no_accepted_loss(machine, tmp_path):
     assert machine.list_missing_sources() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger has neither name nor row")
 def test_new_reading_under_an_unknown_name_keeps_later_versions(machine):
     upgrade_silo(machine, ("/inbox", JANUARY[:3]), ("/inbox", CORRECTIONS[:2]))
     import_files(machine, "/done/1.csv", {"/done/1.csv": read_again(JANUARY[1:3])})

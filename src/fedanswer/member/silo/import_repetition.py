@@ -8,10 +8,10 @@ also one whose origin the ledger cannot tell. See journal/upgrade-repetitions.md
 
 import math
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from functools import cached_property
-from itertools import compress
+from itertools import accumulate, compress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,6 +29,13 @@ from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore, ImportPlan
 from fedanswer.member.silo.admin.file_spans import FileSpan
 from fedanswer.member.silo.admin.messages import list_source_roots
+from fedanswer.member.silo.earlier_readings import (
+    PARAGRAPH_SEPARATOR,
+    Neighbors,
+    ReadingHistory,
+    is_extension,
+    list_words,
+)
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.legacy_imports import (
     Rank,
@@ -41,8 +48,10 @@ from fedanswer.member.silo.legacy_imports import (
 
 # A ledger entry names the import's whole source instead of more paths than this.
 MAX_RECORDED_ORIGINS = 64
-# Of an old file under an unknown name. Only the rows that the ledger lists are repetitions.
+# Of an old file under an unknown name, which the earlier release may or may not have imported.
 UNKNOWN_RANK: Rank = (sys.maxsize, 0), ()
+# Starts the origin of such a file's version. The file's time follows, or 0 if any may replace it.
+UNKNOWN_FILE_PREFIX = "\0"
 
 
 class RepeatedFile(NamedTuple):
@@ -64,6 +73,7 @@ class _StoredVersion(NamedTuple):
     arrival_time_s: int
     repeated_origin: str | None
     is_unconfirmed: bool
+    unknown_file_time_s: int | None  # From an origin with `UNKNOWN_FILE_PREFIX`.
 
 
 class Repetition:
@@ -72,6 +82,7 @@ class Repetition:
     def __init__(self, tracker: ImportTracker, source: str) -> None:
         self.tracker, self.source = tracker, source
         self.origins_by_arrival_time: dict[int, str] = {}  # Of large batches.
+        self.import_times: dict[RepeatedFile, int] = {}  # Those of `RepeatedBatch`, of any batch.
 
     @cached_property
     def order(self) -> SourceOrder:
@@ -80,6 +91,10 @@ class Repetition:
     @cached_property
     def origins(self) -> VersionOrigins:
         return VersionOrigins(self.tracker.legacy_entries, self.order)
+
+    @cached_property
+    def history(self) -> ReadingHistory:
+        return ReadingHistory(self.tracker.legacy_entries, self.order)
 
     @cached_property
     def _root_indexes(self) -> dict[Path, int]:
@@ -130,8 +145,10 @@ class RepeatedBatch:
         self._files: dict[tuple[str, str], RepeatedFile | None] = {}  # By ID and text.
         self._origins: dict[str, str | None] = {}  # To record, by ID, if not the row's own file.
         self._import_times: dict[RepeatedFile, int] = {}  # The last arrival of its unchanged rows.
+        self._neighbors: dict[str, Neighbors] = {}  # By ID.
         self._unchanged_files: set[RepeatedFile | None] = set()
         self._batch_origin: str | None = None
+        self._first_arrival_s = math.inf  # Versions without a time arrived before it.
         self.is_selected: list[bool] = []  # Unless an earlier row with its ID outranks it.
         last_files: dict[str, RepeatedFile | None] = {}
         for document, file in zip(documents, files, strict=True):
@@ -158,7 +175,7 @@ class RepeatedBatch:
         origins = np.full(len(keys), None, object)
         origins[is_recent] = tracker.find_origins((keys ^ digests[indexes])[is_recent])
         versions = map(
-            _StoredVersion,
+            _create_version,
             map(stored.__getitem__, ids),
             times,
             origins,
@@ -166,14 +183,20 @@ class RepeatedBatch:
         )
         kept_ids, self._origins = set(), {}
         self._batch_origin = self._find_batch_origin(store, plan) if 0 in times else None
+        self._first_arrival_s = _find_first_arrival_time(snapshot) if 0 in times else math.inf
+        is_unchanged, is_stored = digests == plan.digests, locations != ABSENT
+        is_unchanged[indexes] = [
+            _has_same_input(stored[name], plan.documents[index])
+            for name, index in zip(ids, indexes.tolist(), strict=True)
+        ]
+        unchanged = compress(plan.documents, is_unchanged.tolist())
+        self._date_files(unchanged, _list_arrival_times(snapshot, locations[is_unchanged]))
         if len(indexes):
-            is_unchanged = digests == plan.digests
-            is_unchanged[indexes] = [
-                _has_same_input(stored[name], plan.documents[index])
-                for name, index in zip(ids, indexes.tolist(), strict=True)
-            ]
-            unchanged = compress(plan.documents, is_unchanged.tolist())
-            self._date_files(unchanged, _list_arrival_times(snapshot, locations[is_unchanged]))
+            self._compare_neighbors(
+                compress(plan.documents, is_stored.tolist()),
+                _list_arrival_times(snapshot, locations[is_stored]),
+                is_unchanged[is_stored].tolist(),
+            )
         for index, version in zip(indexes.tolist(), versions, strict=True):
             if not (file := self._get_file(document := plan.documents[index])):
                 continue
@@ -182,6 +205,8 @@ class RepeatedBatch:
                 self._origins[document.id] = origin
             elif is_replacing[index] and not self._may_replace(version, origin, document, file):
                 kept_ids.add(document.id)
+            elif file.rank == UNKNOWN_RANK and version.unknown_file_time_s != 0:
+                self._origins[document.id] = f"{UNKNOWN_FILE_PREFIX}{int(file.modified_at_s)}"
         return kept_ids
 
     def assign_recovered_origins(self, plan: ImportPlan) -> None:
@@ -203,11 +228,16 @@ class RepeatedBatch:
         is_unconfirmed = is_stored & self._repetition.tracker.find_unconfirmed(keys)
         for index in np.flatnonzero(is_written | is_unconfirmed).tolist():
             file = self._get_file(document := plan.documents[index])
-            own_path = str(file.original_path) if file and file.rank != UNKNOWN_RANK else None
-            if file and (origin := self._origins.get(document.id, own_path)):
+            if file and (origin := self._origins.get(document.id, self._get_origin(file))):
                 indexes[origin].append(index)
         if len(indexes) > MAX_RECORDED_ORIGINS:
-            indexes = {self._repetition.source: [i for group in indexes.values() for i in group]}
+            last_time_s = max(_parse_file_time(origin) or 0 for origin in indexes)
+            groups, indexes = indexes, defaultdict(list)
+            for origin, group in groups.items():
+                if (time_s := _parse_file_time(origin)) is None:
+                    indexes[self._repetition.source] += group
+                else:
+                    indexes[f"{UNKNOWN_FILE_PREFIX}{time_s and last_time_s}"] += group
         versions = (keys ^ plan.digests).astype("<u8")
         return tuple((origin, versions[group].tobytes()) for origin, group in indexes.items())
 
@@ -224,6 +254,37 @@ class RepeatedBatch:
             self._unchanged_files.add(file := self._get_file(document))
             if file and int(file.modified_at_s) <= time_s <= last_arrival_s:
                 self._import_times[file] = max(time_s, self._import_times.get(file, 0))
+        with self._repetition.tracker.lock:
+            times = self._repetition.import_times
+            times |= {f: max(t, times.get(f, 0)) for f, t in self._import_times.items()}
+
+    def _compare_neighbors(
+        self, documents: Iterable[Document], arrival_times: list[int], is_unchanged: list[bool]
+    ) -> None:
+        """A row that an earlier repetition has written counts as earlier than all others."""
+        last_arrival_s = self._repetition.tracker.last_arrival_s
+        rows: dict[RepeatedFile, dict[str, float]] = defaultdict(dict)
+        for document, time_s, is_same in zip(documents, arrival_times, is_unchanged, strict=True):
+            if (file := self._get_file(document)) and time_s >= int(file.modified_at_s):
+                rows[file][document.id] = 0 if is_same and time_s > last_arrival_s else time_s
+        self._neighbors = {}
+        for times in rows.values():
+            counts = Counter(times.values())
+            from_first = accumulate(times.values(), min)
+            to_last = reversed([*accumulate(reversed(times.values()), min)])
+            for (name, own_s), before_s, after_s in zip(
+                times.items(), from_first, to_last, strict=True
+            ):
+                self._neighbors[name] = Neighbors(
+                    has_earlier_predecessor=before_s < own_s,
+                    has_earlier_successor=after_s < own_s,
+                    has_same_time=counts[own_s] > 1,
+                )
+
+    def _get_origin(self, file: RepeatedFile) -> str | None:
+        if file.rank != UNKNOWN_RANK:
+            return str(file.original_path)
+        return f"{UNKNOWN_FILE_PREFIX}0" if self._repetition.history.list_batches(None) else None
 
     def _find_batch_origin(self, store: DocumentStore, plan: ImportPlan) -> str | None:
         """Return the source of the ledger's batch that is stored whole under the IDs of `plan`."""
@@ -272,21 +333,56 @@ class RepeatedBatch:
             return False
         return not repetition.is_not_later(source, file) and self._is_listed(document)
 
+    def _may_be_later(
+        self, version: _StoredVersion, document: Document, file: RepeatedFile
+    ) -> bool:
+        """Return whether a later file, which may have left its path, may have given `version`."""
+        if version.arrival_time_s > self._repetition.tracker.last_arrival_s:
+            return False
+        repetition, time_s = self._repetition, version.arrival_time_s
+        if self._import_times.get(file, math.inf) < time_s:
+            return True
+        if _is_whole_file(version.document):
+            return False
+        neighbors = self._neighbors.get(document.id, Neighbors())._replace(
+            has_unchanged_row=file in self._unchanged_files,
+            is_dated=0 < time_s <= repetition.import_times.get(file, 0),
+        )
+        path = None if file.rank == UNKNOWN_RANK else file.original_path
+        return not repetition.history.is_earlier_reading(
+            version.document, document, path, neighbors
+        )
+
+    def _may_unknown_file_replace(
+        self, version: _StoredVersion, document: Document, file: RepeatedFile
+    ) -> bool:
+        if self._is_listed(document):
+            return False
+        stored = version.document
+        if get_marking(document) != get_marking(stored) and not _lifts_marking(document, stored):
+            return True
+        if version.arrival_time_s <= self._repetition.tracker.last_arrival_s:
+            return not self._may_be_later(version, document, file)
+        if version.unknown_file_time_s is not None:
+            return version.unknown_file_time_s <= file.modified_at_s
+        return version.is_unconfirmed or not self._repetition.history.list_batches(None)
+
     def _may_replace(
         self, version: _StoredVersion, origin: str | None, document: Document, file: RepeatedFile
     ) -> bool:
         repetition, stored = self._repetition, version.document
-        if 0 < version.arrival_time_s < int(file.modified_at_s):
+        if (version.arrival_time_s or self._first_arrival_s) < int(file.modified_at_s):
             return True
         if file.rank == UNKNOWN_RANK:
-            return bool(stored.outdated_source) or not self._is_listed(document)
+            return bool(stored.outdated_source) or self._may_unknown_file_replace(
+                version, document, file
+            )
         if origin is None:
             return False
         marking, stored_marking = get_marking(document), get_marking(stored)
-        lifts_marking = marking.combine(stored_marking) != marking
-        # Another file, which may have left that path or directory, has supplied a later version.
+        lifts_marking = _lifts_marking(document, stored)
         last_arrival_s = repetition.tracker.last_arrival_s
-        is_later = self._import_times.get(file, math.inf) < version.arrival_time_s <= last_arrival_s
+        is_later = self._may_be_later(version, document, file)
         if repetition.is_not_later(origin, file):
             if stored.outdated_source or not repetition.has_file(origin, file):
                 return not self._may_be_restored(version, document, file)
@@ -297,7 +393,7 @@ class RepeatedBatch:
             return not (
                 file.is_moved and (lifts_marking or (is_later and marking == stored_marking))
             )
-        is_file = bool(DERIVED_ID_SUFFIX.search(stored.id)) and not ROW_ID.fullmatch(stored.id)
+        is_file = _is_whole_file(stored)
         if stored.outdated_source:
             return is_file or repetition.repeats_later_files(origin, file)
         if version.repeated_origin:
@@ -322,7 +418,25 @@ class RepeatedBatch:
             return may_be_own or stored.type == document.type
         # In a large batch with unchanged rows, `document` may be unlisted only because of others.
         is_read_anew = bool(sources) or file not in self._unchanged_files
-        return may_be_own and is_read_anew and not is_later and _is_narrower(document, stored)
+        is_appended = bool(sources) and is_extension(stored, document, PARAGRAPH_SEPARATOR)
+        is_own = is_appended or (is_read_anew and _is_narrower(document, stored))
+        return may_be_own and not is_later and is_own
+
+
+def _parse_file_time(origin: str) -> int | None:
+    return int(origin[1:]) if origin.startswith(UNKNOWN_FILE_PREFIX) else None
+
+
+def _create_version(
+    document: Document, arrival_time_s: int, origin: str | None, is_unconfirmed: bool
+) -> _StoredVersion:
+    time_s = _parse_file_time(origin or "")
+    origin = origin if time_s is None else None
+    return _StoredVersion(document, arrival_time_s, origin, is_unconfirmed, time_s)
+
+
+def _is_whole_file(document: Document) -> bool:
+    return bool(DERIVED_ID_SUFFIX.search(document.id)) and not ROW_ID.fullmatch(document.id)
 
 
 def _get_rank(file: RepeatedFile | None) -> Rank:
@@ -336,12 +450,24 @@ def _list_arrival_times(snapshot: Snapshot, locations: Array) -> list[int]:
     ]
 
 
+def _find_first_arrival_time(snapshot: Snapshot) -> float:
+    columns = (view.segment.arrival_times for view in snapshot.views)
+    return min((int(times[times > 0].min()) for times in columns if times.any()), default=math.inf)
+
+
+def _lifts_marking(document: Document, stored: Document) -> bool:
+    """A new restriction withholds more than the type `sar` does."""
+    if document.is_restricted and not stored.is_restricted:
+        return False
+    return (marking := get_marking(document)).combine(get_marking(stored)) != marking
+
+
 def _is_narrower(document: Document, stored: Document) -> bool:
     """Return whether `document` has no word that `stored` lacks, and keeps a specific type."""
-    words, stored_words = (
-        {*normalize_words(f"{item.title or ''} {item.text}").split()} for item in (document, stored)
+    return list_words(document) <= list_words(stored) and stored.type in (
+        "case_note",
+        document.type,
     )
-    return words <= stored_words and stored.type in ("case_note", document.type)
 
 
 def _has_same_input(stored: Document, document: Document) -> bool:

@@ -45,7 +45,7 @@ def describe_batches(entries: Sequence[Import]) -> list[MissingImport]:
     ]
 
 
-def _split_fingerprints(entry: Import) -> set[bytes]:
+def split_fingerprints(entry: Import) -> set[bytes]:
     offsets = range(0, len(entry.fingerprints), FINGERPRINT_BYTES)
     return {entry.fingerprints[i : i + FINGERPRINT_BYTES] for i in offsets}
 
@@ -68,11 +68,11 @@ class EarlierImports:
 
     @cached_property
     def _has_large_entry(self) -> bool:
-        return any(map(_is_large, self._selected_entries))
+        return any(map(is_large, self._selected_entries))
 
     @cached_property
     def _fingerprints(self) -> set[bytes]:
-        return set().union(*map(_split_fingerprints, self._selected_entries))
+        return set().union(*map(split_fingerprints, self._selected_entries))
 
     @cached_property
     def _selected_entries(self) -> list[Import]:
@@ -85,7 +85,7 @@ class EarlierImports:
         return [entry for entry in self._entries if entry.source in sources]
 
 
-def _is_large(entry: Import) -> bool:
+def is_large(entry: Import) -> bool:
     return len(entry.fingerprints) < FINGERPRINT_BYTES * entry.document_count
 
 
@@ -164,11 +164,11 @@ class VersionOrigins:
     def __init__(self, entries: list[Import], order: SourceOrder) -> None:
         entries = sorted(entries, key=lambda entry: order.find_source_rank(entry.source))
         self.sources_by_digest = {entry.digest: entry.source for entry in entries}
-        self.last_large_source = next((e.source for e in reversed(entries) if _is_large(e)), None)
+        self.last_large_source = next((e.source for e in reversed(entries) if is_large(e)), None)
         self._sources: dict[bytes, tuple[str, ...]] = {}
         for entry in entries:
             only_source = (entry.source,)
-            for fingerprint in _split_fingerprints(entry):
+            for fingerprint in split_fingerprints(entry):
                 if (sources := self._sources.setdefault(fingerprint, only_source))[
                     -1:
                 ] != only_source:
@@ -196,7 +196,7 @@ class BatchReplay:
         selected: list[Document] = []
         while self.remaining:
             entry = self.remaining[0]
-            listed = _split_fingerprints(entry)
+            listed = split_fingerprints(entry)
             if entry.digest in digests:
                 selected += documents
             elif len(entry.fingerprints) == FINGERPRINT_BYTES * entry.document_count:

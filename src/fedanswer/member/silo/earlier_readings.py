@@ -1,0 +1,149 @@
+"""Tell an earlier release's reading of a row from another file's version of that record.
+
+The ledger names a directory but not its files, so it attributes neither to the row's file.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from functools import cache, cached_property
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.importers.files import get_suffix_format
+from fedanswer.member.index.row_text import normalize_words
+from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS, list_source_roots
+from fedanswer.member.silo.ledger import Import
+from fedanswer.member.silo.legacy_imports import (
+    SourceOrder,
+    is_large,
+    list_fingerprints,
+    split_fingerprints,
+)
+
+# Bounds the hashing of one row. A ledger that may list a shorter prefix counts as incomplete.
+MAX_PREFIX_COUNT = 64
+PARAGRAPH_SEPARATOR = "\n\n"
+
+
+class Neighbors(NamedTuple):
+    """What the stored versions of a file's other rows show about the version of one row."""
+
+    has_unchanged_row: bool = False
+    is_dated: bool = False  # It arrived no later than an unchanged row.
+    has_earlier_predecessor: bool = False
+    has_earlier_successor: bool = False
+    has_same_time: bool = False
+
+
+class ReadingHistory:
+    """A `path` of None stands for a file under a name that `entries` lack."""
+
+    def __init__(self, entries: list[Import], order: SourceOrder) -> None:
+        self._entries = sorted((e for e in entries if e.document_count), key=lambda e: e.sequence)
+        self._order = order
+        self.list_batches = cache(self._list_batches)
+
+    def is_earlier_reading(
+        self, stored: Document, document: Document, path: Path | None, neighbors: Neighbors
+    ) -> bool:
+        """Return whether `document`, which the ledger does not list, may replace `stored`."""
+        prefixes = list(islice(_list_prefixes(document, len(stored.text)), MAX_PREFIX_COUNT))
+        if any(self._find_batch(prefix) is not None for prefix in prefixes):
+            return False  # That was the file's version.
+        batches = self.list_batches(path)
+        if (index := self._find_batch(stored)) is None:
+            large_batches = (i for i in reversed(batches) if is_large(self._entries[i]))
+            start = self._find_import_start(next(large_batches, len(self._entries)))
+        else:
+            start = self._find_import_start(index)
+        earlier = [self._entries[i] for i in batches[: bisect_left(batches, start)]]
+        if neighbors.is_dated or not earlier:
+            if start not in batches or self._entries[start].source == str(path):
+                return True
+            # The ledger would not list `document` even if the earlier release read the same.
+            if neighbors.has_unchanged_row and (index is None or is_large(self._entries[index])):
+                return is_extension(stored, document, "")
+            return _has_one_difference(stored, document)
+        if not is_extension(stored, document, PARAGRAPH_SEPARATOR):
+            return False
+        if len(prefixes) < MAX_PREFIX_COUNT and not any(map(is_large, earlier)):
+            return True
+        is_later = neighbors.has_earlier_successor or (
+            neighbors.has_earlier_predecessor and index == start
+        )
+        return neighbors.has_same_time and not is_later
+
+    @cached_property
+    def _first_indexes(self) -> dict[bytes, int]:
+        pairs = reversed(list(enumerate(self._entries)))
+        return {value: index for index, entry in pairs for value in split_fingerprints(entry)}
+
+    def _find_batch(self, document: Document) -> int | None:
+        """Return the index of the first batch that lists `document`."""
+        values = (value for [value] in list_fingerprints([document]))
+        return min(
+            (self._first_indexes[v] for v in values if v in self._first_indexes), default=None
+        )
+
+    def _find_import_start(self, index: int) -> int:
+        """A batch continues the import of a full one before it."""
+        while 0 < index < len(self._entries):
+            previous, source = self._entries[index - 1], self._entries[index].source
+            if (previous.source, previous.document_count) != (source, MAX_BATCH_DOCUMENTS):
+                break
+            index -= 1
+        return index
+
+    def _list_batches(self, path: Path | None) -> list[int]:
+        """Return the indexes of the batches that may have had rows of `path`."""
+        sources = {
+            source
+            for source in {entry.source for entry in self._entries}
+            if (self._order.has_path(source, path) if path else _has_unnamed_files(source))
+        }
+        return [index for index, entry in enumerate(self._entries) if entry.source in sources]
+
+
+def _has_unnamed_files(source: str) -> bool:
+    """Return whether `source` may be of a directory, an archive or a pipe."""
+    names = [root.name for root in list_source_roots(source)]
+    is_pipe = source.startswith("/") and not names
+    return is_pipe or any(get_suffix_format(name) in (None, "zip") for name in names)
+
+
+def _list_prefixes(document: Document, min_length: int) -> Iterator[Document]:
+    """Yield `document` without its last paragraphs, while its text exceeds `min_length`."""
+    text = document.text
+    while len(text := text.rpartition(PARAGRAPH_SEPARATOR)[0]) > min_length:
+        yield replace(document, text=text)
+
+
+def _list_details(document: Document) -> tuple[object, ...]:
+    return document.type, document.created_at, document.is_restricted
+
+
+def is_extension(stored: Document, document: Document, separator: str) -> bool:
+    """Readers append the parts that an earlier release skipped."""
+    return (
+        document.text.startswith(stored.text + separator)
+        and stored.title == document.title
+        and _list_details(stored) == _list_details(document)
+    )
+
+
+def _has_one_difference(stored: Document, document: Document) -> bool:
+    """Return whether one only has more words than the other, or they differ in one detail.
+
+    Another encoding may change every word that is not ASCII.
+    """
+    stored_words, words = ({*filter(str.isascii, list_words(item))} for item in (stored, document))
+    count = sum(a != b for a, b in zip(*map(_list_details, (stored, document)), strict=True))
+    return count + bool(words - stored_words) + bool(stored_words - words) <= 1
+
+
+def list_words(document: Document) -> set[str]:
+    return {*normalize_words(f"{document.title or ''} {document.text}").split()}
