@@ -1,13 +1,15 @@
-# A secret without a known label is quoted (open)
+# A secret without a known label is quoted
 
 **Found by:** a model-written review of the masking rules.
 
-**How it showed:** `curl -u user:password`, `Use 7316 to verify your login`, `CID 917`, `Pass - x`, `clave` and `NIP` leave the value visible.
+**How it showed:** `curl -u user:password`, `Use 7316 to verify your login`, `731644 is your Alder Bank code`, `CID 917`, `Pass - x`, `clave` and `NIP` left the value visible.
 
-**Cause:** The rules know none of these as a label.
+**Cause:** The rules knew none of these as a label, and each has an ordinary reading: a customer ID, a check's result, a bank key, a Polish tax ID.
 
-**Fix:** The password of `curl -u` is masked. No rule was tried for the others, since each has an ordinary reading whose value must be found: a short code, a customer ID, a check's result, a bank key, a Polish tax ID.
+**Fix:** `implied_secrets.py` masks a value after these only if it has a secret's shape, which those readings lack.
 
-**Cost:** None measured.
+**Cost:** None of 25,000 complaints changed.
 
-**Test:** `tests/disclosure/test_label_forms.py`, and `test_secret_without_a_known_label_is_masked` (expected to fail).
+**Still open:** Any other wording or language. Eight digits after `RSA token` may be a serial number.
+
+**Test:** `tests/disclosure/test_implied_secrets.py` and `test_label_forms.py`. Expected to fail: `test_secret_without_a_known_label_is_masked`.

@@ -31,3 +31,38 @@ def test_name_or_business_in_capitals_is_shown(text):
 
 def test_condition_directly_after_a_given_name_in_capitals_is_masked():
     assert "CANCER" not in disclose_text("HUSBAND JOHN CANCER, WIFE HAS POA").text
+
+
+@pytest.mark.parametrize("convert_case", [str, str.upper])
+@pytest.mark.parametrize(
+    "name",
+    [
+        *["Sunrise Autism Center LLC", "Premier Hospice Care LLC", "Dialysis Solutions, Inc"],
+        *["National Diabetes Supply LLC", "Harbor Oncology Ltd", "Alzheimer's Research Corp"],
+    ],
+)
+def test_term_in_the_name_of_a_company_is_shown(name, convert_case):
+    text = f"The customer wired the funds to {convert_case(name)} on Monday."
+    assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *["She has Cancer. Acme LLC paid her.", "She has cancer Acme LLC said"],
+        *["Dx: Cancer Acme LLC", "Customer has Cancer Acme Billing LLC says"],
+        *["JOHN SMITH CANCER PAID ACME LLC", "She is a patient at Premier Cancer Care LLC."],
+        *["She goes to Moffitt Cancer Center.", "Her Cancer Support Association meets here."],
+        *["Ann Lee, Cancer, Acme LLC", "Moffitt Cancer Center treats her."],
+    ],
+)
+def test_condition_near_the_name_of_a_company_is_masked(text):
+    assert "cancer" not in disclose_text(text).text.lower()
+
+
+@pytest.mark.parametrize("name", ["Gulf Coast Dialysis Center", "Breast Cancer Society"])
+@pytest.mark.parametrize(
+    "template", ["{}", "Who has seen {}?", "The funds were wired to {} on Monday.", "Payee: {}"]
+)
+def test_term_in_the_name_of_a_counterparty_is_shown(template, name):
+    assert disclose_text(template.format(name)).text == template.format(name)

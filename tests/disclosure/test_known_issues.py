@@ -29,16 +29,16 @@ def test_card_amid_the_digits_of_an_unknown_record_layout_is_masked():
     assert "1488" not in disclose_text("202603014539148803436467000012500GROCERY").text
 
 
-def test_party_with_the_surname_sar_is_kept_in_capitals():
-    assert disclose_text("SOKHA SAR DEPOSITED THREE CHECKS").text
+@pytest.mark.parametrize("text", ["PAYEE: SOKHA SAR", "We met Sokha Sar at the branch."])
+def test_party_with_the_surname_sar_is_kept_in_any_role(text):
+    assert disclose_text(text).text
 
 
 @pytest.mark.parametrize(
     "text",
     [
-        "Please confirm your PIN. I always use 7316 for that one.",
-        "Who\tWhat was said\nAgent\tPlease confirm your PIN.\nCustomer\tSure, 7316",
-        "From\tMessage\nBo Ray\tConfirm your password\nJune Roe\tI use Tulip7316 for that",
+        "Please confirm your PIN. For that one I went with 7316 years ago.",
+        "From\tMessage\nBo Ray\tConfirm your password\nJune Roe\tTry Tulip7316 for that",
     ],
 )
 def test_reply_with_other_words_is_masked_without_a_recognized_speaker(text):
@@ -59,20 +59,25 @@ def test_forwarded_advice_of_a_lawyer_without_a_title_is_withheld():
     assert advice not in disclose_text(f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{advice}").text
 
 
-def test_name_before_a_security_answer_in_one_reply_is_shown():
-    text = "Agent: Can I have your name and mother's maiden name?\nCaller: June Roe, Kowalczyk."
-    assert "June Roe" in disclose_text(text).text
+def test_amount_in_place_of_a_requested_pin_is_shown():
+    assert "4500" in disclose_text("Agent: Your PIN, please?\nCaller: I sent 4500 to him.").text
+
+
+def test_long_pin_after_an_account_in_one_reply_is_masked():
+    text = "Agent: Can I have your account number and PIN?\nCaller: 48392017 and 4839201745."
+    assert "4839201745" not in disclose_text(text).text
+
+
+def test_facility_with_a_health_term_is_shown_outside_a_payment():
+    assert "Dialysis" in disclose_text("He owns Gulf Coast Dialysis Center.").text
 
 
 @pytest.mark.parametrize(
     ("text", "secret"),
     [
-        ("Use 7316 to verify your login", "7316"),
         ("RSA token 48392017", "48392017"),
-        ("CID 917", "917"),
-        ("Pass - Tulip492", "Tulip492"),
-        ("Su clave es Tulip492", "Tulip492"),
-        ("NIP: 7316", "7316"),
+        ("She unlocked the phone with 7316", "7316"),
+        ("Mot de passe : Tulip492", "Tulip492"),
     ],
 )
 def test_secret_without_a_known_label_is_masked(text, secret):

@@ -124,3 +124,21 @@ def test_value_is_hidden_despite_a_similar_ordinary_form(text, hidden):
 )
 def test_ordinary_form_that_resembles_a_label_is_unchanged(text):
     assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize("text", ["SOKHA SAR DEPOSITED THREE CHECKS", "DARA SAR WITHDREW $9,000"])
+def test_party_with_the_surname_sar_is_kept_in_capitals(text):
+    assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        *["PRIOR SAR DEPOSITED 3 CHECKS", "SMITH SAR WIRED $9,000", "BSA SAR CASHED 3 CHECKS"],
+        *["KOWALCZYK SAR WIRED $9,000", "SOKHA SAR FILED", "DEVON SAR IS DUE", "NAME: SOKHA SAR"],
+        *["SOKHA SAR DEPOSITED CHECKS TOTAL", "SOKHA SAR WIRED $9,000 SO WE FILED A SAR"],
+        "FINCEN SAR WIRED $9,000",
+    ],
+)
+def test_filing_after_a_word_in_capitals_is_withheld(words):
+    assert not disclose_text(f"{words} ON 55012881704").text

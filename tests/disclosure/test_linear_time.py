@@ -33,6 +33,8 @@ LINES = [
     *["we filed a sar and i think that is all", "OTP was redirected to 07700 900123"],
     *["my bank said the fbi wants 64400139 open", "resetPassword: jdoe77x", "453914880343 at 6467"],
     *["Please send your PIN. 7316. Bo wrote:", "Speaker: Ann; PIN: 7316; Text: Your PIN?"],
+    *["Agent: Your account and PIN?\nCaller: 55012881704", "Use 7316 to verify your login"],
+    *["Agent: I sent you a code. Read it.\nCaller: 483920", "He paid Sunrise Autism Center LLC"],
     "62202100002155012881704 0000125000CUST001 DEVON PIKE 0021000020000001",
 ]
 

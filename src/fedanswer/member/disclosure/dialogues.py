@@ -57,7 +57,28 @@ _STALLING = re.compile(
 )
 _SHORT_NUMBER = re.compile(
     r"(?i)(?:\W|(?:uh|um|oh|no|wait|sorry|actually|maybe|then|try|I mean|it's|it is"
-    r"|fine|ok(?:ay)?|all ?right)\b){0,24}(?<!\$)(\d{3,6})\W{0,4}"
+    r"|fine|ok(?:ay)?|all ?right|sure|yes|yeah|it says|got it)\b){0,24}"
+    r"(?<!\$)(\d{3,6}|\d{3} \d{3})\W{0,4}"
+)
+# The words before a secret that the speaker is unsure of, or describes as a habit.
+_USAGE = r"I (?:always |usually |normally )?use"
+_GUESS = (
+    r"I(?: think| believe| guess|'m (?:pretty )?sure) (?:it's|it is|it was|that's)"
+    r"|(?:(?:it|that) )?(?:should|might|would|could|must) be|(?:it's )?probably|mine is"
+)
+_HEDGE = re.compile(
+    rf"(?i)(?:well,? )?(?:{_GUESS}|{_USAGE}) (?=(?:[^\s.,!?]+ )??\S+(?:[.,!?]|\n|\Z| (?:or|but) ))"
+)
+# "I sent you a code. Can you read it back?"
+_ANNOUNCEMENT = re.compile(
+    r"(?i)\b(?:(?:I|we)(?:'ve|'m|'re|'ll| have| am| are| will)?(?: just| now| going to)? "
+    r"(?:sen[dt]|text|e-?mail)\w*|you(?:'ll| should| will)(?: have| be)? (?:receiv|get)\w*)"
+    r"(?: [\w-]+){1,6} \Z"
+)
+_DESTINATION = re.compile(r"\A (?:to|by|via|at|on|in) (?:(?! and | so )[^.?!,;])*")
+_OTHER_REQUEST = re.compile(
+    r"(?i)\b(?:how|which|where|who|what(?!'s (?:it|that)| (?:is|was|does) (?:it|that))"
+    r"|your|the (?:amount|last|number of))\b"
 )
 _DIRECT_REQUEST = re.compile(
     r"(?i)(?<![^.?!;\n])[^.?!;\n]*\b(?:your|(?:please|(?:can|could) you)\b[^.?!;\n]* the) "
@@ -66,26 +87,37 @@ _DIRECT_REQUEST = re.compile(
 _FILLERS = (
     "uh|um|oh|ok|okay|sure|yes|yeah|no|nope|thanks|sorry|hello|regards|sincerely|done|sent|why"
 )
-_OPENING = rf"(?:(?:{_FILLERS}|it's|it is|that's|here you go)\W{{1,2}}){{0,4}}(?!(?:{_FILLERS})\b)"
+_OPENING = (
+    rf"(?:(?:{_FILLERS}|it's|it is|that's|here you go|{_GUESS})\W{{1,2}}){{0,4}}"
+    rf"(?!(?:{_FILLERS})\b)"
+)
 _CODE = (
     rf"\d{{3,6}}|(?:(?:{'|'.join(NUMBER_WORDS)})\b[, ]{{0,2}}){{3,8}}"
     r"|[a-z]{2,24}[!@#$%&*]?\d{1,6}\w{0,4}[!@#$%&*]?"
 )
 # The first item of a prompt for two, and a reply whose items cannot be in the other order.
 _FIRST_ITEM = re.compile(
-    r"(?i)(?:(?<!user )\b(?P<name>name)|\b(?:member|account)(?: number)?),? and (?:your |the )?\Z"
+    r"(?i)(?:(?<!user )\b(?P<name>name)|\b(?:member|account)(?: number)?),? and (?:your |the )?"
+    r"(?:mother's )?\Z"
 )
+_NAME_AND_SURNAME = re.compile(r"([A-Z][a-z]+) [A-Z][a-z]+(?:,| and) ([A-Z][a-z]+)\W{0,4}")
 _NAME_AND_CODE = re.compile(
     rf"(?P<given_name>[A-Z][a-z]+) [A-Z][a-z]+(?:,| and) (?i:{_CODE})\W{{0,4}}"
 )
 _ACCOUNT_AND_CODE = re.compile(r"\d{7,8}(?:,| and) \d{3,4}\W{0,4}")
 _ACCOUNT = re.compile(r"\d{9,17}\W{0,4}\Z")  # Too long for a PIN.
-_LONE_VALUE = re.compile(rf"(?i)\W{{0,4}}{_OPENING}(?:{_CODE}|\S{{1,64}})\W{{0,4}}")
+_LONE_VALUE = re.compile(
+    rf"(?i)\W{{0,4}}{_OPENING}(?:(?:{_CODE}|\S{{1,64}})\W{{0,4}}|{_USAGE} (?:{_CODE})(?!\w).*\n?)"
+)
 _SENTENCE_END = r"(?=(?:,? (?:thanks|thank you|I think|I believe))?(?:[.!;]*(?:\n|\Z)|[.!;]+ ))"
 # The rest of the request, at most one more sentence, and a sentence that is only a value.
 _NEXT_REPLY = re.compile(
     r"(?i)[^.?!;\n\d]{0,40}[.?!;\n]+\s?(?:[^.?!;\n\d]{1,60}[.!;\n]+\s?)??"
-    rf"{_OPENING}(?P<value>{_CODE}|(?P<word>(?-i:[A-Z][a-z]{{2,24}}))(?![,!])){_SENTENCE_END}"
+    # A table's cells may have lost their separator.
+    rf"(?:(?<=\n)(?:caller|customer|member) (?=(?:{_FILLERS}|it's|I)\b))?"
+    rf"{_OPENING}(?P<usage>{_USAGE} )?"
+    rf"(?P<value>{_CODE}|(?(usage)(?!)|(?P<word>(?-i:[A-Z][a-z]{{2,24}}))(?![,!])))"
+    rf"(?:{_SENTENCE_END}|(?(usage)(?= for (?:that|this|it|everything|all)\b)|(?!)))"
 )
 _SIGN_OFF = re.compile(r"(?i)\b(?:thanks|thank you|regards|sincerely|cheers|best)(?:,\s|\n)\Z")
 _PREVIOUS_LINE = re.compile(r"(?m)^([A-Za-z ]{2,32})\n\Z")
@@ -132,11 +164,17 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
     turns = find_loose_turns(text, evident_turns) if labels or may_divide_value else []
     ends = [turn.start for turn in turns[1:]] + [len(text)]
     label_edits: list[Edit] = []
+    code_edits: list[Edit] = []
     requested: list[_Request] = []
     asker, retry_stop = "", 0
     for index, (turn, reply) in enumerate(pairwise(turns) if labels else ()):
         is_addressed = not turn.is_time or _ADDRESS.search(text, turn.end, reply.start)
         is_addressed = is_addressed or _SHORT_NUMBER.fullmatch(text, reply.end, ends[index + 1])
+        if turn.speaker != reply.speaker and _announces_code(text, labels, turn.end, reply.start):
+            later = slice(index + 1, index + 2 + MAX_STALLING_TURNS)
+            code_edits += _label_delayed_reply(
+                text, "PIN", list(zip(turns[later], ends[later], strict=True))
+            )
         if own := is_addressed and _list_requested_labels(text, labels, turn.end, reply.start):
             requested, asker = own, turn.speaker
         elif not (index < retry_stop and _is_retry(text, turn, reply.start, asker)):
@@ -152,6 +190,8 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
             label_edits += _label_corrections(text, requested[-1], replies)
             label = text[requests[-1].start : requests[-1].end] if requests else "PIN"
             label_edits += _label_delayed_reply(text, label, replies)
+    labelled_starts = {edit.start for edit in label_edits}
+    label_edits += [edit for edit in code_edits if edit.start not in labelled_starts]
     yield from {*label_edits, *_label_bare_replies(text, labels, code_starts, bool(label_edits))}
     for turn in turns if labels else ():  # "my password is\n3:09 Tulip492"
         match = _OPEN_STATEMENT.search(text, max(0, turn.start - 16), turn.start)
@@ -167,6 +207,18 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
             yield Edit(
                 turn.start, turn.end, separator + ("Agent: " if turn.is_staff else "Caller: ")
             )
+
+
+def _announces_code(text: str, labels: list[tuple[int, int]], start: int, end: int) -> bool:
+    """Return whether the turn from `start` to `end` sends a code, and asks for nothing else."""
+    index = bisect_left(labels, (end,)) - 1
+    if index < 0 or labels[index][0] < max(start, end - MAX_PROMPT_LENGTH):
+        return False
+    label_start, label_end = labels[index]
+    if not _ANNOUNCEMENT.search(text, max(start, label_start - MAX_PROMPT_LENGTH), label_start):
+        return False
+    rest = _DESTINATION.sub("", text[label_end:end], 1)
+    return not (_OTHER_REQUEST.search(rest) or _has_other_label(rest))
 
 
 def _label_bare_replies(
@@ -280,7 +332,11 @@ def _is_field_name(words: str) -> bool:
 def _starts_with_identity(text: str, request: _Request, reply: str) -> bool:
     """Return whether `reply` is the name or account that precedes `request`, and then a code."""
     item = _FIRST_ITEM.search(text, max(0, request.start - MAX_PROMPT_LENGTH), request.start)
-    if not item or get_phrase_kind(text[request.start : request.end]) not in ("pin", "password"):
+    kind = get_phrase_kind(text[request.start : request.end])
+    if item and item["name"] and kind == "security_answer":
+        names = _NAME_AND_SURNAME.fullmatch(reply)
+        return bool(names and is_given_name(names[1]) and not is_given_name(names[2]))
+    if not item or kind not in ("pin", "password"):
         return False
     if not item["name"]:
         return _ACCOUNT_AND_CODE.fullmatch(reply) is not None
@@ -313,6 +369,9 @@ def _label_reply(
         if start == end or (turn.speaker == asker and label in text[start:end].lower()):
             continue  # The asker may repeat the prompt.
         if turn.speaker != asker:
+            if hedge := _HEDGE.match(text, start, end):
+                yield Edit(*hedge.span(), "")
+                start = hedge.end()
             item = _LAST_ITEM.match(text, start, end)
             if item and get_phrase_kind(label) == "pin" and _ACCOUNT.match(text, item.end(), end):
                 item = None  # The items are in the other order.

@@ -22,6 +22,7 @@ _EVENT = re.compile(
     r"|(?:send|reset|request|unlock)(?:_?(?:pin|otp)| (?:pin|otp)(?=:))"
     r"|\b(?:for|by|from|on|at))\W{1,4}\Z"
 )
+_STATEMENT = re.compile(r"(?i)\bmy (?:pin|passcode|password) (?:is|was) \Z")
 # No password is chosen at these events, unlike at a change.
 _USER_EVENT = re.compile(
     r"(?i)(?:(?:reset|forgot|recover)[ _-]?password"
@@ -64,6 +65,8 @@ def _list_terms(text: str, value: Value, is_doubtful: bool) -> list[int]:
     if value.kind in ("identifier", "account", "phone") and LONG_NUMBER.fullmatch(
         value.readings[0]
     ):
+        if not is_doubtful and _STATEMENT.search(text, *window):
+            return []
         # An event's number is an account or a telephone. Any other's end would shorten a guess.
         if is_doubtful and _EVENT.search(text, *window):
             return [value.terms[0], hash_key(f"last_four:{value.readings[0][-4:]}")]

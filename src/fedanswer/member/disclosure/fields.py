@@ -30,6 +30,7 @@ _NAMED_BEFORE = re.compile(
 _SLASHED_LABEL = re.compile(r"(?i)(?<![\w/.])(?:p/w|(?P<user>u/p|user ?/ ?pass))(?![\w/])")
 _FORM_BLANK = re.compile(r"(?<=[ :#])_{2,80}(?P<value>[^\W_][^_\n]{0,40})(?<! )_{2,80}(?!\w)")
 _STATE_LICENSE = re.compile(rf"\b((?i:{STATE_CODE}))DL\b")
+_ACCOUNT = re.compile(r" ?\d{10,12}(?!\S*\w)")
 _CONTINUATION = re.compile(r" (?:[a-z]+ |[-=]>)")  # `"Falcon22" changed to "Summer23"`
 _MIXED_WORD = re.compile(r" ?(?=\S{0,24}[a-z]{2})(?=\S{0,24}\d)\S{6}")
 _KEY_SUFFIX = re.compile(r"(?<=[a-z\d])(?:Value|Confirm(?:ation)?|_value|_confirm(?:ation)?)\Z")
@@ -62,7 +63,10 @@ def list_field_edits(text: str) -> Iterator[Edit]:
             key = _NAMED_BEFORE.search(text, *window) if is_named else None
             key = key or _KEY_BEFORE.search(text, *window)
         if key and _is_abbreviated_password(key, separator[0]):
-            yield from _edit_field(key, separator, f"{key['key']} password", "password")
+            # After an event's label, a long number is masked and stays searchable.
+            is_doubtful = key["key"].lower() == "secret" and _ACCOUNT.match(text, separator.end())
+            label = "password change" if is_doubtful else f"{key['key']} password"
+            yield from _edit_field(key, separator, label, "password")
         elif key and (field := _read_key(key["key"])) and not _starts_clause(key, separator):
             yield from _edit_field(key, separator, *field)
 

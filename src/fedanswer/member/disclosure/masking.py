@@ -10,6 +10,7 @@ from fedanswer.member.disclosure.dialogues import list_turn_edits
 from fedanswer.member.disclosure.exact_terms import LONG_NUMBER, add_exact_terms
 from fedanswer.member.disclosure.fields import list_field_edits
 from fedanswer.member.disclosure.health import find_health_masks
+from fedanswer.member.disclosure.implied_secrets import find_implied_secrets
 from fedanswer.member.disclosure.labelled import (
     LABEL_KINDS,
     find_labelled_masks,
@@ -17,6 +18,7 @@ from fedanswer.member.disclosure.labelled import (
 )
 from fedanswer.member.disclosure.numbers import TURN, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
+from fedanswer.member.disclosure.requested_accounts import add_requested_accounts
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.scopes import PIN_LABELS, find_scoped_secrets
 from fedanswer.member.disclosure.shapes import (
@@ -58,7 +60,7 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     turn_edits: list[Edit] = []
     if scan.links or scan.label_kinds & _TURN_LABELS or _PREFIX_DIGIT.search(text):
         turn_edits += list_turn_edits(scan)
-    masks = _find_view_masks(scan, turn_edits)
+    masks = add_requested_accounts(scan, _find_view_masks(scan, turn_edits))
     others = find_health_masks(text)
     for pattern in rules.mask_expressions:
         others += [
@@ -94,6 +96,7 @@ def _find_value_masks(scan: Scan) -> list[Mask]:
         masks += find_labelled_masks(scan)
     if scan.label_kinds & PIN_LABELS:
         masks += find_scoped_secrets(scan, masks)
+    masks += find_implied_secrets(text)
     if scan.hints:
         masks += _find_printed_numbers(scan)
     if "@" in text or "curl" in text:

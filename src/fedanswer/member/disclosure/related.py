@@ -32,7 +32,8 @@ def find_related_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
         return []
     finder = _Finder(scan, masks)
     items = [item for mask in sources if mask.rule != "tax_id" for item in finder.list_items(mask)]
-    secrets = [mask for mask in sources + items if mask.rule == "secret"]
+    # A tax ID without a value is only its last four digits, or is misheard.
+    secrets = [mask for mask in sources + items if mask.rule == "secret" or not mask.value]
     return items + finder.list_repetitions(sources + items) + finder.list_equal_numbers(secrets)
 
 
