@@ -83,6 +83,28 @@ def test_value_after_a_bank_or_a_field_name_is_searched(cell):
     assert read_single_cell("identifier", cell)[0] == [cell.split(":")[1]]
 
 
+@pytest.mark.parametrize(
+    ("heading", "cell", "number"),
+    [
+        ("account", "5501288170-Checking", "5501288170"),
+        ("account", "Chase-5501288170", "5501288170"),
+        ("identifier", "account_number:5501288170", "5501288170"),
+        ("phone", "415-555-0133H", "415-555-0133"),
+        ("phone", "Cell-415-555-0133", "415-555-0133"),
+        ("drivers license", "CA-D1234567", "D1234567"),
+    ],
+)
+def test_number_is_searched_with_and_without_its_attached_label(heading, cell, number):
+    assert read_single_cell(heading, cell) == ([cell, number], [])
+
+
+@pytest.mark.parametrize(
+    ("heading", "cell"), [("identifier", "CASE-20240012"), ("account", "GB29NWBK60161331926819")]
+)
+def test_code_with_letters_is_searched_only_as_written(heading, cell):
+    assert read_single_cell(heading, cell) == ([cell], [])
+
+
 @pytest.mark.parametrize("cell", ["JOHN SMITH DIABETES SUPPLY", "John Smith Autism Therapy"])
 def test_name_before_a_health_term_is_searched(cell):
     assert read_single_cell("name", cell) == ([cell[:10]], REJECTED)

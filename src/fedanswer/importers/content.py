@@ -13,7 +13,14 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers.earlier_labels import use_earlier_labels
 from fedanswer.importers.fields import build_document
 from fedanswer.importers.identity import compute_fingerprint, derive_id
-from fedanswer.importers.markings import UNMARKED, Marking, is_restricting_legend, read_legends
+from fedanswer.importers.markings import (
+    OWN_LABEL,
+    UNMARKED,
+    Marking,
+    has_own_label,
+    is_restricting_legend,
+    read_legends,
+)
 from fedanswer.importers.source import (
     InputError,
     Reading,
@@ -68,6 +75,9 @@ class Content:
         """A cell's paragraphs become one line. One word among them may be a column's name."""
         texts = (text for cell in cells if cell and "\n\n" in cell for text in cell.split("\n\n"))
         self.legends += (text for text in texts if " " in text and is_restricting_legend(text))
+
+    def add_margin_label(self, cells: Iterable[str]) -> None:
+        self.legends += [OWN_LABEL] * has_own_label(cells)
 
     def format_text(self) -> str:
         known = set(self.paragraphs)
@@ -141,6 +151,8 @@ def convert_content(
     is_legacy = source.reading == Reading.RELEASE_0_3
     full_text = text if is_legacy else append_texts(text, content.additions)
     if full_text or not content.unread_parts:
+        for margin in content.margins:
+            content.add_margin_label(margin.split("  "))
         marking = read_legends([*content.margins, *content.legends], full_text)
         flat_text = "" if source.is_attachment else read_flat_text()
         document = _identify_content(source, content, flat_text)

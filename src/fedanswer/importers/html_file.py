@@ -248,6 +248,8 @@ class _TreeReader:
             self._open_table_part(node, tag, self._tables[-1])
         elif tag in _BLOCK_TAGS or (tag == "dialog" and not self._is_legacy):
             flow.end_paragraph()
+            if tag in ("header", "footer") and _is_page_margin(node):
+                self._pending.append(partial(self._close_margin, flow, len(flow.paragraphs)))
             self._pending.append(flow.end_paragraph)
         elif tag == "br":
             flow.pieces.append("\n")
@@ -274,6 +276,9 @@ class _TreeReader:
             if is_bare_label(label) and not is_boxed:  # Only a style separates it from its value.
                 flow.pieces = [label.rstrip(":"), ": "]
         return True
+
+    def _close_margin(self, flow: _Flow, start: int) -> None:
+        self._content.add_margin_label("\n".join(flow.paragraphs[start:]).splitlines())
 
     def _open_plain_rows(self, node: LexborNode) -> None:
         """Start a table if `node` is a header above rows, and schedule its end after them."""
@@ -366,6 +371,14 @@ class _TreeReader:
         flow.paragraphs += convert_table(table.rows, self._reading, table.has_nested_table)
         is_header_only = len(rows) == 1 and _is_header_row(rows[0])
         flow.header = (rows[0], slice(start, len(flow.paragraphs))) if is_header_only else None
+
+
+def _is_page_margin(node: LexborNode) -> bool:
+    """The header or footer of a section or a card is below its own element, or deeper."""
+    parent = node.parent
+    if parent and parent.tag in ("div", "main", "form"):
+        parent = parent.parent
+    return bool(parent and parent.tag == "body")
 
 
 def _ends_with_box(pieces: list[str]) -> bool:

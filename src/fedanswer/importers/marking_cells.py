@@ -61,6 +61,7 @@ _LEGEND_WORDS = r"(?:and|communication|confidential|highly|legally|privilege|str
 _LEGEND_VALUE = re.compile(rf"(?:{_LEGEND_WORDS}{RESTRICTED_VALUE.pattern})+{_LEGEND_WORDS}", re.I)
 # Unlike `Restricted` or `Privileged` alone, this describes no account or user, in any column.
 _PRIVILEGE_LEGEND = re.compile(r"(?=.*privileg).*(?:attorney|confidential|legal)", re.I)
+_SUBJECT_SEPARATOR = re.compile(r"[][():|]| [-\u2013\u2014] ")  # Of a mail's subject.
 _HOLD_NAME = re.compile(r"(?:block|freeze|hold)(?:category|type)")
 _FILING_NAME = re.compile(
     r"sar(?:fil(?:ed|ing)|submi(?:tted|ssion))(?:at|date|dt|on)|datesar(?:filed|submitted)"
@@ -164,10 +165,20 @@ def read_cell_marking(name: str, cell: object) -> Marking:
     if cell.startswith(("{", "[{")):
         with suppress(ValueError, RecursionError):
             return read_nested_marking({name: json.loads(cell)})
-    is_legend = name and len(cell) <= MAX_LEGEND_VALUE_LENGTH and _PRIVILEGE_LEGEND.match(cell)
-    if is_legend and _LEGEND_VALUE.fullmatch(cell):
+    phrases = _SUBJECT_SEPARATOR.split(cell) if _is_subject_name(name) else [cell]
+    if name and any(map(_is_privilege_legend, phrases)):
         return Marking(is_restricted=True)
     return read_value_marking(name, cell)
+
+
+@lru_cache(maxsize=4096)
+def _is_subject_name(name: str) -> bool:
+    return normalize_name(name).removesuffix("line").endswith("subject")
+
+
+def _is_privilege_legend(text: str) -> bool:
+    is_candidate = len(text) <= MAX_LEGEND_VALUE_LENGTH and _PRIVILEGE_LEGEND.match(text)
+    return bool(is_candidate and _LEGEND_VALUE.fullmatch(text))
 
 
 def read_nested_marking(value: object) -> Marking:

@@ -33,10 +33,10 @@ _SAR_FLAG = re.compile(
 )
 _CATEGORY = re.compile(
     r"(?!u?acc(?:oun)?t|u?card|.*currency"
-    r"|(?:block|freeze|hold|industry|mcc|merchant|product)(?:category|type))"
-    r".*(?:type|kind|form|category|class|classification|sensitivity|marking|confidentiality"
-    r"|visibility|handling|level|label|tag|source|system|module|queue)"
-    r"(?:s|name|code|cd|desc|description|file|table|value)?c?"
+    r"|(?:block|freeze|hold|industry|mcc|merchant|product)(?:categor|type))"
+    r".*(?:type|kind|form|categor(?:y|ies)|class(?:es)?|classification|sensitivity|marking"
+    r"|confidentiality|visibility|handling|level|label|tag|source|system|module|queue)"
+    r"(?:s|name|code|cd|desc|description|file|table|value)?c?\d{0,2}"  # `Tag 1`, `labels.0`
 )
 _PROHIBITION = re.compile(
     _PREFIX + r"(?:is)?(?:(?:and|or)?(?:restricted|confidential|internal(?:use)?only"

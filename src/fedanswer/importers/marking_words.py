@@ -36,7 +36,8 @@ RESTRICTED_VALUE = re.compile(
     rf"(?![ -]?{RESTRICTED_SUBJECT}(?![a-z]|.?(?:data|doc|info|only|use)))"
     r"|privileged(?!.access.(?:abuse|management|misuse|review)))"
     r"(?![ _-]?(?:account|card|part[iy]|countr|user))"
-    r"|do.?not.?(?:share|disclose)(?!\W+(?:your|(?:th\w+ |an?y? )?(?:code|otp|pin|pass))\b)"
+    r"|do.?not.?(?:share|disclose)"
+    r"(?!\W+(?:your|(?:th\w+ |an?y? )?(?:code|otp|pin|pass(?:code|word)?)s?)\b)"
     r"(?: outside .*| externally)?"
     r"|not.?(?:for.?sharing|to.?be.?shared)|legal.?(?:professional.?)?privilege"
     r"|attorney(?:.?| [/\u2013] )client(?!.?trust)|work.?product)",

@@ -33,6 +33,7 @@ __all__ = ["UNMARKED", "Marking", "get_marking"]
 
 MAX_LEGEND_LENGTH = 200
 MAX_HEADING_LINE = 8
+OWN_LABEL = "Restricted"  # It marks a record only if it stands apart.
 
 _MARKING_STEMS = ("sar", "suspicious", "fincen", "restricted", "privileged", "attorney", "not shar")
 _PRINT_WORDS = (
@@ -52,9 +53,11 @@ _QUALIFIERS = re.compile(
 )
 _DATED_QUALIFIERS = re.compile(f"{_PRINT_DETAILS.pattern}|{_QUALIFIERS.pattern}", re.I)
 _LEGEND_SEPARATOR = re.compile(r" [-\u2013\u2014] |[|\u2022]|//")
+_MARGIN_SENTENCE_END = re.compile(r"[\r\n]|\.(?: |$)")
 _CELL_SEPARATOR = re.compile(r"[\t;:]|  ")
 # In a bank's text, this usually describes an account.
 _STATUS_WORD = re.compile(r"[Rr]estricted|\b(?i:account|been|card|now|temporarily) RESTRICTED")
+_OWNER_NAME = re.compile(r"^.*\b(?:Bank|Credit Union)\b")
 _OWNED_LABEL = re.compile(r"(?:[A-Z&]\S* ){1,5}Restricted(?: (?:Page )?\d.*)?")
 # A line that starts so is a legend whatever follows, unless that continues a sentence.
 _LEADING_LEGEND = re.compile(
@@ -147,10 +150,25 @@ def _read_margin_marking(text: str) -> Marking:
     title = _DISCLAIMER.split(_join_spaced_letters(text), 1)[0].replace(";", "|")
     labels = filter(_OWNED_LABEL.fullmatch, map(str.strip, _LEGEND_SEPARATOR.split(title)))
     is_restricted = any(
-        find_marking_words(label).is_restricted and not has_other_subject(list_name_words(label))
+        find_marking_words(label).is_restricted and not _names_other_subject(label)
         for label in labels
     )
+    is_restricted |= OWN_LABEL in map(str.strip, _MARGIN_SENTENCE_END.split(title))
     return read_title_marking(title).combine(Marking(is_restricted=is_restricted))
+
+
+def has_own_label(cells: Iterable[object], max_cell_count: int = 3) -> bool:
+    """Return whether one of a title's or margin's `cells` is OWN_LABEL, and not a status."""
+    texts = [text for cell in cells if (text := str(cell or "").strip())]
+    if OWN_LABEL not in texts or len(texts) > max_cell_count:
+        return False
+    title = " ".join(texts[: texts.index(OWN_LABEL)])[-MAX_LEGEND_LENGTH:]
+    return not (title.lower().endswith("status") or _names_other_subject(title))
+
+
+def _names_other_subject(title: str) -> bool:
+    """The words of an owner's name, such as `Merchants Bank`, are no subject."""
+    return has_other_subject(list_name_words(_OWNER_NAME.sub("", title)))
 
 
 def is_restricting_legend(text: str) -> bool:

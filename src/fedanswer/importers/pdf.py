@@ -15,7 +15,12 @@ from fedanswer.importers.flat_text import flatten_pdf
 from fedanswer.importers.marking_columns import is_flag_value
 from fedanswer.importers.marking_words import split_name
 from fedanswer.importers.markings import is_restricting_legend
-from fedanswer.importers.pdf_layout import MARGIN_SHARE, read_paragraphs, remove_margins
+from fedanswer.importers.pdf_layout import (
+    MARGIN_SHARE,
+    list_margin_texts,
+    read_paragraphs,
+    remove_margins,
+)
 from fedanswer.importers.pdf_lines import Line
 from fedanswer.importers.pdf_tables import find_page_lines
 from fedanswer.importers.pdf_words import (
@@ -106,14 +111,17 @@ def _read_pages(reader: Any, document: Any, content: Content, reading: Reading) 
             cause = "the page has a scan or a large image without a text layer; run OCR on it"
             content.add_unread_part("no_text_layer", cause, number)
     first_header, margins, footnotes = remove_margins(pages)
-    items = [*first_header, *read_paragraphs([line for each in pages for line in each], reading)]
+    body = [line for each in pages for line in each]
+    items = [*list_margin_texts(first_header), *read_paragraphs(body, reading)]
     for number in sorted({item for item in items if isinstance(item, int)}):
         cause = "a row is not read, because its cells do not line up with its table's columns"
         content.add_unread_part("ambiguous_layout", cause, number)
     items += read_paragraphs(footnotes, reading)
     content.paragraphs = [item for item in items if isinstance(item, str)]
     content.paragraphs += dict.fromkeys(notes)
-    content.margins += margins
+    content.margins += list_margin_texts(margins)
+    for line in margins:
+        content.add_margin_label(cell.text for cell in line.cells)
 
 
 def _list_edge_legends(lines: list[Line]) -> list[str]:

@@ -32,7 +32,7 @@ _SHORT_NUMBER = re.compile(r"(?<![\d-])\d{1,3}(?![\d-])|(?<=[A-Z])[-_ ]?0\d+")  
 Columns = list[tuple[float, float]]  # The left and right edges.
 
 
-def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[str], list[Line]]:
+def remove_margins(pages: list[list[Line]]) -> tuple[list[Line], list[Line], list[Line]]:
     """Remove and return the first header, all headers and footers, and the footnotes."""
 
     def get_key(line: Line) -> tuple[str, int]:
@@ -77,10 +77,10 @@ def remove_margins(pages: list[list[Line]]) -> tuple[list[str], list[str], list[
             body_end = end
         footnotes += lines[body_end:end]
         lines[:] = lines[start:body_end]
-    return _list_texts(first_header), _list_texts(margins), footnotes
+    return first_header, margins, footnotes
 
 
-def _list_texts(lines: list[Line]) -> list[str]:
+def list_margin_texts(lines: list[Line]) -> list[str]:
     return [line.text for line in lines if not _PAGE_NUMBER.fullmatch(line.text)]
 
 

@@ -24,8 +24,10 @@ from fedanswer.importers.headers import (
     merge_subheadings,
 )
 from fedanswer.importers.markings import (
+    OWN_LABEL,
     UNMARKED,
     Marking,
+    has_own_label,
     is_print_detail,
     is_restricting_legend,
     read_footer_marking,
@@ -52,9 +54,9 @@ def read_table(
     `check_header` raises if the table below a header cannot be imported.
     A legend among those, or in the `preamble` above the header, marks every record.
     """
-    header, preamble, rows, header_number = _read_whole_header(
-        source, header, [*preamble], iter(rows)
-    )
+    preamble = [*preamble]
+    label_marking = Marking(is_restricted=_has_title_label(preamble, header))
+    header, preamble, rows, header_number = _read_whole_header(source, header, preamble, iter(rows))
     reread_rows = (row for row in reread_rows if row[0] > header_number)
     titles = [" ".join(str(cell) for cell in cells if cell) for cells in preamble]
     layout = find_layout(header, source.options.column_map)
@@ -65,7 +67,7 @@ def read_table(
         source.section = source.section or "table"
     legend_numbers.pop(UNMARKED, None)
     side_marking, rows = _read_side_legend(header, rows)
-    title_marking = side_marking.combine(*map(read_row_marking, preamble))
+    title_marking = side_marking.combine(label_marking, *map(read_row_marking, preamble))
     marking = title_marking.combine(*legend_numbers)
     if source.is_attachment:
         return mark_rows(read_attached_table(source, titles, header, rows), marking)
@@ -81,6 +83,16 @@ def read_table(
         records = mark_rows(_read_records(source, header, rows, check_header), marking)
         return chain(_reject_skipped_table(source, preamble), records)
     return mark_rows(_read_transposed_records(source, header, rows), marking)
+
+
+def _has_title_label(preamble: list[Cells], header: Cells) -> bool:
+    """Directly above the header or its next column, a label may be a column's heading."""
+    if not preamble:
+        return False
+    *rows, last_row = preamble
+    if OWN_LABEL in last_row[len(_trim_cells(header)) + 1 :]:
+        rows.append(last_row)
+    return any(has_own_label(row, max_cell_count=2) for row in rows)
 
 
 def _read_side_legend(

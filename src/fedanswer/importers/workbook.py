@@ -58,7 +58,7 @@ _CONDITIONAL_FORMAT_TAG = f"{SHEET_MAIN_NS} conditionalFormatting"
 _MERGE_TAG, _LINK_TAG = f"{SHEET_MAIN_NS} mergeCell", f"{SHEET_MAIN_NS} hyperlink"
 _DARK_TABLE = re.compile(r'\A(?=.*"TableStyleDark[1-7]").*?\sref="([A-Z\d:]+)"', re.S)
 _LINK_FORMULA = re.compile(r'^HYPERLINK\("([^"]+)" ?[,)]', re.IGNORECASE)
-_MARGIN_CODE = re.compile(r'&(?:"[^"]*"|K.{6}|\d+|[A-Z])|_x000[AD]_')
+_MARGIN_CODE = re.compile(r'&(?:"[^"]*"|K.{6}|\d+|[A-Z])|_x000[ADad]_')
 
 
 class SheetView(NamedTuple):

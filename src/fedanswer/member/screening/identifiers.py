@@ -44,6 +44,10 @@ _AFFIXED_ACCOUNT = re.compile(
     r"(?:-?[A-Z]{1,3}|[- ]?[A-Z]{1,3}\d{1,4})?",
     re.IGNORECASE,
 )
+# "Chase-5501288170", "CA-D1234567", "415-555-0133H" and "415-555-0133-Home".
+_LABELLED_NUMBER = re.compile(
+    r"(?:[A-Za-z_]{2,}[-:])?(?P<number>[A-Z]?\d(?:[-.]?\d){6,})(?:-[A-Za-z]+|[A-Z])?"
+)
 _ADJACENT_NUMBERS = re.compile(r"\d{7,}(?:[ /]+\d{7,})+")
 # "415-555-0133/0134" lists two lines of one exchange.
 _PHONE_LINES = re.compile(r"((?:\+?1[ .-]?)?\(?\d{3}\)?[ .-]?\d{3}[ .-])(\d{4}(?: ?/ ?\d{4})+)")
@@ -126,6 +130,9 @@ def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple
         is_user_name = kind == "identifier" and " " not in text
         is_code = any(map(str.isdigit, remainder)) and text.count(" ") < 3
         is_readable = parts or is_user_name or is_code
+        # Under a heading such as `ID`, "CASE-20240012" is one code.
+        if (match := _LABELLED_NUMBER.fullmatch(text)) and (kind != "identifier" or ":" in text):
+            return [Part(kind, each) for each in dict.fromkeys((text, match["number"]))], ""
         return [Part(parts[0].kind if parts else kind, text)] if is_readable else [], ""
     return parts, remainder
 
