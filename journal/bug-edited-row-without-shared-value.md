@@ -1,4 +1,4 @@
-# Open: an edit removes all that links a row without an ID to its version
+# An edit removed all that linked a row without an ID to its version
 
 **Found by:** two independent, model-written tests of record identity, in process.
 
@@ -7,6 +7,9 @@ corrected as it was marked, in an export that also had a new row, left its earli
 
 **Cause:** The edited row shares only a template's words with its version, as a new row does.
 
-**Fix:** None. The same bytes are an ordinary export that omits one row and adds another, so a rule would skip or withhold distinct records of every such table. An ID column avoids it.
+**Fix:** Both fail closed, and name the row. A retraction also blocks such a sentence without its numbers, unless a neighbouring row has it. A marked row replaces
+the only row that its path now lacks, if their narratives differ only in numbers.
 
-**Test:** `test_retracted_row_without_a_party_stays_blocked_with_another_amount` and `test_marking_leaves_no_version_with_an_account_that_it_corrects` in `tests/silo/test_row_versions.py`, expected to fail.
+**Cost:** The same files can come from a new row of that template. It is then skipped, or withholds the row that the export has dropped.
+
+**Test:** `test_retracted_row_without_a_party_stays_blocked_with_another_amount` and `test_marking_leaves_no_version_with_an_account_that_it_corrects` in `tests/silo/test_row_versions.py`.

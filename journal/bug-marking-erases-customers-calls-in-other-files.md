@@ -6,8 +6,8 @@
 
 **Cause:** A shared name made two narratives similar, though calls about one account usually name its holder.
 
-**Fix:** If the marked row is stored unmarked with the same words, shared names do not count.
+**Fix:** If the marked row is stored with the same narrative, shared names do not count.
 
-**Cost:** An earlier version in another file then stays searchable if its narrative was mostly rewritten. A name still counts if the marking comes with an edit, or is already stored and one command imports the other file in an earlier batch.
+**Cost:** An earlier version in another file then stays searchable if its narrative was mostly rewritten. A name still counts if the marking comes with an edit of the narrative.
 
 **Test:** `test_marking_of_a_stored_row_keeps_its_customers_other_calls` in `tests/silo/test_row_versions.py`.

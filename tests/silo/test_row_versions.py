@@ -1,10 +1,12 @@
 """What an import does with rows without an ID that may be versions of each other."""
 
 import csv
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers.files import list_files, read_files
@@ -100,7 +102,7 @@ def test_marked_row_keeps_distinct_rows_of_another_file(machine, import_rows, st
 def test_marking_withholds_all_versions_and_is_recovered(machine, import_rows, row_count):
     others = [f"Account {72200000 + n} was opened." for n in range(row_count)]
     import_rows("others.csv", others)
-    for day, row in enumerate([f"{CALL}|Open.", f"{CALL}|{STANDARD}", "Quintero phoned again."]):
+    for day, row in enumerate([f"{CALL}|Open.", f"{CALL}|{STANDARD}", CALL.replace("gift", "two")]):
         import_rows(f"{day}.csv", [row])
     assert len(machine.read_documents()) == row_count + 3
     assert import_rows("marked.csv", [], [f"{CALL}|Closed."]) == others
@@ -367,14 +369,12 @@ def test_identical_rows_of_several_batches_are_all_stored(import_rows):
     assert import_rows("b.csv", [CALL] * 2, batch_size=1) == [WIRE, CALL, CALL]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a new row of a template")
 def test_retracted_row_without_a_party_stays_blocked_with_another_amount(machine, import_rows):
     import_rows("a.csv", ["The caller paid $500 for a car."])
     machine.retract_documents([BASE_ID])
     assert import_rows("b.csv", ["The caller paid $550 for a car."]) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be another record")
 def test_marking_leaves_no_version_with_an_account_that_it_corrects(import_rows):
     import_rows("a.csv", [CALL, WIRE])
     assert import_rows("a.csv", [CALL, STANDARD], [OTHER_WIRE]) == [CALL, STANDARD]
@@ -400,7 +400,6 @@ def test_recovery_adds_no_original_of_equal_redactions(machine, tmp_path, added_
     assert (machine.imports.is_complete, list_searched(machine)) == (True, searched)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its batch repeats no stored row")
 def test_redaction_in_a_later_batch_replaces_its_original(import_rows):
     import_rows("a.csv", [WIRE, OTHER_WIRE])
     assert import_rows("b.csv", [WIRE], ["[Withheld]"], batch_size=1) == [WIRE]
@@ -426,13 +425,14 @@ def test_marking_of_a_stored_row_withholds_a_similar_narrative(import_rows):
     assert import_rows("marked.csv", [], rows[1:]) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a correction")
 def test_incremental_export_under_one_name_replaces_no_other_row(import_rows):
     import_rows("a.csv", [WIRE])
     assert import_rows("a.csv", [CALL]) == sorted([WIRE, CALL])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says which row it redacts")
-def test_incremental_export_of_a_redacted_row_withholds_its_original(import_rows):
+def test_incremental_export_of_a_redacted_row_withholds_its_original(machine, import_rows):
     import_rows("a.csv", [WIRE, OTHER_WIRE])
-    assert WIRE not in import_rows("b.csv", [], ["[Withheld]"])
+    with suppress(FedanswerError):
+        import_rows("b.csv", [], ["[Withheld]"])
+    assert WIRE not in list_searched(machine)

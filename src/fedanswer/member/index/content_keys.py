@@ -48,7 +48,7 @@ class ContentKeys(NamedTuple):
     """The packed keys of the documents at `indexes` of a batch.
 
     `text_keys` are those of `text_indexes`, and `id_keys`, without their words, of `id_indexes`.
-    `rows` has the base ID of each row, by its index.
+    `rows` has the base ID of each row, by its index. Value keys do not apply to `distinct_ids`.
     """
 
     documents: Sequence[Document]
@@ -59,6 +59,7 @@ class ContentKeys(NamedTuple):
     id_indexes: list[int]
     id_keys: Array
     rows: dict[int, str]
+    distinct_ids: Set[str]
 
 
 def format_row_id(base_id: str, number: int) -> str:
@@ -164,6 +165,10 @@ def list_retraction_keys(
     has_label = is_boilerplate or row_text.has_label(document)
     other_texts = list(map(row_text.get_further_text, others))
     if has_label and (values := row_text.list_specific_values(further_text, other_texts)):
+        shared_forms = (row_text.list_amount_forms(each.text) for each in siblings)
+        values += sorted(row_text.list_amount_forms(document.text).difference(*shared_forms))[
+            : row_text.MAX_VALUE_COUNT
+        ]
         keys += _compute_label_keys([f"hash {match[1]}", document.id], get_reference)
         keys += _compute_value_keys(match[1], values, get_reference)
     return keys
@@ -218,7 +223,10 @@ def list_unblocked_text_keys(
 
 
 def compute_content_keys(
-    documents: Sequence[Document], is_selected: Array, get_reference: ReferenceFunction
+    documents: Sequence[Document],
+    is_selected: Array,
+    get_reference: ReferenceFunction,
+    distinct_ids: Set[str],
 ) -> ContentKeys:
     """Return the keys of the selected `documents` whose ID is derived, a number or a GUID."""
     selected = np.flatnonzero(is_selected).tolist()
@@ -241,6 +249,7 @@ def compute_content_keys(
         list(values),
         pack_references(_compute_id_key(value, "", get_reference) for value in values.values()),
         {i: match[1] for i in indexes if (match := ROW_ID.fullmatch(documents[i].id))},
+        distinct_ids,
     )
 
 
@@ -291,7 +300,9 @@ def find_blocked_indexes(
     for index, base_id in compress(keys.rows.items(), has_label_key):
         if not row_text.get_further_text(row := keys.documents[index]):
             blocked.append(index)  # Its further columns were dropped.
-        values = row_text.list_values(row.text)
+        if row.id in keys.distinct_ids:
+            continue
+        values = row_text.list_values(row.text) | row_text.list_amount_forms(row.text)
         value_indexes += [index] * len(values)
         value_keys += _compute_value_keys(base_id, values, get_reference)
     blocked += compress(value_indexes, retractions.find_blocked(pack_references(value_keys)))

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Iterator, Set
 from functools import cached_property
 from itertools import islice
 
+from msgspec.structs import replace
+
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers.marking_words import get_marking
 from fedanswer.member.index import row_text
@@ -53,6 +55,11 @@ class Row:
         return set(row_text.find_identifiers(self.further_text))
 
     @cached_property
+    def narrative_key(self) -> tuple[str, frozenset[str]]:
+        """It is equal for versions that differ only in a comment without an identifier."""
+        return self.narrative, frozenset(self.identifiers)
+
+    @cached_property
     def names(self) -> list[str]:
         return row_text.list_names(self.further_text)
 
@@ -65,6 +72,18 @@ class Row:
         return row_text.has_label(self.document)
 
     @cached_property
+    def has_field(self) -> bool:
+        """Whether its first paragraph is only a value, such as an account, before a sentence."""
+        first = self.document.text.partition(row_text.PARAGRAPH_SEPARATOR)[0]
+        return len(first.split()) <= row_text.MAX_FIELD_WORDS < len(self.narrative.split()) and any(
+            row_text.find_identifiers(first)
+        )
+
+    @cached_property
+    def is_redacted(self) -> bool:
+        return any(self.marking) and row_text.has_placeholder(self.further_text)
+
+    @cached_property
     def may_have_boilerplate(self) -> bool:
         """Whether its further text has a party, and its first paragraph is no case's narrative."""
         first, _, further = self.document.text.partition(row_text.PARAGRAPH_SEPARATOR)
@@ -74,6 +93,10 @@ class Row:
     @cached_property
     def narrative_names(self) -> list[str]:
         return [name for name in self.names if name in self.narrative_tokens]
+
+    def create_copy(self, name: str) -> Document:
+        """Return the restricted copy that withholds a version with the ID `name`."""
+        return replace(self.document, id=name, is_restricted=True, column_spans=())
 
     def adds_marking(self, other: "Row") -> bool:
         return other.marking.combine(self.marking) != other.marking
@@ -87,6 +110,19 @@ class Row:
             first, second = self.identifiers, other.identifiers
         return bool(first and second) and not (
             first & other.identifiers or second & self.identifiers
+        )
+
+    def has_other_case(self, other: "Row") -> bool:
+        """Return whether both are sentences about other identifiers, after a text without any."""
+        first = self.document.text.partition(row_text.PARAGRAPH_SEPARATOR)[0]
+        return (
+            all(
+                len(each.narrative.split()) >= row_text.MIN_SENTENCE_WORDS
+                and not each.identifiers.isdisjoint(each.narrative_tokens)
+                for each in (self, other)
+            )
+            and self.has_other_identifiers(other)
+            and not row_text.list_parties(first)
         )
 
     def supersedes_row(self, other: "Row") -> bool:
@@ -103,6 +139,22 @@ class Row:
             return True
         first, second = self.narrative_tokens - names, other.narrative_tokens - names
         return 2 * len(first & second) >= len(first | second)
+
+    def has_other_narrative(self, other: "Row") -> bool:
+        """Return whether it has a narrative, which neither repeats nor corrects that of `other`."""
+        is_corrected = row_text.is_correction(other.narrative, self.narrative)
+        return (
+            bool(self.tokens)
+            and self.sentences.isdisjoint(row_text.split_sentences(other.narrative))
+            and not (is_corrected and (self.identifiers or self.narrative_names))
+        )
+
+    def corrects_comment(self, other: "Row") -> bool:
+        """Return whether their first column is a short sentence, and only values differ."""
+        first = self.document.text.partition(row_text.PARAGRAPH_SEPARATOR)[0]
+        is_sentence = first.endswith(".") and len(first.split()) > row_text.MAX_FIELD_WORDS
+        is_corrected = row_text.is_correction(other.further_text, self.further_text)
+        return self.has_label and is_sentence and is_corrected
 
     def has_other_comment(self, other: "Row") -> bool:
         """Return whether both have one narrative, which is a sentence about a party."""

@@ -20,6 +20,7 @@ MAX_SPLIT_COUNT = 3  # At each end of a text.
 MIN_SENTENCE_WORDS = 5
 MAX_TEMPLATE_WORDS = 11
 MASKED_DIGIT_COUNT = 4
+MAX_PLACEHOLDER_LENGTH = 100
 MAX_VALUE_COUNT = 8  # Of each kind.
 
 _PUNCTUATION_TO_SPACE = bytes(c if c > 127 or chr(c).isalnum() else 32 for c in range(256))
@@ -28,6 +29,11 @@ _DATE_OR_NUMBER = re.compile(rf"(?=\d)(?:{_DATE}|(\d(?:[- ]?(?!{_DATE})\d){{6,}}
 _ADDRESS = re.compile(r"\b([\w.+-]{1,64}@[\w-]+)")
 _CACHED_TEXT_COUNT = 32  # Neighbouring rows have the same siblings.
 _TEMPLATE_PREFIX = "template:"
+_REDACTION = re.compile(
+    r"(?:(?:text|content|details|narrative) )?(?:redacted|withheld)(?: (?:by|for|per|under) .*)?"
+)
+_MASK = re.compile(r"[*#xX\u2588 ]{3,}|\[[^]]*\]")
+_AMOUNT_PREFIX = "amount:"
 _SENTENCE_END = re.compile(r"[.!?]\s|\n\n")
 
 
@@ -90,6 +96,37 @@ def find_narrative(further_text: str) -> str:
     return next((each for each in paragraphs if not _is_label(each)), further_text)
 
 
+def has_placeholder(further_text: str) -> bool:
+    """Return whether the narrative is absent, or replaced by a text such as `[Withheld]`."""
+    paragraphs = further_text.split(PARAGRAPH_SEPARATOR)
+    for index, paragraph in enumerate(paragraphs):
+        if len(paragraph) > MAX_PLACEHOLDER_LENGTH:
+            break
+        if _REDACTION.fullmatch(normalize_words(paragraph)) or (
+            _MASK.fullmatch(paragraph) and all(map(_is_label, paragraphs[index + 1 :]))
+        ):
+            return not any(find_identifiers(further_text))
+        if not _is_label(paragraph) or len(paragraph.split()) > MAX_FIELD_WORDS:  # No category.
+            break
+    return not further_text
+
+
+def remove_numbers(text: str) -> list[str]:
+    """Return the words of `text` that are no numbers."""
+    return [word for word in normalize_words(text).split() if not word.isdigit()]
+
+
+def is_correction(stored_text: str, text: str) -> bool:
+    """Return whether the texts differ only in numbers, and in the spelling of one word."""
+    first, second = remove_numbers(stored_text), remove_numbers(text)
+    pairs = [pair for pair in zip(first, second, strict=False) if pair[0] != pair[1]]
+    return (
+        len(first) == len(second)
+        and len(pairs) <= 1
+        and not any(have_other_names([left], [right]) for left, right in pairs)
+    )
+
+
 def has_label(row: Document) -> bool:
     """Return whether the first paragraph and the title are generic, and the rest says more."""
     first, _, further = row.text.partition(PARAGRAPH_SEPARATOR)
@@ -149,6 +186,18 @@ def list_specific_values(text: str, other_texts: list[str]) -> list[str]:
         )
         values += islice(own, MAX_VALUE_COUNT)
     return list(dict.fromkeys(values))
+
+
+def list_amount_forms(text: str) -> frozenset[str]:
+    """Return the sentences of a row's narrative without their numbers, if it names no party.
+
+    Nothing else links such a row to its version with a corrected amount.
+    """
+    narrative = find_narrative(further_text := text.partition(PARAGRAPH_SEPARATOR)[2])
+    if any(find_identifiers(further_text)) or list_names(narrative):
+        return frozenset()
+    pairs = ((each.split(), remove_numbers(each)) for each in split_sentences(narrative))
+    return frozenset(_AMOUNT_PREFIX + " ".join(rest) for words, rest in pairs if rest != words)
 
 
 def list_values(text: str) -> Set[str]:

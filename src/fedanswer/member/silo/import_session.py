@@ -171,6 +171,7 @@ class ImportSession:
 
     def withhold_versions(self) -> None:
         """Replace the rows that may be versions of marked ones. Call this after the last commit."""
+        self.row_matcher.resolve_candidates()
         copies = list(self.row_matcher.withheld_copies.values())
         for batch in create_batches(copies):
             recorder = _BatchRecorder(self, self._import_digest)
@@ -208,6 +209,16 @@ class ImportSession:
                 "id= to keep both under derived IDs."
             )
             raise FedanswerError("duplicate_id", message)
+        if self.row_matcher.has_unmatched_redaction:
+            examples = ", ".join(map(repr, self.row_matcher.original_ids[:MAX_NAMED_IDS]))
+            message = (
+                "All rows are imported, but a marked row has no ID and only a placeholder for its "
+                "narrative. Its original may still be searchable: the file lacks stored rows with "
+                f"the same first column and time (such as {examples}). Import a full export, which "
+                "withholds the row that it lacks, or retract the original's ID. An ID column "
+                "avoids this."
+            )
+            raise FedanswerError("unmatched_redaction", message)
 
     def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
         if not self.recovery:

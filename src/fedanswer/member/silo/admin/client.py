@@ -61,6 +61,14 @@ _NOTICES = {
         "replaces a row without an ID that may be its earlier version; if that was another "
         "record, import it again with an ID column"
     ),
+    "retained_row": (
+        "stays searchable beside a new row without an ID that has its first column and time; if "
+        "the new row corrects it, retract this ID, and give later exports an ID column"
+    ),
+    "possible_original": (
+        "stays searchable, and may be the original of a marked row without an ID that has only a "
+        "placeholder; if so, retract this ID or import a full export"
+    ),
 }
 
 
@@ -328,6 +336,10 @@ class SiloAdmin:
                     report_id("newer_version", document_id)
                 for document_id in result.guessed_ids:
                     report_id("replaced_row", document_id)
+                for document_id in result.retained_ids:
+                    report_id("retained_row", document_id)
+                for document_id in result.original_ids:
+                    report_id("possible_original", document_id)
 
         with (
             open_call(self.config, msgspec.structs.replace(command, source=source), None) as call,
@@ -339,10 +351,11 @@ class SiloAdmin:
                     call.send_message(msgspec.structs.replace(batch, spans=counter.pop_spans()))
                     report_results()
                 call.send_message(counter.rejected_count)
-                receiver.result()
+                receiver.exception()  # Waits for the last result.
             finally:
                 call.disconnect()
-        report_results()
+        report_results()  # An import that fails has notices too.
+        receiver.result()
         return ImportCounts(*map(sum, zip(*totals, strict=True)))
 
     def _change_control(self, name: str, is_set: bool) -> None:

@@ -133,7 +133,7 @@ class Request(msgspec.Struct, frozen=True):
         | Compact
         | Backup
     )
-    protocol_version: Literal[5] = 5  # Each release that reads or marks files anew raises it.
+    protocol_version: Literal[6] = 6  # Each release that reads or marks files anew raises it.
 
 
 class Response(msgspec.Struct, frozen=True):
@@ -162,6 +162,8 @@ class BatchResult(msgspec.Struct, frozen=True):
     withheld_party_ids: list[str]  # Their parties all occur in withheld text.
     kept_ids: list[str] = []  # Their stored versions are newer than the files.
     guessed_ids: list[str] = []  # Of rows without an ID, that may have replaced another record.
+    retained_ids: list[str] = []  # Of searched rows that a new row may correct.
+    original_ids: list[str] = []  # Of searched rows that a marked placeholder may redact.
 
 
 class RetractionResult(msgspec.Struct, frozen=True):

@@ -1,0 +1,11 @@
+# An import that ended with an error omitted its last notices
+
+**Found by:** a model-written test of the command's messages about rows without an ID.
+
+**How it showed:** An import that stored its rows and then failed printed neither the skipped nor the replaced IDs of its last batches.
+
+**Cause:** The client raised the silo's error before it reported the results that it had received.
+
+**Fix:** It reports them first.
+
+**Test:** `test_command_names_the_rows_that_stay_searchable` in `tests/silo/test_incremental_exports.py`.
