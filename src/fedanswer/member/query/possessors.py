@@ -43,14 +43,25 @@ _CONTACTED = re.compile(
     r"|(?:came|went|arrived|visited|showed up|picked up|collected)(?: \S+){0,4} (?:her|his)"
     r" (?:home|house|residence|apartment)(?: at|,)) \(?\Z"
 )
+_PAYING_VERB = r"pay|zelle|venmo|wire|send"
+# A party's instruction has the customer as its first "her", and the party as its second.
+_INSTRUCTED_VALUE = re.compile(
+    r"(?i)\b(?:(?:her to|(?:had|made) her) "
+    rf"(?:(?:{_PAYING_VERB}|call|text|e-?mail|message|contact|reach) her(?: \S+)? (?:at|on)"
+    rf"|(?:{_PAYING_VERB})(?: \S+){{0,4}} to her (?:account|phone|number|e-?mail|wallet)(?: \w+)?)"
+    r"|told her (?:that )?her (?:e-?mail|number|direct line|cell)(?: \w+)? (?:was|is)),? #?\Z"
+)
 # After another verb, a possessive "her" may mean the subject: "The seller left her number".
 _TARGETED_POSSESSIVE = re.compile(
     r"(?i)(?:called|phoned|dialed|hacked|accessed|compromised|drained|emptied|stole|took|obtained"
-    r"|spoofed|ported|swapped|knew|changed|reset|asked|told) her"
+    r"|spoofed|ported|swapped|knew|changed|reset|asked|told|took over|(?:logged|hacked) (?:in ?)?to"
+    r"|(?:gained|got|obtained)(?: remote)? access to) her"
+    rf"|(?:had|made) her (?:{_PAYING_VERB}|withdraw|buy|move|install|download|read)\b"
 )
 _OBJECT_SUFFIX = re.compile(
     r"(?i)[.,;]| (?:an?|the|that|to|into|at|on|in|by|from|for|with|about|and|s?he|her|back|out"
-    r"|again|twice|today|yesterday|last|several|daily|repeatedly|via|over|through|\d+)\b"
+    r"|again|twice|today|yesterday|last|several|daily|repeatedly|via|over|through|\d+"
+    r"|claiming|pretending|posing|saying|instructions)\b"
 )
 _CONTACT_VALUE = re.compile(r"\S+@\S+|[\d()+. -]{7,}")
 _DECEPTION = re.compile(
@@ -69,11 +80,15 @@ _HARM = re.compile(
     r"|(?:from|by|for|got|received|clicked) an? (?:(?!with |using )\S+ ){0,2}"
     r"(?:fake|bogus|spoofed|phishing|scam))\b"
 )
-_SUSPECT_FIELD = re.compile(r"(?im)^suspect(?:'s)?(?: name| info\w*| details)?(?::|$)")
+_SUSPECT_FIELD = re.compile(
+    r"(?im)^suspect(?:'s)?(?: (?:name|info\w*|details|phone|e-?mail))?(?::|$)"
+)
 # An accused customer's form has a payee too, so the field needs a statement of loss.
 _PAYEE_FIELD = re.compile(r"(?im)^(?:payee|beneficiary|recipient)\b")
 _LOSS = re.compile(
-    r"(?i)\b(?:s?he lost|cannot withdraw|never (?:received|arrived)|(?<!a )scam(?! proceeds))\b"
+    r"(?i)\b(?:s?he lost|cannot withdraw|never (?:received|arrived)|(?<!a )scam(?! proceeds)"
+    r"|(?:customer|member) disputes the (?:item|check|wire|transfer)"
+    r"|receiv\w+ (?:altered|fraudulent|fake|spoofed) (?:wire|payment) instructions)\b"
 )
 _ACCUSATION = re.compile(
     rf"(?i)\b(?:{_CUSTOMER} (?:is|was|has been) (?:laundering|kiting|structuring)|busted out)\b"
@@ -91,6 +106,11 @@ _CHANGE_VERB = r"chang|updat|replaced|switch|added"
 _CHANGE = re.compile(rf"(?i)\b(?:{_CHANGE_VERB}|(?:taken?|took) ?over|ato\b)")
 _LATER_DOUBT = re.compile(
     rf"(?i)(?<!we )\b(?:{_CHANGE_VERB})|(?:not |n't |never |un)(?:recogni[sz]e|hers\b|his\b)"
+)
+_UNRELATED_DOUBT = re.compile(
+    r"(?i)\ban update\b|\b(?:changed|updated|added|recogni[sz]e)(?: (?:an?|the|her|his|new)){1,2}"
+    r" (?:password|pin|payee|wire|transfer|payment|transaction|charge)s?"
+    r"(?=[.;]| (?:on|to|from|in|at|that) )"
 )
 _THIRD_PARTY_REPORT = re.compile(
     r"(?i)\b(?:(?<!we )(?<!she )(?<!customer )(?:told us|reported|advised|confirmed)"
@@ -194,7 +214,7 @@ def _is_on_file(question: Question, span: Span, names: list[Span]) -> bool:
         return False
     if _CHANGE.search(text, start, span.start) or _search_before(_THIRD_PARTY_REPORT, text, span):
         return False
-    if _LATER_DOUBT.search(text, span.end, span.end + MAX_STORY_LENGTH):
+    if _LATER_DOUBT.search(_UNRELATED_DOUBT.sub("", text[span.end : span.end + MAX_STORY_LENGTH])):
         return False
     is_doubtful = not _DOUBTING_WORDS.isdisjoint(token.key for token in span.before)
     has_party = any(_get_role(token, names) is Role.PARTY for token in span.before)
@@ -309,6 +329,8 @@ def _is_others_value(question: Question, span: Span, names: list[Span]) -> bool:
     keys = span.list_keys_before(6)
     if "gave" in keys or keys[2:3] == ["met"] or (span.kind == "address" and "business" in keys):
         return True
+    if _search_before(_INSTRUCTED_VALUE, question.text, span):
+        return any(_get_role(token, names) is Role.PARTY for token in span.before)
     match = _search_before(_CONTACTED, question.text, span)
     if not match or span.kind == "address":
         return False
@@ -394,11 +416,12 @@ def _is_first_pronoun_object(text: str, tokens: list[Token]) -> bool:
         return all(_get_noun_cue(token).role is not Role.PARTY for token in tokens)
     if tokens[index].key != "her" or not tokens[index].index:
         return False
+    matches = (_TARGETED_POSSESSIVE.match(text, token.start) for token in tokens[:index][-4:])
+    if any(match and match.end() >= tokens[index].end for match in matches):
+        return True
     verb = tokens[index - 1]
-    if not verb.word.is_verb or verb.key in ("said", "says", "gave"):
-        return False
-    is_object = _OBJECT_SUFFIX.match(text, tokens[index].end)
-    return bool(is_object or _TARGETED_POSSESSIVE.match(text, verb.start))
+    is_governed = verb.word.is_verb and verb.key not in ("said", "says", "gave")
+    return is_governed and _OBJECT_SUFFIX.match(text, tokens[index].end) is not None
 
 
 def _has_companion(tokens: list[Token]) -> bool:
@@ -408,7 +431,9 @@ def _has_companion(tokens: list[Token]) -> bool:
 
 def _is_only_woman(tokens: list[Token], names: list[Span]) -> bool:
     """Return whether "she" can only be the customer. "He" may also be any unknown offender."""
-    genders = [(name.cue.role, get_name_gender(name)) for name in names if not name.is_organization]
+    brands = [name for name in names if [t.word.word_class for t in name.tokens] == ["well_known"]]
+    people = [name for name in names if not (name.is_organization or name in brands)]
+    genders = [(name.cue.role, get_name_gender(name)) for name in people]
     if any(role <= Role.PARTY and gender != MALE for role, gender in genders):
         return False
     strangers = [token for token in tokens if _get_noun_cue(token).role <= Role.PARTY]
