@@ -145,3 +145,21 @@ def test_two_names_without_a_separator_find_the_holder_of_each(name):
 )
 def test_name_of_four_words_stays_one_subject(name):
     assert format_subjects(f"Who has seen {name}?") == name
+
+
+@pytest.mark.parametrize(
+    ("record", "question", "is_listed"),
+    [
+        ("Amount: 9512.4400", "$9,512.44", True),
+        ("Amount: 9512.4000", "$9,512.40", True),
+        ("Amount: 9510.0000", "$9,510", True),
+        ("Amount: 125000.5000", "$125,000.50", True),
+        ("Amount: 9510.0000", "$951", False),
+        ("Amount: 9512.4417", "$9,512.44", False),
+        ("Call 415.555.0100", "$555.01", False),
+        ("Account 4839.2000", "$4,839.20", False),
+        ("Ref 4839.2000", "48392000", True),
+    ],
+)
+def test_amount_with_four_decimal_places_is_found(record, question, is_listed):
+    assert bool(grade_record(record, f"Who has seen {question}?")) == is_listed

@@ -149,3 +149,6 @@ def test_long_pattern_keeps_frequent_words_of_the_conduct():
     terms = parse_text(inventory + conduct).pattern.split()
     assert len(terms) == MAX_PATTERN_TERMS
     assert {"posing", "pilot", "nurses", "piano"} <= set(terms)
+    terms = parse_text(inventory + "The kiting review starts next week.").pattern.split()
+    assert "kiting" in terms
+    assert {"starts", "next", "week"}.isdisjoint(terms)

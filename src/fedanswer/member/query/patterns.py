@@ -6,6 +6,7 @@ from collections import Counter
 from itertools import pairwise
 
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
+from fedanswer.member.glossary.typologies import load_typology_names
 from fedanswer.member.query.lexicon import get_word, is_misspelling
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
@@ -101,6 +102,11 @@ def is_typing_error(token: Token) -> bool:
     return is_unknown and token.text.islower() and is_misspelling(token.key)
 
 
+def _is_scheme_noun(token: Token) -> bool:
+    """Return whether `token` is like "kiting", which names a scheme and tells of no act."""
+    return token.key.endswith("ing") and {token.word.stem} in load_typology_names()
+
+
 def select_terms(question: Question, terms: list[str]) -> list[str]:
     """Return the distinct `terms` in order, or past the limit those with the highest weights.
 
@@ -112,6 +118,7 @@ def select_terms(question: Question, terms: list[str]) -> list[str]:
     for term in weights.keys() & list_terms(list(filter(is_typing_error, question.tokens))):
         weights[term] *= _MISSPELLING_FACTOR  # It is rare, but no other record repeats it.
     cues = [token for token in question.tokens if token.word.category in ("PARTY.s", "PARTY.m")]
+    cues = [cue for cue in cues if not _is_scheme_noun(cue)]
     indexes = {cue.sentence_index for cue in cues if cue.key.endswith(("ed", "ing"))}  # "posing"
     conduct = [token for index in indexes for token in question.sentences[index]]
     for term in weights.keys() & list_terms(conduct):

@@ -43,6 +43,7 @@ _CONTACTED = re.compile(
     r"|(?:came|went|arrived|visited|showed up|picked up|collected)(?: \S+){0,4} (?:her|his)"
     r" (?:home|house|residence|apartment)(?: at|,)) \(?\Z"
 )
+_DIALED = re.compile(r"(?i)\b(?:s?he|customer|member|client|victim) (?:then |later )?called \Z")
 _PAYING_VERB = r"pay|zelle|venmo|wire|send"
 # A party's instruction has the customer as its first "her", and the party as its second.
 _INSTRUCTED_VALUE = re.compile(
@@ -120,9 +121,14 @@ _FORMER_VALUE = re.compile(r"(?i)\b(?:changed|updated|phone|number|e-?mail|addre
 _REPORT = re.compile(r"(?i)\b(?:called|phoned|e-?mailed|contacted) (?:us|in|the branch) from \Z")
 _HARMED_ACCOUNT = re.compile(
     r"(?i)\b(?:(?:compromised|affected)(?= acc)|took over|debited from|debit posted to"
-    rf"|(?:provisional credit|we (?:refunded|reimbursed))(?: \S+){{0,4}} to){_ACCOUNT}"
+    r"|(?:provisional credit|we (?:refunded|reimbursed))"
+    r"(?: (?!(?<!was )(?:sent|wired|paid|transferred) |(?:wire|transfer|payment)s? to )\S+){0,4}"
+    rf" to){_ACCOUNT}"
 )
 _HARMED_ACCOUNT_AFTER = re.compile(r" was (?:debited|drained|emptied|compromised|taken over)\b")
+_RECEIVING_WORDS = {"receiving", "destination"}
+_RECEIPT = re.compile(r",? (?:which|that) (?:had )?received (?:the|her|his) (?:funds|money|wire)")
+_IMPERSONATION = re.compile(r",? (?:but|pretending|posing|impersonating|claiming to be) ")
 _REPLACEMENT = re.compile(
     rf"(?i)\bwe (?:closed(?: \S+){{1,4}} and )?opened (?:a )?(?:new|replacement){_ACCOUNT}"
 )
@@ -168,6 +174,11 @@ def has_match(pattern: re.Pattern[str], text: str) -> bool:
     return pattern.search(text) is not None
 
 
+def is_dialed(text: str, span: Span) -> bool:
+    """Return whether `span` is X in "the customer called X", where "called" is no label."""
+    return not span.is_name and _search_before(_DIALED, text, span) is not None
+
+
 def _search_before(pattern: re.Pattern[str], text: str, span: Span) -> re.Match[str] | None:
     return pattern.search(text, max(0, span.start - MAX_PHRASE_LENGTH), span.start)
 
@@ -196,7 +207,7 @@ def _is_victims_value(question: Question, span: Span, names: list[Span]) -> bool
             return is_contacted and _is_victims_case(question, span, names)
         if match := _search_before(_REPORT, text, span):
             is_own = _is_own_subject(question, span, names, match.start())
-            is_own &= not text.startswith((" but ", ", but "), span.end)  # "failed verification"
+            is_own &= not _IMPERSONATION.match(text, span.end)  # "but failed verification"
             return is_own and _is_victims_case(question, span, names)
         if _is_on_file(question, span, names):
             return _is_victims_case(question, span, names)
@@ -242,6 +253,8 @@ def has_harmed_customer(question: Question) -> bool:
 def _is_victims_account(question: Question, span: Span, names: list[Span]) -> bool:
     """Return whether the account `span` is one that lost the money, or that replaces it."""
     text = question.text
+    if _RECEIVING_WORDS.intersection(span.list_keys_before(2)) or _RECEIPT.match(text, span.end):
+        return False
     if _search_before(_HARMED_ACCOUNT, text, span) or _search_before(_REPLACEMENT, text, span):
         return True
     if match := _search_before(_PAYMENT, text, span):
@@ -304,6 +317,7 @@ def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
     """Give "her account 123" the role of "her", and another identifier to its sentence's party."""
     keys, first = span.list_keys_before(6), span.tokens[0]
     pronoun = next((key for key in keys if key not in _POSSESSED_WORDS), "")
+    pronoun = "" if is_dialed(question.text, span) else pronoun
     if match := _search_before(_REACHED, question.text, span):
         pronoun = (match["subject"] or match["object"]).lower()
         span.add_cues(*(name.cue for name in names if pronoun in name.keys))

@@ -187,6 +187,22 @@ def _find_decimal_separator(text: Buffer, start: int, end: int, is_precise: bool
     return index if text[index] in b"." and is_precise else end
 
 
+def add_padded_amount_key(scan: Workspace, start: int, end: int) -> None:
+    """Index the code `text[start:end]` as an amount too, if it is like a database's "9512.4400"."""
+    text, period = scan.text, match_digits(scan.text, start, 1, layout.MAX_AMOUNT_DIGITS)
+    if not period or match_field(text, period, b".", 4, 4) != end or text[start] == ZERO:
+        return
+    if has_literal(text, end - 2, b"00"):
+        offset = append_code(scan, start, period)
+        while text[end - 1] == ZERO:
+            end -= 1
+        if end > period + 1:
+            append_character(scan, _PERIOD)
+            append_code(scan, period, end)
+        add_key(scan, b"amount:", offset, scan.reading_size)
+        scan.reading_size = offset
+
+
 def _is_cryptocurrency(text: Buffer, start: int) -> bool:
     return has_literal(text, start, b"btc") or has_literal(text, start, b"eth")
 

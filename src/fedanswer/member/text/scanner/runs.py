@@ -7,6 +7,7 @@ that a question searches, and the value whose prefixes and last four digits are 
 from fedanswer.member.native.structs import Buffer
 from fedanswer.member.text import layout
 from fedanswer.member.text.layout import Token, Workspace
+from fedanswer.member.text.scanner.amounts import add_padded_amount_key
 from fedanswer.member.text.scanner.characters import (
     count_digits,
     equals_literal,
@@ -216,6 +217,8 @@ def _add_code_value(scan: Workspace, first: Token, last: Token) -> None:
         add_key(scan, b"last_four:", end - 4, end)
     if kind != layout.ACCOUNT and _is_truncated_card(scan.readings, start, end):
         add_key(scan, b"card_last_four:", end - 4, end)
+    if value.kind == layout.IDENTIFIER:
+        add_padded_amount_key(scan, first.start, last.end)
     _add_adjacent_word_keys(scan, first.start, last.end, value.number >= 0)
 
 
