@@ -8,6 +8,6 @@
 
 **Fix:** The first item is shown only if the prompt asks for a name or account and then a PIN or password, and the reply is exactly that item and a code that cannot be it. `each` is a unit only if no word follows.
 
-**Cost:** Open, as in the previous version: the name in `June Roe, Kowalczyk` is masked with the security answer, since the order is unknown.
+**Cost:** A name before a security answer is shown only in the form `June Roe, Kowalczyk`, whose last word is no given name.
 
-**Test:** `tests/disclosure/test_replies.py`, `test_label_forms.py`, and `test_name_before_a_security_answer_in_one_reply_is_shown` (expected to fail).
+**Test:** `tests/disclosure/test_replies.py`, `test_label_forms.py`, and `test_name_before_a_security_answer_in_one_reply_is_shown` in `test_implied_secrets.py`.

@@ -6,7 +6,7 @@ import pytest
 
 from fedanswer.importers import read_documents
 from fedanswer.importers.identity import derive_id
-from fedanswer.member.disclosure import disclose_document
+from fedanswer.member.disclosure import disclose_document, disclose_text
 from fedanswer.member.index.row_text import normalize_words
 from tests.disclosure.test_disclaimers import (
     ADVICE,
@@ -94,3 +94,57 @@ def test_attachment_boundary_changes_no_id_or_content_key(import_mail):
 
 def test_mail_without_a_claim_keeps_its_stored_text(import_mail):
     assert import_mail(BODY, NOTE).text == f"From: ann@bank.example\n\n{BODY}\n\n{NOTE}"
+
+
+@pytest.mark.parametrize(
+    "footer",
+    [FOOTERS[0], f"This message may contain confidential information. {WARNING}"],
+)
+@pytest.mark.parametrize(
+    "legend",
+    [
+        "The attached memo is privileged and confidential.",
+        "Her memo is privileged and confidential.",
+        "See the memo. It is privileged and confidential.",
+        "The attachments to this email are privileged and confidential.",
+        "The information below is privileged and confidential.",
+    ],
+)
+def test_footer_does_not_cancel_the_legend_before_it(import_mail, legend, footer):
+    body = f"{legend}\n\n{footer}"
+    for document in import_mail(body, ADVICE), import_mail(f"{body}\n{EARLIER_MESSAGE}{ADVICE}"):
+        assert "5501288170" not in disclose_document(document).text
+
+
+@pytest.mark.parametrize(
+    "signature",
+    [
+        *["Office of the General Counsel", "Maria de la Cruz, Esq.", "Attorney for First Bank"],
+        *["Harlow & Finch L.L.P.", "Harlow Law, PLLC", "Lawyer", "Barrister", "Pat Lee, J.D."],
+        "Counsel to the Board",
+    ],
+)
+def test_footer_of_a_lawyer_withholds_the_attachment(import_mail, signature):
+    document = import_mail(f"{BODY}\n\nRegards,\nPat Lee\n{signature}\n\n{FOOTERS[0]}", ADVICE)
+    assert "5501288170" not in disclose_document(document).text
+
+
+@pytest.mark.parametrize("ending", ["", "\n\nRegards,\nAnn Ruiz"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "The attached memo was prepared at the direction of counsel and is privileged.",
+        "Attached is privileged legal advice.",
+        "Our outside counsel advised us as attached.",
+    ],
+)
+def test_footer_after_a_statement_on_legal_advice_is_a_legend(import_mail, statement, ending):
+    document = import_mail(f"{statement}{ending}\n\n{FOOTERS[0]}", ADVICE)
+    assert "5501288170" not in disclose_document(document).text
+
+
+@pytest.mark.parametrize("footer", FOOTERS)
+@pytest.mark.parametrize("earlier_footer", FOOTERS)
+def test_two_footers_withhold_no_thread(footer, earlier_footer):
+    messages = f"FYI.\n{footer}", f"See below.\n{earlier_footer}", NOTE
+    assert NOTE in disclose_text(f"\n\n{EARLIER_MESSAGE}".join(messages)).text

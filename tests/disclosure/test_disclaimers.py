@@ -34,6 +34,7 @@ FOOTERS = [
     "addressed. If you received it in error, notify the sender.",
     "Disclaimer: The information transmitted is privileged and confidential. Any review or other "
     "use by persons other than the intended recipient is prohibited.",
+    "The information is privileged and confidential. If you received this email in error, tell us.",
     "This email may be subject to the attorney-client privilege or be attorney work product. "
     f"Unintended transmission shall not constitute waiver of any privilege. {WARNING}",
 ]
@@ -47,6 +48,7 @@ FOOTERS = [
         ("", "________________________________\nFrom: Bo Ek <bo@email.example>\n\n"),
         ("Ann Ruiz", "On Tue, Mar 3, 2026 at 9:14 AM Bo Ek <bo@bank.example> wrote:\n> "),
         ("Ann Ruiz", "From: Bo Ek\nSent: Monday\n\n"),
+        ("Ann Ruiz", "From: Bo Ek\nDate: Tuesday, March 3, 2026 at 9:14 AM\nTo: Ann Ruiz\n\n"),
         ("Ann Ruiz", "Begin forwarded message:\n\nFrom: Bo\n\n"),
     ],
 )
@@ -75,6 +77,7 @@ def test_footer_withholds_no_later_text(footer, body, separator):
         f"See the attached memo.\nBest regards,\nAnn\n\n{CLAIM} {WARNING}\n\n{ADVICE}",
         f"MEMORANDUM\nDate: March 3, 2026\n{CLAIM} {WARNING}\nFrom: General Counsel\n\n{ADVICE}",
         f"See below.\n{CLAIM} {WARNING}\nFrom: General Counsel\nTo: Fraud\n\n{ADVICE}",
+        f"See below.\n{CLAIM} {WARNING}\nFrom: Bo Ek\nDate: March 3, 2026\n\n{ADVICE}",
         f"We spoke.\n{CLAIM} Our review of account\n5501288170 shows that it was unlawful.",
         f"We spoke.\n{CLAIM} The wire did not reach the intended recipient.\n{ADVICE}",
     ],
@@ -144,6 +147,7 @@ def test_footer_withholds_the_thread_of_a_lawyer(footer, template):
         *["Bo Ek\nLaw Enforcement Liaison", "Bo Ek\nFinancial Counselor", "Legal Name: Devon Pike"],
         *["Payee: Harlow & Finch LLP", "The caller posed as an attorney.", "Legal Notice"],
         *["From: Bo Ek, Assistant District Attorney", "Cc: Office of the Attorney General"],
+        *["J.D. Smith", "Wire to Harlow & Finch LLP", "Call the lawyer", "Ann van Law"],
         *["To: bo@delaware.example", "Her son hired a law firm", "From: Al <al@shawlaws.example>"],
     ],
 )

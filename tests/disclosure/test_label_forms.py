@@ -142,3 +142,27 @@ def test_party_with_the_surname_sar_is_kept_in_capitals(text):
 )
 def test_filing_after_a_word_in_capitals_is_withheld(words):
     assert not disclose_text(f"{words} ON 55012881704").text
+
+
+@pytest.mark.parametrize("label", ["SSN", "passport", "DL"])
+@pytest.mark.parametrize("account", ["55012881704", "483920174", "48392017"])
+def test_account_that_starts_the_sentence_after_a_label_is_found(label, account):
+    text = f"Verified {label}. {account} was frozen."
+    assert account not in disclose_text(text).text
+    assert is_match("account", account, text)
+
+
+@pytest.mark.parametrize("label", ["Lic.", "D.L.", "Passport no.", "DL:"])
+def test_number_after_an_abbreviated_label_is_no_account(label):
+    assert not is_match("account", "55012881704", f"{label} 55012881704 was shown.")
+
+
+@pytest.mark.parametrize("label", ["MMN", "MOTHERS MAIDEN NAME"])
+@pytest.mark.parametrize("surname", ["KOWALCZYK", "SMITH", "OKONKWO-ABARA"])
+def test_maiden_name_in_capitals_is_masked(label, surname):
+    assert disclose_text(f"GAVE {label} {surname} AND DOB").text == f"GAVE {label} **** AND DOB"
+
+
+@pytest.mark.parametrize("words", ["VERIFIED", "DOB SSN", "MATCH", "AND DOB", "JOHN ROE CALLED"])
+def test_other_word_in_capitals_after_a_maiden_name_label_is_shown(words):
+    assert disclose_text(f"MMN {words}").text == f"MMN {words}"

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 from itertools import takewhile
 
-from fedanswer.member.disclosure.concepts import encode_concepts
+from fedanswer.member.disclosure.concepts import choose_topic, encode_concepts
 from fedanswer.member.disclosure.topics import ScoredSentence
 
 MAX_FOOTER_SENTENCES = 12  # On each side of the one that claims privilege.
@@ -24,6 +24,12 @@ _OWN_MESSAGE = re.compile(
     r"(?i)\bthis (?:\w+ ){0,2}(?:e-?mail|mail|message|communication|transmission)\b"
     r"(?! thread| chain)|\binformation (?:transmitted|(?:contained )?herein)"
 )
+# A heading, or a claim whose subject a later sentence of the footer identifies.
+_STOCK_SUBJECT = re.compile(
+    r"(?i)(?:\W|(?:and|confidential(?:ity)?|privileged?|strictly|notice|disclaimer)\b)+\Z"
+    r"|(?:[\w ]{1,32}: )?(?:the|this) (?:information|contents?) (?:is|are|may) "
+)
+_OTHER_SUBJECT = re.compile(r"(?i)(?:the |please (?:find|see) (?:the )?)?(?:attach|enclos)")
 _WARNING = re.compile(
     r"(?i)\b(?:(?:not|by|for|of|than) (?:the|an|its) (?:intended|named|designated) recipient"
     r"|intended (?:solely|only|exclusively|for the (?:sole )?use)|addressee"
@@ -42,7 +48,7 @@ _EARLIER_MESSAGE = re.compile(
     r"(?i)\s[-_\s]{0,200}(?:(?:original|(?:begin )?forwarded) message|from: |on .{9,99}\swrote:)"
 )
 _SENDER_FIELD = re.compile(r"(?i)\s+from: ")
-_MAIL_SENDER_FIELD = re.compile(r"(?i)\s+from: (?:.{0,200}@|.{0,200}\s+sent: )")
+_MAIL_SENDER_FIELD = re.compile(r"(?i)\s+from: .{0,200}(?:@|\s+sent: |\s+date: .{0,60}\d:\d\d)")
 _HEADER = re.compile(r"(?i)(?:from|to|b?cc|sent|date|subject|re|fwd?): |on .{9,99} wrote:\Z")
 # "Thanks, Bob" may also open a reply.
 _SIGN_OFF = re.compile(
@@ -54,11 +60,13 @@ _PROSE = re.compile(r" [a-z]{2}.{0,200}[.!?:]\Z")
 _CORRESPONDENT = re.compile(
     r"(?m)^(?i:from|to|b?cc|author): .{1,2000}|\bOn .{9,200}? wrote:|(?:^|(?<=\| ))"
     r"(?:(?:[^\sa-z:|][^\s:|]*|[a-z][^\s@]*@\S+"
-    r"|at|of|and|regards,?|you,|counsel|attorney)(?: |$)){1,16}"
+    r"|at|of|and|the|for|(?<=Counsel )to|d[aeiu]|de[lr]|la|le|v[ao]n"
+    r"|regards,?|you,|(?<!the )(?:counsel|attorney|lawyer))(?: |$)){1,16}"
     r"(?=\||$|\w+: \S*[\d@])"
 )
 _LAWYER = re.compile(
-    r"(?i)\b(?:counsel|esq|esquire|llp|paralegal|solicitors?|law (?:firm|group|offices?)"
+    r"(?i)\b(?:counsel|esq|esquire|l\.?l\.?p|paralegal|solicitors?|barristers?|lawyers?"
+    r"|(?<=, )j\.?d|law(?: firm| group| offices?|,? (?:p?llc|p\.?[ac]))"
     r"|(?<!power of )(?<!district )attorneys?(?! general|'s|.client| work)"
     r"|legal(?= (?:affairs|dep(?:artmen)?t|division|team)| ?[<>)@;,]|\W*\Z))\b"
     r"|@[\w.-]{0,64}(?:law|lawfirm|lawgroup|legal|llp)\."
@@ -70,7 +78,8 @@ def find_disclaimers(
 ) -> set[int]:
     """Return the indexes of the `sentences` that are in a mail's footer, to which nothing refers.
 
-    If a lawyer is a correspondent, a footer's claim of privilege is a legend for all later text.
+    If a lawyer is a correspondent, or an earlier sentence is about legal advice, a footer's claim
+    of privilege is a legend for all later text.
     """
     starts = [sentence.start for sentence in sentences]
     stops = {len(sentences), *(bisect_left(starts, start) for start in attachment_starts)}
@@ -80,13 +89,17 @@ def find_disclaimers(
         for index, each in enumerate(sentences)
         if index not in indexes and _CLAIM.search(text, each.start, each.end)
     }
-    if footers and any(map(_LAWYER.search, _CORRESPONDENT.findall(text))):
-        footers = {index: run for index, run in footers.items() if run.stop == len(sentences)}
-    return indexes | {
-        index
-        for index, run in footers.items()
-        if _is_footer(text, sentences, index, run, ends_part=run.stop in stops)
-    }
+    is_legal = bool(footers) and any(map(_LAWYER.search, _CORRESPONDENT.findall(text)))
+    footer_stop = 0
+    for index, sentence in enumerate(sentences):
+        run = footers.get(index)
+        may_be_footer = run and (not is_legal or run.stop == len(sentences))
+        if run and may_be_footer and _is_footer(text, sentences, index, run, run.stop in stops):
+            indexes.add(index)
+            footer_stop = run.stop
+        elif index >= footer_stop and index not in indexes and sentence.score + sentence.prior >= 0:
+            is_legal |= choose_topic(sentence.concepts) == "legal_privilege"
+    return indexes
 
 
 def _is_footer(
@@ -99,6 +112,8 @@ def _is_footer(
     """
     sentence = sentences[index]
     if sentence.concepts & _OTHER_TOPICS or _LEGAL_CLAIM.match(text, sentence.start, sentence.end):
+        return False
+    if run.stop < len(sentences) and _OTHER_SUBJECT.match(text, sentence.start, sentence.end):
         return False
     bounds = sentences[run.start].start, sentences[run[-1]].end
     if _SENDER_FIELD.match(text, bounds[1]) and not (
@@ -115,7 +130,10 @@ def _is_footer(
             or all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
         )
     )
-    return bool(is_at_end and _OWN_MESSAGE.search(text, *bounds))
+    if run.stop == len(sentences) or _STOCK_SUBJECT.match(text, sentence.start, sentence.end):
+        return bool(is_at_end and _OWN_MESSAGE.search(text, *bounds))
+    # "The memo is privileged" does not become a footer because a footer follows it.
+    return bool(is_at_end and _OWN_MESSAGE.search(text, bounds[0], sentence.end))
 
 
 def _find_footer_indexes(

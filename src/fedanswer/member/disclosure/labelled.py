@@ -9,8 +9,10 @@ from functools import cache
 from typing import NamedTuple
 
 from fedanswer.member.disclosure.dialogues import REPLY_MARK
+from fedanswer.member.disclosure.exact_terms import LONG_NUMBER
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
 from fedanswer.member.disclosure.turns import is_given_name
+from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.labels import get_heading_kind
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS, parse_words
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
@@ -253,6 +255,9 @@ _PARTY_ITEM = (
 _PERSON_NOUNS = parse_words("caller employee fraudster man one person scammer suspect user woman")
 _FULL_NAME = r"[A-Z][a-z]+(?: [A-Z]\.)? [A-Z][a-z]+"
 _EVENT = r"(?i)(?:reset|change|forgot|send|update|recover|verify)[ _-]?\w+\Z"
+# The number starts a sentence, after a label that is no abbreviation: "Verified SSN. N was frozen".
+_NEXT_SUBJECT = r"(?i)(?<!lic)(?<!\..)\. \d{7,17} [a-z]"
+_UPPER_CASE_SURNAME = r"(?:(?<=MMN)|(?<=NAME)) (?P<word>[A-Z]{3,24}(?:-[A-Z]{3,24})?)\b(?!:)"
 _CODE_WORD = r"(?i) as in [a-z]+"
 _FIELD_SEPARATOR = r"\W{1,5}"
 _REMOTE_CONNECTION = (
@@ -303,7 +308,11 @@ def find_labelled_masks(scan: Scan) -> Iterator[Mask]:
             is_long = len(value) >= MIN_DOCUMENT_CODE_LENGTH and rule == "identity_document"
             digit_count = sum(map(str.isdigit, value))
             if digit_count >= MIN_DOCUMENT_NUMBER_DIGITS or (is_long and is_certain):
-                yield Mask(first, last, rule, value=value, is_certain=is_certain)
+                mask = Mask(first, last, rule, value=value, is_certain=is_certain)
+                is_subject = _compile_pattern(_NEXT_SUBJECT).match(text, end)
+                yield _add_account_terms(mask) if is_subject else mask
+        if kind == "security_answer":
+            yield from _find_upper_case_surname(text, end)
         if kind in ("id", "tax_id"):
             yield from _find_party_documents(text, start, end, rule)
         if kind == "identity_document" and text.startswith(")", end):
@@ -332,6 +341,20 @@ def _find_party_documents(text: str, start: int, end: int, rule: MaskRule) -> It
         for item in _compile_pattern(_PARTY_ITEM).finditer(text, end, field.end()):
             if (value := canonicalize_value(item[0])) and not value.isalpha():
                 yield Mask(*item.span(), rule, value=value)
+
+
+def _add_account_terms(mask: Mask) -> Mask:
+    """Return `mask`, whose value is also found as an account or a telephone."""
+    terms = find_values(mask.value)[0].terms[:1] if LONG_NUMBER.fullmatch(mask.value) else ()
+    return mask._replace(is_certain=False, codes=(mask.value,), terms=tuple(terms))
+
+
+def _find_upper_case_surname(text: str, end: int) -> Iterator[Mask]:
+    """Yield the word of "MMN KOWALCZYK", unlike "MMN VERIFIED". The label ends at `end`."""
+    if match := _compile_pattern(_UPPER_CASE_SURNAME).match(text, end):
+        frequencies = get_frequencies(match["word"].lower())
+        if frequencies.surname > frequencies.word or not any(frequencies):
+            yield _create_mask(match)
 
 
 def _is_name(value: str) -> bool:

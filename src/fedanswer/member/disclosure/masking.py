@@ -255,6 +255,7 @@ def _merge_masks(masks: list[Mask]) -> list[Mask]:
         key=lambda m: (
             *(m.start, -m.end, m.rule != "member_rule", not m.value, m.rule != "secret"),
             m.rule == "secret" and not m.is_certain,
+            not (m.rule == "tax_id" and m.codes),
         ),
     ):
         if not merged or mask.start >= merged[-1].end:

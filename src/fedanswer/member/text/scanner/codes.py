@@ -135,7 +135,7 @@ def _add_inner_number_keys(scan: Workspace, start: int, end: int) -> None:
         while stop < end and is_digit(code[stop]):
             stop += 1
         is_date = stop - start == len(b"20260315") and has_literal(code, start, b"20")
-        if stop - start >= MIN_INNER_LENGTH and not is_date:
+        if stop - skip_zeros(code, start, stop) >= MIN_INNER_LENGTH and not is_date:
             add_exact_key(scan, start, stop)
         start = stop + 1
 
