@@ -3,7 +3,6 @@
 The ledger names a directory but not its files, so it attributes neither to the row's file.
 """
 
-from bisect import bisect_left
 from collections.abc import Iterator
 from functools import cache, cached_property
 from itertools import islice
@@ -39,13 +38,27 @@ class Neighbors(NamedTuple):
     has_same_time: bool = False
 
 
+class _Batches(NamedTuple):
+    """The batches that may have had a file's rows. An absent index is the number of all batches."""
+
+    sources: set[str]
+    first_index: int
+    first_large_index: int
+    last_large_index: int
+
+
 class ReadingHistory:
     """A `path` of None stands for a file under a name that `entries` lack."""
 
     def __init__(self, entries: list[Import], order: SourceOrder) -> None:
         self._entries = sorted((e for e in entries if e.document_count), key=lambda e: e.sequence)
         self._order = order
-        self.list_batches = cache(self._list_batches)
+        self._get_batches = cache(self._find_batches)
+        self._get_import_start = cache(self._find_import_start)
+
+    @property
+    def has_unnamed_files(self) -> bool:
+        return bool(self._get_batches(None).sources)
 
     def is_earlier_reading(
         self, stored: Document, document: Document, path: Path | None, neighbors: Neighbors
@@ -54,15 +67,12 @@ class ReadingHistory:
         prefixes = list(islice(_list_prefixes(document, len(stored.text)), MAX_PREFIX_COUNT))
         if any(self._find_batch(prefix) is not None for prefix in prefixes):
             return False  # That was the file's version.
-        batches = self.list_batches(path)
-        if (index := self._find_batch(stored)) is None:
-            large_batches = (i for i in reversed(batches) if is_large(self._entries[i]))
-            start = self._find_import_start(next(large_batches, len(self._entries)))
-        else:
-            start = self._find_import_start(index)
-        earlier = [self._entries[i] for i in batches[: bisect_left(batches, start)]]
-        if neighbors.is_dated or not earlier:
-            if start not in batches or self._entries[start].source == str(path):
+        batches = self._get_batches(path and self._order.find_root(path))
+        index = self._find_batch(stored)
+        start = self._get_import_start(batches.last_large_index if index is None else index)
+        if neighbors.is_dated or start <= batches.first_index:
+            source = self._entries[start].source if start < len(self._entries) else None
+            if source not in batches.sources or source == str(path):
                 return True
             # The ledger would not list `document` even if the earlier release read the same.
             if neighbors.has_unchanged_row and (index is None or is_large(self._entries[index])):
@@ -70,7 +80,7 @@ class ReadingHistory:
             return _has_one_difference(stored, document)
         if not is_extension(stored, document, PARAGRAPH_SEPARATOR):
             return False
-        if len(prefixes) < MAX_PREFIX_COUNT and not any(map(is_large, earlier)):
+        if len(prefixes) < MAX_PREFIX_COUNT and start <= batches.first_large_index:
             return True
         is_later = neighbors.has_earlier_successor or (
             neighbors.has_earlier_predecessor and index == start
@@ -98,14 +108,16 @@ class ReadingHistory:
             index -= 1
         return index
 
-    def _list_batches(self, path: Path | None) -> list[int]:
-        """Return the indexes of the batches that may have had rows of `path`."""
+    def _find_batches(self, root: Path | None) -> _Batches:
         sources = {
             source
             for source in {entry.source for entry in self._entries}
-            if (self._order.has_path(source, path) if path else _has_unnamed_files(source))
+            if (self._order.has_path(source, root) if root else _has_unnamed_files(source))
         }
-        return [index for index, entry in enumerate(self._entries) if entry.source in sources]
+        indexes = [index for index, entry in enumerate(self._entries) if entry.source in sources]
+        absent = [len(self._entries)]
+        large_indexes = [index for index in indexes if is_large(self._entries[index])] or absent
+        return _Batches(sources, min(indexes + absent), large_indexes[0], large_indexes[-1])
 
 
 def _has_unnamed_files(source: str) -> bool:

@@ -19,6 +19,7 @@ from fedanswer.member.silo.import_history import (
     VersionTable,
     create_table,
     list_imported_versions,
+    list_versions,
 )
 from fedanswer.member.silo.ledger import Versions
 
@@ -63,7 +64,9 @@ class Recovery:
             Origin(e.source, e.import_token, e.options_digest, 0, e.is_loss) for e in chain
         ]
         self._chain_length = len(chain)
-        self._is_baseline = np.array([*(entry.source is None for entry in chain), False])
+        baseline_keys = list_versions([entry for entry in chain if entry.source is None])[0]
+        self._is_legacy = np.zeros(len(is_missing), np.bool_)  # An earlier release had the key.
+        self._is_legacy[find_sorted(expected.keys, baseline_keys)[1]] = True
         last_indexes = {entry.source: index for index, entry in enumerate(chain)}
         self._imports_by_digest: dict[bytes, set[bytes]] = defaultdict(set)
         for entry in chain:
@@ -93,17 +96,17 @@ class Recovery:
         keys: Array,
         digests: Array,
         origin: Origin,
-        is_source_missing: bool,
+        has_no_correction: Array,
         confirmed_count: int,
     ) -> VersionSelection:
         """Skip each version that would replace the expected one, unless it is a correction.
 
         That is a version that the ledger has never had. The history of an earlier release's
-        document is unknown, and a missing source may have been read with other options, so neither
-        has corrections. Nor is a copy of the expected version that only lacks its marking one,
-        or another record that may share a missing one's ID. `confirmed_count` is that of the
-        import's earlier expected versions. The versions that `accept-loss` gives up during the
-        import count as expected.
+        document is unknown, so it has none. `has_no_correction` marks the rows of old files, and of
+        a missing source, which may have been read with other options. Nor is a copy of the expected
+        version that only lacks its marking one, or another record that may share a missing one's
+        ID. `confirmed_count` is that of the import's earlier expected versions. The versions that
+        `accept-loss` gives up during the import count as expected.
         """
         expected, entry_indexes = self.find_expected(keys)
         is_expected = (expected == digests) | (expected == ANY_VERSION)
@@ -111,10 +114,10 @@ class Recovery:
         is_later = history_indexes > self._history.find_versions(keys ^ expected)[1]
         is_later &= (expected != NO_VERSION) & (entry_indexes >= self._chain_length)
         is_expected |= is_later & self._find_losses(entry_indexes)
-        is_doubtful = (history_indexes >= 0) | is_source_missing
-        is_doubtful |= self._is_baseline.take(entry_indexes, mode="clip")
-        is_unknown = ~is_doubtful & ~is_expected & (expected != NO_VERSION)
+        is_doubtful = (history_indexes >= 0) | has_no_correction
         is_missing, positions = find_sorted(self._expected.keys, keys)
+        is_doubtful[is_missing] |= self._is_legacy[positions]
+        is_unknown = ~is_doubtful & ~is_expected & (expected != NO_VERSION)
         is_missing[is_missing] = self._is_missing[positions]
         confirmed_count += int(is_expected.sum())
         if self._is_misread(entry_indexes[is_unknown & is_missing], origin, confirmed_count):

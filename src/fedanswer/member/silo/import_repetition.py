@@ -73,6 +73,7 @@ class _StoredVersion(NamedTuple):
     arrival_time_s: int
     repeated_origin: str | None
     is_unconfirmed: bool
+    is_lost: bool  # If so, an earlier release's version may have arrived again.
     unknown_file_time_s: int | None  # From an origin with `UNKNOWN_FILE_PREFIX`.
 
 
@@ -179,7 +180,7 @@ class RepeatedBatch:
             map(stored.__getitem__, ids),
             times,
             origins,
-            tracker.find_unconfirmed(keys).tolist(),
+            *(flags.tolist() for flags in tracker.find_unrecorded(keys)),
         )
         kept_ids, self._origins = set(), {}
         self._batch_origin = self._find_batch_origin(store, plan) if 0 in times else None
@@ -215,6 +216,10 @@ class RepeatedBatch:
         pairs = zip(plan.document_ids, origins, strict=True)
         self._origins = {name: sources[-1] for name, sources in pairs if sources}
 
+    def find_old_rows(self, documents: list[Document]) -> Array:
+        """Return which of `documents` are of files that the earlier release may have had."""
+        return np.array([self._get_file(document) is not None for document in documents], np.bool_)
+
     def find_repeated_rows(self, plan: ImportPlan) -> Array:
         ranks = (_get_rank(self._get_file(document)) for document in plan.documents)
         return np.array([rank != UNKNOWN_RANK for rank in ranks], np.bool_)
@@ -225,7 +230,7 @@ class RepeatedBatch:
         """Return the `repeated_versions` of the ledger entry for the commit of `plan`."""
         indexes: dict[str, list[int]] = defaultdict(list)
         keys = get_prefixes(plan.references)
-        is_unconfirmed = is_stored & self._repetition.tracker.find_unconfirmed(keys)
+        is_unconfirmed = is_stored & self._repetition.tracker.find_unrecorded(keys)[0]
         for index in np.flatnonzero(is_written | is_unconfirmed).tolist():
             file = self._get_file(document := plan.documents[index])
             if file and (origin := self._origins.get(document.id, self._get_origin(file))):
@@ -284,7 +289,7 @@ class RepeatedBatch:
     def _get_origin(self, file: RepeatedFile) -> str | None:
         if file.rank != UNKNOWN_RANK:
             return str(file.original_path)
-        return f"{UNKNOWN_FILE_PREFIX}0" if self._repetition.history.list_batches(None) else None
+        return f"{UNKNOWN_FILE_PREFIX}0" if self._repetition.history.has_unnamed_files else None
 
     def _find_batch_origin(self, store: DocumentStore, plan: ImportPlan) -> str | None:
         """Return the source of the ledger's batch that is stored whole under the IDs of `plan`."""
@@ -358,14 +363,13 @@ class RepeatedBatch:
     ) -> bool:
         if self._is_listed(document):
             return False
-        stored = version.document
-        if get_marking(document) != get_marking(stored) and not _lifts_marking(document, stored):
+        if _adds_marking(document, version.document):
             return True
         if version.arrival_time_s <= self._repetition.tracker.last_arrival_s:
             return not self._may_be_later(version, document, file)
         if version.unknown_file_time_s is not None:
             return version.unknown_file_time_s <= file.modified_at_s
-        return version.is_unconfirmed or not self._repetition.history.list_batches(None)
+        return version.is_unconfirmed or not self._repetition.history.has_unnamed_files
 
     def _may_replace(
         self, version: _StoredVersion, origin: str | None, document: Document, file: RepeatedFile
@@ -378,7 +382,8 @@ class RepeatedBatch:
                 version, document, file
             )
         if origin is None:
-            return False
+            is_marked = version.is_lost and _adds_marking(document, stored)
+            return is_marked and not self._is_listed(document)
         marking, stored_marking = get_marking(document), get_marking(stored)
         lifts_marking = _lifts_marking(document, stored)
         last_arrival_s = repetition.tracker.last_arrival_s
@@ -428,11 +433,11 @@ def _parse_file_time(origin: str) -> int | None:
 
 
 def _create_version(
-    document: Document, arrival_time_s: int, origin: str | None, is_unconfirmed: bool
+    document: Document, arrival_time_s: int, origin: str | None, is_unconfirmed: bool, is_lost: bool
 ) -> _StoredVersion:
     time_s = _parse_file_time(origin or "")
     origin = origin if time_s is None else None
-    return _StoredVersion(document, arrival_time_s, origin, is_unconfirmed, time_s)
+    return _StoredVersion(document, arrival_time_s, origin, is_unconfirmed, is_lost, time_s)
 
 
 def _is_whole_file(document: Document) -> bool:
@@ -460,6 +465,10 @@ def _lifts_marking(document: Document, stored: Document) -> bool:
     if document.is_restricted and not stored.is_restricted:
         return False
     return (marking := get_marking(document)).combine(get_marking(stored)) != marking
+
+
+def _adds_marking(document: Document, stored: Document) -> bool:
+    return get_marking(document) != get_marking(stored) and not _lifts_marking(document, stored)
 
 
 def _is_narrower(document: Document, stored: Document) -> bool:

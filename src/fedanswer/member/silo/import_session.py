@@ -283,13 +283,16 @@ class _BatchRecorder:
         if not session.recovery:
             return select_all_versions(documents, references, digests)
         keys, rank = get_prefixes(references), self._tracker.get_legacy_rank(session.origin.source)
+        has_no_correction = np.full(len(documents), session.is_source_missing)
+        if self.repeated_batch:
+            has_no_correction |= self.repeated_batch.find_old_rows(documents)
         with self.lock:
             selection = session.recovery.select_versions(
                 documents,
                 keys,
                 digests,
                 session.origin,
-                session.is_source_missing,
+                has_no_correction,
                 session.confirmed_count,
             )
             if rank is not None:

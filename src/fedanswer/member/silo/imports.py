@@ -232,13 +232,13 @@ class ImportTracker:
                 origins[np.isin(versions, np.frombuffer(content, "<u8"))] = source
         return list(origins)
 
-    def find_unconfirmed(self, keys: Array) -> Array:
-        """Return whether the disk's version of each of `keys` is that of an import which failed."""
+    def find_unrecorded(self, keys: Array) -> tuple[Array, Array]:
+        """Return which of `keys` have a failed import's version, and which an accepted loss."""
         with self.lock:
             is_found, positions = find_sorted(self._unrecorded_keys, keys)
             is_found[is_found] = self._is_unrecorded[positions]
-            is_found[find_sorted(self._lost_keys, keys)[0]] = False
-        return is_found
+            is_lost = find_sorted(self._lost_keys, keys)[0]
+        return is_found & ~is_lost, is_found & is_lost
 
     def count_legacy_documents(self, source: str) -> int:
         """Return the size of an earlier release's last consecutive imports of `source`."""
@@ -346,9 +346,7 @@ class ImportTracker:
         stored_digests[positions] = digests[is_expected]
         is_expected[is_expected] = stored_digests[positions] == expected.digests[positions]
         self._unrecorded_keys = keys[~is_expected]
-        if len(self._unrecorded_keys) and not self._stored_token:
-            # Another disk may have answered watches without these versions.
-            self.collection.renew_arrival_times(self._unrecorded_keys, self.last_arrival_s)
+        differing_keys = self._unrecorded_keys
         self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
         is_given_up = expected.digests == NO_VERSION  # It may be absent, but not be replaced text.
         if (is_lost := resolve_losses(chain, expected, stored_digests)).any():
@@ -361,6 +359,20 @@ class ImportTracker:
         if is_missing.any():
             self.recovery = Recovery(chain, expected, is_missing, stored_digests)
             self._unrepeated_sources = {item.source for item in self.get_missing_imports()}
+        self._renew_arrival_times(differing_keys)
+
+    def _renew_arrival_times(self, differing_keys: Array) -> None:
+        """Another disk may have answered watches without this disk's versions of these keys.
+
+        An earlier release's version keeps its time, which ranks it, unless it was given up.
+        """
+        is_returned = find_sorted(differing_keys, self._lost_keys)[0]
+        if len(differing_keys) and not self._stored_token:
+            self.collection.renew_arrival_times(differing_keys, self.last_arrival_s)
+            self.collection.renew_arrival_times(self._lost_keys[is_returned], -1)
+        if self.is_complete and not is_returned.all():
+            # The disk that has those versions lacks this entry when it returns.
+            self._add_entry(secrets.token_bytes(TOKEN_BYTES), Origin("", b""), b"", b"")
 
     def _mark_outdated_versions(self, chain: list[Versions]) -> None:
         """This disk's upgrade may not have seen the files that showed documents to be outdated.

@@ -124,6 +124,11 @@ class SourceOrder:
                 return max(ranks), list_last_parts(path)
         return None
 
+    def find_root(self, path: Path) -> Path:
+        """Return the longest imported path that has `path`. The same sources had both."""
+        roots = (p for p in (path, *path.parents) if p in self._ranks or p in self._possible_ranks)
+        return next(roots, path)
+
     def has_path(self, source: str, path: Path) -> bool:
         """Return whether `source` had `path`. Its cut-off part has no path that another names."""
         rank = self.find_rank(path)
