@@ -6,7 +6,7 @@
 
 **Cause:** The minimum length of a number amid a code counted its leading zeros, which its term omits.
 
-**Fix:** The zeros do not count.
+**Fix:** The zeros do not count. An IBAN is not divided, since `NL91ABNA0417164300` matched a telephone.
 
 **Cost:** None.
 

@@ -19,3 +19,7 @@ def test_padded_sequence_number_is_no_account(text, account):
 
 def test_padded_long_number_is_found():
     assert is_match("account", "6612099341", "trf006612099341to7731004599")
+
+
+def test_part_of_an_iban_is_no_telephone():
+    assert not is_match("phone", "0417 164 300", "Paid to IBAN NL91ABNA0417164300.")

@@ -130,6 +130,8 @@ def _add_inner_number_keys(scan: Workspace, start: int, end: int) -> None:
     code, is_hexadecimal = scan.readings, True
     for index in range(_skip_wallet_prefix(code, start, end), end):
         is_hexadecimal &= code[index] in b"0123456789abcdef"
+    if _has_iban_form(code, start, end):
+        return
     while start < end and not is_hexadecimal:
         stop = start
         while stop < end and is_digit(code[stop]):
@@ -138,6 +140,13 @@ def _add_inner_number_keys(scan: Workspace, start: int, end: int) -> None:
         if stop - skip_zeros(code, start, stop) >= MIN_INNER_LENGTH and not is_date:
             add_exact_key(scan, start, stop)
         start = stop + 1
+
+
+def _has_iban_form(code: Buffer, start: int, end: int) -> bool:
+    """Return whether `code[start:end]` starts like "nl91abna", whose bank code has letters."""
+    if end - start < len(b"nl91abna0417164300") or not is_number(code, start + 2, start + 4):
+        return False
+    return is_letter(code[start]) and is_letter(code[start + 1]) and is_letter(code[start + 4])
 
 
 def _is_suffix(code: Buffer, start: int, end: int) -> bool:
