@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.answering.support import grade_record
+from tests.answering.support import ask_question, get_grades, grade_record
 from tests.query.support import NARRATIVE, parse_text
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
@@ -17,3 +17,13 @@ def test_name_of_english_words_in_lower_case_is_searched_or_listed():
     query = parse_text(f"{NARRATIVE}she runs it as blessed hands circle.")
     texts = [*(each.label for each in query.subjects), *(each.text for each in query.not_searched)]
     assert any("blessed hands" in each for each in texts)
+
+
+def test_short_passages_do_not_hide_a_record_that_lacks_two_words():
+    question = "online mobile check washing"
+    holder = "The branch reviewed routine paperwork. " * 20 + "We confirmed check washing."
+    texts = [holder, *["The check was paid.", "A mobile deposit.", "It is online."] * 100]
+    if not get_grades(ask_question([texts], question)):
+        pytest.fail("the record is not listed even without the short passages")
+    answer = ask_question([[*texts, *["Washing."] * 3]], question)
+    assert answer.matches or answer.not_searched or answer.has_next_page
