@@ -148,3 +148,10 @@ def test_footer_after_a_statement_on_legal_advice_is_a_legend(import_mail, state
 def test_two_footers_withhold_no_thread(footer, earlier_footer):
     messages = f"FYI.\n{footer}", f"See below.\n{earlier_footer}", NOTE
     assert NOTE in disclose_text(f"\n\n{EARLIER_MESSAGE}".join(messages)).text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_claim_adds_no_line_break_before_an_attachment_in_lower_case(import_mail):
+    bodies = f"{BODY}\n\n{CLAIM} {WARNING[:-1]}", f"{BODY}\n\n{WARNING[:-1]}"
+    present, absent = (disclose_document(import_mail(body, NOTE.lower())).text for body in bodies)
+    assert present == absent

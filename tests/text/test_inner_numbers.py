@@ -1,4 +1,4 @@
-"""A number amid a code is found only if it is too long to be a sequence number."""
+"""A number inside a reference, an IBAN or a unit is no account, telephone or house number."""
 
 import pytest
 
@@ -23,3 +23,10 @@ def test_padded_long_number_is_found():
 
 def test_part_of_an_iban_is_no_telephone():
     assert not is_match("phone", "0417 164 300", "Paid to IBAN NL91ABNA0417164300.")
+
+
+@pytest.mark.parametrize("label", ["Apt ", "Apt. ", "unit ", "Suite ", "apartment ", "#"])
+def test_unit_at_the_end_of_a_sentence_is_no_house_number(label):
+    text = f"The card went to {label}4E. Main St branch was told."
+    assert not is_match("address", "4 Main St", text)
+    assert is_match("address", "4 Main St", f"The card went to {label}2, 4E. Main St.")

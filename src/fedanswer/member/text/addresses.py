@@ -83,6 +83,8 @@ _STREET_TYPE = (
     rf"(?!\s(?:{_NAME_WORD}\s)?{join_alternatives(STREET_TYPES)}\b))"
 )
 _ADDRESS = rf"""(?=[\dpb])(?<![\w$.,/-])
+    (?!(?:(?<=\#)|(?<=\b(?:apt|ste)\ )|(?<=\b(?:apt\.|ste\.|unit|room)\ )|(?<=\bsuite\ )
+        |(?<=\bapartment\ ))\d{{1,6}}[nsew]{{1,2}}\.)
     (?: (?P<number>\d{{1,6}}(?:-\d{{1,4}}|-?[a-z]|\ 1/2)?)
         (?:,?\s|(?<=\d)(?=(?-i:[NS][EW]\.?|[NSEW]\.)\ ))
         (?:(?P<direction>{_DIRECTION})\.?\s)?
