@@ -1,5 +1,7 @@
 """A retracted record stays blocked when another program has saved its export again."""
 
+import json
+
 import pytest
 
 from fedanswer.importers.files import list_files, read_files
@@ -21,11 +23,11 @@ def is_blocked(tmp_path):
         documents = list(read_files(list_files([path])))
         assert sum(machine.import_documents(name, documents)[0]) == 1
 
-    def retract_and_import(first, later, suffix="csv"):
+    def retract_and_import(first, later, suffix="csv", later_suffix=None):
         import_file(f"a.{suffix}", first)
         machine.retract_documents(list(machine.read_documents()))
         machine.replace_disk()
-        import_file(f"b.{suffix}", later)
+        import_file(f"b.{later_suffix or suffix}", later)
         assert len(machine.blocked_ids) + len(machine.read_documents()) == 1
         return bool(machine.blocked_ids)
 
@@ -94,3 +96,19 @@ def test_row_with_typographic_punctuation_is_blocked(is_blocked, step):
 @pytest.mark.parametrize("step", [1, -1])
 def test_message_with_a_tag_or_a_display_name_is_blocked(is_blocked, old, new, expected, step):
     assert is_blocked(*(MAIL, MAIL.replace(old, new))[::step], "eml") == expected
+
+
+@pytest.mark.parametrize(
+    ("json_id", "csv_id", "text", "expected"),
+    [
+        ("N-7   ", "N-7   ", TEXT, True),
+        ("  N-7", "N-7", TEXT, True),
+        ("N-7   ", "N-7", "Another system's record.", False),
+        ("N-7   ", "N-8", TEXT, False),
+        ("N 7", "N7", TEXT, False),
+    ],
+)
+@pytest.mark.parametrize("step", [1, -1])
+def test_record_with_a_padded_id_is_blocked(is_blocked, json_id, csv_id, text, expected, step):
+    contents = json.dumps({"id": json_id, "text": TEXT}), f"id,text\n{csv_id},{text}\n"
+    assert is_blocked(*contents[::step], *("jsonl", "csv")[::step]) == expected

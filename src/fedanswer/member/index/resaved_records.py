@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, Document
 
 _NUMBER_OR_GUID = re.compile(r"(\d+)(?:\.0+)?|\{?([\dA-Fa-f]{8}(?:-?[\dA-Fa-f]{4}){6})\}?")
 _TYPOGRAPHY = re.compile("[\xab\xb4\xbb\u2010-\u2027\u2032\u2033\u2039\u203a\u2212]")
@@ -15,9 +15,9 @@ _ADDRESS = re.compile(r"[\w.+-]{1,64}@[\w.-]+")
 
 
 def normalize_id(document_id: str) -> str | None:
-    """Return the value of an ID that is a number or a GUID."""
+    """Return the value of a number or a GUID, or another ID without padding. None if derived."""
     if not (match := _NUMBER_OR_GUID.fullmatch(document_id.strip())):
-        return None
+        return None if DERIVED_ID_SUFFIX.search(document_id) else document_id.strip()
     return (match[1] or match[2]).lower().replace("-", "").lstrip("0") or "0"
 
 
