@@ -100,3 +100,44 @@ def test_list_with_a_stored_id_outside_its_ids_is_refused(tmp_path, name, conten
 def test_remark_may_repeat_a_listed_id_or_hold_a_count(tmp_path):
     content = "ID,Remark\nCASE-1,1 duplicate\nCASE-2,Same as CASE-1\n"
     assert read_content(tmp_path, content) == IDS[:2]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,Retract\nCASE-1,Y\nCASE-2,Y\nCASE-3,N\n",
+        "id,Retract?\nCASE-1,x\nCASE-2,x\nCASE-3,\n",
+        "id,Remove (Y/N)\nCASE-1,Yes\nCASE-2,Yes\nCASE-3\n",
+        "id,toDelete\nCASE-1,TRUE\nCASE-2,TRUE\nCASE-3,Pending\n",
+        "Withdraw,Note Ref\n1,CASE-1\n1,CASE-2\n0,CASE-3\n",
+        "Review\n\nid,should_retract\nCASE-3,no\n",
+        "id,Keep\nCASE-1,\nCASE-2,N\nCASE-3,Y\n",
+        "id,Action\nCASE-1,Retract\nCASE-2,Retract\nCASE-3,Keep\n",
+        "id,Decision\nCASE-1,\nCASE-2,\nCASE-3,Do not retract\n",
+    ],
+)
+def test_list_that_excludes_a_row_is_refused(tmp_path, content):
+    with expect_error("ambiguous_column") as raised:
+        read_content(tmp_path, content)
+    assert "excludes row 4" in raised.value.message
+
+
+@pytest.mark.parametrize(
+    ("heading", "values"),
+    [
+        ("Retract", ["Y", "yes", "x"]),
+        ("Retract", ["", "", ""]),
+        ("Keep", ["N", "No", ""]),
+        ("Action", ["Retract", "Delete", "Remove"]),
+        ("Restricted", ["Y", "N", ""]),
+        ("SAR Filed", ["Y", "N", "N"]),
+        ("Retraction Reason", ["Duplicate", "N/A", ""]),
+        ("Removal Date", ["2026-03-14", "", "2026-03-15"]),
+        ("Retain Until", ["2025-03-14", "", "2025-03-15"]),
+        ("Reason,Urgent", ["Delete on request,Y", "Keep no copy,N", "Removed,"]),
+        ("Reason,Urgent", ["Error,Y", "Withdrawn,N", "Error,N"]),
+    ],
+)
+def test_other_column_excludes_no_row(tmp_path, heading, values):
+    rows = "".join(f"{name},{value}\n" for name, value in zip(IDS, values, strict=True))
+    assert read_content(tmp_path, f"id,{heading}\n{rows}") == IDS

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from fedanswer.importers.columns import check_layout, find_layout
 from fedanswer.importers.lists import ListFile, Table, clean_cell
-from fedanswer.importers.marking_words import normalize_name
+from fedanswer.importers.marking_columns import is_false_value, is_flag_value
+from fedanswer.importers.marking_words import normalize_name, split_name
 from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.source import InputError
 from fedanswer.importers.tables import MAX_HEADER_ROW, Cells
@@ -16,6 +17,11 @@ FindKnownIds = Callable[[list[str]], set[str]]
 NumberedCells = list[tuple[int, object]]
 
 _SEPARATOR = re.compile(r"""[\s,;|'"()\[\]{}]+""")
+_RETRACT_HEADING = re.compile(
+    r"\b(?:delet|eras|expung|purg|remov|retract|withdraw)(?:e|ed|ion|al|n)?\b", re.I
+)
+_KEEP_HEADING = re.compile(r"\b(?:keep|retain)\b", re.I)
+_KEEP_VALUE = re.compile(r"keep|retain|do(?:no|n)t(?:delete|remove|retract|withdraw)")
 
 
 def read_id_list(path: Path, find_known_ids: FindKnownIds) -> list[str]:
@@ -27,6 +33,7 @@ def read_id_list(path: Path, find_known_ids: FindKnownIds) -> list[str]:
     cells: list[object] = []
     remainder: list[tuple[int, object]] = []
     for table in file.tables:
+        _check_exclusions(table)
         selected, others = _select_cells(table, lines, find_known_ids)
         cells += selected
         remainder += others
@@ -41,6 +48,38 @@ def read_id_list(path: Path, find_known_ids: FindKnownIds) -> list[str]:
     ids = [text if text in exact_ids else cleaned for text, cleaned in cleaned_ids.items()]
     _check_remainder(ids, remainder, find_known_ids)
     return ids
+
+
+def _check_exclusions(table: Table) -> None:
+    """Raise if a column such as `Retract` or `Action` excludes a row from the retraction."""
+    if all(len(row) == 1 for _, row in table):
+        return
+    numbers = [
+        number
+        for number, row in table[1:]
+        if any(_KEEP_VALUE.fullmatch(normalize_name(cell)) for cell in row)
+    ]
+    for start, (_, header) in enumerate(table[:MAX_HEADER_ROW], 1):
+        for index, heading in enumerate(map(split_name, map(clean_cell, header))):
+            is_keep = bool(_KEEP_HEADING.search(heading))
+            if len(header) > 1 and (is_keep or _RETRACT_HEADING.search(heading)):
+                body = [(number, row) for number, row in table[start:] if row != header]
+                numbers += _list_excluded_rows(body, index, is_keep)
+    if numbers:
+        message = (
+            f"A column excludes row {min(numbers)} from the retraction; delete the rows to keep, "
+            "or that column to retract every row"
+        )
+        raise InputError("ambiguous_column", message)
+
+
+def _list_excluded_rows(body: Table, column: int, is_keep: bool) -> list[int]:
+    """Return the rows whose flag is set if `is_keep`, and else those whose flag is not set."""
+    values = {number: clean_cell(row[column]) if column < len(row) else "" for number, row in body}
+    flags = {n: not is_false_value(value) for n, value in values.items() if is_flag_value(value)}
+    if is_keep:
+        return [number for number, is_set in flags.items() if is_set]
+    return [number for number in values if not flags.get(number)] if flags else []
 
 
 def _find_stored_texts(
