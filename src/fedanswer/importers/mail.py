@@ -68,6 +68,11 @@ _FOOTER_LINE = re.compile(rb"\n(?![A-Za-z0-9+/=]*[ \t\r]*$)", re.M)
 _BLANK_LINE = re.compile(rb"\n\r?\n")
 _IDENTIFIER = re.compile(r"\d{4}|@")
 _PADDED_BREAK = re.compile(rb"=[ \t]+\r?\n")
+# RFC 3676: a line that ends in a space continues in the next one of its quote depth.
+_SPLIT_WORD = re.compile(r"^((>*)(?!>| ?-- $).*\S) (?=\n\2(?!>| ?-- $) ?\S)", re.M)
+# This white space replaces that space until the IDs are derived, so that they do not change.
+_JOIN_MARKER = " \x1f"
+_MARKED_BREAK = re.compile(_JOIN_MARKER + r"\n>* ?")
 _TRANSFER_ENCODINGS = ("", "7bit", "8bit", "binary", "base64", "quoted-printable", "x-uuencode")
 
 
@@ -192,7 +197,7 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
             document = build_document(fields, source.options, "mail")
             check_text_length(len(text := append_texts(document.text, reader.additions[marking])))
             documents.append(marking.mark_document(document))
-            full_texts.append(text)
+            full_texts.append(text if source.is_attachment else _MARKED_BREAK.sub("", text))
     if not documents:
         raise InputError("invalid_document", "text is missing or empty")
     flat_text = flatten_message(message)
@@ -362,7 +367,10 @@ class _MessageReader:
     def _read_text(self, part: Any) -> str:
         payload, encoding = _decode_payload(part), self._get_encoding(part)
         if part.get_content_subtype() == "plain":
-            return str(payload.decode(encoding or "utf-8")).replace("\r\n", "\n")
+            text = str(payload.decode(encoding or "utf-8")).replace("\r\n", "\n")
+            parameters = [str(part.get_param(name)).lower() for name in ("format", "delsp")]
+            is_split = parameters == ["flowed", "yes"]
+            return _SPLIT_WORD.sub(rf"\1{_JOIN_MARKER}", text) if is_split else text
         tree = parse_html(payload.decode(encoding) if encoding else payload)
         content, self.has_layout = read_html(tree, self._source.reading), True
         for _, error in content.unread_parts:
