@@ -606,3 +606,10 @@ def test_invalid_or_placeholder_qualifier_excludes_no_record(header, row):
     subject_list = read_content(f"{header}\n{row}\n")
     assert list_values(subject_list) == [row.split(",")[0]]
     assert list_notices(subject_list) == [(2, "ignored")]
+
+
+@pytest.mark.parametrize("subject", ["5501288170", 5501288170, None, {"name": NAME}])
+def test_item_that_is_no_subject_is_refused(subject):
+    with expect_error("invalid_request") as raised:
+        create_subject_list([ACCOUNT, subject])
+    assert f"expected Subject objects, got {type(subject).__name__}" in raised.value.message

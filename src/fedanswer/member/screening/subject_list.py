@@ -300,6 +300,9 @@ def _is_subject(cell: str) -> bool:
 
 
 def _check_subject(subject: Subject) -> Subject | Notice:
+    if not isinstance(subject, Subject):
+        message = f"Invalid subjects: expected Subject objects, got {type(subject).__name__}"
+        raise RefusalError("invalid_request", message)
     try:
         prepare_query(Query(subjects=[subject]))
     except RefusalError as error:
