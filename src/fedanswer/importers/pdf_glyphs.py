@@ -16,6 +16,7 @@ MAX_PAGE_CHARACTERS = 100_000
 MIN_LETTER_SPACING = 1 / 6
 MAX_LETTER_SPACING = 0.7
 MAX_KERNING = 0.12
+MAX_JOINED_GAP = 1 / 20  # Two pieces of text that are this close are one word.
 
 _LEADERS = ".\xb7_"  # A row of them leads to a value, and is no word.
 
@@ -107,6 +108,8 @@ def read_glyphs(text_page: Any, joins_spaced_letters: bool) -> Glyphs:
         _measure_letter_spacing(boxes, angles, follows_space | is_leader) * joins_spaced_letters
     )
     boxes[2] += spacings
+    if joins_spaced_letters:
+        _remove_overhangs(handle, indexes, spaces[is_drawn], boxes)
     starts_word = follows_space.copy()
     starts_word[1:] |= ~_continues_word(boxes, angles)
     word_indexes = np.cumsum(starts_word) - 1
@@ -139,6 +142,22 @@ def _read_boxes(handle: int, indexes: Indexes, addresses: Indexes) -> tuple[Boxe
     lefts, _, rights, _ = rotate_boxes(advances[[0, 3, 2, 1]], angles)
     bottoms = rotate_boxes(origins[[0, 1, 0, 1]], angles)[1] - sizes / 5
     return np.array([lefts, bottoms, rights, bottoms + sizes]), angles
+
+
+def _remove_overhangs(handle: int, indexes: Indexes, spaces: Indexes, boxes: Boxes) -> None:
+    """Narrow the `boxes` whose ink bridges a drawn space, as an italic `f` before a `j` does.
+
+    A space that hardly advances the position only kerns the letters of one word.
+    """
+    heights = (boxes[3] - boxes[1])[1:]
+    is_bridged = np.abs(boxes[0, 1:] - boxes[2, :-1]) < MAX_JOINED_GAP * heights
+    lasts = np.flatnonzero(is_bridged & np.isin(indexes[1:] - 1, spaces))
+    starts, ends = (
+        _read_outputs(pdfium.FPDFText_GetCharOrigin, ctypes.c_double, handle, each)
+        for each in (indexes[lasts + 1] - 1, indexes[lasts + 1])
+    )
+    lasts = lasts[np.hypot(*(ends - starts)) >= MIN_LETTER_SPACING * heights[lasts]]
+    boxes[2, lasts] = boxes[0, lasts + 1] - 2 * MAX_JOINED_GAP * heights[lasts]
 
 
 def _measure_letter_spacing(

@@ -11,6 +11,7 @@ from functools import reduce
 from itertools import pairwise, starmap
 from statistics import median
 
+from fedanswer.importers.pdf_glyphs import MAX_JOINED_GAP
 from fedanswer.importers.pdf_words import Box, Word, join_words
 from fedanswer.importers.source import InputError
 from fedanswer.member.text.grids import CellKind, classify_cell
@@ -217,13 +218,14 @@ def group_by_baseline(words: list[Word]) -> list[list[Word]]:
 def _order_words(words: list[Word]) -> list[Word]:
     ordered: list[Word] = []
     for word in sorted(words, key=lambda word: word.left):
+        max_gap = MAX_JOINED_GAP * word.height
         if not ordered:
             ordered.append(word)
         elif (last := ordered[-1]).text == word.text and word.left - last.left < word.height / 5:
             continue  # Printed twice, for a bold face or a shadow.
         elif min(last.right, word.right) - word.left > word.height:
             raise InputError("ambiguous_layout", "texts overlap, so their order is unclear")
-        elif max(abs(word.left - last.right), abs(word.top - last.top)) < word.height / 20:
+        elif max(abs(word.left - last.right), abs(word.top - last.top)) < max_gap:
             ordered[-1] = join_words([last, word], "")
         else:
             ordered.append(word)
