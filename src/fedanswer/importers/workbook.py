@@ -22,6 +22,7 @@ from openpyxl.utils.datetime import WINDOWS_EPOCH, from_excel
 from openpyxl.utils.escape import unescape
 from openpyxl.xml.constants import ARC_WORKBOOK, DRAWING_NS, REL_NS, SHEET_MAIN_NS
 
+from fedanswer.importers.colors import Color
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import LinkedText, format_link
 from fedanswer.importers.dates import SPREADSHEET_SERIAL
@@ -39,7 +40,12 @@ from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import read_table
-from fedanswer.importers.workbook_styles import CellStyles, can_show_white_text
+from fedanswer.importers.workbook_styles import (
+    CellStyles,
+    can_show_white_text,
+    read_run_colors,
+    read_shared_run_colors,
+)
 
 # openpyxl streams worksheets, but keeps the other parts, such as shared strings, in memory.
 MAX_RESIDENT_BYTES = 2**30
@@ -70,6 +76,7 @@ class SheetView(NamedTuple):
     `merged_columns` has the column indexes of each merge of columns, by its first row.
     `read_cells` adds the columns of each row whose values are concealed to `concealed_indexes`.
     `filled_ranges` has the references of dark tables and of rules that can show white text.
+    `run_colors` has the colors of the parts of a cell's text, by its row and column index.
     """
 
     hidden_row_numbers: set[int]
@@ -81,6 +88,7 @@ class SheetView(NamedTuple):
     merged_columns: dict[int, list[range]]
     concealed_indexes: dict[int, set[int]]
     filled_ranges: list[str]
+    run_colors: dict[tuple[int, int], set[Color]]
 
     def is_column_hidden(self, index: int) -> bool:
         return any(index in indexes for indexes in self.hidden_column_indexes)
@@ -146,7 +154,12 @@ def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[
             for cell in row
         ]
         if view and (
-            indexes := {i for i, c in enumerate(row) if cells[i] and styles.is_concealed(c)}
+            indexes := {
+                index
+                for index, cell in enumerate(row)
+                if cells[index]
+                and styles.is_concealed(cell, view.run_colors.get((number, index), ()))
+            }
         ):
             view.concealed_indexes[number] = indexes
         merges = {index: merge for index, merge in merges.items() if number <= merge[0]}
@@ -213,7 +226,9 @@ def _list_dark_tables(worksheet: Any) -> list[str]:
 
 def read_sheet_view(worksheet: Any) -> SheetView:
     """Parse the worksheet again, because openpyxl discards these elements when it streams."""
-    view = SheetView(set(), [], [], {}, {}, {}, {}, {}, _list_dark_tables(worksheet))
+    view = SheetView(set(), [], [], {}, {}, {}, {}, {}, _list_dark_tables(worksheet), {})
+    shared_colors, inline_indexes = read_shared_run_colors(worksheet.parent), count()
+    inline_colors = read_run_colors(worksheet.parent._archive, worksheet._worksheet_path, "is")
     targets = {item.Id: item.Target for item in _list_relationships(worksheet)}
     formula: list[str] = []
     rule_ranges: list[str] = []
@@ -224,7 +239,13 @@ def read_sheet_view(worksheet: Any) -> SheetView:
 
     def handle_end(tag: str) -> None:
         if tag in (_VALUE_TAG, _INLINE_TAG):
-            parser.CharacterDataHandler = None
+            parser.CharacterDataHandler, colors = None, None
+            if tag == _INLINE_TAG:
+                colors = inline_colors.get(next(inline_indexes))
+            elif shared_colors and cell_type == "s" and texts:
+                colors = shared_colors.get(int("".join(texts)))
+            if colors:
+                view.run_colors[row_number, column_number - 1] = colors
         elif tag == _FORMULA_TAG:
             parser.CharacterDataHandler = None
             for target in _LINK_FORMULA.findall("".join(formula)):

@@ -1,8 +1,13 @@
 """The formatting that conceals a cell of a workbook."""
 
 from collections.abc import Iterable
+from functools import partial
+from itertools import chain, pairwise
 from typing import Any
+from weakref import WeakKeyDictionary
 
+from lxml import etree  # type: ignore[import-untyped]
+from openpyxl.styles import Color as StyleColor
 from openpyxl.styles import PatternFill
 from openpyxl.styles.colors import COLOR_INDEX
 from openpyxl.utils import range_boundaries
@@ -13,6 +18,9 @@ _THEME_COLORS = {0: WHITE, 1: BLACK}  # Of the background and the text.
 _UNSET_COLOR = PatternFill().fgColor
 _FIXED_INDEXES = range(10)  # A workbook may redefine the other colors of the palette.
 
+RunColors = dict[int, set[Color]]  # By the index of a string.
+_shared_run_colors: WeakKeyDictionary[Any, RunColors] = WeakKeyDictionary()  # By workbook.
+
 
 class CellStyles:
     """Judges each style of one workbook once."""
@@ -22,17 +30,19 @@ class CellStyles:
         self._filled_bounds = list(map(range_boundaries, filled_ranges))
         self._is_concealing: dict[int, bool] = {}
 
-    def is_concealed(self, cell: Any) -> bool:
-        """Return whether `cell` is blacked out, has its fill's color, or is formatted as `;;;`."""
+    def is_concealed(self, cell: Any, run_colors: Iterable[Color] = ()) -> bool:
+        """Return whether `cell` is blacked out, has its fill's color, or is formatted as `;;;`.
+
+        `run_colors` are those of the parts of its text that have a font of their own.
+        """
         if cell._style_id not in self._is_concealing:
             color = _parse_color(cell.font.color) if cell.font.color else BLACK
-            pattern = getattr(cell.fill, "patternType", "gradient")
-            fill = _parse_color(cell.fill.fgColor) if pattern == "solid" else None
-            background = fill if pattern else WHITE
-            self._is_concealing[cell._style_id] = cell.number_format == ";;;" or bool(
-                color and background and not has_contrast(color, background)
-            )
-        return self._is_concealing[cell._style_id] and not self._has_unknown_fill(cell)
+            is_concealing = cell.number_format == ";;;" or _matches_fill(cell, color)
+            self._is_concealing[cell._style_id] = is_concealing
+        is_concealing = self._is_concealing[cell._style_id]
+        for color in run_colors:
+            is_concealing |= _matches_fill(cell, color)
+        return is_concealing and not self._has_unknown_fill(cell)
 
     def _has_unknown_fill(self, cell: Any) -> bool:
         is_unfilled = cell.number_format != ";;;" and not getattr(cell.fill, "patternType", None)
@@ -41,6 +51,42 @@ class CellStyles:
             and (top or 1) <= cell.row <= (bottom or cell.row)
             for left, top, right, bottom in self._filled_bounds
         )
+
+
+def _matches_fill(cell: Any, color: Color | None) -> bool:
+    pattern = getattr(cell.fill, "patternType", "gradient")
+    fill = _parse_color(cell.fill.fgColor) if pattern == "solid" else None
+    background = fill if pattern else WHITE
+    return bool(color and background and not has_contrast(color, background))
+
+
+def read_shared_run_colors(workbook: Any) -> RunColors:
+    if workbook not in _shared_run_colors:
+        archive = workbook._archive
+        paths = [name for name in archive.namelist() if name.lower().endswith("sharedstrings.xml")]
+        _shared_run_colors[workbook] = read_run_colors(archive, paths[0], "si") if paths else {}
+    return _shared_run_colors[workbook]
+
+
+def read_run_colors(archive: Any, path: str, tag: str) -> RunColors:
+    """Return the colors of the runs with a letter or a digit, for each string element `tag`."""
+    colors: RunColors = {}
+    with archive.open(path) as stream:
+        chunks = pairwise(chain([b""], iter(partial(stream.read, 2**20), b"")))
+        if not any(b"rPr" in previous[-2:] + chunk for previous, chunk in chunks):
+            return colors
+        stream.seek(0)
+        index = 0
+        tags = f"{{*}}{tag}", "{*}row"
+        for _, element in etree.iterparse(stream, tag=tags, resolve_entities=False):
+            for run in element.iterfind("{*}r"):
+                style = run.find("{*}rPr/{*}color")
+                color = None if style is None else _parse_color(StyleColor.from_tree(style))
+                if color and any(map(str.isalnum, run.findtext("{*}t", ""))):
+                    colors.setdefault(index, set()).add(color)
+            index += etree.QName(element).localname == tag
+            element.clear()
+    return colors
 
 
 def can_show_white_text(workbook: Any, style_id: str | None) -> bool:
