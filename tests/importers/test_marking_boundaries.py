@@ -103,6 +103,15 @@ def test_stamp_or_sar_in_a_subject(read_file, subject, expected):
             for value in ("3/14/26", "14-MAR-2026", "20260314", "03142026", "46095", "1773480600")
         ),
         ("", "SAR Tracking Number", "T-0001", SAR),
+        ("", "SAR File Date", "3/14/26", SAR),
+        ("", "SAR File Date", "1/1/1900", UNMARKED),
+        *(("", "SAR Status", value, SAR) for value in ("Submitted", "Filed", "E-Filed")),
+        ("", "sar_filing_status", "ACKNOWLEDGED", SAR),
+        *(
+            ("", "SAR Status", value, UNMARKED)
+            for value in ("", "Not Filed", "Not Submitted", "Not Required", "N/A", "No SAR")
+        ),
+        *(("", name, "Submitted", UNMARKED) for name in ("Status", "DSAR Status", "CTR Status")),
         pytest.param("", "Restricted Chemicals", "Y", UNMARKED, marks=KNOWN_ISSUE),
     ],
 )  # fmt: skip

@@ -64,9 +64,11 @@ _PRIVILEGE_LEGEND = re.compile(r"(?=.*privileg).*(?:attorney|confidential|legal)
 _SUBJECT_SEPARATOR = re.compile(r"[][():|]| [-\u2013\u2014] ")  # Of a mail's subject.
 _HOLD_NAME = re.compile(r"(?:block|freeze|hold)(?:category|type)")
 _FILING_NAME = re.compile(
-    r"sar(?:fil(?:ed|ing)|submi(?:tted|ssion))(?:at|date|dt|on)|datesar(?:filed|submitted)"
+    r"sar(?:fil(?:ed?|ing)|submi(?:tted|ssion))(?:at|date|dt|on)|datesar(?:filed|submitted)"
     r"|sartracking(?:id|no|number)"
 )
+_FILING_STATUS_NAME = re.compile(r"sar(?:filing|submission)?status")
+_FILED_STATUSES = ("accepted", "acknowledged", "amended", "efiled", "filed", "submitted")
 _FILING_VALUE = re.compile(r".*\d.*[1-9]")
 # A database's null date has a year such as 0001, 1900, 1970 or 9999, in which no SAR was filed.
 _NULL_DATE = re.compile(
@@ -133,6 +135,11 @@ def _is_filing_name(name: str) -> bool:
     return bool(_FILING_NAME.fullmatch(normalize_name(name)))
 
 
+@lru_cache(maxsize=4096)
+def _is_filing_status_name(name: str) -> bool:
+    return bool(_FILING_STATUS_NAME.fullmatch(normalize_name(name)))
+
+
 def _is_filing_value(name: str, value: str) -> bool:
     is_null_date = "tracking" not in name.lower() and _NULL_DATE.match(value)
     return bool(_FILING_VALUE.match(value)) and not is_null_date
@@ -159,6 +166,8 @@ def read_cell_marking(name: str, cell: object) -> Marking:
     """Return the marking of a scalar `cell` that `find_marking_columns` does not read."""
     marking = columns.read_marking([cell]) if (columns := _find_mention(name)) else UNMARKED
     if _is_filing_name(name) and _is_filing_value(name, str(cell)[:MAX_LEGEND_VALUE_LENGTH]):
+        return marking._replace(is_sar=True)
+    if _is_filing_status_name(name) and normalize_name(cell) in _FILED_STATUSES:
         return marking._replace(is_sar=True)
     if any(marking) or not isinstance(cell, str):
         return marking

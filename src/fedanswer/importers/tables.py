@@ -1,7 +1,7 @@
 """Row conversion for delimited files, worksheets and Parquet tables."""
 
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain, islice, zip_longest
+from itertools import chain, islice, takewhile, zip_longest
 
 from msgspec.structs import replace
 
@@ -23,6 +23,7 @@ from fedanswer.importers.headers import (
     has_narrative,
     merge_subheadings,
 )
+from fedanswer.importers.marking_columns import ImpliedValue
 from fedanswer.importers.markings import (
     OWN_LABEL,
     UNMARKED,
@@ -213,6 +214,7 @@ def _read_records(
         source.report_unused_columns(layout.unused_names)
         source.section = section and f"{section} {hash(tuple(layout.names))}"
         names, header = _trim_cells(header), ()
+        group_values = dict.fromkeys(_list_group_indexes(names))
         unnamed_indexes, tracker = layout.list_unnamed_indexes(), HeaderTracker(layout, column_map)
         for row_number, row in remaining_rows:
             if isinstance(row, InputError):
@@ -226,10 +228,28 @@ def _read_records(
                     _report_unnamed_columns(source, unnamed_indexes, cells)
                 try:
                     cells += row[len(cells) : len(layout.names)]
+                    _fill_group_cells(cells, group_values)
                     document = _convert_row(source, layout, cells)
                     yield from report_replacement(source, row_number, document)
                 except InputError as error:
                     yield source.reject_row(row_number, error)
+
+
+def _list_group_indexes(header: Cells) -> list[int]:
+    """A grouped report starts with the columns that group it, whose names end in an arrow."""
+    indexes = (index for index, name in enumerate(header) if not is_blank(name))
+    return list(takewhile(lambda i: str(header[i]).endswith(("\u2191", "\u2193")), indexes))
+
+
+def _fill_group_cells(cells: list[object], group_values: dict[int, object]) -> None:
+    """Only a group's first row shows its value. `group_values` has the last one by column."""
+    for index, cell in enumerate(cells[: max(group_values, default=-1) + 1]):
+        if index not in group_values or isinstance(cell, ImpliedValue):
+            continue
+        if not is_blank(cell):
+            group_values[index] = cell
+        elif group_values[index] is not None:
+            cells[index] = ImpliedValue(group_values[index])
 
 
 def _report_unnamed_columns(source: Source, indexes: list[int], cells: Cells) -> None:
