@@ -228,7 +228,7 @@ def compute_content_keys(
     get_reference: ReferenceFunction,
     distinct_ids: Set[str],
 ) -> ContentKeys:
-    """Return the keys of the selected `documents` whose ID is derived, a number or a GUID."""
+    """Return the text keys of the selected `documents` with derived IDs, and others' ID keys."""
     selected = np.flatnonzero(is_selected).tolist()
     indexes = [index for index in selected if DERIVED_ID_SUFFIX.search(documents[index].id)]
     columns = _find_main_columns(documents, indexes)
