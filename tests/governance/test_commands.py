@@ -2,7 +2,9 @@ from pathlib import Path
 
 import pytest
 
-from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.config import read_json
+from fedanswer.common.protocol.policy import Member, PolicyChain
+from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.vectors.model import HUB_DIGEST
 from tests.consortium import MEASUREMENT
 from tests.governance.commands import invoke_command
@@ -144,3 +146,16 @@ def test_output_never_replaces_a_chain_or_a_key():
     with expect_error("already_exists"):
         invoke_command("silo", "renew", config="a/silo.toml", output=paths[1])
     assert [path.read_bytes() for path in paths] == old_contents
+
+
+def test_removed_member_renews_its_last_entry():
+    chain = PolicyChain.read(CHAIN_FILE)
+    invoke_command("policy", "propose", "removal", "--remove-member=b", chain=CHAIN_FILE)
+    options = {"service_id": chain.service_id, "coordinator": "http://unused.invalid"}
+    invoke_command("silo", "join", config="c/silo.toml", policy=CHAIN_FILE, **options)
+    signatures = [sign_proposal("removal", name) for name in "ac"]
+    invoke_command("policy", "apply", "removal", *signatures, chain=CHAIN_FILE)
+    TrustDirectory(Path("b/trust")).write_chain(PolicyChain.read(CHAIN_FILE))
+    invoke_command("silo", "renew", config="b/silo.toml", output="renewal.json")
+    renewal = read_json(Path("renewal.json"), Member)
+    assert renewal.signing_key == chain.current.members_by_name["b"].signing_key

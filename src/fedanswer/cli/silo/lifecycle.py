@@ -128,6 +128,7 @@ def renew_registration(
     member = create_renewal(read_config(config, SiloConfig), registered_until_s, contact)
     write_public_file(output, member)
     print(f"Send {output} to the operator, for `fedanswer policy propose --update-member`.")
+    print("After a removal, the operator passes it to `--add-member` instead.")
 
 
 def rotate_key(

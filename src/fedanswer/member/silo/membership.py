@@ -83,8 +83,11 @@ def read_membership(config: SiloConfig) -> tuple[Policy, Member]:
 
 
 def create_renewal(config: SiloConfig, registered_until_s: int, contact: str | None) -> Member:
-    """Return this member's roster entry with `registered_until_s`, and `contact` if given."""
-    _, member = read_membership(config)
+    """Return this member's last roster entry with `registered_until_s`, and `contact` if given."""
+    chain = TrustDirectory(config.trust_directory).read_chain(config.get_service_id())
+    listing = (each for each in reversed(chain.policies) if config.member in each.members_by_name)
+    policy = next(listing, chain.current)
+    member = find_own_member(policy, config.member, PrivateKeys.read(config.key_file))
     changes = {"registered_until_s": registered_until_s, "contact": contact or member.contact}
     return _validate_fields(msgspec.structs.asdict(member) | changes, Member)
 
