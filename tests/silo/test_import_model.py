@@ -96,7 +96,6 @@ class History:
         """
         documents = self.files[source]
         is_recovering = not self.machine.imports.is_complete or source in self.named_sources
-        self.named_sources.discard(source)
         missing_sources = self.machine.list_missing_sources()
         missing = [content for name, content in self.attempted if name in missing_sources]
         is_known = any(content[: len(documents)] == documents for content in missing)
@@ -117,8 +116,10 @@ class History:
                         texts |= self.allowed[name] if self.is_concurrent else set()
         except FedanswerError as error:
             assert error.code == "unavailable" or (is_recovering and "accept-loss" in error.message)
+            self.named_sources.discard(source)
             yield False
         else:
+            self.named_sources.discard(source)  # Until now, another import of it was a first one.
             self.acknowledged += [] if is_known else [documents]
             self.allowed |= {} if is_known else later_texts
             yield True
