@@ -6,8 +6,9 @@
 
 **Cause:** A silo ranks by BM25, and only the enclave's model grades. A silo can find the passages with [all words](bug-short-passages-hide-exact-phrase.md), but not those that the model would accept without some.
 
-**Fix:** If a silo has no passage with all words to promote, and its first page has none with all but one, it promotes the best that has all but one in a sentence. In the quality sets with 16 silos, this lists 44 more holders,
-42 of them in `robocalls`, and 3 more other members. It adds 1 right and 2 wrong full matches, and unlists nobody. A record that lacks two words can still be hidden: each further word multiplies the intersections.
+**Fix:** If a silo has no passage with all words to promote, and its first page has none with all but one, it promotes the best that has all in several sentences, or else all but one in a sentence. In the quality sets with 16 silos, this lists 45 more holders,
+42 of them in `robocalls`, and 4 more other members. It adds 1 right and 3 wrong full matches, and no set lists fewer holders. A record that lacks two words can still be hidden: each further word multiplies the intersections.
+So can one that lacks one word, behind 256 passages that have its other words in separate sentences. No fix of that was tried.
 
 **Cost:** Up to one intersection for each word. `benchmarks.retrieval.large cost` with a million documents, in two runs on a busy machine: the mean CPU time of `mix` rose from 0.12-0.18 ms to 0.21-0.23 ms, and its p99 from 0.6-0.9 ms to 1.6-1.7 ms.
 The mean of `topic` rose from 0.21-0.26 ms to 0.37-0.61 ms.
@@ -17,4 +18,4 @@ The mean of `topic` rose from 0.21-0.26 ms to 0.37-0.61 ms.
 **Failed attempts:** A notice whenever a silo has further candidates would be on almost every pattern's answer. An exact announcement of the next page, simulated from the ten pages, would end before a citation
 for 127 patterns against 128, since such records follow a page without any.
 
-**Test:** `test_short_passages_do_not_hide_a_record_that_lacks_one_word` in `tests/answering/test_search_limits.py`. The open case is in `test_known_issues.py`.
+**Test:** `test_short_passages_do_not_hide_a_record_that_lacks_one_word` in `tests/answering/test_search_limits.py`. The open cases are in `test_known_issues.py`.

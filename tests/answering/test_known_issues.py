@@ -27,3 +27,12 @@ def test_short_passages_do_not_hide_a_record_that_lacks_two_words():
         pytest.fail("the record is not listed even without the short passages")
     answer = ask_question([[*texts, *["Washing."] * 3]], question)
     assert answer.matches or answer.not_searched or answer.has_next_page
+
+
+def test_many_scattered_passages_do_not_hide_a_record_that_lacks_one_word():
+    filler = "The branch reviewed routine paperwork. "
+    texts = [f"{filler * 20}We confirmed check washing.", *["Washing."] * 3]
+    texts += [f"Washing machine bought. {filler * 15}Paid by check."] * 300
+    texts += ["The check was paid.", "A mobile deposit.", "Open."] * 100
+    answer = ask_question([texts], "mobile check washing")
+    assert answer.matches or answer.not_searched or answer.has_next_page

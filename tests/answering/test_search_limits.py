@@ -127,6 +127,12 @@ def test_short_passages_do_not_hide_a_record_that_lacks_one_word(
     assert get_grades(ask_question([texts + ["Open."] * background_count], question))
 
 
+def test_short_passages_do_not_hide_three_words_in_separate_sentences():
+    texts = [f"{FILLER * 20}A mobile deposit. It was a check. Washing was seen.", *["Washing."] * 3]
+    texts += ["The check was paid.", "A mobile deposit.", "Open."] * 100
+    assert get_grades(ask_question([texts], "mobile check washing"))
+
+
 def test_passage_that_lacks_one_word_is_on_one_page_only(tmp_path):
     texts = [HOLDER, *["Washing."] * 7, *["The check was paid."] * 7, *["Open."] * 50]
     with open_collection(tmp_path) as collection:

@@ -69,19 +69,24 @@ def find_best_complete_passage(segments, saturations, workspace, skipped_count, 
                 best_key, best_document = (is_together, score), document
                 best_passage = segment.location | index
     is_found = best_key[0] or (count == MAX_COMPLETE_PASSAGES and not omitted_terms)
-    return best_passage if is_found else ABSENT, best_document, best_key[1]
+    return best_passage, best_document, best_key[1], is_found
 
 
 @numba.njit(_nrt=False)
 def find_best_partial_passage(segments, saturations, workspace, top_k):
-    best, term_count = (ABSENT, ABSENT, 0), workspace.query.term_count
+    best, term_count = (ABSENT, ABSENT, 0, False), workspace.query.term_count
     for rank in range(top_k):
         passage = workspace.collector.results[rank].passage
         if is_complete(segments, saturations, workspace, passage, True):
             return best
-    for column in range(term_count if 3 <= term_count <= MAX_RANKING_TERMS else 0):
+    if not 3 <= term_count <= MAX_RANKING_TERMS:
+        return best
+    passage, document, score, _ = find_best_complete_passage(segments, saturations, workspace, 0, 0)
+    if passage != ABSENT:
+        return passage, document, score, True
+    for column in range(term_count):
         found = find_best_complete_passage(segments, saturations, workspace, 0, 1 << column)
-        if found[0] != ABSENT and found[2] > best[2]:
+        if found[3] and found[2] > best[2]:
             best = found
     return best
 
@@ -97,11 +102,11 @@ def promote_passages(segments, saturations, workspace, top_k, page):
         if has_complete:
             continue
         best = find_best_complete_passage(segments, saturations, workspace, first, 0)
-        is_last = best[0] == ABSENT
+        is_last = not best[3]
         if is_last and last < top_k:
             best = find_best_partial_passage(segments, saturations, workspace, top_k)
-        passage, document, _ = best
-        if passage == ABSENT:
+        passage, document, _, is_found = best
+        if not is_found:
             return
         for rank in range(workspace.collector.capacity):
             result = results[rank]

@@ -203,11 +203,17 @@ def _mark_leading_labels(
     label_start = first
     for index in range(first + 1, stop):
         state = _get_box_state(text, chunks.starts[index])
-        is_option = chunks.flags[index - 1] & flag.NEGATIVE_REPLY != 0  # "Kiting No [ ] Yes [x]"
-        if state == _EMPTY_BOX and not is_option:
+        previous_flags, previous_start = chunks.flags[index - 1], chunks.starts[index - 1]
+        is_option = previous_flags & flag.NEGATIVE_REPLY != 0  # "Kiting No [ ] Yes [x]"
+        # Nothing shows where the last label of "Type: SIM swap Escalated: [ ]" starts.
+        is_value = label_start > first and chunks.flags[label_start - 1] & flag.COLON != 0
+        if state == _EMPTY_BOX and not (is_option or (is_value and previous_flags & flag.COLON)):
             for earlier in range(max(label_start, index - _MAX_LABEL_CHUNKS), index):
                 is_negated[earlier] = True
-        if state != _NO_BOX or chunks.flags[index - 1] & flag.CLAUSE_END:
+        byte, is_single = text[previous_start], chunks.ends[index - 1] == previous_start + 1
+        is_divided = is_single and (byte == ord("|") or byte == ord("-") or byte == ord("/"))
+        is_divided |= text[chunks.starts[index] - 1] == ord("\t")
+        if state != _NO_BOX or is_divided or previous_flags & flag.CLAUSE_END:
             label_start = index
 
 

@@ -3,7 +3,7 @@
 Short passages that repeat the rarest word can outscore a long one with the exact phrase, whose
 member would then not be listed, or whose page not announced. Only the enclave knows the order of
 the words. A pattern of over MAX_RANKING_TERMS is a narrative's, so it needs no single sentence.
-If no passage is complete, the first page gets one that lacks a single term.
+Otherwise the first page gets one with all terms in several sentences, or with all but one.
 """
 
 from fedanswer.member.index.kernels.candidates import (
@@ -158,12 +158,14 @@ def _search_segments(
 def _promote_partial_passage(
     workspace: Struct, segments: Array, saturations: Array, max_score: int, rank: int
 ) -> None:
-    """Give `rank` to the best passage that has all terms but one in a sentence, if any."""
+    """Give `rank` to `complete_passage`, or else to the best sentence with all terms but one."""
     collector, term_count = workspace.collector, workspace.query.term_count
-    collector.complete_score = 0
-    for column in range(term_count * (_MIN_PARTIAL_TERMS < term_count <= MAX_RANKING_TERMS)):
+    if not _MIN_PARTIAL_TERMS < term_count <= MAX_RANKING_TERMS:
+        return
+    has_complete = collector.complete_score > 0  # Its terms are in several sentences.
+    for column in range(0 if has_complete else term_count):
         _search_segments(workspace, segments, saturations, max_score, column)
-    if collector.complete_score & _SENTENCE_BONUS:
+    if has_complete or collector.complete_score & _SENTENCE_BONUS:
         _insert_result(collector, segments[collector.complete_passage >> 32], rank)
 
 
