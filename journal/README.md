@@ -109,16 +109,21 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [accept-loss-during-repetition-skips-confirmed-versions](bug-accept-loss-during-repetition-skips-confirmed-versions.md) | `accept-loss` made a running import skip its restrictions |
 | [accept-loss-forgets-current-export](bug-accept-loss-forgets-current-export.md) | `accept-loss` dropped the current export from the ledger |
 | [accept-loss-lets-backup-serve-replaced-text](bug-accept-loss-lets-backup-serve-replaced-text.md) | After `accept-loss`, an old backup served a replaced version |
+| [account-in-reply-to-two-item-prompt-is-lost](bug-account-in-reply-to-two-item-prompt-is-lost.md) | An account in reply to "account number and PIN" was not found |
 | [accused-customer-below-heading-is-not-searched](bug-accused-customer-below-heading-is-not-searched.md) | An accused customer below `Customer information` was withheld |
+| [accused-customer-is-dropped-beside-own-value](bug-accused-customer-is-dropped-beside-own-value.md) | An accused customer's name was not searched |
 | [added-label-changes-derived-id](bug-added-label-changes-derived-id.md) | A new label changed a file's ID |
 | [added-member-holds-no-share](bug-added-member-holds-no-share.md) | An added member held no share |
 | [address-fields-misread](bug-address-fields-misread.md) | An address's fields were misread |
 | [adjacent-markup-joins-values](bug-adjacent-markup-joins-values.md) | A footnote's number was joined to an account |
+| [aligned-case-list-loses-marking](bug-aligned-case-list-loses-marking.md) | A list of cases that was aligned with spaces lost its `Restricted` column |
 | [animation-reveals-transparent-text](bug-animation-reveals-transparent-text.md) | Any animation revealed transparent text |
+| [announced-code-reply-not-masked](bug-announced-code-reply-not-masked.md) | A code was quoted after "I sent you a code. Can you read it back?" |
 | [appended-mailbox-duplicates-split-message](bug-appended-mailbox-duplicates-split-message.md) | A split message was stored twice after its mailbox grew |
 | [archive-refill-reported-healthy](bug-archive-refill-reported-healthy.md) | An emptied archive was reported as working |
-| [archived-file-reverts-later-corrections](bug-archived-file-reverts-later-corrections.md) | An archived file reverted its successor's restriction (partly open) |
+| [archived-file-reverts-later-corrections](bug-archived-file-reverts-later-corrections.md) | An archived file reverted its successor's restriction |
 | [async-import-loses-reused-mapping](bug-async-import-loses-reused-mapping.md) | The asynchronous import lost the records of a reused mapping |
+| [attachment-boundary-shows-withheld-claim](bug-attachment-boundary-shows-withheld-claim.md) | A line break can show a withheld claim of privilege (open) |
 | [back-shows-refined-search-above-old-answer](bug-back-shows-refined-search-above-old-answer.md) | Back left a refined search above the first answer |
 | [backup-cannot-repair-grown-release-log](bug-backup-cannot-repair-grown-release-log.md) | A backup did not repair a release log file that had grown |
 | [backup-link-and-stray-files](bug-backup-link-and-stray-files.md) | A link failed a backup, and a stray file failed its restore |
@@ -144,6 +149,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [citation-omits-held-subject](bug-citation-omits-held-subject.md) | A citation omitted a subject of its record |
 | [city-of-english-words-matches-other-state](bug-city-of-english-words-matches-other-state.md) | A city of English words matched another state |
 | [city-without-zip-code-ignored](bug-city-without-zip-code-ignored.md) | A city without a ZIP code was ignored |
+| [claim-form-sends-customers-name-and-account](bug-claim-form-sends-customers-name-and-account.md) | A claim form sent its customer's fields |
 | [clock-correction-fences-only-silo](bug-clock-correction-fences-only-silo.md) | A corrected clock made the only silo exit |
 | [cluster-up-drops-archives](bug-cluster-up-drops-archives.md) | `cluster up` removed the archives of `replica.toml` |
 | [cluster-up-fails-after-removal](bug-cluster-up-fails-after-removal.md) | `cluster up` failed after a member's removal |
@@ -198,7 +204,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [edited-comment-undoes-row-retraction](bug-edited-comment-undoes-row-retraction.md) | An edited comment undid a row's retraction |
 | [edited-copy-without-identifier-survives-marking](bug-edited-copy-without-identifier-survives-marking.md) | An edited row's earlier copy survives its marking |
 | [edited-row-of-old-release-is-not-replaced](bug-edited-row-of-old-release-is-not-replaced.md) | An edited row of 0.3.0 was kept beside its new version |
-| [edited-row-without-shared-value](bug-edited-row-without-shared-value.md) | Open: an edit removes all that links a row without an ID to its version |
+| [edited-row-without-shared-value](bug-edited-row-without-shared-value.md) | An edit removed all that linked a row without an ID to its version |
 | [edited-rows-exchange-ids](bug-edited-rows-exchange-ids.md) | Edited rows of one template exchanged their IDs |
 | [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |
 | [editor-saves-removed-added-ssn](bug-editor-saves-removed-added-ssn.md) | An SSN that was added and removed in the editor was saved |
@@ -219,12 +225,16 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [export-log-on-stopped-standby-omits-releases](bug-export-log-on-stopped-standby-omits-releases.md) | `export-log` on a prepared standby omitted releases |
 | [failed-cluster-up-stops-running-cluster](bug-failed-cluster-up-stops-running-cluster.md) | A mistyped archive stopped a running cluster |
 | [failed-import-keeps-retracted-text](bug-failed-import-keeps-retracted-text.md) | `compact` left the segment of a failed import |
+| [failed-import-omits-notices](bug-failed-import-omits-notices.md) | An import that ended with an error omitted its last notices |
 | [failed-repeat-reuses-old-screening](bug-failed-repeat-reuses-old-screening.md) | After a failed repeat, the next screening reported old results |
 | [failed-retraction-discards-correction](bug-failed-retraction-discards-correction.md) | After a failed retraction, a correction had no effect |
 | [failed-retraction-undoes-next-retraction](bug-failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
 | [female-offenders-values-read-as-victims](bug-female-offenders-values-read-as-victims.md) | A female offender's values were read as the victim's |
 | [file-of-directory-cannot-correct-its-records](bug-file-of-directory-cannot-correct-its-records.md) | A file of an imported directory could not correct its records |
 | [fixed-width-fields-hide-values](bug-fixed-width-fields-hide-values.md) | Fields without separators hid an account and showed a card |
+| [flowed-mail-splits-values](bug-flowed-mail-splits-values.md) | Flowed mail split its values |
+| [footer-releases-forwarded-advice](bug-footer-releases-forwarded-advice.md) | Counsel's forwarded mail was quoted below a stock footer |
+| [footer-withholds-attachment](bug-footer-withholds-attachment.md) | A mail's footer withheld its attachments |
 | [footnote-after-punctuation-hides-holder](bug-footnote-after-punctuation-hides-holder.md) | A footnote after a period hid an account |
 | [form-field-and-long-legend-lose-marking](bug-form-field-and-long-legend-lose-marking.md) | A form's field or check box marked nothing |
 | [formatted-cell-crashes-import](bug-formatted-cell-crashes-import.md) | One formatted cell crashed the import |
@@ -236,9 +246,12 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [gateway-keeps-incomplete-requests](bug-gateway-keeps-incomplete-requests.md) | The gateway kept a connection with unfinished headers |
 | [group-heading-marks-nothing](bug-group-heading-marks-nothing.md) | A group heading marked nothing |
 | [group-heading-marks-unrelated-column](bug-group-heading-marks-unrelated-column.md) | A group heading marked an unrelated column |
+| [grouped-report-marks-first-row](bug-grouped-report-marks-first-row.md) | A grouped report marked only a group's first row |
 | [grown-mailbox-undoes-merged-retraction](bug-grown-mailbox-undoes-merged-retraction.md) | A grown mailbox undid the retraction of merged messages |
 | [hash-key-blocks-own-ids](bug-hash-key-blocks-own-ids.md) | A retraction blocked a member's other IDs that looked derived |
 | [heading-above-header-restricts-whole-table](bug-heading-above-header-restricts-whole-table.md) | A row above the header restricted a whole table |
+| [health-word-in-company-name-gives-wrong-holders](bug-health-word-in-company-name-gives-wrong-holders.md) | A health term in a company's name was masked |
+| [hedged-or-repeated-reply-not-masked](bug-hedged-or-repeated-reply-not-masked.md) | A secret was quoted after "I think it's", or when it was read back |
 | [highlight-splits-identifier](bug-highlight-splits-identifier.md) | A highlight divided an identifier |
 | [html-layout-separates-value-from-label](bug-html-layout-separates-value-from-label.md) | HTML forms and grids separated values from their labels |
 | [html-paragraphs-and-tabs-read-as-rows](bug-html-paragraphs-and-tabs-read-as-rows.md) | Paragraphs and tabs were read as a table's rows |
@@ -249,7 +262,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [import-during-recovery-replaces-distinct-record](bug-import-during-recovery-replaces-distinct-record.md) | A new record replaced a missing one during a recovery |
 | [incidental-date-becomes-filter](bug-incidental-date-becomes-filter.md) | An incidental date became a filter |
 | [inclusive-phrase-becomes-exclusion](bug-inclusive-phrase-becomes-exclusion.md) | An inclusive phrase or a comment became an exclusion |
-| [incremental-export-confuses-rows](bug-incremental-export-confuses-rows.md) | Incremental exports of rows without an ID can lose a row or keep a redacted one |
+| [incremental-export-confuses-rows](bug-incremental-export-confuses-rows.md) | Incremental exports of rows without an ID lost a row or kept a redacted one (partly open) |
 | [indirect-statement-not-withheld](bug-indirect-statement-not-withheld.md) | An indirect statement about a filing was quoted |
 | [inferred-id-replaces-explicit-id](bug-inferred-id-replaces-explicit-id.md) | An inferred ID replaced a record that had an explicit one |
 | [inserted-name-breaks-birth-date-and-values](bug-inserted-name-breaks-birth-date-and-values.md) | The inserted whole name hid a birth date and joined two people |
@@ -262,12 +275,15 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [json-case-children-become-documents](bug-json-case-children-become-documents.md) | A case's transactions became documents |
 | [json-envelope-imported-as-one-record](bug-json-envelope-imported-as-one-record.md) | An envelope with a description lost its records |
 | [justified-pdf-paragraph-read-as-table](bug-justified-pdf-paragraph-read-as-table.md) | A justified paragraph was read as a table |
+| [label-hides-next-sentences-account](bug-label-hides-next-sentences-account.md) | A label hid the next sentence's account, and missed a name in capitals |
 | [labelled-row-returns-without-identifier-column](bug-labelled-row-returns-without-identifier-column.md) | A retracted row with a label returned without its identifier |
 | [labelled-secret-formats-not-masked](bug-labelled-secret-formats-not-masked.md) | Passwords and identity numbers were quoted in system formats |
 | [large-file-keeps-old-reading-after-upgrade](bug-large-file-keeps-old-reading-after-upgrade.md) | A large file kept its old reading after the upgrade |
 | [late-reply-hides-share](bug-late-reply-hides-share.md) | A late reply emptied the share dialog's list |
 | [latency-rise-refuses-waiting-calls](bug-latency-rise-refuses-waiting-calls.md) | A longer round trip failed calls that waited for all silos |
 | [later-pause-loses-to-clock-skew](bug-later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
+| [later-unrelated-change-sends-victims-contact](bug-later-unrelated-change-sends-victims-contact.md) | An unrelated change sent a victim's telephone |
+| [lawyers-signature-not-recognized-below-footer](bug-lawyers-signature-not-recognized-below-footer.md) | Some lawyers' signatures were not recognized |
 | [legend-after-banner-releases-privileged-body](bug-legend-after-banner-releases-privileged-body.md) | A legend after any sentence no longer withheld the mail's body |
 | [legend-before-number-or-initial-lost](bug-legend-before-number-or-initial-lost.md) | `SAR - No. 31000123` was read as a denied flag |
 | [legend-beside-empty-box-or-null-lost](bug-legend-beside-empty-box-or-null-lost.md) | A legend beside empty boxes was lost |
@@ -333,8 +349,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [new-subject-reading-loses-holder](bug-new-subject-reading-loses-holder.md) | New readings of a subject lost its holder |
 | [newest-first-export-keeps-restricted-row](bug-newest-first-export-keeps-restricted-row.md) | An edited row without an identifier stayed quoted |
 | [nul-in-question-raises-index-error](bug-nul-in-question-raises-index-error.md) | A NUL in a question raised `IndexError` |
+| [number-that-victim-called-is-not-searched](bug-number-that-victim-called-is-not-searched.md) | The number that a victim called was not searched |
 | [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
+| [offenders-payment-address-after-second-her-is-not-searched](bug-offenders-payment-address-after-second-her-is-not-searched.md) | An offender's account after a second `her` was not searched |
 | [offenders-records-read-as-victims](bug-offenders-records-read-as-victims.md) | An offender's records were read as the victim's |
 | [offenders-value-after-verb-and-her-is-not-searched](bug-offenders-value-after-verb-and-her-is-not-searched.md) | An offender's value after a verb and `her` was withheld |
 | [old-backup-reinstates-merged-messages](bug-old-backup-reinstates-merged-messages.md) | A backup of 0.3.0 reinstated a retracted message inside a merged document |
@@ -342,11 +360,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [option-object-loses-marking](bug-option-object-loses-marking.md) | A pick list's option lost its marking |
 | [ordinary-flag-column-marks-row](bug-ordinary-flag-column-marks-row.md) | A product's flag restricted its row |
 | [ordinary-number-near-card-or-pin-lost](bug-ordinary-number-near-card-or-pin-lost.md) | A price and an account were masked and not found |
+| [other-city-in-json-is-full-match](bug-other-city-in-json-is-full-match.md) | An address in pasted JSON matches another city (open) |
 | [other-party-qualifier-removes-holder](bug-other-party-qualifier-removes-holder.md) | Another party's birth date or routing number removed the holder |
 | [outage-reports-stale-quorum-refusal](bug-outage-reports-stale-quorum-refusal.md) | An outage was reported with an old `quorum_not_met` |
 | [overload-on-10-cpus](bug-overload-on-10-cpus.md) | The overload scenarios fail on 10 CPUs |
 | [overloaded-client-refuses-fetches](bug-overloaded-client-refuses-fetches.md) | An overloaded client refused fetches |
 | [oversized-record-fails-whole-batch](bug-oversized-record-fails-whole-batch.md) | One request failed the other questions of its batch |
+| [padded-id-undoes-retraction](bug-padded-id-undoes-retraction.md) | A padded ID undid a retraction |
 | [padded-policy-stops-service](bug-padded-policy-stops-service.md) | One member padded a policy's signatures, and clients got no answer |
 | [page-number-or-product-marks-record](bug-page-number-or-product-marks-record.md) | A page number restricted a file |
 | [paging-ends-before-last-record](bug-paging-ends-before-last-record.md) | Paging ended before the last record |
@@ -359,6 +379,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [paused-coordinator-cuts-websocket-silos](bug-paused-coordinator-cuts-websocket-silos.md) | One paused coordinator cut off the WebSocket silos |
 | [paused-coordinator-fails-waiting-calls](bug-paused-coordinator-fails-waiting-calls.md) | A paused coordinator failed calls that waited for all silos |
 | [payers-birth-date-removes-payee](bug-payers-birth-date-removes-payee.md) | A payer's birth date removed the payee's holder |
+| [pdf-id-depends-on-earlier-files](bug-pdf-id-depends-on-earlier-files.md) | A PDF's ID in 0.3.0 depends on the files before it |
+| [pdf-overhang-joins-words](bug-pdf-overhang-joins-words.md) | A PDF lost the spaces between words |
 | [pdf-table-with-close-columns-not-masked](bug-pdf-table-with-close-columns-not-masked.md) | A PDF's table with close columns lost its headings |
 | [pdf-title-and-empty-cell-shift-headings](bug-pdf-title-and-empty-cell-shift-headings.md) | A title and an empty cell shifted a PDF's headings |
 | [pending-export-is-taken-for-repetition](bug-pending-export-is-taken-for-repetition.md) | An export of the downtime was taken for a repetition |
@@ -367,6 +389,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [phrase-spacing-not-ignored](bug-phrase-spacing-not-ignored.md) | A phrase depended on spacing |
 | [placeholder-or-other-field-contradicts-subject](bug-placeholder-or-other-field-contradicts-subject.md) | A placeholder or another field removed a holder |
 | [plain-html-rows-take-menu-as-header](bug-plain-html-rows-take-menu-as-header.md) | A row of tabs labelled a form below it |
+| [plural-or-numbered-category-column-ignored](bug-plural-or-numbered-category-column-ignored.md) | A `Categories` column marked nothing |
 | [policy-status-passes-paused-replica](bug-policy-status-passes-paused-replica.md) | `policy status` passed a paused replica |
 | [positioned-cover-reveals-html-text](bug-positioned-cover-reveals-html-text.md) | Text below a positioned box of an HTML page is quoted |
 | [prepare-upgrade-reuses-stale-review](bug-prepare-upgrade-reuses-stale-review.md) | A repeated `prepare-upgrade` reused its first review |
@@ -401,13 +424,16 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-refuses-first-named-variant-row](bug-recovery-refuses-first-named-variant-row.md) | A recovery refused a row that equalled a replaced one |
 | [recovery-restores-redacted-original](bug-recovery-restores-redacted-original.md) | A recovery restored the original of a redacted row |
 | [recovery-serves-replaced-text](bug-recovery-serves-replaced-text.md) | Following `status` after a restore served replaced text |
+| [recovery-takes-legacy-version-for-correction](bug-recovery-takes-legacy-version-for-correction.md) | A recovery took an earlier release's replaced version for a correction |
 | [recovery-takes-misread-copy-for-correction](bug-recovery-takes-misread-copy-for-correction.md) | A recovery took a copy without a column for a correction |
 | [recovery-with-repeated-rows-never-ends](bug-recovery-with-repeated-rows-never-ends.md) | Identical rows made a recovery endless |
-| [redaction-in-later-batch-leaves-original](bug-redaction-in-later-batch-leaves-original.md) | A redaction in a later batch leaves its original |
+| [redaction-in-later-batch-leaves-original](bug-redaction-in-later-batch-leaves-original.md) | A redaction in a later batch left its original |
+| [refunded-transfers-destination-is-not-searched](bug-refunded-transfers-destination-is-not-searched.md) | The destination of a refunded transfer was not searched |
 | [refusal-leaves-stale-preview](bug-refusal-leaves-stale-preview.md) | A refused question had no preview, or that of earlier text |
 | [regressions-of-forms-names-and-requests](bug-regressions-of-forms-names-and-requests.md) | A checked item, a middle name and an early request were lost |
 | [reimport-of-moved-file-keeps-old-copy](bug-reimport-of-moved-file-keeps-old-copy.md) | A misread file that had moved was stored twice |
 | [removed-file-loses-its-correction](bug-removed-file-loses-its-correction.md) | A repeated directory reverts the correction of a file that has left it (partly open) |
+| [removed-member-cannot-write-join-request](bug-removed-member-cannot-write-join-request.md) | A removed member that had rotated its keys could not ask to return |
 | [removed-member-fails-export-and-corpus](bug-removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
 | [removed-tax-id-is-saved](bug-removed-tax-id-is-saved.md) | A tax ID that an edit removed was saved |
 | [renewal-reinstates-replaced-key](bug-renewal-reinstates-replaced-key.md) | A renewal put a replaced key back in force |
@@ -427,8 +453,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [restore-drops-superseded-rows](bug-restore-drops-superseded-rows.md) | After a restore, a listed file reverted corrections |
 | [restore-undoes-outdated-restriction](bug-restore-undoes-outdated-restriction.md) | A restore made an outdated document searchable again |
 | [restricted-goods-restricts-row](bug-restricted-goods-restricts-row.md) | `Restricted Goods` restricted its row |
+| [restricted-label-in-html-footer-lost](bug-restricted-label-in-html-footer-lost.md) | A page with `<footer>Restricted</footer>` was quoted |
+| [restricted-label-in-multiline-margin-lost](bug-restricted-label-in-multiline-margin-lost.md) | `Restricted` on its own line of a header marked nothing |
 | [restricted-marking-lost](bug-restricted-marking-lost.md) | A restricted row or a SAR lost its marking |
 | [restricted-option-disables-other-markings](bug-restricted-option-disables-other-markings.md) | `--column is_restricted=` turned off other markings |
+| [restricted-pdf-footer-beside-page-number-lost](bug-restricted-pdf-footer-beside-page-number-lost.md) | A PDF with `Restricted` beside its page number was quoted |
 | [restricted-record-changes-grades](bug-restricted-record-changes-grades.md) | A withdrawn record changed grades until compaction |
 | [restricted-term-not-withheld](bug-restricted-term-not-withheld.md) | The bank's own subpoena was quoted |
 | [resumed-upgrade-import-reverts-corrections](bug-resumed-upgrade-import-reverts-corrections.md) | A resumed import after an upgrade reverted corrections |
@@ -436,6 +465,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
 | [retracted-row-returns-beside-same-account](bug-retracted-row-returns-beside-same-account.md) | A retracted row returns beside a row with its account |
 | [retracted-row-returns-with-masked-account](bug-retracted-row-returns-with-masked-account.md) | A retracted row returned with a masked account |
+| [retraction-list-ignores-its-flags](bug-retraction-list-ignores-its-flags.md) | A retraction list's `N` rows were retracted |
 | [retraction-list-misread-during-recovery](bug-retraction-list-misread-during-recovery.md) | A retraction list was misread during a recovery |
 | [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |
 | [retraction-misses-alias-on-other-machine](bug-retraction-misses-alias-on-other-machine.md) | A failover undid the retraction of an upgraded file |
@@ -456,7 +486,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [sar-flag-with-edited-comment-keeps-row](bug-sar-flag-with-edited-comment-keeps-row.md) | A row that became a SAR stayed searchable under its first ID |
 | [sar-heading-after-any-line-loses-marking](bug-sar-heading-after-any-line-loses-marking.md) | A SAR's heading below another line marked nothing |
 | [sar-heading-below-sentence-loses-marking](bug-sar-heading-below-sentence-loses-marking.md) | A SAR whose heading followed a sentence was quoted |
+| [sar-status-sets-no-type](bug-sar-status-sets-no-type.md) | `SAR File Date` and `SAR Status` set no type |
 | [scam-subpoena-hides-holder](bug-scam-subpoena-hides-holder.md) | A scammer's subpoena hid a holder |
+| [scattered-words-hide-exact-phrase](bug-scattered-words-hide-exact-phrase.md) | Passages with scattered words hid the exact phrase |
+| [scheme-noun-displaces-pattern-words](bug-scheme-noun-displaces-pattern-words.md) | The noun `kiting` displaced a narrative's pattern words |
 | [screening-asks-excluded-silo](bug-screening-asks-excluded-silo.md) | A screening asked an excluded member |
 | [screening-cell-searched-as-one-value](bug-screening-cell-searched-as-one-value.md) | A screening cleared a subject whose cell had a role, a product code or an approximate birth date |
 | [screening-invalid-routing-number-clears-holder](bug-screening-invalid-routing-number-clears-holder.md) | A screening cleared an account beside an invalid routing number |
@@ -470,10 +503,12 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [screening-role-word-hides-both-names](bug-screening-role-word-hides-both-names.md) | A screening cleared two people whose names a role word joined |
 | [screening-sends-filtered-rows](bug-screening-sends-filtered-rows.md) | A screening sent a workbook's hidden rows |
 | [screening-sends-label-instead-of-value](bug-screening-sends-label-instead-of-value.md) | A screening took a labelled value for a password |
+| [screening-sends-label-joined-to-value](bug-screening-sends-label-joined-to-value.md) | A screening cleared a number that had a label attached |
 | [screening-sends-notes-and-sar-statements](bug-screening-sends-notes-and-sar-statements.md) | A screening sent notes, SAR statements and PINs to every member |
 | [screening-sends-sar-numbers-and-passwords](bug-screening-sends-sar-numbers-and-passwords.md) | A screening sent the numbers of SARs, passwords and allegations |
 | [screening-sends-unpunctuated-note](bug-screening-sends-unpunctuated-note.md) | A screening sent a note in upper case as part of a name |
 | [screening-sends-upper-case-note](bug-screening-sends-upper-case-note.md) | A screening sent a remark in upper case |
+| [screening-strings-raises-attribute-error](bug-screening-strings-raises-attribute-error.md) | Screening a list of strings raised AttributeError |
 | [sdk-calls-hang-forever](bug-sdk-calls-hang-forever.md) | Calls of the SDK never returned |
 | [sdk-import-drops-notes-and-keys](bug-sdk-import-drops-notes-and-keys.md) | A case's notes from a program replaced each other |
 | [sdk-replay-fails-on-stored-call](bug-sdk-replay-fails-on-stored-call.md) | A program's replay failed at a call that the disk already had |
@@ -481,7 +516,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [second-call-about-account-replaces-first](bug-second-call-about-account-replaces-first.md) | A second call about an account replaced the first |
 | [second-rotation-overwrites-standby-key](bug-second-rotation-overwrites-standby-key.md) | A second key rotation overwrote the standby's only current key |
 | [secret-after-other-value-not-masked](bug-secret-after-other-value-not-masked.md) | A secret after another value was quoted |
-| [secret-without-known-label](bug-secret-without-known-label.md) | A secret without a known label is quoted (open) |
+| [secret-without-known-label](bug-secret-without-known-label.md) | A secret without a known label is quoted |
+| [sequence-number-of-reference-matches-account](bug-sequence-number-of-reference-matches-account.md) | A reference's sequence number matched an account |
 | [served-customer-is-sent](bug-served-customer-is-sent.md) | A narrative sent the customer whom the bank served |
 | [set-paused-integer-corrupts-controls](bug-set-paused-integer-corrupts-controls.md) | `set_paused(1)` corrupted the controls file |
 | [shared-comment-blocks-distinct-rows](bug-shared-comment-blocks-distinct-rows.md) | A standard comment blocked distinct rows |
@@ -489,7 +525,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [shipment-word-discloses-sealed-case](bug-shipment-word-discloses-sealed-case.md) | A shipment disclosed a sealed case |
 | [short-checklist-reply-negates-pattern](bug-short-checklist-reply-negates-pattern.md) | A reply of No denied a short question's pattern |
 | [short-passages-hide-exact-phrase](bug-short-passages-hide-exact-phrase.md) | Short passages hid a record with the exact phrase |
-| [short-passages-hide-partial-record](bug-short-passages-hide-partial-record.md) | Short passages hide a record that lacks a word of the pattern (open) |
+| [short-passages-hide-partial-record](bug-short-passages-hide-partial-record.md) | Short passages hide a record that lacks a word of the pattern (partly open) |
 | [short-question-sends-stated-victim](bug-short-question-sends-stated-victim.md) | A short question sent its stated victim as the only subject |
 | [short-quorum-query-stalls-others](bug-short-quorum-query-stalls-others.md) | One asker without a quorum turned a paused silo into an outage |
 | [short-quotation-drops-identifier](bug-short-quotation-drops-identifier.md) | A short quotation's telephone or account was not searched |
@@ -506,6 +542,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [stale-progress-answers-new-list](bug-stale-progress-answers-new-list.md) | An abandoned screening's progress answered for another list |
 | [stale-request-keys-refuse-first-question](bug-stale-request-keys-refuse-first-question.md) | Stale request keys refused an idle client's first question |
 | [stale-watch-hides-all-watches](bug-stale-watch-hides-all-watches.md) | One watch of a former service hid all watches |
+| [standard-footer-restricts-ordinary-pdf](bug-standard-footer-restricts-ordinary-pdf.md) | A footer's warning about passwords restricted its file (open for other warnings) |
 | [statement-about-secret-hides-next-turn](bug-statement-about-secret-hides-next-turn.md) | A statement about a password masked the next turn |
 | [statement-amid-unpunctuated-narrative](bug-statement-amid-unpunctuated-narrative.md) | A restricted statement amid an unpunctuated narrative was quoted |
 | [statement-line-read-as-fedwire-id](bug-statement-line-read-as-fedwire-id.md) | A statement's line was read as one code |
@@ -514,9 +551,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [step-9-reverts-correction-from-other-file](bug-step-9-reverts-correction-from-other-file.md) | A repeated file reverted another file's correction |
 | [step-9-reverts-corrections-of-0-2-0](bug-step-9-reverts-corrections-of-0-2-0.md) | A repeated file reverted the corrections of 0.2.0 |
 | [step-9-reverts-type-and-shortened-title](bug-step-9-reverts-type-and-shortened-title.md) | A repeated file reverted a corrected type or title |
+| [stock-footer-cancels-attachments-legend](bug-stock-footer-cancels-attachments-legend.md) | A stock footer cancelled the legend before it |
 | [store-outage-reported-as-quorum](bug-store-outage-reported-as-quorum.md) | An outage of the stores was reported as `quorum_not_met` |
 | [store-partition-reported-as-overload](bug-store-partition-reported-as-overload.md) | Silos without stores were reported as an overload |
 | [stray-quote-merges-tsv-rows](bug-stray-quote-merges-tsv-rows.md) | Two stray quotes merged rows of a TSV |
+| [subject-column-of-exported-mail-marks-nothing](bug-subject-column-of-exported-mail-marks-nothing.md) | A privileged subject marked a message, but not its row in an export |
 | [subject-homonym-types-message-as-sar](bug-subject-homonym-types-message-as-sar.md) | A homonym in a subject made a message a SAR |
 | [subject-spelling-silently-missed](bug-subject-spelling-silently-missed.md) | Ordinary spellings of a subject were missed |
 | [superseded-key-skips-new-version](bug-superseded-key-skips-new-version.md) | After the upgrade, an import skipped a row's new type or title |
@@ -525,6 +564,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [tag-list-loses-marking](bug-tag-list-loses-marking.md) | A tag list and negative names lost a marking |
 | [takeover-contact-on-file-is-not-searched](bug-takeover-contact-on-file-is-not-searched.md) | An offender's contact on file was withheld |
 | [tax-id-read-as-routing-number](bug-tax-id-read-as-routing-number.md) | An unlabelled tax ID that is a valid routing number was quoted |
+| [text-beside-value-hides-holder](bug-text-beside-value-hides-holder.md) | Text that touched a value hid its holder |
 | [throttled-silos](bug-throttled-silos.md) | Silos with just enough CPU time fell behind |
 | [timed-caption-splits-restricted-sentence](bug-timed-caption-splits-restricted-sentence.md) | A caption's time divided a restricted sentence |
 | [tls-error-fails-archived-fetch](bug-tls-error-fails-archived-fetch.md) | A TLS error of one bucket failed every archived fetch |
@@ -544,7 +584,9 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [unauthenticated-policy-pages-stop-service](bug-unauthenticated-policy-pages-stop-service.md) | Unsigned policies from two connections stopped all answers |
 | [unavailable-fetch-waits-three-minutes](bug-unavailable-fetch-waits-three-minutes.md) | A fetch from unreachable archives was repeated for minutes |
 | [unchanged-import-lost-on-move-back](bug-unchanged-import-lost-on-move-back.md) | An import that changed nothing on the standby was lost on the move back |
+| [unchecked-item-before-box-is-full-match](bug-unchecked-item-before-box-is-full-match.md) | An unchecked item of a form was a full match (partly open) |
 | [unchecked-reimport-reverts-correction](bug-unchecked-reimport-reverts-correction.md) | Repeating an unchecked import reverted corrections |
+| [unit-letter-becomes-direction](bug-unit-letter-becomes-direction.md) | A unit was read as a house number |
 | [unpunctuated-transcript-withheld-whole](bug-unpunctuated-transcript-withheld-whole.md) | A transcript without punctuation was withheld whole |
 | [unquoted-comma-shifts-marking](bug-unquoted-comma-shifts-marking.md) | An unquoted comma moved a marking |
 | [unreadable-archive-copy-not-rewritten](bug-unreadable-archive-copy-not-rewritten.md) | A copy whose read failed was never rewritten |
@@ -576,6 +618,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [veto-of-stopped-silo-misses-standby](bug-veto-of-stopped-silo-misses-standby.md) | A stopped silo's veto never reached its standby |
 | [veto-removal-misses-old-profile](bug-veto-removal-misses-old-profile.md) | A lifted veto never reached a profile of 0.3.0 |
 | [veto-unpublished-after-start](bug-veto-unpublished-after-start.md) | A silo that started with a veto of the running code never published it |
+| [victims-account-after-phrasal-verb-or-object-is-sent](bug-victims-account-after-phrasal-verb-or-object-is-sent.md) | A victim's account was sent after `took over her` |
 | [wait-for-all-cites-superseded-boot](bug-wait-for-all-cites-superseded-boot.md) | A first answer cited a superseded boot's retracted document |
 | [wait-for-all-fails-on-late-replica-pause](bug-wait-for-all-fails-on-late-replica-pause.md) | A replica that paused late in the wait failed `wait_for_all` calls |
 | [wait-for-missed-raises](bug-wait-for-missed-raises.md) | `wait_for_missed` raised although the first answer was saved |
@@ -585,6 +628,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [watch-omits-unsent-name](bug-watch-omits-unsent-name.md) | A watch said "Nothing new." although a name of its question was never sent |
 | [watch-skips-arrival-after-omission](bug-watch-skips-arrival-after-omission.md) | A watch skipped what arrived before a check that left its subject out |
 | [watermark-reveals-covered-text](bug-watermark-reveals-covered-text.md) | A watermark revealed the text under black boxes |
+| [white-part-of-cell-is-quoted](bug-white-part-of-cell-is-quoted.md) | White text in a part of a cell was imported |
+| [white-text-under-conditional-format-is-quoted](bug-white-text-under-conditional-format-is-quoted.md) | White text in the range of any conditional format was quoted |
 | [widened-marking-rules-hide-ordinary-notes](bug-widened-marking-rules-hide-ordinary-notes.md) | New marking rules hid ordinary notes |
 | [withdrawn-signing-key-accepted](bug-withdrawn-signing-key-accepted.md) | Tokens of a withdrawn signing key were accepted |
 | [withheld-copy-stalls-recovery](bug-withheld-copy-stalls-recovery.md) | A withheld copy keeps a recovery from ending |
