@@ -111,6 +111,7 @@ def test_remark_may_repeat_a_listed_id_or_hold_a_count(tmp_path):
         "id,toDelete\nCASE-1,TRUE\nCASE-2,TRUE\nCASE-3,Pending\n",
         "Withdraw,Note Ref\n1,CASE-1\n1,CASE-2\n0,CASE-3\n",
         "Review\n\nid,should_retract\nCASE-3,no\n",
+        "id,IsDeleted\nCASE-1,true\nCASE-2,true\nCASE-3,false\n",
         "id,Keep\nCASE-1,\nCASE-2,N\nCASE-3,Y\n",
         "id,Action\nCASE-1,Retract\nCASE-2,Retract\nCASE-3,Keep\n",
         "id,Decision\nCASE-1,\nCASE-2,\nCASE-3,Do not retract\n",
@@ -127,6 +128,9 @@ def test_list_that_excludes_a_row_is_refused(tmp_path, content):
     [
         ("Retract", ["Y", "yes", "x"]),
         ("Retract", ["", "", ""]),
+        ("Retract", ["Yes - duplicate", "Yes", "Y"]),
+        ("Removal Reason Code", ["2", "3", "0"]),
+        ("IsDeleted", ["false", "false", "false"]),
         ("Keep", ["N", "No", ""]),
         ("Action", ["Retract", "Delete", "Remove"]),
         ("Restricted", ["Y", "N", ""]),
@@ -141,3 +145,7 @@ def test_list_that_excludes_a_row_is_refused(tmp_path, content):
 def test_other_column_excludes_no_row(tmp_path, heading, values):
     rows = "".join(f"{name},{value}\n" for name, value in zip(IDS, values, strict=True))
     assert read_content(tmp_path, f"id,{heading}\n{rows}") == IDS
+
+
+def test_title_of_a_list_is_no_flag_column(tmp_path):
+    assert read_content(tmp_path, "Documents to retract,\nNo,ID\n7,CASE-1\n") == ["CASE-1"]

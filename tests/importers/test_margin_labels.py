@@ -21,6 +21,8 @@ from tests.importers.test_marking_spellings import RESTRICTED, SAR, TEXT, read_m
         ("Alder Bank Account Restricted", UNMARKED),
         ("Use of this card is\nrestricted.", UNMARKED),
         ("Card Status     Restricted", UNMARKED),
+        ("Account status\nRestricted", UNMARKED),
+        ("Restricted     No", UNMARKED),
         ("Do not share passwords with anyone.", UNMARKED),
         pytest.param(
             "The information in this fax is confidential and/or privileged.",
@@ -48,6 +50,11 @@ def test_footer_of_a_pdf(read_file, left, right, expected):
     assert read_marking(read_file, "a.pdf", content) == expected
 
 
+def test_title_of_a_sheet_above_an_empty_row(read_file):
+    content = writers.write_xlsx([["Fraud cases", "Restricted"], [], ["ID", "Notes"], [1, TEXT]])
+    assert read_marking(read_file, "a.xlsx", content) == RESTRICTED
+
+
 def test_second_line_of_a_sheets_header(read_file):
     def set_header(sheet):
         sheet.oddHeader.center.text = "Alder Bank\nRestricted"
@@ -63,6 +70,8 @@ def test_second_line_of_a_sheets_header(read_file):
         ("<div><header><b>Alder Bank</b><p>Restricted</p></header></div>", RESTRICTED),
         ("<article><p>Savings<footer>Restricted</footer></article>", UNMARKED),
         ("<header><li>All<li>Open<li>Closed<li>Restricted</header>", UNMARKED),
+        ("<header><li>Open<li>Restricted<li>Closed</header>", UNMARKED),
+        ("<header><p>Checking 5501288171<p>Restricted</header>", UNMARKED),
         ("<footer hidden>Restricted</footer>", UNMARKED),
     ],
 )
@@ -77,6 +86,7 @@ def test_margin_of_a_page(read_file, markup, expected):
         ("Fraud cases Q1,Restricted\nPrepared by Ann Lee", RESTRICTED),
         ('"Alder Bank\nRestricted"', RESTRICTED),
         ("Fraud cases Q1,,Restricted", UNMARKED),
+        ("Restricted,No\nPrepared by Ann Lee", UNMARKED),
         ("Status,Restricted\nPrepared by Ann Lee", UNMARKED),
         ("Open,Closed,Restricted\n3,4,2", UNMARKED),
     ],

@@ -105,6 +105,18 @@ def test_code_with_letters_is_searched_only_as_written(heading, cell):
     assert read_single_cell(heading, cell) == ([cell], [])
 
 
+@pytest.mark.parametrize(
+    ("heading", "cell", "number"),
+    [
+        ("tax id", "12345678Z", "12345678"),
+        ("account", "DOB:1980-03-14", "1980-03-14"),
+        ("account", "USD:125000.00", "125000.00"),
+    ],
+)
+def test_checked_number_date_or_amount_is_not_searched_alone(heading, cell, number):
+    assert number not in read_single_cell(heading, cell)[0]
+
+
 @pytest.mark.parametrize("cell", ["JOHN SMITH DIABETES SUPPLY", "John Smith Autism Therapy"])
 def test_name_before_a_health_term_is_searched(cell):
     assert read_single_cell("name", cell) == ([cell[:10]], REJECTED)

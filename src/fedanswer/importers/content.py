@@ -181,7 +181,7 @@ def _list_earlier_ids(
     with suppress(InputError), use_earlier_labels(Reading.RELEASE_0_3):
         text = read_content(Reading.RELEASE_0_3).format_text()
         ids.append(_build_file_document(source, text, flat_text).id)
-    for reading in (Reading.PRERELEASE_0_4, Reading.SECOND_PRERELEASE_0_4):
+    for reading in list(Reading)[1:-1]:
         with suppress(InputError), use_earlier_labels(reading):
             if current_id not in ids:
                 ids.append(_identify_content(source, read_content(reading), flat_text).id)

@@ -46,6 +46,9 @@ _WORDS_BY_READING = {
     Reading.RELEASE_0_3: frozenset(_WORDS.split()),
     Reading.PRERELEASE_0_4: frozenset([*_WORDS.split(), *_ADDED_WORDS.split()]),
     Reading.SECOND_PRERELEASE_0_4: frozenset(f"{_WORDS} {_ADDED_WORDS} bankgiro cdl".split()),
+    Reading.THIRD_PRERELEASE_0_4: frozenset(
+        f"{_WORDS} {_ADDED_WORDS} bankgiro cdl cav2 ccv psw pswd pword rsa securid token".split()
+    ),
 }
 
 

@@ -84,7 +84,7 @@ class StyleSheet:
             get("animation").replace(",", " ").split()
         )
         blur = _BLUR.search(get("filter")) if self._is_current else None
-        is_latest = self._reading == Reading.CURRENT
+        is_latest = self._reading >= Reading.THIRD_PRERELEASE_0_4
         # An element that stays in the flow may overlap the one before it.
         is_in_flow = is_latest and get("position") not in ("absolute", "fixed")
         min_offset = MIN_DISPLACEMENT_PIXELS if is_in_flow else MIN_OFF_SCREEN_PIXELS
@@ -139,7 +139,11 @@ class StyleSheet:
 
     def _get_color_attribute(self, node: LexborNode, name: str) -> str:
         value = node.attributes.get(name) or ""
-        return _BARE_HEX_COLOR.sub("#", value) if self._reading == Reading.CURRENT else value
+        return (
+            _BARE_HEX_COLOR.sub("#", value)
+            if self._reading >= Reading.THIRD_PRERELEASE_0_4
+            else value
+        )
 
     def _parse_background(self, text: str, backdrop: Color | None) -> Color | None:
         """Return the color of the `background` shorthand, or None if it has an image."""
@@ -148,7 +152,11 @@ class StyleSheet:
 
     def _parse_color(self, text: str, backdrop: Color | None) -> Color | None:
         """Return the color that `text` has over `backdrop`."""
-        color = _parse_rgba(text) if self._reading == Reading.CURRENT else color3.parse_color(text)
+        color = (
+            _parse_rgba(text)
+            if self._reading >= Reading.THIRD_PRERELEASE_0_4
+            else color3.parse_color(text)
+        )
         if not isinstance(color, tuple) or (color[3] < 1 and backdrop is None):
             return None
         pairs = zip(color[:3], backdrop or WHITE, strict=True)

@@ -90,9 +90,12 @@ def has_other_subject(words: list[str]) -> bool:
 
 
 def is_record_list(header: list[str]) -> bool:
-    """Return whether the first column names a record, and no later one names another subject."""
+    """Return whether the first column names a case or a note, and no later one another subject."""
     first, *others = map(list_name_words, header)
-    return any(map(_is_record, first[:1])) and not any(map(has_other_subject, others))
+    return first[:1] in (["case"], ["note"]) and not any(
+        has_other_subject(words) or words[-1:] in (["name"], ["checking"], ["savings"])
+        for words in others
+    )
 
 
 def _is_record(word: str) -> bool:

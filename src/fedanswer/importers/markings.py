@@ -14,7 +14,7 @@ from fedanswer.importers.marking_cells import (
     list_name_words,
     read_nested_marking,
 )
-from fedanswer.importers.marking_columns import find_marking_columns, is_flag_value
+from fedanswer.importers.marking_columns import find_marking_columns, is_false_value, is_flag_value
 from fedanswer.importers.marking_fields import extract_fields
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
@@ -57,6 +57,8 @@ _MARGIN_SENTENCE_END = re.compile(r"[\r\n]|\.(?: |$)")
 _CELL_SEPARATOR = re.compile(r"[\t;:]|  ")
 # In a bank's text, this usually describes an account.
 _STATUS_WORD = re.compile(r"[Rr]estricted|\b(?i:account|been|card|now|temporarily) RESTRICTED")
+_STATUS_LABEL = re.compile(r"(?:\b(?:status|acct|action taken):?|(?:checking|savings) \d+)$", re.I)
+_ACCOUNT_STATE = re.compile("active|cleared|closed|frozen|open", re.I)  # In a menu or a summary.
 _OWNER_NAME = re.compile(r"^.*\b(?:Bank|Credit Union)\b")
 _OWNED_LABEL = re.compile(r"(?:[A-Z&]\S* ){1,5}Restricted(?: (?:Page )?\d.*)?")
 # A line that starts so is a legend whatever follows, unless that continues a sentence.
@@ -153,7 +155,11 @@ def _read_margin_marking(text: str) -> Marking:
         find_marking_words(label).is_restricted and not _names_other_subject(label)
         for label in labels
     )
-    is_restricted |= OWN_LABEL in map(str.strip, _MARGIN_SENTENCE_END.split(title))
+    sentences = ["", *map(str.strip, _MARGIN_SENTENCE_END.split(title))]
+    is_restricted |= any(
+        each == OWN_LABEL and not _STATUS_LABEL.search(previous)
+        for previous, each in pairwise(sentences)
+    )
     return read_title_marking(title).combine(Marking(is_restricted=is_restricted))
 
 
@@ -162,8 +168,10 @@ def has_own_label(cells: Iterable[object], max_cell_count: int = 3) -> bool:
     texts = [text for cell in cells if (text := str(cell or "").strip())]
     if OWN_LABEL not in texts or len(texts) > max_cell_count:
         return False
+    if any(is_false_value(text) or _ACCOUNT_STATE.fullmatch(text) for text in texts):
+        return False
     title = " ".join(texts[: texts.index(OWN_LABEL)])[-MAX_LEGEND_LENGTH:]
-    return not (title.lower().endswith("status") or _names_other_subject(title))
+    return not (_STATUS_LABEL.search(title) or _names_other_subject(title))
 
 
 def _names_other_subject(title: str) -> bool:

@@ -9,7 +9,7 @@ import numpy as np
 import pypdfium2.raw as pdfium  # type: ignore[import-untyped]
 from numpy.typing import NDArray
 
-from fedanswer.importers.source import InputError
+from fedanswer.importers.source import InputError, Reading
 
 MAX_PAGE_CHARACTERS = 100_000
 # In ems. Such a gap ends a word, unless five letters in a row are as far apart.
@@ -84,7 +84,7 @@ def _convert_character(handle: Any, index: int, character: str) -> str:
     return "-" if is_hyphen else "\ufffd"
 
 
-def read_glyphs(text_page: Any, joins_spaced_letters: bool) -> Glyphs:
+def read_glyphs(text_page: Any, reading: Reading) -> Glyphs:
     """Return the glyphs of `text_page`. The caller holds PDFIUM_LOCK."""
     if (count := text_page.count_chars()) > MAX_PAGE_CHARACTERS:
         raise InputError("too_large", f"the page exceeds {MAX_PAGE_CHARACTERS} characters")
@@ -104,11 +104,12 @@ def read_glyphs(text_page: Any, joins_spaced_letters: bool) -> Glyphs:
     follows_space = np.diff(np.searchsorted(spaces[is_drawn], indexes), prepend=-1) > 0
     is_leader = np.fromiter(map(_LEADERS.__contains__, characters), np.bool_, len(characters))
     is_leader &= np.roll(is_leader, 1)
+    joins_spaced_letters = reading >= Reading.THIRD_PRERELEASE_0_4
     spacings = (
         _measure_letter_spacing(boxes, angles, follows_space | is_leader) * joins_spaced_letters
     )
     boxes[2] += spacings
-    if joins_spaced_letters:
+    if reading == Reading.CURRENT:
         _remove_overhangs(handle, indexes, spaces[is_drawn], boxes)
     starts_word = follows_space.copy()
     starts_word[1:] |= ~_continues_word(boxes, angles)

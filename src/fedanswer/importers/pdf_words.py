@@ -271,7 +271,7 @@ def _join_glyphs(glyphs: Glyphs, is_selected: Flags) -> dict[int, Word]:
 
 def read_page_text(page: Any, redactions: list[Box], reading: Reading) -> PageText:
     """Return the visible text of `page` outside `redactions`. The caller holds PDFIUM_LOCK."""
-    glyphs = read_glyphs(page.get_textpage(), reading == Reading.CURRENT)
+    glyphs = read_glyphs(page.get_textpage(), reading)
     rendering = _Rendering(page, glyphs, reading == Reading.RELEASE_0_3)
     image_area = sum((box[2] - box[0]) * (box[3] - box[1]) for box in rendering.images)
     has_large_image = image_area > MAX_LOGO_SHARE * rendering.area

@@ -61,13 +61,14 @@ def is_table(source: Source) -> bool:
 def _find_aligned_columns(names: list[str]) -> MarkingColumns | None:
     """A table that is pasted into a note describes accounts or payments, and marks nothing.
 
-    A table of records has a text column, or lists only cases or notes. Its categories count only
-    beside a text column and an ID column.
+    A table of records has a text column. Its categories count only beside an ID column. Without a
+    text column, only a "yes" in a list of cases or notes restricts.
     """
     fields, columns = find_layout(names, ()).indexes, find_marking_columns(names)
-    if "text" not in fields and not is_record_list(names):
-        return None
-    return columns if {"id", "text"} <= fields.keys() else columns._replace(categories=[])
+    if "text" in fields:
+        return columns if "id" in fields else columns._replace(categories=[])
+    flags = find_marking_columns([])._replace(possible_prohibitions=columns.prohibitions)
+    return flags if is_record_list(names) else None
 
 
 def _list_row_markings(text: str) -> Iterator[Marking]:

@@ -41,7 +41,8 @@ class Reading(IntEnum):
     RELEASE_0_3 = 0
     PRERELEASE_0_4 = 1
     SECOND_PRERELEASE_0_4 = 2
-    CURRENT = 3
+    THIRD_PRERELEASE_0_4 = 3
+    CURRENT = 4
 
 
 class RejectedRow(msgspec.Struct, frozen=True):

@@ -215,7 +215,7 @@ class _PackageReader:
             state = get_value(element, "checked")
             state = get_value(element, "default") if state is None else state
             yield " [ ] " if state in (None, "0", "false", "off") else " [x] "
-        elif name == "sym" and self._reading == Reading.CURRENT:
+        elif name == "sym" and self._reading >= Reading.THIRD_PRERELEASE_0_4:
             code = element.get(f"{W}char", "")[-2:].upper()
             yield _BOX_BY_SYMBOL.get((element.get(f"{W}font"), code), "")
         elif name == "instrText":

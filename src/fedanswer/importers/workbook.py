@@ -32,6 +32,7 @@ from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import (
     UNMARKED,
     Marking,
+    has_own_label,
     read_cover_marking,
     read_legends,
     read_name_marking,
@@ -336,6 +337,10 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     if preamble:
         merges = view.merged_columns.get(first_rows[index - 1][0], [])
         preamble[-1] = _mark_groups([cell for cell, _ in zip_longest(preamble[-1], header)], merges)
+        if has_own_label(first_rows[index - 1][1], 2) and (
+            first_rows[index][0] > first_rows[index - 1][0] + 1
+        ):
+            preamble.append([])  # Above an empty row, the label heads no column.
     incomplete_numbers = _find_incomplete_rows(source, header, view, first_rows[index][0])
     for number in sorted(incomplete_numbers):
         yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))

@@ -44,9 +44,9 @@ _AFFIXED_ACCOUNT = re.compile(
     r"(?:-?[A-Z]{1,3}|[- ]?[A-Z]{1,3}\d{1,4})?",
     re.IGNORECASE,
 )
-# "Chase-5501288170", "CA-D1234567", "415-555-0133H" and "415-555-0133-Home".
+# "Chase-5501288170", "CA-D1234567" and "415-555-0133-Home".
 _LABELLED_NUMBER = re.compile(
-    r"(?:[A-Za-z_]{2,}[-:])?(?P<number>[A-Z]?\d(?:[-.]?\d){6,})(?:-[A-Za-z]+|[A-Z])?"
+    r"(?:[A-Za-z_]{2,}[-:])?(?P<number>[A-Z]?\d(?:[-.]?\d){6,})(?:-[A-Za-z]+)?"
 )
 _ADJACENT_NUMBERS = re.compile(r"\d{7,}(?:[ /]+\d{7,})+")
 # "415-555-0133/0134" lists two lines of one exchange.
@@ -130,11 +130,19 @@ def _select_identifiers(text: str, values: list[Value], kind: PartKind) -> tuple
         is_user_name = kind == "identifier" and " " not in text
         is_code = any(map(str.isdigit, remainder)) and text.count(" ") < 3
         is_readable = parts or is_user_name or is_code
-        # Under a heading such as `ID`, "CASE-20240012" is one code.
-        if (match := _LABELLED_NUMBER.fullmatch(text)) and (kind != "identifier" or ":" in text):
-            return [Part(kind, each) for each in dict.fromkeys((text, match["number"]))], ""
+        if is_readable and (number := _find_labelled_number(text, kind)):
+            return [Part(kind, each) for each in dict.fromkeys((text, number))], ""
         return [Part(parts[0].kind if parts else kind, text)] if is_readable else [], ""
     return parts, remainder
+
+
+def _find_labelled_number(text: str, kind: PartKind) -> str | None:
+    """Under a heading such as `ID`, "CASE-20240012" is one code. "H" marks a home's phone."""
+    match = _LABELLED_NUMBER.fullmatch(text.rstrip("CHMW") if kind == "phone" else text)
+    if not match or (kind == "identifier" and ":" not in text):
+        return None
+    is_date_or_amount = re.fullmatch(r"\d{1,4}[-.]\d\d?[-.]\d{2,4}|\d+\.\d\d", match["number"])
+    return None if is_date_or_amount else match["number"]
 
 
 def _convert_values(text: str, values: list[Value], kind: PartKind) -> tuple[list[Part], str]:
