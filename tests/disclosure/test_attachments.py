@@ -1,13 +1,11 @@
-"""A mail's footer withholds no attachment. A legend in the body or in the attachment does."""
+"""A legend, or a footer that claims privilege outright, withholds a mail's attachments."""
 
 from email.message import EmailMessage
 
 import pytest
 
 from fedanswer.importers import read_documents
-from fedanswer.importers.identity import derive_id
 from fedanswer.member.disclosure import disclose_document, disclose_text
-from fedanswer.member.index.row_text import normalize_words
 from tests.disclosure.test_disclaimers import (
     ADVICE,
     CLAIM,
@@ -23,10 +21,10 @@ BODY = "See the attached notes."
 
 @pytest.fixture
 def import_mail(tmp_path):
-    def import_document(body, *attachments, sender="ann@bank.example", subtype="plain"):
+    def import_document(body, *attachments, sender="ann@bank.example", subject="Wires"):
         message = EmailMessage()
-        message["From"], message["Subject"] = sender, "Wires"
-        message.set_content(body, subtype=subtype)
+        message["From"], message["Subject"] = sender, subject
+        message.set_content(body)
         for attachment in attachments:
             message.add_attachment(attachment, filename="notes.txt")
         (path := tmp_path / "mail.eml").write_bytes(bytes(message))
@@ -36,28 +34,29 @@ def import_mail(tmp_path):
     return import_document
 
 
-@pytest.mark.parametrize("footer", [each for each in FOOTERS if not each.startswith("*")])
-@pytest.mark.parametrize("ending", ["", "\nBest regards,\nAnn", f"\n{EARLIER_MESSAGE}Any news?"])
-def test_attachment_after_a_footer_is_kept(import_mail, footer, ending):
-    document = import_mail(f"{BODY}{ending}\n\n{footer}", "The branch opened at nine.", NOTE)
-    text = disclose_document(document).text
-    assert NOTE in text
-    assert "privileged" not in text.lower()
+@pytest.mark.parametrize(
+    ("body", "subject", "heading"),
+    [
+        ("Attached is the SAR narrative for your review.", "Pike", ""),
+        ("Attached is the draft SAR.", "Pike", ""),
+        ("See attached.", "Draft SAR - Pike", ""),
+        ("Attached is the subpoena.", "Pike", ""),
+        ("See attached.", "Pike", "LEGAL MEMORANDUM\n\n"),
+        ("See attached.", "Pike", "Prepared by: Pat Lee, General Counsel\n\n"),
+        ("See attached.\n\nPat Lee\nPartner\nHarlow & Finch, P.C.", "Pike", ""),
+    ],
+)
+def test_restricted_attachment_after_a_footer_is_withheld(import_mail, body, subject, heading):
+    document = import_mail(f"{body}\n\n{FOOTERS[0]}", heading + ADVICE, subject=subject)
+    assert "5501288170" not in disclose_document(document).text
 
 
-def test_attachment_after_the_footer_of_an_html_body_is_kept(import_mail):
-    document = import_mail(f"<p>{BODY}</p><p>{FOOTERS[0]}</p>", NOTE, subtype="html")
-    assert NOTE in disclose_document(document).text
-
-
-def test_attachment_that_starts_with_words_of_a_footer_is_kept(import_mail):
-    document = import_mail(f"{BODY}\n\n{FOOTERS[0]}", f"The sender was Devon Pike. {NOTE}")
-    assert NOTE in disclose_document(document).text
-
-
-def test_mail_with_a_claim_equals_the_mail_without_it(import_mail):
-    bodies = f"{BODY}\n\n{FOOTERS[0]}", f"{BODY}\n\n{WARNING}"
-    present, absent = (disclose_document(import_mail(body, NOTE)).text for body in bodies)
+@pytest.mark.parametrize("attachment", [NOTE, NOTE.lower()])
+@pytest.mark.parametrize("warning", [WARNING, WARNING[:-1]])
+def test_mail_with_a_disclaimer_equals_the_mail_without_it(import_mail, warning, attachment):
+    disclaimer = "This email may contain confidential or privileged information."
+    bodies = f"{BODY}\n\n{disclaimer} {warning}", f"{BODY}\n\n{warning}"
+    present, absent = (disclose_document(import_mail(body, attachment)).text for body in bodies)
     assert present == absent
 
 
@@ -85,15 +84,12 @@ def test_footer_of_a_law_firm_withholds_the_attachment(import_mail):
     assert "5501288170" not in disclose_document(document).text
 
 
-def test_attachment_boundary_changes_no_id_or_content_key(import_mail):
-    document = import_mail(f"{BODY}\n\n{FOOTERS[0]}", NOTE)
-    text = f"From: ann@bank.example\n\n{BODY}\n\n{FOOTERS[0]}\n\n{NOTE}"
-    assert document.id == derive_id("mail", text, "Wires", None)
-    assert normalize_words(document.text) == normalize_words(text)
-
-
-def test_mail_without_a_claim_keeps_its_stored_text(import_mail):
-    assert import_mail(BODY, NOTE).text == f"From: ann@bank.example\n\n{BODY}\n\n{NOTE}"
+@pytest.mark.parametrize(
+    "footer", ["Thanks", FOOTERS[0], "This may contain confidential or privileged information."]
+)
+def test_blank_line_separates_a_stored_body_from_its_attachment(import_mail, footer):
+    body = f"{BODY}\n\n{footer}"
+    assert import_mail(body, NOTE).text == f"From: ann@bank.example\n\n{body}\n\n{NOTE}"
 
 
 @pytest.mark.parametrize(
@@ -124,9 +120,10 @@ def test_footer_does_not_cancel_the_legend_before_it(import_mail, legend, footer
         "Counsel to the Board",
     ],
 )
-def test_footer_of_a_lawyer_withholds_the_attachment(import_mail, signature):
-    document = import_mail(f"{BODY}\n\nRegards,\nPat Lee\n{signature}\n\n{FOOTERS[0]}", ADVICE)
-    assert "5501288170" not in disclose_document(document).text
+def test_footer_of_a_lawyer_withholds_later_text(import_mail, signature):
+    body = f"{BODY}\n\nRegards,\nPat Lee\n{signature}\n\n{FOOTERS[0]}"
+    for document in import_mail(body, ADVICE), import_mail(f"{body}\n{EARLIER_MESSAGE}{ADVICE}"):
+        assert "5501288170" not in disclose_document(document).text
 
 
 @pytest.mark.parametrize("ending", ["", "\n\nRegards,\nAnn Ruiz"])
@@ -139,8 +136,9 @@ def test_footer_of_a_lawyer_withholds_the_attachment(import_mail, signature):
     ],
 )
 def test_footer_after_a_statement_on_legal_advice_is_a_legend(import_mail, statement, ending):
-    document = import_mail(f"{statement}{ending}\n\n{FOOTERS[0]}", ADVICE)
-    assert "5501288170" not in disclose_document(document).text
+    body = f"{statement}{ending}\n\n{FOOTERS[0]}"
+    for document in import_mail(body, ADVICE), import_mail(f"{body}\n{EARLIER_MESSAGE}{ADVICE}"):
+        assert "5501288170" not in disclose_document(document).text
 
 
 @pytest.mark.parametrize("footer", FOOTERS)
@@ -148,10 +146,3 @@ def test_footer_after_a_statement_on_legal_advice_is_a_legend(import_mail, state
 def test_two_footers_withhold_no_thread(footer, earlier_footer):
     messages = f"FYI.\n{footer}", f"See below.\n{earlier_footer}", NOTE
     assert NOTE in disclose_text(f"\n\n{EARLIER_MESSAGE}".join(messages)).text
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_claim_adds_no_line_break_before_an_attachment_in_lower_case(import_mail):
-    bodies = f"{BODY}\n\n{CLAIM} {WARNING[:-1]}", f"{BODY}\n\n{WARNING[:-1]}"
-    present, absent = (disclose_document(import_mail(body, NOTE.lower())).text for body in bodies)
-    assert present == absent

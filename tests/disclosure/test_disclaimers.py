@@ -158,3 +158,35 @@ def test_footer_withholds_no_thread_without_a_lawyer(line):
 def test_footer_withholds_no_earlier_text_of_a_lawyer():
     text = f"{NOTE}\n\nPat Lee\nParalegal"
     assert disclose_text(f"{text}\n\n{CLAIM} Any other use is prohibited.").text.startswith(NOTE)
+
+
+@pytest.mark.parametrize(
+    "subject",
+    [
+        "This correspondence is",
+        "This transmittal and any attachments are",
+        "The preceding email is",
+    ],
+)
+def test_claim_with_a_stock_subject_is_a_footer_only_before_a_warning(subject):
+    claim = f"FYI.\n{subject} privileged and confidential."
+    warning = "If you received this message in error, delete it."
+    assert NOTE in disclose_text(f"{claim} {warning}\n{EARLIER_MESSAGE}{NOTE}").text
+    assert NOTE not in disclose_text(f"{claim}\n{EARLIER_MESSAGE}{NOTE}").text
+    assert NOTE not in disclose_text(f"{claim} {warning}\n\n{NOTE}").text
+
+
+@pytest.mark.parametrize(
+    ("line", "is_shown"),
+    [
+        ("Privacy | Security | Legal | Contact Us", True),
+        ("Member FDIC | Legal", True),
+        ("Legal | Terms", True),
+        ("Pat Lee | Legal | First Bank", False),
+        ("Pat Lee | Privacy Counsel | Legal", False),
+        ("Pat Lee | Legal Department | Member FDIC", False),
+    ],
+)
+def test_link_named_legal_is_no_signature(line, is_shown):
+    text = f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{NOTE}\n\n{line}"
+    assert (NOTE in disclose_text(text).text) == is_shown

@@ -33,19 +33,6 @@ def test_condition_directly_after_a_given_name_in_capitals_is_masked():
     assert "CANCER" not in disclose_text("HUSBAND JOHN CANCER, WIFE HAS POA").text
 
 
-@pytest.mark.parametrize("convert_case", [str, str.upper])
-@pytest.mark.parametrize(
-    "name",
-    [
-        *["Sunrise Autism Center LLC", "Premier Hospice Care LLC", "Dialysis Solutions, Inc"],
-        *["National Diabetes Supply LLC", "Harbor Oncology Ltd", "Alzheimer's Research Corp"],
-    ],
-)
-def test_term_in_the_name_of_a_company_is_shown(name, convert_case):
-    text = f"The customer wired the funds to {convert_case(name)} on Monday."
-    assert disclose_text(text).text == text
-
-
 @pytest.mark.parametrize(
     "text",
     [
@@ -60,9 +47,19 @@ def test_condition_near_the_name_of_a_company_is_masked(text):
     assert "cancer" not in disclose_text(text).text.lower()
 
 
-@pytest.mark.parametrize("name", ["Gulf Coast Dialysis Center", "Breast Cancer Society"])
 @pytest.mark.parametrize(
-    "template", ["{}", "Who has seen {}?", "The funds were wired to {} on Monday.", "Payee: {}"]
+    ("template", "term"),
+    [
+        ("Customer Jane Roe was transferred to Lakeside {} Center on May 3", "Cancer"),
+        ("Customer Jane Roe goes to Riverside {} Center, LLC every Monday", "Dialysis"),
+        ("Customer Jane Roe is in rehab at Harbor {} Recovery LLC", "Addiction"),
+        ("Customer Jane Roe was diagnosed at Summit {} Care Inc", "Cancer"),
+        ("Customer Jane Roe is a patient with Northside {} Care Inc", "HIV"),
+        ("Jane Roe makes payments to Riverside {} Center for her treatments", "Dialysis"),
+        ("Jane Roe makes weekly payments to Riverside {} Center LLC", "Dialysis"),
+        ("Elderly Customer With {} Scammed By Acme LLC", "Dementia"),
+        ("Customer: Jane Roe\nMedical note: Stage 4 {}\nAcme Roofing LLC", "Cancer"),
+    ],
 )
-def test_term_in_the_name_of_a_counterparty_is_shown(template, name):
-    assert disclose_text(template.format(name)).text == template.format(name)
+def test_condition_in_or_before_the_name_of_a_company_is_masked(template, term):
+    assert term not in disclose_text(template.format(term)).text

@@ -194,3 +194,22 @@ def test_name_before_a_security_answer_in_one_reply_is_shown():
     prompt = "Can I have your name and mother's maiden name?"
     assert disclose_text(create_call(prompt, "June Roe, Kowalczyk.")).text.endswith("Roe, ****.")
     assert "Kowalczyk" not in disclose_text(create_call(prompt, "Mary Kowalczyk, June.")).text
+
+
+@pytest.mark.parametrize(
+    "sentence",
+    [
+        "Fraud on account 5501288173, 4821 Larkspur Ave was added as the address.",
+        "The wire went to account 5501288174 and 4821 was sent by Zelle.",
+    ],
+)
+def test_narrative_after_the_last_four_of_an_ssn_is_shown(sentence):
+    assert sentence in disclose_text(f"Caller gave last four of the SSN. {sentence}").text
+
+
+@pytest.mark.parametrize(
+    "ending", ["", ".", ", thanks", " I think", " is the social", "\nAgent: OK"]
+)
+def test_last_four_of_an_ssn_after_an_account_is_masked(ending):
+    prompt = "Your account number and the last four of your social?"
+    assert "7316" not in disclose_text(create_call(prompt, f"55012881704 and 7316{ending}")).text

@@ -129,8 +129,8 @@ def test_comparison_detects_a_removed_rule(tmp_path, monkeypatch, name, replacem
 
 
 def test_comparison_detects_a_trace_of_withheld_text(tmp_path, monkeypatch):
-    def withhold_with_marker(text, rules, **options):
-        remainder, withheld = withholding.withhold_sentences(text, rules, **options)
+    def withhold_with_marker(text, rules):
+        remainder, withheld = withholding.withhold_sentences(text, rules)
         return remainder + " Redacted." * bool(withheld), withheld
 
     monkeypatch.setattr(pipeline, "withhold_sentences", withhold_with_marker)

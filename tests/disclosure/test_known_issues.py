@@ -29,7 +29,7 @@ def test_card_amid_the_digits_of_an_unknown_record_layout_is_masked():
     assert "1488" not in disclose_text("202603014539148803436467000012500GROCERY").text
 
 
-@pytest.mark.parametrize("text", ["PAYEE: SOKHA SAR", "We met Sokha Sar at the branch."])
+@pytest.mark.parametrize("text", ["SOKHA SAR DEPOSITED THREE CHECKS", "We met Sokha Sar."])
 def test_party_with_the_surname_sar_is_kept_in_any_role(text):
     assert disclose_text(text).text
 
@@ -50,7 +50,7 @@ def test_lone_name_after_a_request_for_a_password_is_shown():
 
 
 @pytest.mark.parametrize("ending", ["", "\nBest regards,\nAnn", "\nThanks,\nAnn Ruiz\nAnalyst"])
-def test_pasted_attachment_after_a_footer_that_claims_privilege_is_kept(ending):
+def test_attachment_after_a_footer_that_claims_privilege_is_kept(ending):
     assert NOTE in disclose_text(f"See the attached notes.{ending}\n\n{FOOTERS[0]}\n\n{NOTE}").text
 
 
@@ -68,8 +68,31 @@ def test_long_pin_after_an_account_in_one_reply_is_masked():
     assert "4839201745" not in disclose_text(text).text
 
 
-def test_facility_with_a_health_term_is_shown_outside_a_payment():
-    assert "Dialysis" in disclose_text("He owns Gulf Coast Dialysis Center.").text
+@pytest.mark.parametrize("name", ["Premier Hospice Care LLC", "Gulf Coast Dialysis Center"])
+def test_company_with_a_health_term_in_its_name_is_shown(name):
+    assert name in disclose_text(f"The funds were wired to {name} on Monday.").text
+
+
+def test_account_in_place_of_a_requested_pin_is_found():
+    text = "Agent: Your PIN, please?\nCaller: I think it's 5501288172."
+    assert is_match("account", "5501288172", text)
+
+
+@pytest.mark.parametrize(
+    "claim",
+    [
+        "Contains privileged and confidential information.",
+        "Attachments and this email are privileged and confidential.",
+    ],
+)
+def test_footer_with_an_unknown_subject_withholds_no_thread(claim):
+    footer = f"{claim} If you received this message in error, delete it."
+    assert NOTE in disclose_text(f"FYI.\n{footer}\n{EARLIER_MESSAGE}{NOTE}").text
+
+
+def test_party_that_resembles_a_lawyers_signature_withholds_no_thread():
+    text = f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{NOTE} The payee follows.\n\nHarlow & Finch LLP"
+    assert NOTE in disclose_text(text).text
 
 
 @pytest.mark.parametrize(

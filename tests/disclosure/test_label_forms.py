@@ -3,6 +3,7 @@
 import pytest
 
 from fedanswer.member.disclosure import disclose_text
+from fedanswer.member.text.lookups import NO_LOOKUP
 from tests.text.support import is_match
 
 CARD = "4539148803436467"
@@ -126,18 +127,14 @@ def test_ordinary_form_that_resembles_a_label_is_unchanged(text):
     assert disclose_text(text).text == text
 
 
-@pytest.mark.parametrize("text", ["SOKHA SAR DEPOSITED THREE CHECKS", "DARA SAR WITHDREW $9,000"])
-def test_party_with_the_surname_sar_is_kept_in_capitals(text):
-    assert disclose_text(text).text == text
-
-
 @pytest.mark.parametrize(
     "words",
     [
         *["PRIOR SAR DEPOSITED 3 CHECKS", "SMITH SAR WIRED $9,000", "BSA SAR CASHED 3 CHECKS"],
         *["KOWALCZYK SAR WIRED $9,000", "SOKHA SAR FILED", "DEVON SAR IS DUE", "NAME: SOKHA SAR"],
         *["SOKHA SAR DEPOSITED CHECKS TOTAL", "SOKHA SAR WIRED $9,000 SO WE FILED A SAR"],
-        "FINCEN SAR WIRED $9,000",
+        *["FINCEN SAR WIRED $9,000", "SUBJ OF JUNE SAR DEPOSITED $9,000"],
+        *["CUST W/ APRIL SAR WITHDREW $9,000", "SUBJ OF VERAFIN SAR DEPOSITED $9,000"],
     ],
 )
 def test_filing_after_a_word_in_capitals_is_withheld(words):
@@ -166,3 +163,21 @@ def test_maiden_name_in_capitals_is_masked(label, surname):
 @pytest.mark.parametrize("words", ["VERIFIED", "DOB SSN", "MATCH", "AND DOB", "JOHN ROE CALLED"])
 def test_other_word_in_capitals_after_a_maiden_name_label_is_shown(words):
     assert disclose_text(f"MMN {words}").text == f"MMN {words}"
+
+
+def test_full_name_after_a_maiden_name_label_is_shown():
+    text = "VERIFIED MMN MARCUS QUILLIVER THEN WIRED FUNDS"
+    assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize("ending", ["", " VERIFIED", " DOB OK", " SSN OK", " THEN WIRED FUNDS"])
+@pytest.mark.parametrize("surname", ["MARCUS", "TAYLOR", "KOWALCZYK"])
+def test_maiden_name_before_an_ordinary_word_is_masked(surname, ending):
+    assert surname not in disclose_text(f"GAVE MMN {surname}{ending}").text
+
+
+@pytest.mark.parametrize("kind", ["account", "phone", "identifier"])
+def test_possible_ssn_that_starts_the_next_sentence_needs_a_charged_lookup(kind):
+    text = "She gave her SSN. 536221847 is on file."
+    assert is_match(kind, "536221847", text)
+    assert not is_match(kind, "536221847", text, NO_LOOKUP)

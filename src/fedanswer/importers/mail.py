@@ -24,7 +24,6 @@ import webencodings  # type: ignore[import-untyped]
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.separators import ATTACHMENT_SEPARATOR
 from fedanswer.importers.content import add_alias_ids, append_texts, assign_flat_id, list_words
 from fedanswer.importers.earlier_labels import use_earlier_labels
 from fedanswer.importers.fields import build_document
@@ -192,7 +191,7 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
     yield from reader.rejections
     documents, full_texts = [], []
     for marking, texts in sorted(reader.texts.items()):
-        if text := reader.join_texts(texts) or title:
+        if text := "\n\n".join(filter(None, map(str.strip, texts))) or title:
             fields = {"text": text, "title": title, "created_at": date and (date.datetime or date)}
             document = build_document(fields, source.options, "mail")
             check_text_length(len(text := append_texts(document.text, reader.additions[marking])))
@@ -269,7 +268,6 @@ class _MessageReader:
         self.has_layout = False  # An HTML body or an attachment was read.
         self._legends: list[str] = []  # Of the body that was read last.
         self._body_marking = UNMARKED
-        self._bodies_with_claim: set[str] = set()  # Each mentions privilege.
         self.rejections: list[RejectedRow] = []
 
     def read_message(self, message: Any, marking: Marking, is_forwarded: bool) -> None:
@@ -298,20 +296,11 @@ class _MessageReader:
         names = (*_ADDRESS_HEADERS, "Subject") if is_forwarded else _ADDRESS_HEADERS
         fields = [(name, value) for name in names for value in message.get_all(name, ())]
         self._add_texts(marking, *(f"{name}: {value}" for name, value in fields if value), body)
-        if attachments and "privileg" in body.lower():
-            self._bodies_with_claim.add(body)
         for part_number, part in attachments:
             try:
                 self._read_attachment(part_number, part, marking)
             except InputError as error:
                 self._reject_part(part_number, error.code, error.message)
-
-    def join_texts(self, texts: list[str]) -> str:
-        """Mark the end of a body whose footer would otherwise read as an attachment's legend."""
-        return "".join(
-            text + (ATTACHMENT_SEPARATOR if text in self._bodies_with_claim else "\n\n")
-            for text in filter(None, map(str.strip, texts))
-        ).rstrip()
 
     def _add_texts(self, marking: Marking, *texts: str) -> None:
         self.texts[marking] += texts

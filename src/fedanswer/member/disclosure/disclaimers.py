@@ -1,8 +1,6 @@
 """Tells a mail's stock footer from a privilege legend, which withholds everything after it."""
 
 import re
-from bisect import bisect_left
-from collections.abc import Sequence
 from functools import partial
 from itertools import takewhile
 
@@ -28,6 +26,8 @@ _OWN_MESSAGE = re.compile(
 _STOCK_SUBJECT = re.compile(
     r"(?i)(?:\W|(?:and|confidential(?:ity)?|privileged?|strictly|notice|disclaimer)\b)+\Z"
     r"|(?:[\w ]{1,32}: )?(?:the|this) (?:information|contents?) (?:is|are|may) "
+    r"|(?:this (?:correspondence|transmittal)|the preceding (?:e-?mail|message))"
+    r"(?: and (?:any|its) attachments)? (?:is|are) "
 )
 _OTHER_SUBJECT = re.compile(r"(?i)(?:the |please (?:find|see) (?:the )?)?(?:attach|enclos)")
 _WARNING = re.compile(
@@ -64,6 +64,9 @@ _CORRESPONDENT = re.compile(
     r"|regards,?|you,|(?<!the )(?:counsel|attorney|lawyer))(?: |$)){1,16}"
     r"(?=\||$|\w+: \S*[\d@])"
 )
+# In a template's row of links, "Legal" is no department.
+_LINK_LINE = re.compile(r"(?m)^(?=.*\b(?:Privacy|Terms|FDIC)\b).*")
+_LEGAL_LINK = re.compile(r"(?:^|(?<=\| ))Legal(?= \||$)")
 _LAWYER = re.compile(
     r"(?i)\b(?:counsel|esq|esquire|l\.?l\.?p|paralegal|solicitors?|barristers?|lawyers?"
     r"|(?<=, )j\.?d|law(?: firm| group| offices?|,? (?:p?llc|p\.?[ac]))"
@@ -73,28 +76,24 @@ _LAWYER = re.compile(
 )
 
 
-def find_disclaimers(
-    text: str, sentences: list[ScoredSentence], attachment_starts: Sequence[int] = ()
-) -> set[int]:
+def find_disclaimers(text: str, sentences: list[ScoredSentence]) -> set[int]:
     """Return the indexes of the `sentences` that are in a mail's footer, to which nothing refers.
 
     If a lawyer is a correspondent, or an earlier sentence is about legal advice, a footer's claim
     of privilege is a legend for all later text.
     """
-    starts = [sentence.start for sentence in sentences]
-    stops = {len(sentences), *(bisect_left(starts, start) for start in attachment_starts)}
     indexes = {index for index, each in enumerate(sentences) if each.concepts & _DISCLAIMER}
     footers = {
-        index: _find_footer_indexes(text, sentences, index, stops)
+        index: _find_footer_indexes(text, sentences, index)
         for index, each in enumerate(sentences)
         if index not in indexes and _CLAIM.search(text, each.start, each.end)
     }
-    is_legal = bool(footers) and any(map(_LAWYER.search, _CORRESPONDENT.findall(text)))
+    is_legal = bool(footers) and _has_lawyer(text)
     footer_stop = 0
     for index, sentence in enumerate(sentences):
         run = footers.get(index)
         may_be_footer = run and (not is_legal or run.stop == len(sentences))
-        if run and may_be_footer and _is_footer(text, sentences, index, run, run.stop in stops):
+        if run and may_be_footer and _is_footer(text, sentences, index, run):
             indexes.add(index)
             footer_stop = run.stop
         elif index >= footer_stop and index not in indexes and sentence.score + sentence.prior >= 0:
@@ -102,13 +101,15 @@ def find_disclaimers(
     return indexes
 
 
-def _is_footer(
-    text: str, sentences: list[ScoredSentence], index: int, run: range, ends_part: bool
-) -> bool:
+def _has_lawyer(text: str) -> bool:
+    text = _LINK_LINE.sub(lambda line: _LEGAL_LINK.sub("", line[0]), text)
+    return any(map(_LAWYER.search, _CORRESPONDENT.findall(text)))
+
+
+def _is_footer(text: str, sentences: list[ScoredSentence], index: int, run: range) -> bool:
     """Return whether the sentences of `run`, in which `index` claims privilege, are a footer.
 
     A footer speaks of its own mail, and ends it. A legend with the same words precedes the body.
-    If `ends_part`, an attachment or the end of `text` follows `run`.
     """
     sentence = sentences[index]
     if sentence.concepts & _OTHER_TOPICS or _LEGAL_CLAIM.match(text, sentence.start, sentence.end):
@@ -124,11 +125,8 @@ def _is_footer(
         is_own = _OWN_MESSAGE.search(text, sentence.start, sentence.end)
         return bool(is_own and _EARLIER_MESSAGE.match(text, sentence.end))
     is_at_end = _EARLIER_MESSAGE.match(text, bounds[1]) or (
-        ends_part
-        and (
-            run.stop < len(sentences)
-            or all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
-        )
+        run.stop == len(sentences)
+        and all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
     )
     if run.stop == len(sentences) or _STOCK_SUBJECT.match(text, sentence.start, sentence.end):
         return bool(is_at_end and _OWN_MESSAGE.search(text, *bounds))
@@ -136,10 +134,8 @@ def _is_footer(
     return bool(is_at_end and _OWN_MESSAGE.search(text, bounds[0], sentence.end))
 
 
-def _find_footer_indexes(
-    text: str, sentences: list[ScoredSentence], index: int, stops: set[int]
-) -> range:
-    """Return the sentences around `index` that say how to handle a mail, up to any of `stops`."""
+def _find_footer_indexes(text: str, sentences: list[ScoredSentence], index: int) -> range:
+    """Return the sentences around `index` that say how to handle a mail."""
 
     def is_boilerplate(pattern: re.Pattern[str], sentence: ScoredSentence) -> bool:
         words = text[sentence.start : sentence.end]
@@ -147,8 +143,7 @@ def _find_footer_indexes(
         return bool(pattern.search(words)) and not (is_boundary or _CASE_DETAIL.search(words))
 
     before = reversed(sentences[max(0, index - MAX_FOOTER_SENTENCES) : index])
-    limit = index + 1 + MAX_FOOTER_SENTENCES
-    after = sentences[index + 1 : min(stops.intersection(range(index + 1, limit)), default=limit)]
+    after = sentences[index + 1 : index + 1 + MAX_FOOTER_SENTENCES]
     opening = list(takewhile(partial(is_boilerplate, _FOOTER_OPENING), before))
     closing = list(takewhile(partial(is_boilerplate, _FOOTER_CLOSING), after))
     return range(index - len(opening), index + len(closing) + 1)

@@ -10,8 +10,6 @@ from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.lexicon import FUNCTION_WORDS
 
-MAX_CONTEXT_LENGTH = 100
-
 _PHRASES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text("utf-8"))
 _PERSONS = Lexicon({"person": _PHRASES.pop("person")})
 _TERMS = Lexicon(_PHRASES)
@@ -23,29 +21,6 @@ _ORGANIZATION_END = re.compile(
     r"(?:'?S)?(?: (?:CARE|RESEARCH|RELIEF|TREATMENT|MEMORIAL|DISEASE))?,? (?:FOUNDATION"
     r"|SOCIETY|FUND|CENT(?:ER|RE)|ASSOCIATION|INSTITUTE|CHARITY|TRUST|CLINIC|HOSPITAL"
     r"|LLC|INC|CORP|LTD)\b"
-)
-# The rest of a company's or charity's name. In capitals, only a known noun is evidently part of it.
-_COMPANY_END = re.compile(
-    r"(?:'s)?(?: (?:[A-Z][a-z]+|&)){0,3},? "
-    r"(?:LLC|Inc|Corp|Ltd|PLLC|Foundation|Society|Association)\b"
-    r"|(?:'S)?(?: (?:CARE|CENT(?:ER|RE)S?|CLINIC|GROUP|HEALTH|MEDICAL|RELIEF|RESEARCH|SERVICES?"
-    r"|SOLUTIONS|SUPPLY|SUPPLIES|SUPPORT|THERAPY|TREATMENT)){0,3},? (?:LLC|INC|CORP|LTD|PLLC)\b"
-)
-# The term describes a person although a company's name follows, or the company treats a person.
-_CLINICAL_CONTEXT = re.compile(
-    r"(?i)\b(?:(?:ha[sd]|is|was|her|his|my|dx|diagnosis|condition|suffer\w+ from):? "
-    r"|(?:patient|resident|treat\w+|admitted|care|lives|stay\w*) (?:at|by|from|in|of|to) "
-    r"(?:the )?(?-i:[A-Z][\w.']* ){0,3})\Z"
-)
-# A facility's name may reveal a patient's condition, so it is shown only as a party of a payment,
-# as the subject of a question, or alone.
-_FACILITY_END = re.compile(
-    r"(?: (?:[A-Z][a-z]+|&)){0,2} (?:Cent(?:er|re)s?|Clinic|Institute|Fund|Services|Supply)\b"
-)
-_PARTY_CONTEXT = re.compile(
-    r"(?:(?P<start>\A)|\b(?i:(?:wired?|transfer\w*|payable|paid|payments?|checks?|deposits?|ach"
-    r"|funds|donations?)(?: \$[\d,.]+)? (?:to|from)|(?:payee|beneficiary|merchant|company):?"
-    r"|(?:has|have)(?: \w+){0,3} seen) (?:the )?)(?:[A-Z][\w.']* ){0,4}\Z"
 )
 _DISEASE = re.compile(r"(?:'s)? (?:disease|disorder|syndrome|patient|diagnosis)", re.IGNORECASE)
 _MAILBOX_END = re.compile(r"[\w.+-]{1,64}@[\w-]+\.\w|[\w-]{1,64}\.(?:com|net|org|example)\b")
@@ -72,7 +47,6 @@ def find_health_masks(text: str) -> list[Mask]:
             is_name = not get_frequencies(text[word_start:end].lower()).is_in_dictionary
         is_name = is_name or bool(not has_person and _ORGANIZATION_END.match(text, end))
         is_name = is_name or _is_surname(text, word_start, end)
-        is_name = is_name or bool(match and _is_in_company_name(text, word_start, match.end()))
         if match and end not in ordinary_ends and not (is_name or _is_in_address(text, start)):
             masks.append(Mask(word_start, match.end(), "health_condition"))
     return masks
@@ -90,17 +64,6 @@ def _has_upper_case_name(text: str) -> bool:
 def _may_be_surname(word: str) -> bool:
     frequencies = get_frequencies(word)
     return word not in FUNCTION_WORDS and (frequencies.surname > 0 or not frequencies.is_word)
-
-
-def _is_in_company_name(text: str, start: int, end: int) -> bool:
-    if not text[start].isupper():
-        return False
-    window = max(0, start - MAX_CONTEXT_LENGTH), start
-    if _COMPANY_END.match(text, end):
-        return not _CLINICAL_CONTEXT.search(text, *window)
-    facility = _FACILITY_END.match(text, end)
-    context = facility and _PARTY_CONTEXT.search(text, *window)
-    return bool(facility and context and (context["start"] is None or facility.end() == len(text)))
 
 
 def _is_in_address(text: str, start: int) -> bool:

@@ -43,11 +43,6 @@ _SURNAME = (
     rf"(?P<role>{_PARTY_ROLE})?\b(?P<given_name>[A-Z][a-z]+) Sar"
     rf"(?= {_PARTY_VERB}| {_AMBIGUOUS_VERB}|(?(role)(?:[.,;]|\Z| (?:paid|called)\b)|(?!)))"
 )
-# In capitals, "SAR" is a surname only before a verb and object that no filing has.
-_UPPER_CASE_SURNAME = (
-    r"\b(?P<given_name>[A-Z]{4,24}) SAR(?= (?:DEPOSITED|WITHDREW|WIRED|CASHED)"
-    r" (?:\$|\d|(?:A|AN|THE|TWO|THREE|FOUR|FIVE|SEVERAL)\b))"
-)
 _LEGAL_TERM = r"subpoena|(?:gag|sealing) order|(?:search|seizure) warrant|national security letter"
 _SENSES = (
     _Sense(
@@ -96,15 +91,6 @@ def _replace_surname(match: re.Match[str]) -> str:
     return match[0] if is_word else (match["role"] or "") + PLACEHOLDER
 
 
-def _replace_upper_case_surname(match: re.Match[str]) -> str:
-    """A surname, an abbreviation or any other known word may describe a filing: "SMITH SAR"."""
-    frequencies = get_frequencies(match["given_name"].lower())
-    is_rare = frequencies.word <= MAX_NAME_WORD_SHARE and not frequencies.is_in_dictionary
-    is_name = frequencies.given_name > frequencies.surname or (is_rare and not frequencies.surname)
-    is_name = is_name and not extract_features(match["given_name"])[0]
-    return PLACEHOLDER if is_name else match[0]
-
-
 def replace_homonyms(sentence: str) -> str:
     """Return `sentence` with PLACEHOLDER for each term that has an ordinary meaning in it.
 
@@ -113,7 +99,6 @@ def replace_homonyms(sentence: str) -> str:
     """
     replaced = sentence = re.sub(_UNAMBIGUOUS, _replace_unambiguous, sentence)
     replaced = re.sub(_SURNAME, _replace_surname, replaced)
-    replaced = re.sub(_UPPER_CASE_SURNAME, _replace_upper_case_surname, replaced)
     for term, context in _SENSES:
         if re.search(term, sentence) and re.search(rf"(?i)\b(?:{context})\b(?!'s)", sentence):
             replaced = re.sub(term, PLACEHOLDER, replaced)

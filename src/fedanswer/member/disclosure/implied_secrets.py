@@ -27,6 +27,7 @@ _SOURCES = {
     ("last four", "last 4"): (  # The reply gives an account first.
         r"last (?:four|4)(?: digits)? of (?:your|the) (?i:social|ssn)[^.?\n]{0,30}[.?]\s"
         rf"[^\n?]{{0,60}}?\d{{5}}(?:,|,? and) (\d{{4}}){_END}"
+        r"(?! (?!I think|thank|(?:is|for) (?:the|my) |\w+:)\w)"  # The digits end the reply.
     ),
     ("CID",): rf"\bCID(?: is| was|:| ?[#=])? ?(\d{{3,4}}){_END}",
     ("NIP",): rf"\bNIP(?: es| era| is|:| ?=)? (\d{{4,6}}){_END}",

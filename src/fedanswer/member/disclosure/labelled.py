@@ -258,6 +258,7 @@ _EVENT = r"(?i)(?:reset|change|forgot|send|update|recover|verify)[ _-]?\w+\Z"
 # The number starts a sentence, after a label that is no abbreviation: "Verified SSN. N was frozen".
 _NEXT_SUBJECT = r"(?i)(?<!lic)(?<!\..)\. \d{7,17} [a-z]"
 _UPPER_CASE_SURNAME = r"(?:(?<=MMN)|(?<=NAME)) (?P<word>[A-Z]{3,24}(?:-[A-Z]{3,24})?)\b(?!:)"
+_NEXT_UPPER_CASE_WORD = r" ([A-Z]{3,24})\b"
 _CODE_WORD = r"(?i) as in [a-z]+"
 _FIELD_SEPARATOR = r"\W{1,5}"
 _REMOTE_CONNECTION = (
@@ -352,9 +353,15 @@ def _add_account_terms(mask: Mask) -> Mask:
 def _find_upper_case_surname(text: str, end: int) -> Iterator[Mask]:
     """Yield the word of "MMN KOWALCZYK", unlike "MMN VERIFIED". The label ends at `end`."""
     if match := _compile_pattern(_UPPER_CASE_SURNAME).match(text, end):
-        frequencies = get_frequencies(match["word"].lower())
-        if frequencies.surname > frequencies.word or not any(frequencies):
+        following = _compile_pattern(_NEXT_UPPER_CASE_WORD).match(text, match.end())
+        is_full_name = following and is_given_name(match["word"]) and _is_surname(following[1])
+        if _is_surname(match["word"]) and not is_full_name:
             yield _create_mask(match)
+
+
+def _is_surname(word: str) -> bool:
+    frequencies = get_frequencies(word.lower())
+    return frequencies.surname > frequencies.word or not any(frequencies)
 
 
 def _is_name(value: str) -> bool:

@@ -5,11 +5,9 @@ Masking sees only the text that withholding leaves, so no mask depends on a with
 
 import re
 from collections.abc import Iterator, Sequence
-from itertools import accumulate
 from typing import Literal, NamedTuple, cast
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.separators import ATTACHMENT_SEPARATOR
 from fedanswer.member.disclosure.masking import find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
@@ -76,14 +74,9 @@ class Disclosed(NamedTuple):
     scan: Scan | None = None  # Of `text`, unless masking changed it.
 
 
-class _Normalized(NamedTuple):
-    text: str
-    attachment_starts: list[int]
-
-
 def disclose_text(text: str, rules: DisclosureRules = DEFAULT_RULES) -> Disclosed:
     """Apply the built-in rules and `rules` to `text`."""
-    return _disclose_normalized([_normalize_parts(text)], rules)[0]
+    return _disclose_normalized([normalize_text(text)], rules)[0]
 
 
 def disclose_document(document: Document, rules: DisclosureRules = DEFAULT_RULES) -> Disclosed:
@@ -97,7 +90,7 @@ def disclose_documents(
     """Yield the `disclose_document` of each of `documents`, in less time."""
     for start in range(0, len(documents), _BATCH_SIZE):
         batch = documents[start : start + _BATCH_SIZE]
-        texts = [_normalize_parts(d.text, d.title) for d in batch if not d.is_restricted]
+        texts = [_normalize_document(each) for each in batch if not each.is_restricted]
         results = iter(_disclose_normalized(texts, rules))
         for document in batch:
             yield _withhold_document(document) if document.is_restricted else next(results)
@@ -123,25 +116,20 @@ def _may_be_sent(text: str, mask: Mask) -> bool:
     return mask.rule == "secret" and bool(mask.terms) and not is_word
 
 
-def _normalize_parts(text: str, title: str | None = None) -> _Normalized:
-    parts = list(filter(None, map(normalize_text, text.split(ATTACHMENT_SEPARATOR))))
-    if title and (first_line := normalize_text(title)):
-        parts[:1] = ["\n".join([first_line, *parts[:1]])]
-    return _Normalized("\n".join(parts), [*accumulate(len(part) + 1 for part in parts[:-1])])
+def _normalize_document(document: Document) -> str:
+    text = normalize_text(document.text)
+    return f"{normalize_text(document.title)}\n{text}".strip() if document.title else text
 
 
 def _withhold_document(document: Document) -> Disclosed:
-    text = _normalize_parts(document.text, document.title).text
-    return Disclosed("", [], [Redaction("restricted_record", text, True)], [])
+    redaction = Redaction("restricted_record", _normalize_document(document), True)
+    return Disclosed("", [], [redaction], [])
 
 
-def _disclose_normalized(texts: list[_Normalized], rules: DisclosureRules) -> list[Disclosed]:
+def _disclose_normalized(texts: list[str], rules: DisclosureRules) -> list[Disclosed]:
     """Run each pass over all `texts` before the next, so that its tables stay in cache."""
-    originals = [score_text(each.text) for each in texts]
-    remainders = [
-        withhold_sentences(original, rules, attachment_starts=each.attachment_starts)
-        for original, each in zip(originals, texts, strict=True)
-    ]
+    originals = list(map(score_text, texts))
+    remainders = [withhold_sentences(original, rules) for original in originals]
     scans = [scan_text(text) for text, _ in remainders]
     masks = [find_masks(scan, rules) for scan in scans]
     results = []

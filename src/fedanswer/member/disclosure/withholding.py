@@ -2,7 +2,6 @@
 
 import re
 from bisect import bisect_right
-from collections.abc import Sequence
 
 from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
 from fedanswer.member.disclosure.clauses import add_margins, divide_sentences
@@ -28,10 +27,7 @@ _CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]+) ([A-Z][a-z]+))")
 
 
 def withhold_sentences(
-    original: ScoredText,
-    rules: DisclosureRules,
-    max_prior: int = 0,
-    attachment_starts: Sequence[int] = (),
+    original: ScoredText, rules: DisclosureRules, max_prior: int = 0
 ) -> tuple[str, list[tuple[int, int, str]]]:
     """Return what remains of `original`, and each withheld sentence's (start, end, rule).
 
@@ -46,7 +42,7 @@ def withhold_sentences(
     withheld: list[tuple[int, int, str]] = []
     labels: dict[int, str] = {}  # By the start of the sentence that inherits one.
     for _ in range(MAX_PASS_COUNT):
-        if not (spans := _list_restricted_spans(text, remainder, rules, attachment_starts)):
+        if not (spans := _list_restricted_spans(text, remainder, rules)):
             text, _ = _join_spans(original.text, sentences, labels, keeps_markers=False)
             return text, sorted(withheld)
         # Two sentences that a deleted one separated may now be read as one.
@@ -62,7 +58,6 @@ def withhold_sentences(
         sentences = [each for index, each in enumerate(sentences) if index not in verdicts]
         text, remainder_starts = _join_spans(original.text, sentences, labels, keeps_markers=True)
         remainder = divide_sentences(score_text(text, max_prior), max_prior)
-        attachment_starts = ()  # They are offsets in `original`, whose footers are now deleted.
     return "", sorted(withheld + [(each.start, each.end, "back_reference") for each in sentences])
 
 
@@ -97,7 +92,7 @@ def _join_spans(
 
 
 def _list_restricted_spans(
-    text: str, scored: ScoredText, rules: DisclosureRules, attachment_starts: Sequence[int]
+    text: str, scored: ScoredText, rules: DisclosureRules
 ) -> list[tuple[int, int, str]]:
     """Return the start, end and rule of each withheld sentence of `scored`, the divided `text`."""
     matches = [(match.span(), "suspicious_activity_report") for match in find_form_numbers(text)]
@@ -114,7 +109,7 @@ def _list_restricted_spans(
         verdicts |= dict.fromkeys(indexes, rule)
     is_certain = bool(verdicts)
     is_staff_text = min([each.prior for each in sentences], default=0) >= MIN_UNMARKED_LINE_PRIOR
-    footers, disclaimers = find_disclaimers(text, sentences, attachment_starts), {}
+    footers, disclaimers = find_disclaimers(text, sentences), {}
     for index, sentence in enumerate(sentences):
         score = sentence.score + sentence.prior
         if score >= 0:
