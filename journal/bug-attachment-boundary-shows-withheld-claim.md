@@ -1,12 +1,13 @@
-# A line break can show a withheld claim of privilege (open)
+# A line break showed a withheld claim of privilege
 
 **Found by:** an independent, model-written test of the fixes to search and disclosure.
 
-**How it showed:** If a mail's footer has no final period and its attachment starts in lower case, a line break divides them. Without the claim, a space does.
+**How it showed:** If a mail's footer had no final period and its attachment started in lower case, a line break divided them. Without the claim, a space did. No release had this bug.
 
-**Cause:** The [attachment's boundary](bug-footer-withholds-attachment.md) is written only after a body that mentions privilege, and no lines are joined across it.
+**Cause:** The [boundary before an attachment](bug-footer-withholds-attachment.md) was written only after a body that mentions privilege, and no lines were joined across it.
 
-**Not fixed:** Two fixes were considered, and neither was tried. A boundary in every mail would change the stored text and fingerprint of every mail with an attachment.
-Joining the lines would make the footer a legend again, and lose the attachment.
+**Fix:** The boundary is removed.
 
-**Test:** `test_claim_adds_no_line_break_before_an_attachment_in_lower_case` in `tests/disclosure/test_attachments.py` (expected to fail).
+**Cost:** As in 0.3.0, an attachment after a footer that claims privilege outright is withheld.
+
+**Test:** `test_mail_with_a_disclaimer_equals_the_mail_without_it` and `test_attachment_in_lower_case_leaves_no_trace_of_a_claim` in `tests/disclosure/test_attachments.py`.

@@ -1,4 +1,4 @@
-# A health term in a company's name was masked
+# A health term in a company's name is masked (open)
 
 **Found by:** an independent, model-written test of the importers, screening and gateway.
 
@@ -6,11 +6,9 @@
 
 **Cause:** The company's own capitalized words counted as a person, which disabled the exception for organizations.
 
-**Fix:** A term in a name with a legal form is shown, unless the sentence says that a person has the condition or is treated there. Without a legal form, it is shown for a party
-of a payment, a question's subject or a whole cell.
+**Failed attempts:** Showing a term before a legal form, or in a payee's name, [quoted patients' conditions](bug-patients-condition-quoted-in-company-name.md), and is undone.
 
-**Cost:** A payment to such a company is quoted with its name, which may suggest a condition.
+**Not fixed:** A payee with a legal form is no safer: `Jane Roe makes weekly payments to Riverside Dialysis Center LLC` reveals a condition. If only a text
+without a person showed the term, a question would send the whole name, and miss every record that names a customer without a notice.
 
-**Still open:** Elsewhere a facility's name stays masked, since `She goes to Moffitt Cancer Center` reveals a condition in the same form.
-
-**Test:** `tests/disclosure/test_health_names.py`. Expected to fail: `test_facility_with_a_health_term_is_shown_outside_a_payment`.
+**Test:** `test_company_with_a_health_term_in_its_name_is_shown` in `tests/disclosure/test_known_issues.py` (expected to fail).

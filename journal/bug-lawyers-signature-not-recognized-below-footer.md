@@ -10,4 +10,4 @@
 
 **Cost:** None measured.
 
-**Test:** `test_footer_of_a_lawyer_withholds_the_attachment` in `tests/disclosure/test_attachments.py`.
+**Test:** `test_footer_of_a_lawyer_withholds_later_text` in `tests/disclosure/test_attachments.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** That guess is removed. A footer must precede an earlier message or end the text. An outright claim of attorney-client privilege or work product is never a footer, nor is a legend above a memo's own `From:` line.
 
-**Cost:** [An attachment after an outright footer](bug-footer-withholds-attachment.md) needs a boundary from the importer.
+**Cost:** [An attachment after an outright footer](bug-footer-withholds-attachment.md) is withheld, as in 0.3.0.
 
 **Test:** `tests/disclosure/test_disclaimers.py`.

@@ -10,6 +10,6 @@ earlier message.
 
 **Fix:** The rule of the closing phrase is undone. `From:` starts an earlier message only with an address or a `Sent:` line.
 
-**Cost:** [An attachment after an outright footer](bug-footer-withholds-attachment.md) needs a boundary from the importer.
+**Cost:** [An attachment after an outright footer](bug-footer-withholds-attachment.md) is withheld, as in 0.3.0.
 
 **Test:** `tests/disclosure/test_disclaimers.py::test_legend_withholds_later_text`

@@ -60,6 +60,11 @@ def test_mail_with_a_disclaimer_equals_the_mail_without_it(import_mail, warning,
     assert present == absent
 
 
+def test_attachment_in_lower_case_leaves_no_trace_of_a_claim(import_mail):
+    document = import_mail(f"{BODY}\n\n{CLAIM} {WARNING[:-1]}", NOTE.lower())
+    assert disclose_document(document).text == disclose_document(import_mail(BODY)).text
+
+
 @pytest.mark.parametrize(
     ("body", "attachments"),
     [
