@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.member.silo.budgets import Budgets
@@ -121,3 +122,14 @@ def test_limit_holds_across_crashes_stops_and_policy_changes(seed):
         elif event < 0.12:
             silo.set_limits(investigator_lookup_limit=(limit := generator.randint(60, 160)))
     assert searched_count >= 30
+
+
+@pytest.mark.parametrize(("delay_s", "expected"), [(1, 1), (13, 1), (59, 1), (125, 1), (131, 2)])
+def test_attempt_is_free_for_as_long_as_an_aggregator_could_accept_it(delay_s, expected):
+    """A partition can deliver a call's first attempt long after its second was answered."""
+    budgets, batch = Silo().budgets, create_batch(plans=[create_plan(subjects=[GUESS])])
+    for monotonic_s in (0, delay_s):
+        received, search = receive_batch(replace(batch, timestamp_s=NOW_S + monotonic_s))
+        charge = budgets.admit_batch(received, search, monotonic_s)
+        assert budgets.charge_findings(charge, search, monotonic_s) == {}
+    assert budgets.get_lookup_usage(NOW_S) == {ALICE: expected}

@@ -17,6 +17,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import decode_plans
 from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import decode_findings
@@ -24,7 +25,9 @@ from fedanswer.member.silo.batches import ReceivedBatch
 from fedanswer.member.silo.quota import Admission, Quota, get_day, list_query_indexes
 
 MAX_WAIVER_COUNT = 3
-WAIVER_INTERVAL_S = 10.0
+# Aggregators accept a request within MAX_CLOCK_SKEW_S on either side of its client's time, and a
+# partition can delay it that long. The rest covers the deadlines of the call and of its batch.
+WAIVER_INTERVAL_S = 2 * MAX_CLOCK_SKEW_S + 10
 
 Result = tuple[list[tuple[int, int, bytes]], bytes]  # A query's findings and excerpts.
 
