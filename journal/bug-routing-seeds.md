@@ -33,6 +33,10 @@ The first run of a fifth 2,000 (from 13,000,000) had one failure, `faults` 13001
 The model was wrong. If a busy CPU delayed an answer past its deadline, the modelled aggregator kept the request for ever, so its reports said that all later ones might still be in progress.
 It now refuses such a request, since a real aggregator ends every one. The scenarios and their requirements are unchanged. The first run of a sixth 2,000 (from 14,000,000) had no failure.
 
+The first run of 1,000 more (from 15,000,000) had one failure, `outage` 15000155, which is **open** and the same in `98b0bd9`. While every aggregator has a fault, a client takes its backlog for a burst.
+Two calls that were refused as `overloaded` therefore get another slot and a new deadline, and end after 3.01 and 3.09 s. No fix was tried: a real burst that meets an outage needs that second slot.
+`test_call_ends_in_time_although_an_outages_backlog_resembles_a_burst` shows it.
+
 **Cost:** In overload, a call that lost an attempt can be refused by two aggregators instead of one.
 
 **Tests:** `test_requirements_hold_in_runs_that_once_failed`, `test_lost_call_is_repeated_after_an_older_request_has_expired` and `test_requirements_hold_when_faults_coincide` in `tests/client/test_simulation.py`, the stall tests of `tests/aggregator/test_admission.py`, and `test_coordinator_returns_no_last_attempt`.

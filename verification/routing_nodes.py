@@ -281,8 +281,9 @@ class Coordinator(Node):
     def _send_pings(self, due_at_s: float) -> None:
         if self._tracker.update_report(due_at_s, self._world.now_s):
             for client, sent_report in list(self._sent_reports.items()):
-                link = client.find_used_link(self._name)
-                if link and health.has_new_failure(sent_report, self._tracker.report):
+                link, reports = client.get_link(self._name), (sent_report, self._tracker.report)
+                is_affected = client.is_link_used(link) and health.has_new_failure(*reports)
+                if is_affected or health.has_ended_stall(*reports):
                     self.send_response(client, 0, client.handle_report, link)
         is_probe = self._tracker.needs_probe
         for name, history in self._tracker.histories.items():
@@ -357,9 +358,11 @@ class Client:
         else:
             self._finish_call(attempt.call, None)
 
-    def find_used_link(self, coordinator: str) -> Link | None:
-        links = (*self._used_links, *(attempt.route.coordinator for attempt in self._pending))
-        return next((link for link in links if link.url == coordinator), None)
+    def get_link(self, coordinator: str) -> Link:
+        return next(link for link in self._table.coordinators if link.url == coordinator)
+
+    def is_link_used(self, link: Link) -> bool:
+        return link in (*self._used_links, *(each.route.coordinator for each in self._pending))
 
     def handle_report(self, response: RelayResponse, link: Link) -> None:
         if link.routes:

@@ -55,6 +55,24 @@ async def test_late_close_of_the_replaced_link_does_not_abandon_the_repeat():
     assert batch.collector.has_quorum
 
 
+async def test_batch_is_sent_again_when_its_last_pending_silo_replaces_an_open_link():
+    harness = Harness()
+    harness.fan_out.handle_close(harness.links[2])
+    harness.send_replies(batch := harness.send_batch(), 0)
+    harness.links[1] = harness.open_link("bank-1")
+    assert len(list_batches(harness.links[1])) == 1
+    harness.send_replies(batch, 1)
+    assert (batch.is_closed.is_set(), batch.collector.has_quorum) == (True, True)
+
+
+async def test_batch_closes_when_its_last_pending_silo_replaces_a_link_twice():
+    harness = Harness()
+    harness.fan_out.handle_close(harness.links[2])
+    harness.send_replies(batch := harness.send_batch(), 0)
+    assert [len(list_batches(harness.open_link("bank-1"))) for _ in range(2)] == [1, 0]
+    assert (batch.is_closed.is_set(), batch.collector.has_quorum) == (True, False)
+
+
 async def test_batch_is_sent_again_for_an_asker_whom_another_silo_blocks():
     harness = Harness(member_count=6)
     batch = harness.fan_out.send_batch([create_query(), create_query()])

@@ -9,7 +9,7 @@ from aiohttp import WSMsgType
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.host import REQUEST_ID, HostKind
+from fedanswer.common.protocol.host import REQUEST_ID, Health, HostKind
 from fedanswer.common.protocol.relay import UNSOLICITED_ID, RelayRequest
 from fedanswer.common.protocol.relay import AggregatorState as State
 from fedanswer.common.protocol.requests import OVERLOADED
@@ -111,6 +111,36 @@ def test_coordinator_returns_no_last_attempt(monkeypatch, is_last_attempt):
     assert upstreams.by_address["a"].send_request.called is is_last_attempt
 
 
+@pytest.mark.parametrize(
+    ("health_fields", "expected_count"),
+    [
+        ([{"is_stalled": True}, {}, {}], 1),
+        ([{"is_stalled": True}, {"is_accepting": False}, {}], 1),
+        ([{"is_stalled": True}, {"is_accepting": False}], 0),
+        ([{"is_stalled": True}] * 3, 0),
+        ([{}, {"is_stalled": True}, {}], 0),
+        ([{"is_saturated": True}, {}], 0),
+    ],
+)
+def test_client_that_pinged_during_a_stall_is_told_of_its_end_once(health_fields, expected_count):
+    """Its other coordinator may be paused, and its next ping would follow the call's deadline."""
+    tracker = HealthTracker("abc")
+
+    def update_report(fields):
+        for history in tracker.histories.values():
+            history.pinged_at_s = 0
+            history.record_health(Health(0, **fields), 0)
+        return tracker.update_report(0, 0)
+
+    update_report(health_fields[0])
+    upstreams = SimpleNamespace(health=tracker, by_address={})
+    connection = relay.Relay(None, upstreams, 8, None, mock.Mock())
+    for fields in health_fields[1:]:
+        if update_report(fields):
+            connection.announce_failure()
+    assert connection._responses.qsize() == expected_count
+
+
 @pytest.mark.parametrize("waits_for_all", [False, True])
 async def test_coordinator_sends_heartbeats_only_while_a_request_waits(monkeypatch, waits_for_all):
     monkeypatch.setattr(relay, "HEARTBEAT_DELAY_S", 0)
@@ -193,3 +223,18 @@ def test_failover_at_the_end_of_a_wait_has_time_for_a_quorum_of_200_ms():
     harness, _ = start_waiting_call(2.5)
     advance_without_messages(harness, 2.9)
     assert harness.attempts[0].get_timeout_s(harness.now_s) > 0.2
+
+
+@pytest.mark.parametrize(("pause_s", "waits_for_all"), [(0, False), (4, False), (0, True)])
+def test_failover_keeps_its_time_although_its_coordinator_was_paused_earlier(
+    pause_s, waits_for_all
+):
+    harness = Harness()
+    second = harness.table.coordinators[1]
+    harness.table.record_response(second, harness.create_response(), -pause_s, 0)
+    harness.add_calls(1, waits_for_all=waits_for_all)
+    (first := harness.attempts.pop()).record_send(0)
+    harness.scheduler.handle_failure(first, Cause.LOST, calls.TIMED_OUT, 0)
+    retry = harness.attempts.pop()
+    assert retry.route.coordinator is second
+    assert retry.get_timeout_s(0) == first.get_timeout_s(0)

@@ -44,6 +44,11 @@ def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
     assert find_violations(scenario, seed) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-routing-seeds.md")
+def test_call_ends_in_time_although_an_outages_backlog_resembles_a_burst():
+    assert find_violations("outage", 15_000_155) == []
+
+
 def choose_any_route(table, candidates, tried, now_s):
     return candidates[int(now_s / routes.TURN_S) % len(candidates)], now_s
 

@@ -223,16 +223,20 @@ class FanOut:
             return
         self._sessions_by_member[session.member].remove(session)
         self._select_session(session.member)
-        self._abandon_replies(session)
+        for batch in self._abandon_replies(session):
+            self._update_batch(batch)
 
-    def _abandon_replies(self, session: SiloSession) -> None:
-        for batch in list(self.batches.values()):
+    def _abandon_replies(self, session: SiloSession) -> list[Batch]:
+        """Return the batches that awaited `session`, which the caller must update."""
+        batches = []
+        for batch in self.batches.values():
             silo = batch.silo_indexes.get(session.link, -1)
             if silo in batch.collector.pending_silos:
                 del batch.silo_indexes[session.link]
                 batch.collector.record_absence(silo, Outcome.DISCONNECTED)
                 batch.unreached_silos.add(silo)
-                self._update_batch(batch)
+                batches.append(batch)
+        return batches
 
     def _resend_batches(self, session: SiloSession, boot: Boot) -> None:
         """Repeat on a new link the batches that lack both this silo's reply and a quorum.
@@ -292,8 +296,10 @@ class FanOut:
             previous = self._last_sessions.get(session.member)
             if previous and previous.boot == hello.boot:
                 session.monitor.inherit_lag(previous.monitor)
-                self._abandon_replies(previous)  # A paused coordinator keeps its link open.
+                batches = self._abandon_replies(previous)  # A paused coordinator keeps it open.
                 self._resend_batches(session, hello.boot)
+                for batch in batches:  # An update before the resend could close the batch.
+                    self._update_batch(batch)
             self._last_sessions[session.member] = session
         session.boot = hello.boot
         self._select_session(session.member)

@@ -360,6 +360,8 @@ class CallScheduler:
             call.tried_at_s[route] = now_s
             # A backlog or a past pause inflates the mean, which could leave the aggregator no time.
             uses_minimum = self._allows_backlog(call, now_s) or call.is_urgent(now_s)
+            # A failover takes an idle link, whose mean has had few responses to correct it.
+            uses_minimum |= call.lost_count > 0 and not call.waits_for_all
             link = route.coordinator
             transit_s = link.transit_s
             if transit_s > DEADLINE_S / 2:  # A shorter backlog may be latency, and leaves time.

@@ -53,6 +53,14 @@ def has_new_failure(last_sent: HealthReport, current: HealthReport) -> bool:
     )
 
 
+def has_ended_stall(last_sent: HealthReport, current: HealthReport) -> bool:
+    """Whether `current` reopens a route for a retry. A client with `last_sent` may be waiting."""
+    return any(
+        each.state is AggregatorState.STALLED and current.get_state(address) <= AggregatorState.SLOW
+        for address, each in last_sent.aggregators.items()
+    )
+
+
 def _is_congested(health: Health) -> bool:
     return health.is_saturated or health.queue_wait_s > SHORT_WAIT_S
 
@@ -161,7 +169,12 @@ class HealthTracker:
             lag_s=self._lag.peak_s,
             has_long_queue=now_s < self._long_wait_at_s + LONG_WAIT_LIFETIME_S,
         )
-        return self.report.lag_s > previous.lag_s or has_new_failure(previous, self.report)
+        has_new_route = any(
+            each.state <= AggregatorState.SLOW < previous.get_state(address)
+            for address, each in self.report.aggregators.items()
+        )
+        is_slower = self.report.lag_s > previous.lag_s
+        return has_new_route or is_slower or has_new_failure(previous, self.report)
 
 
 def _is_overloaded(histories: Collection[PingHistory], now_s: float) -> bool:

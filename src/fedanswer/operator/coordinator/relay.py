@@ -22,7 +22,7 @@ from fedanswer.common.protocol.relay import (
     RelayRequest,
     RelayResponse,
 )
-from fedanswer.operator.coordinator.health import has_new_failure, is_misdirected
+from fedanswer.operator.coordinator.health import has_ended_stall, has_new_failure, is_misdirected
 from fedanswer.operator.coordinator.upstreams import UNREACHABLE, Upstreams
 
 # aiohttp does not yield to other connections while this one has a buffered message.
@@ -77,8 +77,10 @@ class Relay:
         self._responses.put_nowait(None)
 
     def announce_failure(self) -> None:
+        """The end of a stall also goes to a client that has only pinged, as a waiting one does."""
+        reports = self._sent_report, self._upstreams.health.report
         is_affected = self._pending_count or self._is_in_use
-        if is_affected and has_new_failure(self._sent_report, self._upstreams.health.report):
+        if (is_affected and has_new_failure(*reports)) or has_ended_stall(*reports):
             self._send_report()
 
     def _send_report(self) -> None:
