@@ -42,7 +42,26 @@ and keeps what another file may have supplied.
 
 An old file under an unknown name may have been in a directory, archive or pipe, or may never have been imported. Its unlisted rows replace a version that
 arrived before the file was modified, lacks their marking, or is their earlier reading. If the ledger has such a source, they keep versions from after
-the upgrade, except those of other such files: of two that replace an earlier release's version, the one with the later time wins.
+the upgrade, except those of other such files: of two that replace an earlier release's version, the one with the later time wins. Without such a
+source, they keep only the markings of those versions.
+
+## Files that no rank orders
+
+No rank orders a file under an unknown name, or two files that had one path. A moved file is also *unordered* against other sources if its path was
+imported before and after one. `member/silo/recorded_origins.py` therefore records the file's modification time with each version that an old file writes.
+
+Such a version is *provisional* if the silo may lack the earlier release's last one. That holds if its predecessor was absent, outdated, given up with
+`accept-loss` or provisional, or if a moved file or a new marking replaced a version that may be later. The first line that applies decides whether a row
+replaces a provisional version:
+
+| Evidence | The row replaces the version |
+|---|---|
+| The ledger lists both in different batches, and no large batch follows | If the row was listed last |
+| The files' times differ | If the row's file is later |
+| The ledger lists both in different batches | If the row was listed last |
+| None | Unless it lifts a marking |
+
+An unlisted row under an unknown name still adds its marking, because its file may be a list of restrictions that was never imported.
 
 ## Earlier readings
 
@@ -63,6 +82,8 @@ It uses the fact that readers append what they newly read as paragraphs. The fir
 - Releases before 0.3.0 stored no arrival times. In their large batches, other text for a row is kept out and named if the batch has a corrected row
   and another large batch came later.
 - A correction that only cuts off the end of a text can be [replaced](bug-removed-file-loses-its-correction.md) if the older row was in a large batch.
+- A recovery may take a version from an older file that has it too. If it was in a large batch, a file between the two can then replace it.
+- An older file under an unknown name restricts a record again whose restriction was lifted, unless the ledger lists its row. Importing the later file undoes that.
 - A renamed file that was imported alone is recognized only by its unchanged rows, or by rows that the ledger lists.
 - A batch counts as the continuation of an import only after one of 10,000 documents. After one that was cut at 16 MiB, other readings than appended paragraphs are kept out and named.
 

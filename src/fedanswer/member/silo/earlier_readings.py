@@ -87,6 +87,29 @@ class ReadingHistory:
         )
         return neighbors.has_same_time and not is_later
 
+    def compare_versions(self, document: Document, other: Document) -> tuple[int, bool]:
+        """Return by how many batches the last listing of `document` follows that of `other`.
+
+        That is 0 if one is unlisted. The flag tells whether this is certainly the order of their
+        last imports: a large batch may have had the earlier one again.
+        """
+        indexes = [
+            max(self._last_indexes.get(value, -1) for [value] in list_fingerprints([item]))
+            for item in (document, other)
+        ]
+        if min(indexes) < 0 or indexes[0] == indexes[1]:
+            return 0, False
+        return indexes[0] - indexes[1], self._last_large_index < max(indexes)
+
+    @cached_property
+    def _last_large_index(self) -> int:
+        return max((i for i, entry in enumerate(self._entries) if is_large(entry)), default=-1)
+
+    @cached_property
+    def _last_indexes(self) -> dict[bytes, int]:
+        pairs = enumerate(self._entries)
+        return {value: index for index, entry in pairs for value in split_fingerprints(entry)}
+
     @cached_property
     def _first_indexes(self) -> dict[bytes, int]:
         pairs = reversed(list(enumerate(self._entries)))

@@ -45,36 +45,41 @@ from fedanswer.member.silo.legacy_imports import (
     list_fingerprints,
     list_last_parts,
 )
+from fedanswer.member.silo.recorded_origins import (
+    RecordedOrigin,
+    decode_origin,
+    encode_origin,
+    merge_origins,
+)
 
 # A ledger entry names the import's whole source instead of more paths than this.
 MAX_RECORDED_ORIGINS = 64
 # Of an old file under an unknown name, which the earlier release may or may not have imported.
 UNKNOWN_RANK: Rank = (sys.maxsize, 0), ()
-# Starts the origin of such a file's version. The file's time follows, or 0 if any may replace it.
-UNKNOWN_FILE_PREFIX = "\0"
 
 
 class RepeatedFile(NamedTuple):
     """The earlier release knew the file as `original_path`, unless it has `UNKNOWN_RANK`.
 
-    If it `is_moved`, other files may have had that path after it.
+    If it `is_moved`, other files may have had that path after it. It `is_unordered` if its rank is
+    unknown, or if it may precede other sources that rank before that path.
     """
 
     original_path: Path
     rank: Rank
     modified_at_s: float
     is_moved: bool
+    is_unordered: bool
 
 
 class _StoredVersion(NamedTuple):
-    """`repeated_origin` is the source whose repetition wrote it. Before 0.3.0, the time was 0."""
+    """`recorded` is empty unless a repetition wrote it. Before 0.3.0, the time was 0."""
 
     document: Document
     arrival_time_s: int
-    repeated_origin: str | None
+    recorded: RecordedOrigin
     is_unconfirmed: bool
     is_lost: bool  # If so, an earlier release's version may have arrived again.
-    unknown_file_time_s: int | None  # From an origin with `UNKNOWN_FILE_PREFIX`.
 
 
 class Repetition:
@@ -133,7 +138,10 @@ class Repetition:
             return None
         original_path = self.order.find_original_path(path := Path(span.path)) or path
         rank = self.order.find_rank(original_path) or UNKNOWN_RANK
-        return RepeatedFile(original_path, rank, span.modified_at_s, original_path != path)
+        is_moved = original_path != path
+        is_interleaved = is_moved and original_path in self.order.interleaved_roots
+        is_unordered = is_interleaved or rank == UNKNOWN_RANK
+        return RepeatedFile(original_path, rank, span.modified_at_s, is_moved, is_unordered)
 
 
 class RepeatedBatch:
@@ -144,7 +152,7 @@ class RepeatedBatch:
     ) -> None:
         self._repetition, self._documents = repetition, documents
         self._files: dict[tuple[str, str], RepeatedFile | None] = {}  # By ID and text.
-        self._origins: dict[str, str | None] = {}  # To record, by ID, if not the row's own file.
+        self._origins: dict[str, RecordedOrigin] = {}  # By ID, if not that of `_get_origin`.
         self._import_times: dict[RepeatedFile, int] = {}  # The last arrival of its unchanged rows.
         self._neighbors: dict[str, Neighbors] = {}  # By ID.
         self._unchanged_files: set[RepeatedFile | None] = set()
@@ -176,10 +184,10 @@ class RepeatedBatch:
         origins = np.full(len(keys), None, object)
         origins[is_recent] = tracker.find_origins((keys ^ digests[indexes])[is_recent])
         versions = map(
-            _create_version,
+            _StoredVersion,
             map(stored.__getitem__, ids),
             times,
-            origins,
+            (decode_origin(origin or "") for origin in origins),
             *(flags.tolist() for flags in tracker.find_unrecorded(keys)),
         )
         kept_ids, self._origins = set(), {}
@@ -203,18 +211,30 @@ class RepeatedBatch:
                 continue
             origin = self._find_origin(version, file)
             if is_unchanged[index] and not version.document.outdated_source:
-                self._origins[document.id] = origin
+                self._origins[document.id] = (
+                    RecordedOrigin(origin, int(file.modified_at_s), self._is_provisional(version))
+                    if origin
+                    else version.recorded
+                )
             elif is_replacing[index] and not self._may_replace(version, origin, document, file):
                 kept_ids.add(document.id)
-            elif file.rank == UNKNOWN_RANK and version.unknown_file_time_s != 0:
-                self._origins[document.id] = f"{UNKNOWN_FILE_PREFIX}{int(file.modified_at_s)}"
+            else:
+                self._origins[document.id] = self._find_next_origin(version, document, file)
+        indexes = np.flatnonzero(is_replacing & ~is_stored)
+        is_lost = tracker.find_unrecorded(get_prefixes(plan.references)[indexes])[1]
+        for index, is_key_lost in zip(indexes.tolist(), is_lost.tolist(), strict=True):
+            if file := self._get_file(document := plan.documents[index]):
+                self._origins[document.id] = self._find_first_origin(document, file, is_key_lost)
         return kept_ids
 
     def assign_recovered_origins(self, plan: ImportPlan) -> None:
         """Call this in place of `find_kept_ids` if a recovery has selected the versions."""
         origins = map(self._repetition.origins.list_sources, list_fingerprints(plan.documents)[0])
-        pairs = zip(plan.document_ids, origins, strict=True)
-        self._origins = {name: sources[-1] for name, sources in pairs if sources}
+        self._origins = {
+            document.id: RecordedOrigin(sources[-1], int(file.modified_at_s))
+            for document, sources in zip(plan.documents, origins, strict=True)
+            if sources and (file := self._get_file(document))
+        }
 
     def find_old_rows(self, documents: list[Document]) -> Array:
         """Return which of `documents` are of files that the earlier release may have had."""
@@ -228,23 +248,20 @@ class RepeatedBatch:
         self, plan: ImportPlan, is_stored: Array, is_written: Array
     ) -> tuple[tuple[str, bytes], ...]:
         """Return the `repeated_versions` of the ledger entry for the commit of `plan`."""
-        indexes: dict[str, list[int]] = defaultdict(list)
+        indexes: dict[RecordedOrigin, list[int]] = defaultdict(list)
         keys = get_prefixes(plan.references)
         is_unconfirmed = is_stored & self._repetition.tracker.find_unrecorded(keys)[0]
         for index in np.flatnonzero(is_written | is_unconfirmed).tolist():
             file = self._get_file(document := plan.documents[index])
-            if file and (origin := self._origins.get(document.id, self._get_origin(file))):
-                indexes[origin].append(index)
-        if len(indexes) > MAX_RECORDED_ORIGINS:
-            last_time_s = max(_parse_file_time(origin) or 0 for origin in indexes)
-            groups, indexes = indexes, defaultdict(list)
-            for origin, group in groups.items():
-                if (time_s := _parse_file_time(origin)) is None:
-                    indexes[self._repetition.source] += group
-                else:
-                    indexes[f"{UNKNOWN_FILE_PREFIX}{time_s and last_time_s}"] += group
+            if file:
+                indexes[self._origins.get(document.id) or self._get_origin(file)].append(index)
+        indexes.pop(RecordedOrigin(), None)
+        groups: dict[str, list[int]] = defaultdict(list)
+        merged = merge_origins(indexes, self._repetition.source, MAX_RECORDED_ORIGINS)
+        for origin, group in zip(merged, indexes.values(), strict=True):
+            groups[encode_origin(origin)] += group
         versions = (keys ^ plan.digests).astype("<u8")
-        return tuple((origin, versions[group].tobytes()) for origin, group in indexes.items())
+        return tuple((origin, versions[group].tobytes()) for origin, group in groups.items())
 
     @cached_property
     def _listed_fingerprints(self) -> set[bytes]:
@@ -286,10 +303,41 @@ class RepeatedBatch:
                     has_same_time=counts[own_s] > 1,
                 )
 
-    def _get_origin(self, file: RepeatedFile) -> str | None:
-        if file.rank != UNKNOWN_RANK:
-            return str(file.original_path)
-        return f"{UNKNOWN_FILE_PREFIX}0" if self._repetition.history.has_unnamed_files else None
+    def _get_origin(self, file: RepeatedFile) -> RecordedOrigin:
+        if file.rank != UNKNOWN_RANK or self._repetition.history.has_unnamed_files:
+            return _create_origin(file)
+        return RecordedOrigin()
+
+    def _find_first_origin(
+        self, document: Document, file: RepeatedFile, is_lost: bool
+    ) -> RecordedOrigin:
+        """Return the origin of a row whose ID has no version from the earlier release."""
+        if is_lost or file.rank != UNKNOWN_RANK or self._is_listed(document):
+            return _create_origin(file, is_provisional=True)
+        return RecordedOrigin("", 0)
+
+    def _find_next_origin(
+        self, version: _StoredVersion, document: Document, file: RepeatedFile
+    ) -> RecordedOrigin:
+        """Return the origin of a row that replaces `version`, which may be the later one."""
+        if (time_s := version.recorded.file_time_s) == 0:
+            return self._find_first_origin(document, file, is_lost=False)
+        is_legacy = version.arrival_time_s <= self._repetition.tracker.last_arrival_s
+        is_marked = _adds_marking(document, version.document)
+        is_provisional = (
+            self._is_provisional(version)
+            or (file.is_moved and is_legacy)
+            or (is_marked and self._may_be_later(version, document, file))
+        )
+        origin = _create_origin(file, is_provisional)
+        return origin._replace(file_time_s=max(time_s or 0, int(file.modified_at_s)))
+
+    def _is_provisional(self, version: _StoredVersion) -> bool:
+        """Return whether an old file may have a later version that the silo lacks."""
+        if version.document.outdated_source or version.recorded.is_provisional:
+            return True
+        is_legacy = version.arrival_time_s <= self._repetition.tracker.last_arrival_s
+        return version.is_lost and (is_legacy or any(version.recorded))
 
     def _find_batch_origin(self, store: DocumentStore, plan: ImportPlan) -> str | None:
         """Return the source of the ledger's batch that is stored whole under the IDs of `plan`."""
@@ -310,8 +358,8 @@ class RepeatedBatch:
     def _find_origin(self, version: _StoredVersion, file: RepeatedFile) -> str | None:
         """Return the last source that may have supplied `version`. None is later than all."""
         repetition, time_s = self._repetition, version.arrival_time_s
-        if origin := version.document.outdated_source or version.repeated_origin:
-            return origin
+        if source := version.document.outdated_source or version.recorded.source:
+            return source
         if time_s > repetition.tracker.last_arrival_s:
             # A crash may have lost the entry of a repetition's last batch.
             return str(file.original_path) if version.is_unconfirmed else None
@@ -358,6 +406,22 @@ class RepeatedBatch:
             version.document, document, path, neighbors
         )
 
+    def _follows_provisional_version(
+        self, version: _StoredVersion, document: Document, file: RepeatedFile
+    ) -> bool:
+        """Return whether `document` is the later one of two versions whose files no rank orders."""
+        source, time_s, _ = version.recorded
+        if time_s == 0:
+            return self._is_listed(document)
+        if time_s is None or not self._is_provisional(version):
+            return False
+        if not file.is_unordered and source not in ("", str(file.original_path)):
+            return False
+        order, is_certain = self._repetition.history.compare_versions(document, version.document)
+        if not is_certain:
+            order = int(file.modified_at_s) - time_s or order
+        return order > 0 or (order == 0 and not _lifts_marking(document, version.document))
+
     def _may_unknown_file_replace(
         self, version: _StoredVersion, document: Document, file: RepeatedFile
     ) -> bool:
@@ -367,15 +431,20 @@ class RepeatedBatch:
             return True
         if version.arrival_time_s <= self._repetition.tracker.last_arrival_s:
             return not self._may_be_later(version, document, file)
-        if version.unknown_file_time_s is not None:
-            return version.unknown_file_time_s <= file.modified_at_s
-        return version.is_unconfirmed or not self._repetition.history.has_unnamed_files
+        if not version.recorded.source and version.recorded.file_time_s is not None:
+            return version.recorded.file_time_s <= file.modified_at_s
+        if version.is_unconfirmed:
+            return True
+        has_unnamed_files = self._repetition.history.has_unnamed_files
+        return not (has_unnamed_files or _lifts_marking(document, version.document))
 
     def _may_replace(
         self, version: _StoredVersion, origin: str | None, document: Document, file: RepeatedFile
     ) -> bool:
         repetition, stored = self._repetition, version.document
         if (version.arrival_time_s or self._first_arrival_s) < int(file.modified_at_s):
+            return True
+        if self._follows_provisional_version(version, document, file):
             return True
         if file.rank == UNKNOWN_RANK:
             return bool(stored.outdated_source) or self._may_unknown_file_replace(
@@ -389,19 +458,22 @@ class RepeatedBatch:
         last_arrival_s = repetition.tracker.last_arrival_s
         is_later = self._may_be_later(version, document, file)
         if repetition.is_not_later(origin, file):
-            if stored.outdated_source or not repetition.has_file(origin, file):
+            if stored.outdated_source or not (
+                file.is_unordered or repetition.has_file(origin, file)
+            ):
                 return not self._may_be_restored(version, document, file)
             if not file.is_moved and version.arrival_time_s > last_arrival_s:
                 return True
-            if self._is_listed(document):
+            if version.recorded.is_provisional or self._is_listed(document):
                 return False
+            is_later |= (version.recorded.file_time_s or 0) > file.modified_at_s
             return not (
                 file.is_moved and (lifts_marking or (is_later and marking == stored_marking))
             )
         is_file = _is_whole_file(stored)
         if stored.outdated_source:
             return is_file or repetition.repeats_later_files(origin, file)
-        if version.repeated_origin:
+        if version.recorded.source:
             if repetition.repeats_later_files(origin, file):
                 return True
             if not repetition.has_file(origin, file):
@@ -428,16 +500,10 @@ class RepeatedBatch:
         return may_be_own and not is_later and is_own
 
 
-def _parse_file_time(origin: str) -> int | None:
-    return int(origin[1:]) if origin.startswith(UNKNOWN_FILE_PREFIX) else None
-
-
-def _create_version(
-    document: Document, arrival_time_s: int, origin: str | None, is_unconfirmed: bool, is_lost: bool
-) -> _StoredVersion:
-    time_s = _parse_file_time(origin or "")
-    origin = origin if time_s is None else None
-    return _StoredVersion(document, arrival_time_s, origin, is_unconfirmed, is_lost, time_s)
+def _create_origin(file: RepeatedFile, is_provisional: bool = False) -> RecordedOrigin:
+    has_no_source = file.is_unordered if is_provisional else file.rank == UNKNOWN_RANK
+    source = "" if has_no_source else str(file.original_path)
+    return RecordedOrigin(source, int(file.modified_at_s), is_provisional)
 
 
 def _is_whole_file(document: Document) -> bool:

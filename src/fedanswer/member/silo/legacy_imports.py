@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, cached_property, partial
 from itertools import chain, groupby, takewhile
@@ -93,8 +93,8 @@ class SourceOrder:
     """The order in which `entries` last imported their paths."""
 
     def __init__(self, entries: list[Import]) -> None:
-        sources = (entry.source for entry in sorted(entries, key=lambda entry: entry.sequence))
-        self._indexes = {source: index for index, source in enumerate(sources)}
+        self._sources = [e.source for e in sorted(entries, key=lambda entry: entry.sequence)]
+        self._indexes = {source: index for index, source in enumerate(self._sources)}
         self._ranks: dict[Path, tuple[int, int]] = {}
         self._possible_ranks: dict[Path, tuple[int, int]] = {}  # Of a long source's other paths.
         for source, index in sorted(self._indexes.items(), key=lambda item: item[1]):
@@ -106,6 +106,13 @@ class SourceOrder:
         for root in sorted(self._ranks, key=self._ranks.__getitem__):
             self._roots_by_name[root.name].append(root)
         self.find_source_rank = cache(self._find_source_rank)
+
+    @cached_property
+    def interleaved_roots(self) -> set[Path]:
+        """Those that were imported before and after another source."""
+        runs = (source for source, _ in groupby(self._sources))
+        counts = Counter(root for source in runs for root in _list_named_roots(source))
+        return {root for root, count in counts.items() if count > 1}
 
     def find_original_path(self, path: Path) -> Path | None:
         """Return the path under which `path` was imported, if it was. It may have moved since."""

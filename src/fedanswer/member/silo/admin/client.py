@@ -55,7 +55,7 @@ OPTIONS_DIGEST_BYTES = 8
 _NOTICES = {
     "newer_version": (
         "keeps its stored version, which may be newer than this file; to replace it, import a "
-        "copy of the file under another name"
+        "copy of the file that has a current modification time"
     ),
     "replaced_row": (
         "replaces a row without an ID that may be its earlier version; if that was another "
