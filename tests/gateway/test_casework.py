@@ -160,6 +160,17 @@ def test_enclave_checks_the_revocation_of_the_reader(start_gateway, cluster):
         assert successor.get(f"answers/{answer_id}").json()["id"] == answer_id
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No statement lifts a revocation")
+def test_gateway_serves_a_person_who_has_a_newer_profile(start_gateway, cluster, tmp_path):
+    options = "--config", cluster.get_silo_config_path("bank-a"), "--investigator", "returner"
+    with start_gateway("returner") as [client]:
+        path = f"answers/{ask_question(client)}"
+        run_command("silo", "revoke", *options)
+        wait_until(lambda: client.get(path).is_error)
+        run_command("silo", "issue", *options, "--output", tmp_path / "profile.toml")
+        assert client.get(path).is_success
+
+
 def test_shared_case_survives_a_new_profile(start_gateway, cluster, tmp_path):
     with start_gateway("renewal", "reader") as (owner, reader):
         first, second, _ = (ask_question(owner, case_reference=name) for name in "AAB")

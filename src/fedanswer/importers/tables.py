@@ -246,7 +246,10 @@ def _fill_group_cells(cells: list[object], group_values: dict[int, object]) -> N
     for index, cell in enumerate(cells[: max(group_values, default=-1) + 1]):
         if index not in group_values or isinstance(cell, ImpliedValue):
             continue
-        if not is_blank(cell):
+        if cell == group_values[index] and index == min(group_values) and not is_blank(cell):
+            group_values.clear()  # A value that repeats is sorted, and not grouped.
+        elif not is_blank(cell):
+            group_values.update({later: None for later in group_values if later > index})
             group_values[index] = cell
         elif group_values[index] is not None:
             cells[index] = ImpliedValue(group_values[index])

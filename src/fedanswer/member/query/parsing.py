@@ -21,6 +21,7 @@ from fedanswer.member.query.proposals import propose_spans
 from fedanswer.member.query.resolver import list_private_texts, resolve_pattern, resolve_query
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason
 from fedanswer.member.query.tokens import Question
+from fedanswer.member.query.typed_parts import check_typed_parts
 from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
 from fedanswer.member.text.words import compact_text, split_words, stem_word
 
@@ -183,6 +184,7 @@ def _reduce_pattern(query: Query) -> Query:
     if result.pattern != query.pattern:
         return _reduce_pattern(result)
     _validate_query(result)
+    check_typed_parts(result)
     return add_cues(result)
 
 
