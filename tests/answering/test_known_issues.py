@@ -36,3 +36,8 @@ def test_many_scattered_passages_do_not_hide_a_record_that_lacks_one_word():
     texts += ["The check was paid.", "A mobile deposit.", "Open."] * 100
     answer = ask_question([texts], "mobile check washing")
     assert answer.matches or answer.not_searched or answer.has_next_page
+
+
+def test_unlabelled_last_four_digits_find_a_card_or_have_a_notice():
+    answer = ask_question([["The mule used card 4539 1488 0343 6467."]], "****6467")
+    assert answer.matches or answer.not_searched

@@ -112,6 +112,19 @@ def test_case_joins_spellings_and_states_the_searched_dates(page, client, issuer
     expect(page.get_by_role("row", name="5501288170")).to_contain_text(expected_text)
 
 
+def test_case_lists_no_replaced_subject_that_it_searched(page, client, issuer, investigator):
+    notices = [{"text": text, "reason": "The asker replaced it."} for text in (ACCOUNT, "Bo Ray")]
+    query = {"subjects": [{"name": "Lena Marchetti"}], "not_searched": notices}
+    headers = create_bearer_header(issuer, investigator)
+    save_answers(client, headers, [ACCOUNT], "FR-8")
+    body = {"question": query, "case_reference": "FR-8"}
+    client.post("/api/v1/answers", json=body, headers=headers).raise_for_status()
+    page.reload()
+    page.get_by_role("link", name="Case FR-8").click()
+    expect(page.locator(".not-searched")).to_contain_text("Bo Ray")
+    expect(page.locator(".not-searched")).not_to_contain_text(ACCOUNT)
+
+
 def test_stop_sharing_a_case_ends_the_shares_of_its_answers(page, client, issuer, investigator):
     headers = create_bearer_header(issuer, investigator)
     readers = {name: create_bearer_header(issuer, f"{investigator}-{name}") for name in "ab"}

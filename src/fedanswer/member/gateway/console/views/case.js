@@ -95,10 +95,10 @@ function renderMember([silo, matches], audit) {
 /** Returns the distinct notices of what `answers` did not send, and none of them searched. */
 function listUnsentParts(answers, holdings) {
   const searchedLabels = new Set(holdings.map(({ label }) => label.toLowerCase()));
-  const isSearched = (subject) => searchedLabels.has(describeSubject(subject).toLowerCase());
+  const getLabel = ({ text, subject }) => (subject ? describeSubject(subject) : text);
   const notices = answers
     .flatMap(({ query }) => query?.not_searched ?? [])
-    .filter(({ subject }) => !(subject && isSearched(subject)));
+    .filter((notice) => !searchedLabels.has(getLabel(notice).toLowerCase()));
   return [...new Map(notices.map((notice) => [notice.text + notice.reason, notice])).values()];
 }
 
