@@ -6,6 +6,8 @@
 
 **Cause:** The company's own capitalized words counted as a person, which disabled the exception for organizations.
 
+**Fix, in part:** The rest of such a name is only a possible match (`tests/query/test_withheld_name_parts.py`).
+
 **Failed attempts:** Showing a term before a legal form, or in a payee's name, [quoted patients' conditions](bug-patients-condition-quoted-in-company-name.md), and is undone.
 
 **Not fixed:** A payee with a legal form is no safer: `Jane Roe makes weekly payments to Riverside Dialysis Center LLC` reveals a condition. If only a text

@@ -93,6 +93,7 @@ def list_subjects(question: Question, spans: list[Span]) -> list[Subject]:
     readings += [each for group, _ in readings for each in _list_fallbacks(question, group)]
     for group, is_partial in readings:
         is_incomplete = has_fragment and group[0].kind in (*NAME_KINDS, *NARROWING_KINDS)
+        is_incomplete |= _follows_withheld_word(question, group[0])
         # An exclusion applies to the subjects before it, or to all if it comes first.
         applied = [s for s in exclusions if not groups[0][0].start < s.start < group[0].start]
         for subject in create_subjects(group, applied, is_partial or is_incomplete):
@@ -100,6 +101,14 @@ def list_subjects(question: Question, spans: list[Span]) -> list[Subject]:
             if key not in subjects or not subject.is_partial:
                 subjects[key] = subject
     return list(subjects.values())
+
+
+def _follows_withheld_word(question: Question, span: Span) -> bool:
+    """Return whether `span` is the rest of a company's name, as in "Premier Hospice Care LLC"."""
+    if span.kind != "organization" or question.text[span.start - 1 : span.start] != " ":
+        return False
+    tokens = question.get_tokens(span.start - 2, span.start - 1)
+    return any(token.is_secret and question.text[token.start].isupper() for token in tokens)
 
 
 def _report_fragments(question: Question, spans: list[Span]) -> bool:
