@@ -8,4 +8,4 @@
 
 **Fix:** It reports them first.
 
-**Test:** `test_command_names_the_rows_that_stay_searchable` in `tests/silo/test_incremental_exports.py`.
+**Test:** `test_failed_import_prints_the_notices_of_its_last_batch` in `tests/silo/test_incremental_exports.py`.

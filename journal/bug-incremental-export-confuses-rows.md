@@ -1,46 +1,33 @@
-# Incremental exports of rows without an ID lost a row or kept a redacted one (partly open)
+# Incremental exports of rows without an ID can lose a row or keep a redacted one (open)
 
 **Found by:** an independent, model-written test of the rows' identity, in process.
 
-**How it showed:** Of 860 generated sequences of exports, 60 left a redacted row's original searchable, and 45 lost a row. A later run
-of 720 sequences, five exports each, classified the failures. Nearly all rows of that test share their label, time and customer.
+**How it showed:** Of 860 generated sequences of exports, 60 left a redacted row's original searchable, 57 of them with incremental exports.
+Another 45, all incremental, lost a row.
 
-| Failure | Before | After |
-|---|---|---|
-| A row is replaced, without a notice | 2 | 0 |
-| A row is replaced, and named | 57 | 8 |
-| A new row is skipped for a retracted one, and named | 63 | 33 |
-| An original stays searchable, and no message names it | 35 | 0 |
-| An original stays searchable, and is named | 0 | 46, of which 34 with exit code 1 |
-| Exit code 1, although the redacted row was new | 0 | 5 |
-
-The last row but one counts a sequence twice if it has both outcomes. It has grown because a wrong guess no longer withholds another row.
-
-**Cause and fix:** The silo took every file under a known path for a full export, and matched a placeholder by its position in one batch.
-
-| Case | Decided by |
-|---|---|
-| A file under the same name has another call about the same party | A file without an unchanged row is incremental. It replaces only edited narratives, and `retained_row` names a row that it may correct |
-| A full export redacts several rows, has stale versions, or spans batches | The rows that the file lacks after its last batch (`row_redactions.py`) |
-| A marked row with a new comment replaced its customer's other call | Its narrative is already stored, so a shared name does not count |
-| A new call has a retracted call's account | The same file has each retracted row of the hash, so the new one is none of them |
-
-**No fix is possible** where two histories give the same files. Monday's file has the rows A and B about one customer:
+**Cause:** Rows with one label and time share a hash, and two histories can give the same files. Monday's file has the rows A and B about one customer:
 
 | Tuesday's file | One history | The other | Outcome |
 |---|---|---|---|
-| Only a marked `[Withheld]` | A is redacted | B is, or a new row | Both stay, and are named. Exit code 1, once |
+| Only a marked `[Withheld]`, under a new name | A is redacted | B is, or a new row | Both stay searchable |
 | Only a marked, other narrative | A is rewritten and marked | A new call is marked | The likeliest row is withheld, and named |
-| Only A with another amount, under the same name | A is corrected | A second payment | A is replaced, and named |
-| Only another narrative, after A's retraction | A is rewritten | A new call | It is skipped, and named |
+| Only another narrative or amount, under the same name | A is corrected | A new call | The likeliest row is replaced, and named |
+| Another narrative, after A's retraction | A is rewritten or repeated | A new call | It is skipped, and named |
 
-An ID column avoids all four.
+**Fix:** Open. An ID column avoids all four.
 
-**Rejected:** Withholding every candidate of a placeholder [erases the other calls](bug-marked-row-replaces-whole-group.md), and an overwritten file cannot restore them.
-Keeping both amounts would leave the first searchable when the second [is marked](bug-corrected-amount-keeps-unrestricted-version.md).
+**Failed attempts:** Commit 505aec5c told incremental exports from full ones. In 2,021 generated sequences it cut those with a leak from 165 to 86, and
+those with a loss from 64 to 47. But 62 had a failed import, and ordinary histories that had worked now lost or leaked rows. These rules are removed:
 
-**Cost:** A narrative that is rewritten in a file without any unchanged row is stored twice until the named ID is retracted. A row that a
-full export deletes is withheld, and named, if a placeholder of that file has its hash.
+| Rule | Regression |
+|---|---|
+| A file without an unchanged row adds a changed row beside the stored one | [A corrected row's original survives its marking](bug-corrected-row-leaves-original-after-marking.md) |
+| Every placeholder withholds the rows that its file lacks | [Rows that leave a rolling export are erased](bug-unchanged-placeholder-erases-rows-that-leave-export.md) |
+| A placeholder replaces the only row of its hash, and fails the import if there are several | [Another table's row is erased](bug-placeholder-of-another-table-erases-row.md) |
+| A placeholder's position counts only between its stored neighbours | [A deleted row prevents a redaction](bug-full-export-cannot-redact-after-deleted-row.md) |
+| A file that has the retracted row may add others about its party | [The retracted sentence returns](bug-retracted-narrative-returns-in-follow-up-row.md) |
+| Names do not link a marked row whose narrative is stored | [A rewritten version stays searchable](bug-marking-erases-customers-calls-in-other-files.md) |
 
-**Test:** `tests/silo/test_incremental_exports.py`. Its last two tests, and `test_incremental_export_of_a_redacted_row_withholds_its_original` in
-`tests/silo/test_row_versions.py`, are expected to fail.
+Withholding every candidate of a placeholder [erases the other calls](bug-marked-row-replaces-whole-group.md), and an overwritten file cannot restore them.
+
+**Test:** The tests that are expected to fail in `tests/silo/test_incremental_exports.py` and `tests/silo/test_row_versions.py`.

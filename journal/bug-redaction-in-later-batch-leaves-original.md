@@ -6,9 +6,8 @@
 
 **Cause:** A placeholder replaces another path's row only if its file repeats stored rows of the group. `match_edits` sees only one batch.
 
-**Fix:** Each batch lists the rows that a placeholder may redact. After its last batch, the import withholds those that the file lacks.
+**Fix:** Each batch lists the rows that a new placeholder may redact. After its last batch, the import withholds those that the file lacks.
 
-**Cost:** The placeholder is stored under an ID of its own too. A directory whose batches separate an original from its redaction stores the original
-again until the end of each import.
+**Cost:** The placeholder is stored under an ID of its own too.
 
 **Test:** `test_redaction_in_a_later_batch_replaces_its_original` in `tests/silo/test_row_versions.py`.

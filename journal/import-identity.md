@@ -13,7 +13,7 @@ markings, retractions, lost disks and upgrades.
 
 1. No import makes a retracted record searchable, also with another comment.
 2. A record leaves the search only by its retraction, its marking, its own correction or an explicit ID. If the silo must guess, it names the row.
-   If a full export changes one row of a hash, in place or between two others, and no other, that is a correction whatever its text.
+   If a file changes one row of a hash, in place or between two others, and no other, that is a correction whatever its text.
 3. A marked row leaves no unmarked row with its narrative, nor the likeliest version in each other file.
 4. A row's ID names one record for good, and an unchanged record is stored once.
 5. A repeated import changes nothing, and a dry run gives the counts and the error of the import.
@@ -34,7 +34,7 @@ No text shows for certain whether a row is an edit or another record, so two que
 | Restricting a doubtful row's own text | The ledger would name the marking file for a text that it lacks, so no recovery could end. The row becomes a copy of the marked one instead. |
 | Withholding every row that may be a version | One marked call about an account replaced all calls about it, although one file's rows are distinct. |
 | Withholding in each batch | It withheld and named rows that a later batch of the same file had. The import does it after its last batch. |
-| Failing the import in doubt | Every later export would fail again, for as long as it has the row. Only a new placeholder with several possible originals fails its import. |
+| Failing the import in doubt | Every later export would fail again, for as long as it has the row. |
 
 ## Options
 

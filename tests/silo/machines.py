@@ -110,8 +110,6 @@ class Machine:
                 yield self.collection.import_batch(batch)
             session.end_input(rejected_count)
         self.guessed_ids, self.kept_ids = list(session.guessed_ids), list(session.kept_ids)
-        matcher = session.row_matcher
-        self.retained_ids, self.original_ids = matcher.retained_ids, matcher.original_ids
         self.record_imports()
         session.check_result()
 

@@ -1,12 +1,10 @@
 """What an import does with rows without an ID that may be versions of each other."""
 
 import csv
-from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers.files import list_files, read_files
@@ -73,6 +71,11 @@ def test_marked_row_replaces_and_names_its_possible_version(machine, import_rows
     assert (import_rows("b.csv", [], [marked]), machine.guessed_ids) == ([], [BASE_ID])
 
 
+def test_marked_row_with_a_new_comment_replaces_its_version_without_a_notice(machine, import_rows):
+    import_rows("a.csv", [f"{CALL}|Open."])
+    assert (import_rows("b.csv", [], [f"{CALL}|{STANDARD}"]), machine.guessed_ids) == ([], [])
+
+
 @pytest.mark.parametrize(
     ("stored", "marked"),
     [
@@ -102,7 +105,7 @@ def test_marked_row_keeps_distinct_rows_of_another_file(machine, import_rows, st
 def test_marking_withholds_all_versions_and_is_recovered(machine, import_rows, row_count):
     others = [f"Account {72200000 + n} was opened." for n in range(row_count)]
     import_rows("others.csv", others)
-    for day, row in enumerate([f"{CALL}|Open.", f"{CALL}|{STANDARD}", CALL.replace("gift", "two")]):
+    for day, row in enumerate([f"{CALL}|Open.", f"{CALL}|{STANDARD}", "Quintero phoned again."]):
         import_rows(f"{day}.csv", [row])
     assert len(machine.read_documents()) == row_count + 3
     assert import_rows("marked.csv", [], [f"{CALL}|Closed."]) == others
@@ -425,14 +428,13 @@ def test_marking_of_a_stored_row_withholds_a_similar_narrative(import_rows):
     assert import_rows("marked.csv", [], rows[1:]) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a correction")
 def test_incremental_export_under_one_name_replaces_no_other_row(import_rows):
     import_rows("a.csv", [WIRE])
     assert import_rows("a.csv", [CALL]) == sorted([WIRE, CALL])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says which row it redacts")
-def test_incremental_export_of_a_redacted_row_withholds_its_original(machine, import_rows):
+def test_incremental_export_of_a_redacted_row_withholds_its_original(import_rows):
     import_rows("a.csv", [WIRE, OTHER_WIRE])
-    with suppress(FedanswerError):
-        import_rows("b.csv", [], ["[Withheld]"])
-    assert WIRE not in list_searched(machine)
+    assert WIRE not in import_rows("b.csv", [], ["[Withheld]"])

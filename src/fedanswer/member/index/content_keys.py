@@ -48,7 +48,7 @@ class ContentKeys(NamedTuple):
     """The packed keys of the documents at `indexes` of a batch.
 
     `text_keys` are those of `text_indexes`, and `id_keys`, without their words, of `id_indexes`.
-    `rows` has the base ID of each row, by its index. Value keys do not apply to `distinct_ids`.
+    `rows` has the base ID of each row, by its index.
     """
 
     documents: Sequence[Document]
@@ -59,7 +59,6 @@ class ContentKeys(NamedTuple):
     id_indexes: list[int]
     id_keys: Array
     rows: dict[int, str]
-    distinct_ids: Set[str]
 
 
 def format_row_id(base_id: str, number: int) -> str:
@@ -223,10 +222,7 @@ def list_unblocked_text_keys(
 
 
 def compute_content_keys(
-    documents: Sequence[Document],
-    is_selected: Array,
-    get_reference: ReferenceFunction,
-    distinct_ids: Set[str],
+    documents: Sequence[Document], is_selected: Array, get_reference: ReferenceFunction
 ) -> ContentKeys:
     """Return the text keys of the selected `documents` with derived IDs, and others' ID keys."""
     selected = np.flatnonzero(is_selected).tolist()
@@ -249,7 +245,6 @@ def compute_content_keys(
         list(values),
         pack_references(_compute_id_key(value, "", get_reference) for value in values.values()),
         {i: match[1] for i in indexes if (match := ROW_ID.fullmatch(documents[i].id))},
-        distinct_ids,
     )
 
 
@@ -300,8 +295,6 @@ def find_blocked_indexes(
     for index, base_id in compress(keys.rows.items(), has_label_key):
         if not row_text.get_further_text(row := keys.documents[index]):
             blocked.append(index)  # Its further columns were dropped.
-        if row.id in keys.distinct_ids:
-            continue
         values = row_text.list_values(row.text) | row_text.list_amount_forms(row.text)
         value_indexes += [index] * len(values)
         value_keys += _compute_value_keys(base_id, values, get_reference)

@@ -105,17 +105,12 @@ class Importer:
             rows = assign_ids(plan.snapshot, is_provisional)
             refused_ids = find_refused_ids(self._store, plan, matcher.context)
             assigned = rows.apply_to_documents(documents)
-            remaining, distinct_ids = _omit_documents(assigned, {*refused_ids}), rows.distinct_ids
-            if remaining != documents or distinct_ids:
-                plan = self._store.plan_import(
-                    remaining, select_versions, own_ids, plan, distinct_ids
-                )
+            if (remaining := _omit_documents(assigned, {*refused_ids})) != documents:
+                plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
             whole_plan = plan
             if kept_ids := recorder.find_kept_ids(self._store, plan) if recorder else set():
                 remaining = _omit_documents(remaining, kept_ids)
-                plan = self._store.plan_import(
-                    remaining, select_versions, own_ids, plan, distinct_ids
-                )
+                plan = self._store.plan_import(remaining, select_versions, own_ids, plan)
             if batch.is_dry_run:
                 commit = _predict_commit(plan, recorder)
                 break
@@ -125,10 +120,7 @@ class Importer:
                     predecessor.result()
                 if is_provisional:
                     rows = assign_ids(self._store.snapshot, False)
-                if not is_provisional or (
-                    rows.apply_to_documents(documents) == assigned
-                    and rows.distinct_ids == distinct_ids
-                ):
+                if not is_provisional or rows.apply_to_documents(documents) == assigned:
                     commit = self._commit_plan(batch, plan, segments, whole_plan, kept_ids)
         matcher.record_assignment(documents, rows)
         blocked_ids = compress(plan.document_ids, commit.is_retracted.tolist())

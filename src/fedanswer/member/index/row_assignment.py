@@ -1,6 +1,6 @@
 """Give the rows of one batch that share a hash the IDs under which the silo stores them."""
 
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import count, pairwise
 
@@ -26,18 +26,13 @@ class RowAssignment:
     `documents` are by the row's index. A row is None if it must wait for the end of a recovery.
     `recovered_copies` and `withheld_copies` are restricted copies of marked rows, under the IDs of
     their possible versions. The import writes the latter at its end, unless another row has taken
-    that ID. `guessed_ids` replace text that may be another record's. Each of `retained_rows` is the
-    origin of a new row and the ID of a stored one that it may correct. `repeating_origins` have an
-    unchanged row. The value keys of retracted rows do not block `distinct_ids`.
+    that ID. `guessed_ids` replace text that may be another record's.
     """
 
     documents: dict[int, Document | None] = field(default_factory=dict)
     recovered_copies: list[Document] = field(default_factory=list)
     withheld_copies: list[Document] = field(default_factory=list)
     guessed_ids: list[str] = field(default_factory=list)
-    retained_rows: list[tuple[str, str]] = field(default_factory=list)
-    repeating_origins: set[str] = field(default_factory=set)
-    distinct_ids: set[str] = field(default_factory=set)
     redactions: list[Redactions] = field(default_factory=list)
 
     def apply_to_documents(self, documents: list[Document]) -> list[Document]:
@@ -57,7 +52,6 @@ class GroupAssigner:
         records: list[Record],
         has_same_path: Callable[[Document], bool],
         result: RowAssignment,
-        repeating_origins: Set[str],
     ) -> None:
         self._group, self._records, self._result = group, records, result
         self._missing = {
@@ -73,9 +67,7 @@ class GroupAssigner:
         candidate_ids = (
             n for n in group.index.rows if n not in excluded_ids and n not in self._missing
         )
-        self._matcher = VersionMatcher(
-            group.index, records, candidate_ids, has_same_path, (), repeating_origins
-        )
+        self._matcher = VersionMatcher(group.index, records, candidate_ids, has_same_path)
         self._trial_count = self._recovered_number = 0
         self._recovered: dict[Row, str] = {}
         self._restricted_records: set[Record] = set()  # The ledger has them with a restriction.
@@ -96,16 +88,11 @@ class GroupAssigner:
             for record in matcher.list_unmatched()
             if not record.is_blocked and self._may_be_superseded(record, is_source_missing)
         }
-        added = [record for record in matcher.list_unmatched() if record not in deferred]
-        self._result.retained_rows += (
-            (record.last_version.origin, record.retained_id)
-            for record in added
-            if record.retained_id
+        self._assign_free_ids(
+            [r for r in matcher.list_unmatched() if r not in deferred], is_provisional
         )
-        self._assign_free_ids(added, is_provisional)
         for record in self._records:
             self._add_documents(record)
-        self._result.repeating_origins |= matcher.origins_with_copies
         if not (is_source_missing or self._group.expected):
             self._result.redactions += list_redactions(self._group, self._records, matcher)
 
@@ -178,13 +165,9 @@ class GroupAssigner:
             for each in file
             if not each.is_blocked
         )
-        if not (record in file[1:-1] or all(left < right for left, right in pairwise(numbers))):
-            return
-        if matcher.is_full_export(first) or first.corrects_comment(rows[ids[0]]):
+        if record in file[1:-1] or all(left < right for left, right in pairwise(numbers)):
             matcher.assign_id(record, ids[0])
             record.is_guess = not rows[ids[0]].marking.is_restricted
-        elif not rows[ids[0]].marking.is_restricted:
-            record.retained_id = ids[0]
 
     def _may_be_superseded(self, record: Record, is_source_missing: bool) -> bool:
         """Return whether the ledger may have a later version of `record`, which no ID fits."""

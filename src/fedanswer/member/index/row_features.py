@@ -112,19 +112,6 @@ class Row:
             first & other.identifiers or second & self.identifiers
         )
 
-    def has_other_case(self, other: "Row") -> bool:
-        """Return whether both are sentences about other identifiers, after a text without any."""
-        first = self.document.text.partition(row_text.PARAGRAPH_SEPARATOR)[0]
-        return (
-            all(
-                len(each.narrative.split()) >= row_text.MIN_SENTENCE_WORDS
-                and not each.identifiers.isdisjoint(each.narrative_tokens)
-                for each in (self, other)
-            )
-            and self.has_other_identifiers(other)
-            and not row_text.list_parties(first)
-        )
-
     def supersedes_row(self, other: "Row") -> bool:
         documents = other.document, self.document
         return row_text.is_extension(*documents) or row_text.is_comment_edit(*documents)
@@ -139,22 +126,6 @@ class Row:
             return True
         first, second = self.narrative_tokens - names, other.narrative_tokens - names
         return 2 * len(first & second) >= len(first | second)
-
-    def has_other_narrative(self, other: "Row") -> bool:
-        """Return whether it has a narrative, which neither repeats nor corrects that of `other`."""
-        is_corrected = row_text.is_correction(other.narrative, self.narrative)
-        return (
-            bool(self.tokens)
-            and self.sentences.isdisjoint(row_text.split_sentences(other.narrative))
-            and not (is_corrected and (self.identifiers or self.narrative_names))
-        )
-
-    def corrects_comment(self, other: "Row") -> bool:
-        """Return whether their first column is a short sentence, and only values differ."""
-        first = self.document.text.partition(row_text.PARAGRAPH_SEPARATOR)[0]
-        is_sentence = first.endswith(".") and len(first.split()) > row_text.MAX_FIELD_WORDS
-        is_corrected = row_text.is_correction(other.further_text, self.further_text)
-        return self.has_label and is_sentence and is_corrected
 
     def has_other_comment(self, other: "Row") -> bool:
         """Return whether both have one narrative, which is a sentence about a party."""

@@ -20,7 +20,7 @@ from fedanswer.member.index.arrays import find_sorted, pack_references
 from fedanswer.member.index.content_keys import BASE_ID_LENGTH, ROW_ID, format_row_id
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.row_assignment import GroupAssigner, RowAssignment
-from fedanswer.member.index.row_features import MAX_CANDIDATE_COUNT, Row
+from fedanswer.member.index.row_features import Row
 from fedanswer.member.index.row_groups import (
     FindExpected,
     RowGroup,
@@ -34,7 +34,6 @@ from fedanswer.member.index.store import DocumentStore, ImportPlan
 
 MIN_CACHED_ROWS = 256  # An import reads a smaller group again for each batch.
 MAX_RECOVERED_COPY_COUNT = 8
-MAX_NAMED_CANDIDATE_COUNT = 64  # Of the placeholders of one file and hash.
 
 
 @dataclass(frozen=True)
@@ -78,18 +77,12 @@ class RowMatcher:
     """Assigns the IDs of one import's rows. Thread-safe.
 
     After its last batch, the import must call `resolve_candidates`, and write `withheld_copies`,
-    which are by ID. `retained_ids` and `original_ids` stay searchable, although a new row may be
-    their correction or their redaction. `has_unmatched_redaction` if such a redaction is new.
+    which are by ID.
     """
 
     context: ImportContext = field(default_factory=ImportContext)
     withheld_copies: dict[str, Document] = field(default_factory=dict)
-    retained_ids: list[str] = field(default_factory=list)
-    original_ids: list[str] = field(default_factory=list)
-    has_unmatched_redaction: bool = False
-    _retained_rows: list[tuple[str, str]] = field(default_factory=list)
     _redactions: dict[str, dict[str, Redactions]] = field(default_factory=dict)  # By hash, origin.
-    _repeating_origins: set[str] = field(default_factory=set)
     _claims: _HashSet = field(default_factory=_HashSet)  # Each file's rows, and the IDs they took.
     _groups: dict[str, RowGroup] = field(default_factory=dict)
     _lock: threading.Lock = field(default_factory=threading.Lock)
@@ -106,12 +99,9 @@ class RowMatcher:
         result = RowAssignment()
         if self.context.is_replay:
             return result
-        groups = self._select_unsettled(store, snapshot, plan, documents, is_provisional, result)
+        groups = self._select_unsettled(store, snapshot, plan, documents, is_provisional)
         rows = [documents[index] for indexes in groups.values() for index in indexes]
         blocked = {rows[i] for i in store.find_repeated(rows)} if len(store.retractions) else set()
-        suspects = list(blocked)
-        indexes = store.find_repeated(suspects, {row.id for row in suspects}) if blocked else []
-        retracted = {suspects[index] for index in indexes}  # By more than a shared value.
         with self._lock:
             members = {
                 self._groups.get(base_id) or RowGroup(base_id): [
@@ -126,17 +116,11 @@ class RowMatcher:
                 [g for g, each in members.items() if any(any(r.marking) for r in each)]
             )
             self._reserve_ids(records)
-            origins = self._repeating_origins | result.repeating_origins
             for group, each in records.items():
-                distinct = _select_distinct_records(group, each, retracted) if retracted else set()
                 for record in each:
-                    is_blocked = record.last_version.document in blocked
-                    record.is_blocked = is_blocked and record not in distinct
-                GroupAssigner(group, each, self.context.has_same_path, result, origins).assign_ids(
+                    record.is_blocked = record.last_version.document in blocked
+                GroupAssigner(group, each, self.context.has_same_path, result).assign_ids(
                     self.context.is_source_missing, is_provisional
-                )
-                result.distinct_ids.update(
-                    record.id for record in distinct if record.last_version.document in blocked
                 )
                 if len(group.index.rows) >= MIN_CACHED_ROWS:
                     self._groups[group.base_id] = group
@@ -159,8 +143,6 @@ class RowMatcher:
                 self.withheld_copies.pop(name, None)
             for copy in assignment.withheld_copies:
                 self.withheld_copies[copy.id] = replace(copy, has_own_id=True)
-            self._repeating_origins |= assignment.repeating_origins
-            self._retained_rows += assignment.retained_rows
             for _, name in pairs if self._redactions else ():
                 for each in self._redactions.get(name[:BASE_ID_LENGTH], {}).values():
                     each.candidates.pop(name, None)
@@ -170,16 +152,13 @@ class RowMatcher:
                     first.add_batch(each)
 
     def resolve_candidates(self) -> None:
-        """Decide about the stored rows that their successors' files have turned out to lack."""
+        """Withhold the stored rows that a file with new placeholders has turned out to lack."""
         for each in (each for files in self._redactions.values() for each in files.values()):
-            origin, ids = (
-                each.row.origin,
-                sorted(each.candidates.keys() - self.withheld_copies.keys()),
-            )
+            origin = each.row.origin
+            ids = sorted(each.candidates.keys() - self.withheld_copies.keys())
             ids = list(compress(ids, ~self._claims.find_values((origin, name) for name in ids)))
             is_repeating = (
                 each.is_repeating
-                or (each.is_new and origin in self._repeating_origins)
                 or self._claims.find_values((origin, name) for name in each.earlier_ids).any()
             )
             if is_repeating and len({each.candidates[name] for name in ids}) <= each.count:
@@ -187,14 +166,6 @@ class RowMatcher:
                     self.withheld_copies[name] = replace(
                         each.row.create_copy(name), has_own_id=True
                     )
-            elif ids:
-                self.original_ids += ids[:MAX_NAMED_CANDIDATE_COUNT]
-                self.has_unmatched_redaction |= each.is_new
-        retained = compress(self._retained_rows, ~self._claims.find_values(self._retained_rows))
-        self.retained_ids, self.original_ids = (
-            [name for name in dict.fromkeys(ids) if name not in self.withheld_copies]
-            for ids in ([name for _, name in retained], self.original_ids)
-        )
 
     def _select_unsettled(
         self,
@@ -203,12 +174,8 @@ class RowMatcher:
         plan: ImportPlan,
         documents: Sequence[Document],
         is_provisional: bool,
-        result: RowAssignment,
     ) -> dict[str, list[int]]:
-        """Return the indexes of each group's rows, unless all are unchanged or all are new.
-
-        Add the origins of unchanged rows to `result`.
-        """
+        """Return the indexes of each group's rows, unless all are unchanged or all are new."""
         groups: dict[str, list[int]] = defaultdict(list)
         for index, item in enumerate(documents):
             if (match := ROW_ID.fullmatch(item.id)) and item.id not in plan.own_ids:
@@ -235,13 +202,6 @@ class RowMatcher:
         with self._lock:  # An identical row of an earlier batch may have taken a row's own ID.
             is_claimed = self._claims.find_values((row.id_column, row.id) for row in rows)
         equal_ids.difference_update(row.id for row in compress(rows, is_claimed.tolist()))
-        first_origins = {(row.id, row.text): row.id_column for row in reversed(rows)}
-        result.repeating_origins.update(
-            row.id_column
-            for row in rows
-            if (row.id in equal_ids or first_origins[row.id, row.text] != row.id_column)
-            and not (any(get_marking(row)) and Row(row).is_redacted)
-        )
         blocked_ids = {plan.document_ids[index] for index in plan.repeated_indexes.tolist()}
 
         def is_settled(base_id: str, rows: list[Document]) -> bool:
@@ -301,31 +261,6 @@ class RowMatcher:
             for row in (row for record in records[group] for row in record.versions):
                 if row.origin == first_rows[group].origin:
                     row.reserved_ids = ids
-
-
-def _select_distinct_records(
-    group: RowGroup, records: list[Record], retracted: set[Document]
-) -> set[Record]:
-    """Return the records whose file also has each retracted row of `group`, as another row.
-
-    A value that they share with such a row is its customer's, and does not make them its edit.
-    """
-    files: dict[str, dict[object, Row]] = defaultdict(dict)
-    for row in (row for record in records for row in record.versions):
-        if row.document in retracted:
-            files[row.origin][row.narrative_key] = row
-
-    def is_distinct(row: Row) -> bool:
-        others = files[row.origin].values()
-        return 0 < len(group.retracted_ids) <= len(others) <= MAX_CANDIDATE_COUNT and all(
-            row.has_other_narrative(other) for other in others
-        )
-
-    return {
-        record
-        for record in records
-        if record.last_version.document not in retracted and any(map(is_distinct, record.versions))
-    }
 
 
 def _get_row_key(row: Document) -> tuple[str, str, str]:

@@ -6,6 +6,8 @@ have that row. So each batch lists the candidates, and the import decides after 
 
 from collections import defaultdict
 from dataclasses import dataclass
+from datetime import time
+from itertools import pairwise
 
 from fedanswer.member.index.row_features import Row
 from fedanswer.member.index.row_groups import RowGroup
@@ -14,22 +16,21 @@ from fedanswer.member.index.row_versions import Record, VersionMatcher
 
 @dataclass
 class Redactions:
-    """The `count` placeholders of one file and hash that replace no unmarked row. `row` is one.
+    """The `count` new placeholders of one file and hash that replace no row. `row` is one.
 
     `candidates` are the searched rows that precede them, each with the hash of its `narrative_key`.
-    The file is a later export of their table if `is_repeating`, or if it has one of `earlier_ids`.
+    The file is a later export of their table if `is_repeating`, or if another batch of it has
+    one of `earlier_ids`.
     """
 
     row: Row
     count: int
-    is_new: bool  # One of them was not stored before.
     is_repeating: bool
     candidates: dict[str, int]
     earlier_ids: set[str]
 
     def add_batch(self, other: "Redactions") -> None:
         self.count += other.count
-        self.is_new |= other.is_new
         self.is_repeating |= other.is_repeating
         self.earlier_ids |= other.earlier_ids
 
@@ -40,8 +41,10 @@ def list_redactions(
     """Call this once `records` have their IDs."""
     files: dict[str, list[Record]] = defaultdict(list)
     for record in records:
-        last, earlier = record.last_version, filter(None, [record.replaced_row, *record.versions])
-        if last.is_redacted and not (record.is_blocked or any(map(last.adds_marking, earlier))):
+        last = record.last_version
+        # A stored placeholder says nothing about the rows that leave its export later.
+        is_new = not (record.replaced_row or any(map(last.adds_marking, record.versions)))
+        if last.is_redacted and is_new and not record.is_blocked:
             files[last.origin].append(record)
     return [_create_redactions(group, records, matcher, each) for each in files.values()]
 
@@ -52,7 +55,13 @@ def _create_redactions(
     row, rows = redacted[0].last_version, dict(group.index.rows)
     origins = {name: each.origin for name, each in rows.items() if not each.is_redacted}
     keys = {rows[name].narrative_key for name in row.reserved_ids if name in rows}
+    unchanged_ids = set(row.reserved_ids)
     for record in (each for each in records if not each.is_blocked):
+        versions = [*filter(None, [record.replaced_row]), *record.versions]
+        if any(
+            b.origin == row.origin and a.words_key == b.words_key for a, b in pairwise(versions)
+        ):
+            unchanged_ids.add(record.id)
         if record.last_version.index < row.index:
             rows[record.id] = record.last_version
         else:
@@ -70,8 +79,9 @@ def _create_redactions(
     }
     is_same_path = any(matcher.is_of_same_file(rows[name], row) for name in candidates)
     earlier_ids = {name for name, origin in origins.items() if is_same_path or origin != row.origin}
-    is_new = any(record.replaced_row is None for record in redacted)
-    is_repeating = any(n in rows and rows[n].narrative_key in keys for n in earlier_ids)
-    # So is a file that redacts the only record of its hash.
-    is_repeating |= len(redacted) == len(records) and len(set(candidates.values())) == 1
-    return Redactions(row, len(redacted), is_new, is_repeating, candidates, earlier_ids)
+    is_repeating = any(n in rows and n in unchanged_ids for n in earlier_ids)
+    earlier_ids.difference_update(record.id for record in records)
+    # So is a file that redacts the only record of a time of day. Unrelated tables share dates.
+    if row.document.created_at and row.document.created_at.time() != time.min:
+        is_repeating |= len(redacted) == len(records) and len(set(candidates.values())) == 1
+    return Redactions(row, len(redacted), is_repeating, candidates, earlier_ids)

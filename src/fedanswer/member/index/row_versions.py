@@ -1,8 +1,8 @@
 """Decide which of the rows with one hash are versions of one record.
 
 A row *supersedes* another if nothing of value is lost, and then replaces it. If it only *may be a
-version*, the import keeps both, unless one is marked or its file is a later full export under the
-same path. It then reports the guess. See journal/import-identity.md.
+version*, the import keeps both, unless they are from one path or one is marked. It then reports the
+guess. See journal/import-identity.md.
 """
 
 from collections import Counter, defaultdict
@@ -30,7 +30,6 @@ class Record:
     is_guess: bool = False  # It replaces text that may be another record's.
     replaced_row: Row | None = None  # What `id` had.
     is_contained: bool = False  # In the row that has `id`, which is then kept.
-    retained_id: str = ""  # Of a row from its path that it may correct, and does not replace.
 
     @property
     def last_version(self) -> Row:
@@ -51,16 +50,7 @@ class VersionMatcher:
         candidate_ids: Iterable[str],
         has_same_path: Callable[[Document], bool] = lambda stored: False,
         stored_rows: Iterable[Row] = (),
-        repeating_origins: Set[str] = frozenset(),
-        stored_keys: Set[object] = frozenset(),
     ) -> None:
-        """`repeating_origins` are the files that have an unchanged row of any hash.
-
-        `stored_keys` has the `narrative_key` of each unmarked one of `stored_rows`.
-        """
-        self._repeating_origins, self._stored_keys = repeating_origins, stored_keys
-        self._full_exports: dict[str, bool] = {}
-        self.origins_with_copies: set[str] = set()  # The files that repeat a row of this hash.
         self._stored_rows = stored_rows  # Further evidence of boilerplate.
         self._index, self._records, self._has_same_path = index, records, has_same_path
         self.candidate_ids = dict.fromkeys(candidate_ids)  # That no record has taken.
@@ -98,13 +88,6 @@ class VersionMatcher:
         """Match the most similar pairs first. Call this after `match_words`."""
         # A file that repeats other rows of the group is a later export of the same table.
         repeating = {row.origin for each in self._records if each.id for row in each.versions}
-        self.origins_with_copies = {
-            row.origin
-            for each in self._records
-            if each.id and not each.last_version.is_redacted
-            for row in each.versions
-            if each.replaced_row and row.content_key == each.replaced_row.content_key
-        }
         pairs = [
             (_compute_similarity(self._index.rows[name], row), record, name, row)
             for record in self.list_unmatched()
@@ -151,16 +134,12 @@ class VersionMatcher:
         ]
         pairs.sort(key=lambda pair: _compute_similarity(rows[pair[0]], pair[1]), reverse=True)
         origins, ids = {replaced.origin} if replaced and is_new else set(), []
-        has_copy = last.narrative_key in self._stored_keys or (
-            replaced is not None
-            and (
-                replaced.words_key == last.words_key or replaced.narrative_key == last.narrative_key
-            )
-        )
+        has_copy = is_new and replaced is not None and replaced.words_key == last.words_key
         for name, row in pairs:
             is_first = rows[name].origin not in origins and (is_new or name in imported_ids)
-            if self._is_labelled(rows[name]) or (has_copy and rows[name].has_field):
-                is_first &= row.has_similar_narrative(rows[name], ignore_names=has_copy)
+            is_first &= not self._is_labelled(rows[name]) or row.has_similar_narrative(
+                rows[name], ignore_names=has_copy
+            )
             if (
                 name in self.candidate_ids
                 and self.may_be_version(name, row, record)
@@ -207,20 +186,6 @@ class VersionMatcher:
             not stored.origin and self._has_same_path(stored.document)
         )
 
-    def is_full_export(self, row: Row) -> bool:
-        """Return whether the file of `row` has unchanged rows, and most of this hash and path.
-
-        An incremental export lacks stored rows although they have not changed.
-        """
-        if row.origin not in self._full_exports:
-            rows = self._index.rows
-            ids = (name for name in self.candidate_ids if name not in row.reserved_ids)
-            row_count = len(self._records) + len(row.reserved_ids)
-            self._full_exports[row.origin] = (
-                row.origin in self._repeating_origins or row.origin in self.origins_with_copies
-            ) and sum(self.is_of_same_file(rows[name], row) for name in ids) <= row_count
-        return self._full_exports[row.origin]
-
     def has_further_narrative(self, stored: Row) -> bool:
         """Return whether the first column of `stored` does not identify its record."""
         return self._is_labelled(stored) or stored.has_field
@@ -228,11 +193,6 @@ class VersionMatcher:
     def may_be_version(self, name: str, row: Row, record: Record) -> bool:
         """Return False only if more than a template tells `row` from the row with the ID `name`."""
         stored = self._index.rows[name]
-        is_alone = len(self._index.rows) == len(self._records) == 1
-        if row.is_redacted and row.tokens and stored.words_key != row.words_key:
-            return (is_alone and len(self._stored_keys) <= 1) or not self.has_further_narrative(
-                stored
-            )
         if not self._is_labelled(stored) or stored.words_key == row.words_key:
             return True
         if not row.tokens:  # Its further columns were dropped.
@@ -250,6 +210,7 @@ class VersionMatcher:
                 return False
             is_subset = first <= second or second <= first
             return is_subset or bool(self._remove_template(first & second, row, record))
+        is_alone = len(self._index.rows) == len(self._records) == 1
         is_remark = not (stored.identifiers or stored.names)
         return (is_alone and is_remark) or self._have_similar_words(stored, row, record)
 
@@ -257,8 +218,7 @@ class VersionMatcher:
         if stored.words_key == row.words_key:
             return True
         if not self._is_labelled(stored):
-            is_subset = stored.tokens <= row.tokens or row.tokens <= stored.tokens
-            return is_subset or (stored.has_field and stored.narrative == row.narrative)
+            return stored.tokens <= row.tokens or row.tokens <= stored.tokens
         sentences = set(row_text.split_sentences(stored.narrative)) & row.sentences
         words = {word for sentence in sentences for word in sentence.split()}
         return bool(self._remove_template(words, row, record))
@@ -272,52 +232,29 @@ class VersionMatcher:
             self._following_ids.get(previous.document.id, "") if previous else "",
             row.document.id,
         ]
-
-        def is_missing(name: str) -> bool:
-            return self._is_available(name, record) and rows[name].narrative_key not in self._keys
-
-        only_id = ""
-        if len(exposed_ids := self._find_exposed_ids(row)[0]) <= MAX_CANDIDATE_COUNT:
-            missing_ids = sorted(filter(is_missing, exposed_ids))
-            # As many placeholders as missing rows leave no doubt either.
-            others = self._records[position : position + MAX_CANDIDATE_COUNT * row.is_redacted]
-            row_count = sum(not each.id and each.last_version.is_redacted for each in others)
-            only_id = missing_ids[0] if 0 < len(missing_ids) <= max(row_count, 1) else ""
-        if row.is_redacted:  # A later batch may have the row that its position suggests.
-            ids = [
-                name
-                for name in filter(is_missing, ids)
-                if name == only_id or self._is_enclosed(position, name, name == ids[0])
-            ]
-        if is_repeating:
-            ids.append(only_id)
-        elif not self.is_full_export(row):  # Its position then says nothing.
-            ids = [name for name in ids if name == only_id]
-        for name, stored in ((n, rows[n]) for n in ids if is_missing(n)):
+        missing_ids = []
+        if (
+            is_repeating
+            and len(exposed_ids := self._find_exposed_ids(row)[0]) <= MAX_CANDIDATE_COUNT
+        ):
+            missing_ids = [name for name in exposed_ids if self._is_available(name, record)]
+            ids += missing_ids * (len(missing_ids) == 1)
+        for name, stored in ((n, rows[n]) for n in ids if self._is_available(n, record)):
             is_same_file = self.is_of_same_file(stored, row)
             is_corrected = (
                 is_same_file
-                and name == only_id
+                and missing_ids == [name]
                 and row_text.is_correction(stored.narrative, row.narrative)
             )
             if (
                 row.adds_marking(stored)
                 and (is_repeating or is_same_file or not row.tokens)
-                and not self._has_other_original(row, stored)
                 and (is_corrected or not stored.has_other_identifiers(row))
                 and not row_text.have_other_names(stored.narrative_names, row.narrative_names)
             ):
                 self.assign_id(record, name)
                 record.is_guess = True
                 return
-
-    def _is_enclosed(self, position: int, name: str, has_predecessor: bool) -> bool:
-        """Return whether the record after `position` is the stored row after `name`, if any."""
-        successor_id = self._following_ids.get(self._index.rows[name].document.id)
-        if successor_id is None:
-            return has_predecessor
-        following = self._records[position + 1 : position + 2]
-        return any(each.id == successor_id for each in following)
 
     def _have_similar_words(self, stored: Row, row: Row, record: Record) -> bool:
         """Compare the narratives, since a comment may change, or be that of many rows."""
@@ -344,46 +281,21 @@ class VersionMatcher:
             return
         is_contained = bool(row.tokens) and row_text.is_extension(row.document, stored.document)
         is_related = is_same_file or is_repeating or is_contained
-        # Otherwise a marked row's new comment would take the ID of another row about its party.
-        is_withheld = stored.marking.is_restricted and last.marking == stored.marking
-        is_withheld &= stored.narrative_key == row.narrative_key
-        if is_withheld:
-            self.assign_id(record, name)
-        elif row.supersedes_row(stored) or (is_related and row.keeps_narrative(stored)):
+        if row.supersedes_row(stored) or (is_related and row.keeps_narrative(stored)):
             self.assign_id(record, name)
             record.is_guess |= not (is_same_file or row.tokens.issuperset(stored.names))
         elif is_same_file or adds_marking or self._is_withheld_copy(stored):
-            if not self.may_be_version(name, row, record):
-                return
-            has_narrative = self.has_further_narrative(stored) or stored.has_other_case(row)
-            if has_narrative and self._has_other_original(row, stored):
-                return
-            if has_narrative and not (adds_marking or self._may_overwrite(stored, row, record)):
-                record.retained_id = record.retained_id or name
-                return
-            self.assign_id(record, name)
-            is_only_row = is_same_file and len(self._index.rows) == 1
-            is_comment = row.has_other_comment(stored) or (is_only_row and not has_narrative)
-            record.is_guess |= not (is_comment or stored.marking.is_restricted)
+            if self.may_be_version(name, row, record):
+                self.assign_id(record, name)
+                is_only_row = is_same_file and len(self._index.rows) == 1
+                is_comment = row.has_other_comment(stored) or (
+                    is_only_row and not self._is_labelled(stored)
+                )
+                record.is_guess |= not (is_comment or stored.marking.is_restricted)
         elif is_contained and row is last and row.marking == stored.marking:
             record.is_contained = not stored.document.outdated_source
             if record.is_contained:
                 self.assign_id(record, name)
-
-    def _has_other_original(self, row: Row, other: Row) -> bool:
-        """Return whether an earlier batch has the narrative of `row`, which `other` lacks."""
-        return row.narrative_key in self._stored_keys and not row.has_similar_narrative(
-            other, ignore_names=True
-        )
-
-    def _may_overwrite(self, stored: Row, row: Row, record: Record) -> bool:
-        """In an incremental export, another narrative about the same party is another record."""
-        if stored.marking.is_restricted or self.is_full_export(row):
-            return True
-        return not stored.has_other_identifiers(row) and (
-            row_text.is_correction(stored.narrative, row.narrative)
-            or self._have_same_narrative(stored, row, record)
-        )
 
     def _is_available(self, name: str, record: Record) -> bool:
         return name in self.candidate_ids and name not in record.reserved_ids
@@ -429,12 +341,6 @@ class VersionMatcher:
         return any(self._is_withheld_copy(self._index.rows[name]) for name in self.candidate_ids)
 
     @cached_property
-    def _keys(self) -> set[tuple[str, frozenset[str]]]:
-        """Each unmarked record's `narrative_key`. A stored row with one is its earlier version."""
-        rows = (record.last_version for record in self._records)
-        return {row.narrative_key for row in rows if not any(row.marking)}
-
-    @cached_property
     def _following_ids(self) -> dict[str, str]:
         """By the ID of each row's document, the ID of the next row."""
         rows = sorted(self._index.rows.items(), key=lambda item: (len(item[0]), item[0]))
@@ -473,15 +379,9 @@ def link_versions(rows: list[Row], stored: RowIndex) -> list[Record]:
     if len(files) == 1:
         return list(files[rows[0].origin].values())
     index, records = RowIndex(), dict[str, Record]()
-    is_marked = any(any(row.marking) for row in rows)
-    stored_keys = {
-        r.narrative_key for r in stored.rows.values() if is_marked and not any(r.marking)
-    }
     for file in files.values():
         later = list(file.values())
-        matcher = VersionMatcher(
-            index, later, records, stored_rows=stored.rows.values(), stored_keys=stored_keys
-        )
+        matcher = VersionMatcher(index, later, records, stored_rows=stored.rows.values())
         matcher.match_copies(lambda record: [record.last_version.content_key])
         matcher.match_words()
         matcher.match_edits()

@@ -175,12 +175,10 @@ class DocumentStore:
         select_versions: SelectVersions,
         own_ids: Set[str],
         earlier: ImportPlan | None = None,
-        distinct_ids: Set[str] = frozenset(),
     ) -> ImportPlan:
         """Find the `documents` that need analysis. Of those with one ID, the last counts.
 
-        Content keys do not apply to `own_ids`, nor value keys to `distinct_ids`. The plan has the
-        snapshot of an `earlier` one.
+        Content keys do not apply to `own_ids`. The plan has the snapshot of an `earlier` one.
         """
         latest = {document.id: document for document in documents}
         replaced = [item for item in documents if item is not latest[item.id]]
@@ -205,7 +203,7 @@ class DocumentStore:
         is_changed = ~is_retracted & ~is_equal & ~selection.is_skipped
         is_checked = is_changed & ~selection.is_expected
         is_checked &= np.fromiter((name not in own_ids for name in latest), np.bool_)
-        keys = content_keys.compute_content_keys(rows, is_checked, self.get_reference, distinct_ids)
+        keys = content_keys.compute_content_keys(rows, is_checked, self.get_reference)
         repeated_indexes = content_keys.find_blocked_indexes(
             keys, self.retractions, self.get_reference
         )
@@ -339,17 +337,10 @@ class DocumentStore:
                 self._delete_documents(locations)
         return list(compress(ids, (states == NEVER_STORED).tolist()))
 
-    def find_repeated(
-        self, documents: Sequence[Document], distinct_ids: Set[str] = frozenset()
-    ) -> list[int]:
-        """Return the indexes of the `documents` that have a retracted content key.
-
-        Value keys do not apply to `distinct_ids`.
-        """
+    def find_repeated(self, documents: Sequence[Document]) -> list[int]:
+        """Return the indexes of the `documents` that have a retracted content key."""
         is_selected = np.ones(len(documents), np.bool_)
-        keys = content_keys.compute_content_keys(
-            documents, is_selected, self.get_reference, distinct_ids
-        )
+        keys = content_keys.compute_content_keys(documents, is_selected, self.get_reference)
         return [
             *content_keys.find_blocked_indexes(keys, self.retractions, self.get_reference).tolist()
         ]

@@ -209,16 +209,6 @@ class ImportSession:
                 "id= to keep both under derived IDs."
             )
             raise FedanswerError("duplicate_id", message)
-        if self.row_matcher.has_unmatched_redaction:
-            examples = ", ".join(map(repr, self.row_matcher.original_ids[:MAX_NAMED_IDS]))
-            message = (
-                "All rows are imported, but a marked row has no ID and only a placeholder for its "
-                "narrative. Its original may still be searchable: the file lacks stored rows with "
-                f"the same first column and time (such as {examples}). Import a full export, which "
-                "withholds the row that it lacks, or retract the original's ID. An ID column "
-                "avoids this."
-            )
-            raise FedanswerError("unmatched_redaction", message)
 
     def find_expected_digests(self, document_ids: list[str]) -> dict[str, int]:
         if not self.recovery:

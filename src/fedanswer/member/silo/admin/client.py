@@ -61,14 +61,6 @@ _NOTICES = {
         "replaces a row without an ID that may be its earlier version; if that was another "
         "record, import it again with an ID column"
     ),
-    "retained_row": (
-        "stays searchable beside a new row without an ID that has its first column and time; if "
-        "the new row corrects it, retract this ID, and give later exports an ID column"
-    ),
-    "possible_original": (
-        "stays searchable, and may be the original of a marked row without an ID that has only a "
-        "placeholder; if so, retract this ID or import a full export"
-    ),
 }
 
 
@@ -336,10 +328,6 @@ class SiloAdmin:
                     report_id("newer_version", document_id)
                 for document_id in result.guessed_ids:
                     report_id("replaced_row", document_id)
-                for document_id in result.retained_ids:
-                    report_id("retained_row", document_id)
-                for document_id in result.original_ids:
-                    report_id("possible_original", document_id)
 
         with (
             open_call(self.config, msgspec.structs.replace(command, source=source), None) as call,

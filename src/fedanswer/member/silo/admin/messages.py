@@ -162,8 +162,6 @@ class BatchResult(msgspec.Struct, frozen=True):
     withheld_party_ids: list[str]  # Their parties all occur in withheld text.
     kept_ids: list[str] = []  # Their stored versions are newer than the files.
     guessed_ids: list[str] = []  # Of rows without an ID, that may have replaced another record.
-    retained_ids: list[str] = []  # Of searched rows that a new row may correct.
-    original_ids: list[str] = []  # Of searched rows that a marked placeholder may redact.
 
 
 class RetractionResult(msgspec.Struct, frozen=True):

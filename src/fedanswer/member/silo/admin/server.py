@@ -235,10 +235,10 @@ class _RequestHandler:
             self._run_on_loop(self._silo.record_imports())
         if self._input_error:
             raise self._input_error
-        remaining_ids = session.row_matcher.retained_ids, session.row_matcher.original_ids
-        if session.guessed_ids or any(remaining_ids):
-            reported_ids = *_pop_reported_ids(session), *remaining_ids
-            self._send_result(messages.BatchResult(ImportCounts(), [], [], *reported_ids))
+        if session.guessed_ids:
+            self._send_result(
+                messages.BatchResult(ImportCounts(), [], [], *_pop_reported_ids(session))
+            )
         is_first = self._silo.gate.awaits_import and not command.is_dry_run
         if is_first and self._silo.collection.get_statistics().document_count:
             self._silo.trust.set_control(AWAIT_IMPORT, False)
