@@ -8,6 +8,6 @@
 
 **Fix:** That condition is removed.
 
-**Cost:** The position is a guess. In a reordered export it can withhold another row, which a notice names, and leave the original.
+**Cost:** The position is a guess. In a reordered export it can name another row, and leave the original.
 
 **Test:** `test_full_export_redacts_the_row_before_a_deleted_one` in `tests/silo/test_incremental_exports.py`.

@@ -28,6 +28,9 @@ those with a loss from 64 to 47. But 62 had a failed import, and ordinary histor
 | A file that has the retracted row may add others about its party | [The retracted sentence returns](bug-retracted-narrative-returns-in-follow-up-row.md) |
 | Names do not link a marked row whose narrative is stored | [A rewritten version stays searchable](bug-marking-erases-customers-calls-in-other-files.md) |
 
+What remains of that commit was compared with 98b0bd9 on 1,702 of those sequences: 120 leak instead of 138, 50 lose a row instead of 49, and no import fails.
+In the further one, a redacted original is now withheld, and a later rolling export then replaces the customer's only other row.
+
 Withholding every candidate of a placeholder [erases the other calls](bug-marked-row-replaces-whole-group.md), and an overwritten file cannot restore them.
 
 **Test:** The tests that are expected to fail in `tests/silo/test_incremental_exports.py` and `tests/silo/test_row_versions.py`.
