@@ -1,4 +1,4 @@
-# An accused customer's name was not searched
+# An accused customer's name is not searched (open)
 
 **Found by:** an independent, model-written test of questions.
 
@@ -6,8 +6,6 @@
 
 **Cause:** A withheld name was selected only if the question had no other subject, and never by a request without a reference.
 
-**Fix:** If no name is sent, a pronoun of the accused customer's gender selects that customer. A bare request does so only after a plain accusation, such as `is a mule`.
+**Failed attempt:** If no name was sent, a pronoun of the accused customer's gender selected that customer, and a bare request did so after `is a mule`. That [sent victims' names](bug-reported-accusation-sends-victims-name.md). A sent name cannot be recalled, and a withheld one has a notice.
 
-**Cost:** A victim who `deposited` a check, in a text that names no other person and no harm, is sent for `him` or `her`, as without the account.
-
-**Test:** `tests/query/test_accused_customers.py`.
+**Test:** `tests/query/test_accused_customers.py`, expected to fail.

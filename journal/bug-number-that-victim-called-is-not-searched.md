@@ -1,4 +1,4 @@
-# The number that a victim called was not searched
+# The number that a victim called is not searched (open)
 
 **Found by:** an independent, model-written test of questions.
 
@@ -6,6 +6,6 @@
 
 **Cause:** `called` was read as a label, as in `a man called Devon`.
 
-**Fix:** After a customer or a pronoun, it is no label of an identifier.
+**Failed attempt:** Reading it as no label after a customer or a pronoun [sent the victim's telephone](bug-number-that-offender-called-is-sent.md).
 
-**Test:** `tests/query/test_possessors.py`.
+**Test:** `tests/query/test_possessors.py`, expected to fail.

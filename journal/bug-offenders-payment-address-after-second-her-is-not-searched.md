@@ -1,4 +1,4 @@
-# An offender's account after a second `her` was not searched
+# An offender's account after a second `her` is not searched (open)
 
 **Found by:** an independent, model-written test of questions.
 
@@ -6,6 +6,6 @@
 
 **Cause:** Once the first `her` was an object, every `her` meant the customer.
 
-**Fix:** The destination of a payment or call that a party asks for has no possessor. `move the money to her savings account` stays the customer's.
+**Failed attempt:** Giving no possessor to the destination of a payment or call that a party asks for [sent the victim's own contact](bug-pay-yourself-scam-sends-victims-contact.md). The wording is the same.
 
-**Test:** `tests/query/test_possessors.py`.
+**Test:** `tests/query/test_possessors.py`, expected to fail.

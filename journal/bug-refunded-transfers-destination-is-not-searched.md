@@ -1,4 +1,4 @@
-# The destination of a refunded transfer was not searched
+# The destination of a refunded transfer is not searched (partly open)
 
 **Found by:** an independent, model-written test of questions.
 
@@ -6,8 +6,8 @@
 
 **Cause:** The rules for a victim's records accepted any four words before `to`, and ignored the words that mark a recipient or an impostor.
 
-**Fix:** Those words end the rules.
+**Fix:** `receiving`, `destination` and an impostor's `pretending` end those rules.
 
-**Cost:** In `We refunded the wire to account X`, X is sent even if it is the customer's.
+**Failed attempt:** Ending them also at `sent to`, `transfer to` and `which received the funds` [sent the victim's account](bug-refund-sends-victims-account.md).
 
-**Test:** `tests/query/test_possessors.py`.
+**Test:** `tests/query/test_possessors.py`, where the open cases are expected to fail.

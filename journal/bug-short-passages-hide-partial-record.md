@@ -6,7 +6,7 @@
 
 **Cause:** A silo ranks by BM25, and only the enclave's model grades. A silo can find the passages with [all words](bug-short-passages-hide-exact-phrase.md), but not those that the model would accept without some.
 
-**Fix:** If a silo has no passage with all words to promote, and its first page has none with all but one, it promotes the best that has all in several sentences, or else all but one in a sentence. In the quality sets with 16 silos, this lists 45 more holders,
+**Fix:** If a silo has no passage with all words to promote, and its first page has none with all but one, it promotes the best that has all but one in a sentence, or else all in several. In the quality sets with 16 silos, measured with the [opposite precedence](bug-scattered-passage-displaces-full-match.md), this lists 45 more holders,
 42 of them in `robocalls`, and 4 more other members. It adds 1 right and 3 wrong full matches, and no set lists fewer holders. A record that lacks two words can still be hidden: each further word multiplies the intersections.
 So can one that lacks one word, behind 256 passages that have its other words in separate sentences. No fix of that was tried.
 

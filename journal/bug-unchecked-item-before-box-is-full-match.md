@@ -7,7 +7,7 @@
 **Cause:** Only a box before its label negated the label, and `N/A` is no negative reply.
 
 **Fix:** If a line ends with a box and does not start with one, an empty box negates the four words before it. `No [ ]` negates nothing.
-A label starts after a bar, a dash or a tab: an independent, model-written test of the search found that the first fix also negated the previous field.
+A label starts after a bar, a dash, a bullet or a tab: an independent, model-written test of the search found that the first fix also negated the previous field.
 
 **Failed attempt:** Reading `N/A` as `No` made `Type: check washing Suspect: N/A` only a possible match, since nothing marks where that label starts. Forms use `N/A` mostly for such details.
 

@@ -154,6 +154,9 @@ def test_truncated_card_of_a_record_is_found_by_its_last_four_digits(card):
         "Fraud type: check washing\tEscalated: \u2610",
         "Fraud type: check washing Escalated: [ ]",
         "Confirmed check washing - refund issued \u2610",
+        "Confirmed check washing \u2014 refund issued \u2610",
+        "Type: check washing \u2022 Escalated \u2610",
+        "Check washing | Yes \u2612 | No \u2610",
         "Check washing: Yes [x] No [ ]",
         "Check washing: Suspected [ ] Confirmed [x]",
         "We confirmed check washing. Police notified [ ]",
@@ -194,10 +197,29 @@ def test_fragment_of_a_name_finds_no_other_party(name, other_name):
         "Check washing | \u2610",
         "Type: Check washing [ ] Kiting [x]",
         "Check washing Yes [ ] No [x]",
+        "Check washing  Yes [ ]  No [x]",
+        "Check washing  [ ]  Kiting  [x]",
+        "Kiting: [x] Check washing: [ ]",
+        "Kiting: \u2612\tCheck washing: \u2610",
+        "Check washing / alteration \u2610 Kiting \u2612",
+        "Check washing | Yes \u2610 | No \u2612",
     ],
 )
 def test_item_before_an_empty_box_is_no_full_match(record):
     assert grade_record(record, "check washing") == "possible"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "record",
+    [
+        "Fraud type: check washing  Police notified \u2610",
+        "Customer reported check washing  Follow-up needed \u2610",
+        "4412 | 05/03/2026 | check washing | \u2610",
+    ],
+)
+def test_pattern_before_an_empty_box_of_an_undelimited_field_is_a_full_match(record):
+    assert grade_record(record, "check washing") == "match"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

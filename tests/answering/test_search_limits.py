@@ -133,6 +133,28 @@ def test_short_passages_do_not_hide_three_words_in_separate_sentences():
     assert get_grades(ask_question([texts], "mobile check washing"))
 
 
+def grade_beside_scattered_words():
+    """Return the grades of a silo whose holder has rank 3, and of one that must promote it."""
+    words = ("payment", "escrow", "company", "online", "fake")
+    scattered = FILLER * 10 + FILLER.join(f"We saw {word}. " for word in words)
+    background = [f"The {word} was reviewed." for word in ("online", "payment", "fake")] * 40
+    silos = [
+        ["We saw escrow company.", "Company. Escrow.", "We saw online fake escrow."],
+        ["Escrow.", "Company.", "Escrow.", f"{FILLER * 20}We saw online payment fake escrow."],
+    ]
+    silos = [[*texts, *["Open."] * 100, *background, scattered] for texts in silos]
+    return get_grades(ask_question(silos, "online payment to fake escrow company"))
+
+
+def test_scattered_words_do_not_displace_a_sentence_that_lacks_one_word():
+    assert grade_beside_scattered_words()[1] == "match"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_scattered_words_do_not_displace_a_third_passage_that_lacks_two_words():
+    assert grade_beside_scattered_words()[0] == "match"
+
+
 def test_passage_that_lacks_one_word_is_on_one_page_only(tmp_path):
     texts = [HOLDER, *["Washing."] * 7, *["The check was paid."] * 7, *["Open."] * 50]
     with open_collection(tmp_path) as collection:

@@ -81,14 +81,14 @@ def find_best_partial_passage(segments, saturations, workspace, top_k):
             return best
     if not 3 <= term_count <= MAX_RANKING_TERMS:
         return best
-    passage, document, score, _ = find_best_complete_passage(segments, saturations, workspace, 0, 0)
-    if passage != ABSENT:
-        return passage, document, score, True
     for column in range(term_count):
         found = find_best_complete_passage(segments, saturations, workspace, 0, 1 << column)
         if found[3] and found[2] > best[2]:
             best = found
-    return best
+    if best[3]:
+        return best
+    passage, document, score, _ = find_best_complete_passage(segments, saturations, workspace, 0, 0)
+    return passage, document, score, passage != ABSENT
 
 
 @numba.njit(_nrt=False)

@@ -16,6 +16,8 @@ VALUES = {
     "email": "jh1944@aol.com",
     "address": "22 Oak St, Dayton, OH",
     "account": "7731004599",
+    "wallet": "bc1qxy2kgdygjrsqtzq2n0yrf2493p83kkfjhx0wlh",
+    "ip": "203.0.113.7",
 }
 
 
@@ -179,12 +181,7 @@ ROBERT, COMPANY = MARY.replace("Mary", "Robert"), "Our customer Acme Tooling LLC
         MARY + " The suspect deposited the checks into her account {account} at Chase.",
         MARY + " The caregiver moved $9,000 to her own account {account}.",
         MARY + " The scammer said she worked at the IRS and that her direct line was {phone}.",
-        MARY + " We gave provisional credit for the transfer to account {account}.",
-        MARY + " We refunded $900 sent to account {account}.",
         MARY + " The receiving account {account} was emptied the same day.",
-        MARY + " We closed account {account}, which received the funds.",
-        MARY + " The customer called {phone} and reached a fake help desk.",
-        MARY + " She called {phone} and reached a fake help desk.",
         ROBERT + " He called us from {phone} pretending to be the customer.",
         MARY + " The recruiter said she needed a deposit. Her email is {email}.",
         MARY + " The seller asked for Zelle to her phone {phone}.",
@@ -243,13 +240,20 @@ def test_victims_value_in_wording_that_also_fits_an_offender_is_not_sent(opening
         "The seller emailed her account number {account} for the deposit.",
         "The caller left her number {phone} for a callback.",
         "The recruiter shared her email {email} for the paperwork.",
-        "The caller asked her to Zelle her at {phone}.",
-        "The caller told her to call her back at {phone}.",
-        "The seller told her to pay her at {email}.",
-        "The seller asked her to send the money to her account {account}.",
         "The seller had her wire $4,200 to her account {account}.",
-        "The recruiter told her that her email was {email}.",
+        "The caller told her to call her back at {phone}.",
         "The seller had her account {account} at Chase.",
+        "The seller had her pay a $500 deposit into her account {account}.",
+        "The seller had her send $500 to her checking account {account}.",
+        "The scammer made her buy Bitcoin and send it to her wallet {wallet}.",
+        "The scammer had her buy gift cards and text the codes to her number {phone}.",
+        "The seller sent her instructions to wire $9,000 to her account {account}.",
+        "The fraudster logged into her account with IP {ip}.",
+        "The fraudster took over her account with email {email}.",
+        "The caller had her install AnyDesk. She said she was from Microsoft and her number is "
+        "{phone}.",
+        "The fraudster contacted her pretending to be her niece and asked for money to her "
+        "account {account}.",
         "The seller sent her checking account {account} for the deposit.",
         "The caregiver moved the funds into her account {account}.",
     ],
@@ -258,6 +262,40 @@ def test_offenders_value_after_a_verb_and_possessive_her_is_sent(statement):
     statement = statement.format(**VALUES)
     (expected,) = (value for value in VALUES.values() if value in statement)
     assert expected in list_sent_values(f"{MARY} {statement}{ENDING}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "We gave provisional credit for the transfer to account {account}.",
+        "We refunded $900 sent to account {account}.",
+        "We closed account {account}, which received the funds.",
+        "The customer called {phone} and reached a fake help desk.",
+        "She called {phone} and reached a fake help desk.",
+        "The caller asked her to Zelle her at {phone}.",
+        "The seller told her to pay her at {email}.",
+        "The seller asked her to send the money to her account {account}.",
+        "The recruiter told her that her email was {email}.",
+    ],
+)
+def test_offenders_value_in_wording_that_also_fits_a_victim_is_sent(statement):
+    assert list_sent_values(f"{MARY} {statement.format(**VALUES)}{ENDING}")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "He called {phone}, her cell, and demanded payment.",
+        "He called {phone}, the customer's cell, and demanded payment.",
+        "He called {phone} from 415-555-0134 and demanded payment.",
+    ],
+)
+def test_number_that_an_offender_called_is_not_sent(statement):
+    opening = "Our customer June Roe was scammed by a man posing as an IRS agent."
+    assert VALUES["phone"] not in list_sent_values(
+        f"{opening} {statement.format(**VALUES)}{ENDING}"
+    )
 
 
 @pytest.mark.parametrize(
@@ -272,6 +310,10 @@ def test_offenders_value_after_a_verb_and_possessive_her_is_sent(statement):
         "The phone on file is {phone}. The fraudster changed her password. He also updated it.",
         "The phone on file is {phone}. She did not recognize the number.",
         "Chase confirmed that the phone on file is {phone}.",
+        "Phone on file: {phone}. Logs show an update to the phone on May 3 from a new device.",
+        "The phone on file is {phone} after an update on May 3 that she did not make.",
+        "Phone on file: {phone}. The fraudster changed the password on Monday and the phone on "
+        "Tuesday.",
     ],
 )
 def test_contact_on_file_that_is_disputed_or_from_another_bank_is_sent(statement):
@@ -306,6 +348,18 @@ def test_contact_on_file_that_is_disputed_or_from_another_bank_is_sent(statement
         "The scammer called her at {phone}.",
         "Provisional credit was sent to account {account}.",
         "We refunded $900 to account {account}.",
+        "Provisional credit has been paid to account {account}.",
+        "Provisional credit sent to account {account}.",
+        "Provisional credit will be transferred to checking {account}.",
+        "We refunded the payment to checking {account}.",
+        "We opened a new account {account}, which received her funds on Monday.",
+        "She wired $4,200 from account {account}, which had received the funds a day earlier.",
+        "Customer called {phone} to report the fraud.",
+        "She called us from {phone}, claiming to be the victim of a Zelle scam.",
+        "The scammer told her to send money to her phone number {phone} to reverse the fraud.",
+        "The scammer told her to Zelle $2,000 to her email {email} to reverse the fraud.",
+        "The scammer told her that her number was {phone} and read back her address.",
+        "The fraudster logged into her email {email}.",
         "We refunded the wire fee to account {account}.",
         "Account {account} was emptied the same day.",
         "The teller called {phone} to confirm.",

@@ -43,26 +43,24 @@ _CONTACTED = re.compile(
     r"|(?:came|went|arrived|visited|showed up|picked up|collected)(?: \S+){0,4} (?:her|his)"
     r" (?:home|house|residence|apartment)(?: at|,)) \(?\Z"
 )
-_DIALED = re.compile(r"(?i)\b(?:s?he|customer|member|client|victim) (?:then |later )?called \Z")
-_PAYING_VERB = r"pay|zelle|venmo|wire|send"
-# A party's instruction has the customer as its first "her", and the party as its second.
-_INSTRUCTED_VALUE = re.compile(
-    r"(?i)\b(?:(?:her to|(?:had|made) her) "
-    rf"(?:(?:{_PAYING_VERB}|call|text|e-?mail|message|contact|reach) her(?: \S+)? (?:at|on)"
-    rf"|(?:{_PAYING_VERB})(?: \S+){{0,4}} to her (?:account|phone|number|e-?mail|wallet)(?: \w+)?)"
-    r"|told her (?:that )?her (?:e-?mail|number|direct line|cell)(?: \w+)? (?:was|is)),? #?\Z"
-)
 # After another verb, a possessive "her" may mean the subject: "The seller left her number".
 _TARGETED_POSSESSIVE = re.compile(
     r"(?i)(?:called|phoned|dialed|hacked|accessed|compromised|drained|emptied|stole|took|obtained"
-    r"|spoofed|ported|swapped|knew|changed|reset|asked|told|took over|(?:logged|hacked) (?:in ?)?to"
-    r"|(?:gained|got|obtained)(?: remote)? access to) her"
-    rf"|(?:had|made) her (?:{_PAYING_VERB}|withdraw|buy|move|install|download|read)\b"
+    r"|spoofed|ported|swapped|knew|changed|reset|asked|told) her"
+)
+_ACCESS = (
+    r"(?:took over|(?:logged|hacked) (?:in ?)?to|(?:gained|got|obtained)(?: remote)? access to)"
+)
+_ACCESSED_VALUE = re.compile(rf"(?i)\b{_ACCESS} her(?: (?!with |using |from )\w+){{1,3}},? \(?#?\Z")
+# After these, a later "her" is often the party: "The seller had her pay into her account".
+_WEAK_OBJECT = re.compile(
+    rf"(?i){_ACCESS} her"
+    r"|(?!said |says |gave )\w+ her (?:claiming|pretending|posing|saying|instructions)\b"
+    r"|(?:had|made) her (?:pay|zelle|venmo|wire|send|withdraw|buy|move|install|download|read)\b"
 )
 _OBJECT_SUFFIX = re.compile(
     r"(?i)[.,;]| (?:an?|the|that|to|into|at|on|in|by|from|for|with|about|and|s?he|her|back|out"
-    r"|again|twice|today|yesterday|last|several|daily|repeatedly|via|over|through|\d+"
-    r"|claiming|pretending|posing|saying|instructions)\b"
+    r"|again|twice|today|yesterday|last|several|daily|repeatedly|via|over|through|\d+)\b"
 )
 _CONTACT_VALUE = re.compile(r"\S+@\S+|[\d()+. -]{7,}")
 _DECEPTION = re.compile(
@@ -109,9 +107,10 @@ _LATER_DOUBT = re.compile(
     rf"(?i)(?<!we )\b(?:{_CHANGE_VERB})|(?:not |n't |never |un)(?:recogni[sz]e|hers\b|his\b)"
 )
 _UNRELATED_DOUBT = re.compile(
-    r"(?i)\ban update\b|\b(?:changed|updated|added|recogni[sz]e)(?: (?:an?|the|her|his|new)){1,2}"
+    r"(?i)\b(?:send|give)(?: \w+)? an update\b"
+    r"|\b(?:changed|updated|added|recogni[sz]e)(?: (?:an?|the|her|his|new)){1,2}"
     r" (?:password|pin|payee|wire|transfer|payment|transaction|charge)s?"
-    r"(?=[.;]| (?:on|to|from|in|at|that) )"
+    r"(?=[.;]| (?:on|to|from|in|at|that) (?![^.;]* and (?:the|her|his) ))"
 )
 _THIRD_PARTY_REPORT = re.compile(
     r"(?i)\b(?:(?<!we )(?<!she )(?<!customer )(?:told us|reported|advised|confirmed)"
@@ -121,14 +120,11 @@ _FORMER_VALUE = re.compile(r"(?i)\b(?:changed|updated|phone|number|e-?mail|addre
 _REPORT = re.compile(r"(?i)\b(?:called|phoned|e-?mailed|contacted) (?:us|in|the branch) from \Z")
 _HARMED_ACCOUNT = re.compile(
     r"(?i)\b(?:(?:compromised|affected)(?= acc)|took over|debited from|debit posted to"
-    r"|(?:provisional credit|we (?:refunded|reimbursed))"
-    r"(?: (?!(?<!was )(?:sent|wired|paid|transferred) |(?:wire|transfer|payment)s? to )\S+){0,4}"
-    rf" to){_ACCOUNT}"
+    rf"|(?:provisional credit|we (?:refunded|reimbursed))(?: \S+){{0,4}} to){_ACCOUNT}"
 )
 _HARMED_ACCOUNT_AFTER = re.compile(r" was (?:debited|drained|emptied|compromised|taken over)\b")
 _RECEIVING_WORDS = {"receiving", "destination"}
-_RECEIPT = re.compile(r",? (?:which|that) (?:had )?received (?:the|her|his) (?:funds|money|wire)")
-_IMPERSONATION = re.compile(r",? (?:but|pretending|posing|impersonating|claiming to be) ")
+_IMPERSONATION = re.compile(r",? (?:but|pretending|posing|impersonating) ")
 _REPLACEMENT = re.compile(
     rf"(?i)\bwe (?:closed(?: \S+){{1,4}} and )?opened (?:a )?(?:new|replacement){_ACCOUNT}"
 )
@@ -174,11 +170,6 @@ def has_match(pattern: re.Pattern[str], text: str) -> bool:
     return pattern.search(text) is not None
 
 
-def is_dialed(text: str, span: Span) -> bool:
-    """Return whether `span` is X in "the customer called X", where "called" is no label."""
-    return not span.is_name and _search_before(_DIALED, text, span) is not None
-
-
 def _search_before(pattern: re.Pattern[str], text: str, span: Span) -> re.Match[str] | None:
     return pattern.search(text, max(0, span.start - MAX_PHRASE_LENGTH), span.start)
 
@@ -211,9 +202,12 @@ def _is_victims_value(question: Question, span: Span, names: list[Span]) -> bool
             return is_own and _is_victims_case(question, span, names)
         if _is_on_file(question, span, names):
             return _is_victims_case(question, span, names)
-    is_account = span.kind == "account" or (span.kind == "identifier" and span.value.isdigit())
-    is_own = is_account and _is_victims_account(question, span, names)
+    is_own = _is_account(span) and _is_victims_account(question, span, names)
     return is_own and _is_victims_case(question, span, names)
+
+
+def _is_account(span: Span) -> bool:
+    return span.kind == "account" or (span.kind == "identifier" and span.value.isdigit())
 
 
 def _is_on_file(question: Question, span: Span, names: list[Span]) -> bool:
@@ -253,8 +247,6 @@ def has_harmed_customer(question: Question) -> bool:
 def _is_victims_account(question: Question, span: Span, names: list[Span]) -> bool:
     """Return whether the account `span` is one that lost the money, or that replaces it."""
     text = question.text
-    if _RECEIVING_WORDS.intersection(span.list_keys_before(2)) or _RECEIPT.match(text, span.end):
-        return False
     if _search_before(_HARMED_ACCOUNT, text, span) or _search_before(_REPLACEMENT, text, span):
         return True
     if match := _search_before(_PAYMENT, text, span):
@@ -269,7 +261,8 @@ def _is_victims_account(question: Question, span: Span, names: list[Span]) -> bo
         return is_only or text.startswith(" and opened", span.end)
     if _search_before(_SOURCE_ACCOUNT, text, span) and not text.startswith(" at ", span.end):
         return not has_party or span.get_key_before() in ("checking", "savings")
-    return not has_party and _HARMED_ACCOUNT_AFTER.match(text, span.end) is not None
+    is_receiving = not _RECEIVING_WORDS.isdisjoint(span.list_keys_before(2))
+    return not (has_party or is_receiving) and bool(_HARMED_ACCOUNT_AFTER.match(text, span.end))
 
 
 def _is_own_subject(question: Question, span: Span, names: list[Span], verb_start: int) -> bool:
@@ -317,7 +310,6 @@ def _find_possessor(question: Question, span: Span, names: list[Span]) -> None:
     """Give "her account 123" the role of "her", and another identifier to its sentence's party."""
     keys, first = span.list_keys_before(6), span.tokens[0]
     pronoun = next((key for key in keys if key not in _POSSESSED_WORDS), "")
-    pronoun = "" if is_dialed(question.text, span) else pronoun
     if match := _search_before(_REACHED, question.text, span):
         pronoun = (match["subject"] or match["object"]).lower()
         span.add_cues(*(name.cue for name in names if pronoun in name.keys))
@@ -343,8 +335,6 @@ def _is_others_value(question: Question, span: Span, names: list[Span]) -> bool:
     keys = span.list_keys_before(6)
     if "gave" in keys or keys[2:3] == ["met"] or (span.kind == "address" and "business" in keys):
         return True
-    if _search_before(_INSTRUCTED_VALUE, question.text, span):
-        return any(_get_role(token, names) is Role.PARTY for token in span.before)
     match = _search_before(_CONTACTED, question.text, span)
     if not match or span.kind == "address":
         return False
@@ -404,7 +394,7 @@ def _resolve_pronouns(question: Question, span: Span, names: list[Span]) -> dict
             topic, is_open = NO_CUE, False
         elif cue.role in (Role.PARTY, Role.CUSTOMER, Role.VICTIM):
             topic, latest, is_open = cue if is_open else topic, cue, False
-    is_object = customer and _is_first_pronoun_object(question.text, tokens)
+    is_object = customer and _is_first_pronoun_object(question.text, tokens, span)
     is_object = is_object and _is_only_woman(tokens, names) and not _is_partys_own(span, names)
     if customer and is_object and _is_victims_case(question, span, names):
         referents[FEMALE] = customer
@@ -423,19 +413,23 @@ def _is_partys_own(span: Span, names: list[Span]) -> bool:
     return has_party and "own" in span.list_keys_before(4)
 
 
-def _is_first_pronoun_object(text: str, tokens: list[Token]) -> bool:
+def _is_first_pronoun_object(text: str, tokens: list[Token], span: Span) -> bool:
     """Return whether the first "her" cannot be the party, as in "The scammer called her"."""
     index = next((i for i, token in enumerate(tokens) if GENDERS.get(token.key) == FEMALE), 0)
     if not index:  # It follows the value: "212-555-0199, her personal number".
         return all(_get_noun_cue(token).role is not Role.PARTY for token in tokens)
     if tokens[index].key != "her" or not tokens[index].index:
         return False
-    matches = (_TARGETED_POSSESSIVE.match(text, token.start) for token in tokens[:index][-4:])
-    if any(match and match.end() >= tokens[index].end for match in matches):
-        return True
+    is_source = _is_account(span) and _DESTINATION_WORDS.isdisjoint(span.list_keys_before(4))
+    if is_source or _search_before(_ACCESSED_VALUE, text, span):
+        matches = (_WEAK_OBJECT.match(text, token.start) for token in tokens[:index][-4:])
+        if any(match and match.end() >= tokens[index].end for match in matches):
+            return True
     verb = tokens[index - 1]
-    is_governed = verb.word.is_verb and verb.key not in ("said", "says", "gave")
-    return is_governed and _OBJECT_SUFFIX.match(text, tokens[index].end) is not None
+    if not verb.word.is_verb or verb.key in ("said", "says", "gave"):
+        return False
+    is_object = _OBJECT_SUFFIX.match(text, tokens[index].end)
+    return bool(is_object or _TARGETED_POSSESSIVE.match(text, verb.start))
 
 
 def _has_companion(tokens: list[Token]) -> bool:

@@ -49,11 +49,6 @@ _INFLOW = re.compile(
     r"\b(?:incoming (?!call|text)|(?:receiv|forward|get|got)\w*(?: (?!fake|no )\w+){0,2}"
     r" (?:proceeds|wires|funds|deposits|transfers|payments|zelles))"
 )
-_PLAIN_ACCUSATION = re.compile(
-    r"(?i),? (?:is|was|has been|appears to be) (?:kiting|laundering|structuring"
-    r"|an? (?:(?:suspected|known|money) ){0,2}(?:mule|fraudster|scammer)"
-    r"(?=[.,;]| (?:who|and|for) ))"
-)
 _TARGET_VERBS = {"hit", "targeted", "targets", "targeting", "fooled", "victimized"}
 _SCHEME_WORDS = WORDS["scheme"] - {"like"} | WORDS["deceptive"] | _TARGET_VERBS
 _RECEIVING_VERBS = {"got", "gets", "received", "receives", "was", "were", "had", "fell", "clicked"}
@@ -104,19 +99,6 @@ def is_incidental(question: Question, span: Span) -> bool:
     if set(opening).isdisjoint(list_content_tokens(question.sentences)):
         return False
     return is_victim(holder) or any(token.key in _SCHEME_WORDS for token in opening)
-
-
-def is_plainly_accused(question: Question, span: Span) -> bool:
-    """Return whether the text says of `span` what it says of no victim: "X is kiting checks"."""
-    return not is_victim(span) and _PLAIN_ACCUSATION.match(question.text, span.end) is not None
-
-
-def is_accused_referent(question: Question, reference: Token, span: Span) -> bool:
-    """Return whether `reference` is a pronoun of the gender of `span`, which is accused."""
-    gender = GENDERS.get(reference.key)
-    is_accused = get_accusation_weight(span) or is_plainly_accused(question, span)
-    is_agreeing = gender and get_name_gender(span) in (gender, None)
-    return bool(is_accused and is_agreeing) and is_referent(question, reference, span)
 
 
 def is_victim(span: Span) -> bool:

@@ -13,7 +13,6 @@ from fedanswer.member.query.possessors import (
     MAX_PHRASE_LENGTH,
     assign_possessor,
     has_match,
-    is_dialed,
 )
 from fedanswer.member.query.sections import find_section_cue, is_heading
 from fedanswer.member.query.spans import NO_CUE, Cue, Role, Span
@@ -199,7 +198,7 @@ def _list_noun_cues(text: str, span: Span, before: list[Token]) -> Iterator[Cue]
             rest = list(dropwhile(lambda t: t.index and t.text.istitle(), before[is_last:]))
             noun = rest[0].text.lower()[:-1] if rest and rest != before[is_last:] else ""
             phrase = rest if get_cue("noun", noun).role >= Role.CUSTOMER else phrase
-    elif "and" in keys or span.kind == "phrase" or is_dialed(text, span):
+    elif "and" in keys or span.kind == "phrase":
         return
     elif label in ("case", "ticket", "alert") or (label in WORDS["case"] and len(before) < 3):
         is_offenders = label == "callback" and _OFFENDERS_MESSAGE.match(text, span.end)

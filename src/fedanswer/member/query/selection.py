@@ -8,9 +8,7 @@ from fedanswer.member.query.patterns import list_content_tokens
 from fedanswer.member.query.qualifiers import NARROWING_KINDS
 from fedanswer.member.query.referents import (
     REFERENT_TESTS,
-    is_accused_referent,
     is_incidental,
-    is_plainly_accused,
     is_referent,
     is_target,
     is_victim,
@@ -61,7 +59,6 @@ def select_spans(question: Question, spans: list[Span]) -> tuple[list[Span], dic
     elif asked := _list_asked_spans(question, selected, requested):
         withheld |= {span: Reason.NOT_ASKED for span in selected if span not in asked}
         selected = asked
-    selected += _select_accused_customers(question, selected, withheld)
     for span in selected:
         withheld.pop(span, None)
         # The words of an uncertain subject also stay in a short question's pattern.
@@ -220,28 +217,6 @@ def _list_asked_spans(question: Question, selected: list[Span], requested: set[S
     return [s for s in selected if s in asked or s.owner in asked or s.kind == "routing_number"]
 
 
-def _select_accused_customers(
-    question: Question, selected: list[Span], withheld: dict[Span, Reason]
-) -> list[Span]:
-    """Return the accused customer whom "him" or "Any hits?" means, if no name is `selected`."""
-    names = [span for span in withheld if withheld[span] is Reason.CUSTOMER and span.is_person]
-    if not names or any(span.is_name for span in selected):
-        return []
-    if references := _list_references(question):
-        is_meant = _is_subject_requested(question)
-        is_meant = is_meant and is_accused_referent(question, references[0], names[0])
-    else:
-        is_meant = _is_bare_request(question) and is_plainly_accused(question, names[0])
-    return names[:1] if is_meant else []
-
-
-def _is_bare_request(question: Question) -> bool:
-    """Return whether the request names nothing, as "Anyone else?" does."""
-    if not question.request or question.request_keys & {"this", *WORDS["scheme"]}:
-        return False
-    return not any(token.is_request for token in list_content_tokens(question.sentences))
-
-
 def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> list[Span]:
     """Return the `withheld` spans that a question without any other subject is about."""
     spans = [span for span in withheld if span.confidence >= Confidence.LIKELY]
@@ -265,7 +240,9 @@ def _select_withheld_spans(question: Question, withheld: dict[Span, Reason]) -> 
         asked = asked if question.keys.isdisjoint({"suspect", *OFFENDERS}) else []
         return asked + [span for span in customers if span.owner in asked and not span.is_name]
     # A bare "Anyone else?" asks about whomever the text names without a stated role.
-    is_open = _is_bare_request(question) and all(span.cue.weight < STATED_WEIGHT for span in spans)
+    is_bare = question.request and question.request_keys.isdisjoint({"this", *WORDS["scheme"]})
+    is_bare = is_bare and not any(token.is_request for token in content)
+    is_open = is_bare and all(span.cue.weight < STATED_WEIGHT for span in spans)
     if is_referring and any(REFERENTS.get(token.key) == "account" for token in references):
         names += [s for s in customers if s not in names and REFERENT_TESTS["account"](s)]
     if is_open or not content or is_referring:

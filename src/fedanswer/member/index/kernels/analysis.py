@@ -196,6 +196,21 @@ def _get_box_state(text: Array, start: int) -> int:
 
 
 @subroutine
+def _is_field_start(text: Array, start: int, end: int) -> bool:
+    """Return whether `text[start:end]` follows a divider of fields, and is not the option "Yes"."""
+    if start < 4:
+        return False
+    if end == start + 3 and text[start] | 0x20 == ord("y") and text[start + 2] | 0x20 == ord("s"):
+        return False
+    divider, before = text[start - 2], text[start - 3]
+    is_ascii = divider == ord("|") or (divider == ord("-") and before == ord(" "))
+    # U+2014 and U+2022
+    is_unicode = text[start - 4] == 0xE2 and before == 0x80 and (divider == 0x94 or divider == 0xA2)
+    is_spaced = text[start - 1] == ord(" ") and (is_ascii or is_unicode)
+    return is_spaced or text[start - 1] == ord("\t")
+
+
+@subroutine
 def _mark_leading_labels(
     text: Array, chunks: Chunks, first: int, stop: int, is_negated: Array
 ) -> None:
@@ -203,16 +218,15 @@ def _mark_leading_labels(
     label_start = first
     for index in range(first + 1, stop):
         state = _get_box_state(text, chunks.starts[index])
-        previous_flags, previous_start = chunks.flags[index - 1], chunks.starts[index - 1]
+        previous_flags = chunks.flags[index - 1]
         is_option = previous_flags & flag.NEGATIVE_REPLY != 0  # "Kiting No [ ] Yes [x]"
         # Nothing shows where the last label of "Type: SIM swap Escalated: [ ]" starts.
         is_value = label_start > first and chunks.flags[label_start - 1] & flag.COLON != 0
-        if state == _EMPTY_BOX and not (is_option or (is_value and previous_flags & flag.COLON)):
-            for earlier in range(max(label_start, index - _MAX_LABEL_CHUNKS), index):
+        label_size = 1 if is_value and previous_flags & flag.COLON else _MAX_LABEL_CHUNKS
+        if state == _EMPTY_BOX and not is_option:
+            for earlier in range(max(label_start, index - label_size), index):
                 is_negated[earlier] = True
-        byte, is_single = text[previous_start], chunks.ends[index - 1] == previous_start + 1
-        is_divided = is_single and (byte == ord("|") or byte == ord("-") or byte == ord("/"))
-        is_divided |= text[chunks.starts[index] - 1] == ord("\t")
+        is_divided = _is_field_start(text, chunks.starts[index], chunks.ends[index])
         if state != _NO_BOX or is_divided or previous_flags & flag.CLAUSE_END:
             label_start = index
 

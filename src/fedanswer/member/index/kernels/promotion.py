@@ -3,7 +3,7 @@
 Short passages that repeat the rarest word can outscore a long one with the exact phrase, whose
 member would then not be listed, or whose page not announced. Only the enclave knows the order of
 the words. A pattern of over MAX_RANKING_TERMS is a narrative's, so it needs no single sentence.
-Otherwise the first page gets one with all terms in several sentences, or with all but one.
+Otherwise the first page gets one with all terms but one in a sentence, or else all in several.
 """
 
 from fedanswer.member.index.kernels.candidates import (
@@ -158,14 +158,17 @@ def _search_segments(
 def _promote_partial_passage(
     workspace: Struct, segments: Array, saturations: Array, max_score: int, rank: int
 ) -> None:
-    """Give `rank` to `complete_passage`, or else to the best sentence with all terms but one."""
+    """Give `rank` to the best sentence with all terms but one, or else to `complete_passage`."""
     collector, term_count = workspace.collector, workspace.query.term_count
     if not _MIN_PARTIAL_TERMS < term_count <= MAX_RANKING_TERMS:
         return
-    has_complete = collector.complete_score > 0  # Its terms are in several sentences.
-    for column in range(0 if has_complete else term_count):
+    scattered_passage = collector.complete_passage if collector.complete_score else ABSENT
+    collector.complete_score = 0
+    for column in range(term_count):
         _search_segments(workspace, segments, saturations, max_score, column)
-    if has_complete or collector.complete_score & _SENTENCE_BONUS:
+    if not collector.complete_score & _SENTENCE_BONUS:
+        collector.complete_passage = scattered_passage
+    if collector.complete_passage != ABSENT:
         _insert_result(collector, segments[collector.complete_passage >> 32], rank)
 
 
