@@ -207,7 +207,7 @@ def _is_field_start(text: Array, start: int, end: int) -> bool:
     # U+2014 and U+2022
     is_unicode = text[start - 4] == 0xE2 and before == 0x80 and (divider == 0x94 or divider == 0xA2)
     is_spaced = text[start - 1] == ord(" ") and (is_ascii or is_unicode)
-    return is_spaced or text[start - 1] == ord("\t")
+    return bool(is_spaced or text[start - 1] == ord("\t"))
 
 
 @subroutine
