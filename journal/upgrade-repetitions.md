@@ -66,7 +66,8 @@ An unlisted row under an unknown name still adds its marking, because its file m
 ## Earlier readings
 
 The ledger names a directory and not its files. `member/silo/earlier_readings.py` decides whether a stored version is the row's own earlier reading.
-It uses the fact that readers append what they newly read as paragraphs. The first line that applies decides:
+It uses the fact that readers append what they newly read as paragraphs. No import had the file if a stored document that the ledger lists for it, or
+first for a later one, arrived before the file was modified. The first line that applies decides:
 
 | Evidence | The row replaces the version |
 |---|---|
@@ -84,6 +85,8 @@ It uses the fact that readers append what they newly read as paragraphs. The fir
 - A correction that only cuts off the end of a text can be [replaced](bug-removed-file-loses-its-correction.md) if the older row was in a large batch.
 - A recovery may take a version from an older file that has it too. If it was in a large batch, a file between the two can then replace it.
 - An older file under an unknown name restricts a record again whose restriction was lifted, unless the ledger lists its row. Importing the later file undoes that.
+- Other readings than appended paragraphs are kept out and named if no stored document dates the imports before the file's. That applies to data from before 0.3.0,
+  to a directory that grew past 2,000 documents, and after a restart to imports whose documents have all been read again.
 - A renamed file that was imported alone is recognized only by its unchanged rows, or by rows that the ledger lists.
 - A batch counts as the continuation of an import only after one of 10,000 documents. After one that was cut at 16 MiB, other readings than appended paragraphs are kept out and named.
 

@@ -1,11 +1,13 @@
 """Old files that have left their paths end with the last version of each record."""
 
 import time
+from contextlib import suppress
 from itertools import permutations
 
 import pytest
 from msgspec.structs import replace
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.silo import import_repetition
 from tests.silo import test_upgrade_repetitions
@@ -207,3 +209,24 @@ def test_old_files_that_were_never_imported_lift_their_own_restriction(machine):
         row = Document("H1", f"Version {number}.", is_restricted=is_restricted)
         machine.import_documents(f"/history/{number}.csv", [row], modified_at_s=LONG_AGO_S - number)
         assert machine.read_documents()[row.id] == row
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first file supplies the version")
+def test_recovered_version_of_two_large_files_keeps_the_later_rank(machine):
+    files = {f"/{n}.csv": rows for n, rows in enumerate(create_nights(3))}
+    upgrade_silo(machine, *files.items())
+    machine.replace_disk()
+    for path in [*files, "/1.csv"]:
+        with suppress(FedanswerError):
+            import_files(machine, path, {path: files[path]}, batch_size=9)
+        machine.start_silo()
+    assert machine.read_documents() == index_documents(*files.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a list of restrictions")
+def test_older_file_under_an_unknown_name_keeps_a_lifted_restriction(machine):
+    upgrade_with_nights(machine, "emptied", nights := create_nights(0))
+    accept_empty_disk(machine)
+    nights = [read_again(rows) for rows in nights]
+    import_nights(machine, "emptied", nights, [0, 1, 2, 1])
+    assert machine.read_documents() == index_documents(*nights)

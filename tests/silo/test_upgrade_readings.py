@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.silo import earlier_readings, import_repetition
+from fedanswer.member.silo.admin.file_spans import FileSpan
 from tests.silo import test_upgrade_repetitions
 from tests.silo.test_upgrade_repetitions import (
     LONG_AGO_S,
@@ -191,3 +192,51 @@ def test_old_files_that_were_never_imported_replace_each_other_by_id(machine):
         machine.import_documents(f"/history/{number}.csv", rows, **options)
         assert machine.read_documents() == index_documents(ROWS[4:6], rows)
         machine.start_silo()
+
+
+@pytest.mark.parametrize("directory", ["/in", "/done"])
+@pytest.mark.parametrize("is_emptied", [False, True])
+@pytest.mark.parametrize("row_count", [1, 3])
+@pytest.mark.parametrize("name", sorted(CHANGES.keys() - {"account"}))
+def test_file_time_identifies_the_first_import_of_a_nightly_file(
+    machine, name, row_count, is_emptied, directory
+):
+    rows = [replace(ROWS[1], id=f"C{n}") for n in range(3 * row_count)]
+    nights = [rows[n * row_count : (n + 1) * row_count] for n in range(3)]
+    is_emptied |= row_count > 1  # A growing directory's batches would be large ones.
+    upgrade_silo(machine, *(("/in", nights[n] if is_emptied else rows[: n + 1]) for n in range(3)))
+    nights = [[replace(item, **CHANGES[name]) for item in night] for night in nights]
+    documents = [item for night in nights for item in night]
+    spans = [
+        FileSpan(f"{directory}/{n}.csv", LONG_AGO_S + 10 * n + 5, 1)
+        for n in range(3)
+        for _ in range(row_count)
+    ]
+    machine.import_documents(directory, documents, spans=spans, batch_size=2)
+    assert (machine.read_documents(), machine.kept_ids) == (index_documents(documents), [])
+
+
+@pytest.mark.parametrize("path", PATHS)
+@pytest.mark.parametrize("name", CHANGES)
+def test_file_of_a_later_night_keeps_the_correction_of_a_removed_file(machine, name, path):
+    later = [replace(ROWS[1], **CHANGES[name])]
+    upgrade_silo(machine, ("/in", ROWS[4:6]), ("/in", ROWS[1:2]), ("/in", later))
+    machine.import_documents(path, append_comment(ROWS[1:2]), modified_at_s=LONG_AGO_S + 15)
+    assert machine.read_documents() == index_documents(ROWS[4:6], later)
+
+
+@pytest.mark.parametrize(("age_s", "is_stored"), [(15, True), (5, False)])
+def test_backlog_export_is_in_no_directory_that_was_imported_before_it(machine, age_s, is_stored):
+    upgrade_silo(machine, ("/calls", ROWS[4:6]), ("/january.csv", ROWS[:2]))
+    rows = [replace(ROWS[1], **CHANGES["account"])]
+    machine.import_documents("/february.csv", rows, modified_at_s=LONG_AGO_S + age_s)
+    assert machine.read_documents() == index_documents(ROWS[4:6], ROWS[:2], rows * is_stored)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger lists no later row")
+def test_large_nightly_files_get_any_reading(machine):
+    upgrade_silo(machine, ("/in", ROWS[:4]), ("/in", ROWS[:8]))
+    rows = [replace(item, type="call_transcript") for item in ROWS[:8]]
+    spans = [FileSpan(f"/in/{n // 4}.csv", LONG_AGO_S + 10 * (n // 4) + 5, 1) for n in range(8)]
+    machine.import_documents("/in", rows, spans=spans, batch_size=9)
+    assert machine.read_documents() == index_documents(rows)

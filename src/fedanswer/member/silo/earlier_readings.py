@@ -3,9 +3,10 @@
 The ledger names a directory but not its files, so it attributes neither to the row's file.
 """
 
-from collections.abc import Iterator
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator
 from functools import cache, cached_property
-from itertools import islice
+from itertools import accumulate, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -39,12 +40,23 @@ class Neighbors(NamedTuple):
 
 
 class _Batches(NamedTuple):
-    """The batches that may have had a file's rows. An absent index is the number of all batches."""
+    """The batches that may have had a file's rows, by ascending index."""
 
     sources: set[str]
-    first_index: int
-    first_large_index: int
-    last_large_index: int
+    indexes: list[int]
+    large_indexes: list[int]
+
+
+class BatchTimes(NamedTuple):
+    """By each of the ascending `times_s`, at least that many of the first batches had arrived."""
+
+    times_s: list[int]
+    batch_counts: list[int]
+
+    def count_earlier_batches(self, modified_at_s: float) -> int:
+        """Return how many batches cannot have had a file with this modification time."""
+        position = bisect_left(self.times_s, int(modified_at_s))
+        return self.batch_counts[position - 1] if position else 0
 
 
 class ReadingHistory:
@@ -61,16 +73,26 @@ class ReadingHistory:
         return bool(self._get_batches(None).sources)
 
     def is_earlier_reading(
-        self, stored: Document, document: Document, path: Path | None, neighbors: Neighbors
+        self,
+        stored: Document,
+        document: Document,
+        path: Path | None,
+        neighbors: Neighbors,
+        min_index: int,
     ) -> bool:
-        """Return whether `document`, which the ledger does not list, may replace `stored`."""
+        """Return whether `document`, which the ledger does not list, may replace `stored`.
+
+        The batches before `min_index` arrived before its file was modified.
+        """
         prefixes = list(islice(_list_prefixes(document, len(stored.text)), MAX_PREFIX_COUNT))
         if any(self._find_batch(prefix) is not None for prefix in prefixes):
             return False  # That was the file's version.
         batches = self._get_batches(path and self._order.find_root(path))
         index = self._find_batch(stored)
-        start = self._get_import_start(batches.last_large_index if index is None else index)
-        if neighbors.is_dated or start <= batches.first_index:
+        first_index = self._find_next_index(batches.indexes, min_index)
+        last_large_index = self._find_next_index(batches.large_indexes[-1:], min_index)
+        start = self._get_import_start(last_large_index if index is None else index)
+        if neighbors.is_dated or start <= first_index:
             source = self._entries[start].source if start < len(self._entries) else None
             if source not in batches.sources or source == str(path):
                 return True
@@ -80,12 +102,19 @@ class ReadingHistory:
             return _has_one_difference(stored, document)
         if not is_extension(stored, document, PARAGRAPH_SEPARATOR):
             return False
-        if len(prefixes) < MAX_PREFIX_COUNT and start <= batches.first_large_index:
+        first_large_index = self._find_next_index(batches.large_indexes, min_index)
+        if len(prefixes) < MAX_PREFIX_COUNT and start <= first_large_index:
             return True
         is_later = neighbors.has_earlier_successor or (
             neighbors.has_earlier_predecessor and index == start
         )
         return neighbors.has_same_time and not is_later
+
+    def compute_batch_times(self, arrivals: Iterable[tuple[int, Document]]) -> BatchTimes:
+        """A stored document arrived no earlier than the first batch that lists it."""
+        indexes = ((time_s, self._find_batch(document)) for time_s, document in arrivals)
+        pairs = sorted((time_s, index + 1) for time_s, index in indexes if index is not None)
+        return BatchTimes([pair[0] for pair in pairs], [*accumulate((n for _, n in pairs), max)])
 
     def compare_versions(self, document: Document, other: Document) -> tuple[int, bool]:
         """Return by how many batches the last listing of `document` follows that of `other`.
@@ -122,6 +151,11 @@ class ReadingHistory:
             (self._first_indexes[v] for v in values if v in self._first_indexes), default=None
         )
 
+    def _find_next_index(self, indexes: list[int], min_index: int) -> int:
+        """Return the first of `indexes` from `min_index` on, or the number of all batches."""
+        position = bisect_left(indexes, min_index)
+        return indexes[position] if position < len(indexes) else len(self._entries)
+
     def _find_import_start(self, index: int) -> int:
         """A batch continues the import of a full one before it."""
         while 0 < index < len(self._entries):
@@ -138,9 +172,7 @@ class ReadingHistory:
             if (self._order.has_path(source, root) if root else _has_unnamed_files(source))
         }
         indexes = [index for index, entry in enumerate(self._entries) if entry.source in sources]
-        absent = [len(self._entries)]
-        large_indexes = [index for index in indexes if is_large(self._entries[index])] or absent
-        return _Batches(sources, min(indexes + absent), large_indexes[0], large_indexes[-1])
+        return _Batches(sources, indexes, [i for i in indexes if is_large(self._entries[i])])
 
 
 def _has_unnamed_files(source: str) -> bool:

@@ -9,7 +9,7 @@ also one whose origin the ledger cannot tell. See journal/upgrade-repetitions.md
 import math
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import accumulate, compress
 from pathlib import Path
@@ -31,6 +31,7 @@ from fedanswer.member.silo.admin.file_spans import FileSpan
 from fedanswer.member.silo.admin.messages import list_source_roots
 from fedanswer.member.silo.earlier_readings import (
     PARAGRAPH_SEPARATOR,
+    BatchTimes,
     Neighbors,
     ReadingHistory,
     is_extension,
@@ -54,6 +55,8 @@ from fedanswer.member.silo.recorded_origins import (
 
 # A ledger entry names the import's whole source instead of more paths than this.
 MAX_RECORDED_ORIGINS = 64
+# Of each segment, only this many arrival times date the ledger's batches. Each takes two reads.
+MAX_SAMPLED_TIMES = 4096
 # Of an old file under an unknown name, which the earlier release may or may not have imported.
 UNKNOWN_RANK: Rank = (sys.maxsize, 0), ()
 
@@ -114,6 +117,13 @@ class Repetition:
         files = [file for span in spans for file in [self._find_file(span)] * span.document_count]
         return RepeatedBatch(self, decode_documents(encoded), files) if any(files) else None
 
+    def get_batch_times(self, store: DocumentStore) -> BatchTimes:
+        """The tracker keeps the result, because repetitions replace the documents that show it."""
+        if self.tracker.batch_times is None:
+            arrivals = _sample_arrivals(store, self.tracker.last_arrival_s)
+            self.tracker.batch_times = self.history.compute_batch_times(arrivals)
+        return self.tracker.batch_times
+
     def is_not_later(self, source: str, file: RepeatedFile) -> bool:
         return self.order.find_source_rank(source) <= file.rank
 
@@ -157,6 +167,7 @@ class RepeatedBatch:
         self._neighbors: dict[str, Neighbors] = {}  # By ID.
         self._unchanged_files: set[RepeatedFile | None] = set()
         self._batch_origin: str | None = None
+        self._batch_times = BatchTimes([], [])
         self._first_arrival_s = math.inf  # Versions without a time arrived before it.
         self.is_selected: list[bool] = []  # Unless an earlier row with its ID outranks it.
         last_files: dict[str, RepeatedFile | None] = {}
@@ -201,6 +212,7 @@ class RepeatedBatch:
         unchanged = compress(plan.documents, is_unchanged.tolist())
         self._date_files(unchanged, _list_arrival_times(snapshot, locations[is_unchanged]))
         if len(indexes):
+            self._batch_times = self._repetition.get_batch_times(store)
             self._compare_neighbors(
                 compress(plan.documents, is_stored.tolist()),
                 _list_arrival_times(snapshot, locations[is_stored]),
@@ -402,8 +414,9 @@ class RepeatedBatch:
             is_dated=0 < time_s <= repetition.import_times.get(file, 0),
         )
         path = None if file.rank == UNKNOWN_RANK else file.original_path
+        min_index = self._batch_times.count_earlier_batches(file.modified_at_s)
         return not repetition.history.is_earlier_reading(
-            version.document, document, path, neighbors
+            version.document, document, path, neighbors, min_index
         )
 
     def _follows_provisional_version(
@@ -519,6 +532,21 @@ def _list_arrival_times(snapshot: Snapshot, locations: Array) -> list[int]:
         int(snapshot.views[location >> 32].segment.arrival_times[location & INDEX_MASK])
         for location in locations.tolist()
     ]
+
+
+def _sample_arrivals(store: DocumentStore, last_arrival_s: int) -> Iterator[tuple[int, Document]]:
+    """Yield each segment's first and last live document of each time up to `last_arrival_s`."""
+    snapshot = store.snapshot
+    for number, view in enumerate(snapshot.views):
+        times = view.segment.arrival_times
+        rows = np.flatnonzero((view.is_live != 0) & (times > 0) & (times <= last_arrival_s))
+        ends = [
+            order[np.unique(times[order], return_index=True)[1][-MAX_SAMPLED_TIMES:]]
+            for order in (rows, rows[::-1])
+        ]
+        rows = np.union1d(*ends)
+        documents = store.read_documents(snapshot, number << 32 | rows)
+        yield from zip(times[rows].tolist(), documents, strict=True)
 
 
 def _find_first_arrival_time(snapshot: Snapshot) -> float:

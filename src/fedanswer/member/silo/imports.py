@@ -23,6 +23,7 @@ from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
 from fedanswer.member.silo.admin.messages import MissingImport
+from fedanswer.member.silo.earlier_readings import BatchTimes
 from fedanswer.member.silo.import_history import (
     PAIR_BYTES,
     VersionTable,
@@ -78,6 +79,7 @@ class ImportTracker:
         self.legacy_digests: set[bytes] = set()
         self.legacy_entries: list[Import] = []
         self.last_arrival_s = 0  # Of an earlier release's documents.
+        self.batch_times: BatchTimes | None = None  # Of `legacy_entries`, once an import needs it.
         self._repeated_versions: list[tuple[tuple[str, bytes], ...]] = []  # Of each entry.
         self._unrecorded_keys = np.empty(0, np.uint64)  # Of versions that the ledger lacks.
         self._is_unrecorded = np.empty(0, np.bool_)
