@@ -10,6 +10,7 @@
 
 **Open:** The ledger does not list the documents of a batch of over 2,000, and releases before 0.3.0 stored no times. There, a file's own reading cannot be told from
 a removed file's correction of all its rows. Such rows are still skipped and named, as are those that differ in two ways, such as other words and another type.
+Arrival times are whole seconds, so a batch from the second in which the file was modified may still have had it.
 
 **Cost:** The first repetition of each boot reads two documents for each arrival time of each segment, for at most 4,096 times of a segment.
 

@@ -1,6 +1,7 @@
 """Upgrades of a store whose segments and ledger entries are written as 0.2.0 wrote them."""
 
 import errno
+import json
 import shutil
 import struct
 import time
@@ -480,6 +481,19 @@ def test_restriction_that_a_later_file_lifted_outdates_nothing(member, is_flatte
         (directory / f"{number}.csv").write_text(write_csv(rows))
         member.import_documents("in" if is_directory else f"in/{number}.csv", [note])
     assert not upgrade.prepare_upgrade(member.config, 1).outdated_counts
+
+
+@pytest.mark.parametrize("marked_number", [0, 1], ids=["other_text", "stored_text"])
+def test_later_row_with_a_skipped_part_lifts_the_restriction_of_other_text(member, marked_number):
+    member.is_flattened = False
+    notes = [create_note(marked_number, is_restricted=True), create_note(1)]
+    (directory := member.directory / "in").mkdir()
+    for number, note in enumerate(replace(each, id="N0") for each in notes):
+        row = {"id": note.id, "text": note.text, "is_restricted": note.is_restricted}
+        content = json.dumps(row | {"comments": [{"body": "The branch called back."}]})
+        (directory / f"{number}.jsonl").write_text(content + "\n")
+        member.import_documents("in", [note])
+    assert bool(upgrade.prepare_upgrade(member.config, 1).outdated_counts) == bool(marked_number)
 
 
 @pytest.mark.parametrize("is_moved", [False, True])

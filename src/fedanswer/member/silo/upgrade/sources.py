@@ -24,6 +24,7 @@ from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.outdated import is_legacy_reading
 from fedanswer.member.index.superseded import compute_row_keys
 from fedanswer.member.silo.admin.messages import list_source_roots
+from fedanswer.member.silo.earlier_readings import PARAGRAPH_SEPARATOR, is_extension
 from fedanswer.member.silo.ledger import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
 
@@ -58,6 +59,7 @@ class ImportSource:
         self.flattened_files: dict[str, str] = {}
         self.plain_prefixes: set[str] = set()
         self._imported_count = self._recognized_count = 0
+        self._superseded_indexes: set[int] = set()  # Marked only by rows with other text.
 
     @property
     def is_suspect(self) -> bool:
@@ -139,7 +141,9 @@ class ImportSource:
             self._review_documents(listed_path := _choose_path(root, name), documents)
             if not self._skipped_formats:
                 files = [each for each in documents if each.flat_fingerprint or each.alias_ids]
-                self.unmarked_documents |= dict.fromkeys(self._find_misread(files), listed_path)
+                misread = dict.fromkeys(self._find_misread(files), listed_path)
+                self.unmarked_documents |= misread
+                self._superseded_indexes -= misread.keys()
             for row in batch:
                 if (
                     isinstance(row, RejectedRow)
@@ -175,6 +179,25 @@ class ImportSource:
                 if is_own and stored.text != document.text:
                     yield index
 
+    def _review_versions(
+        self, name: str, group: list[Document], identified: Array, unmarked: Array
+    ) -> None:
+        """Add `unmarked`. Remove a marking of other text if `group` extends the stored text."""
+        rows, unmarked_indexes = {row.id: row for row in group}, set(unmarked.tolist())
+        indexes = sorted(unmarked_indexes | (self._superseded_indexes & {*identified.tolist()}))
+        documents = self._inventory.read_documents(np.array(indexes, np.int64))
+        for index, stored in zip(indexes, documents, strict=True):
+            row = rows.get(stored.id)
+            if index in unmarked_indexes:
+                if not row or row.text.startswith(stored.text):
+                    self._superseded_indexes.discard(index)
+                elif index not in self.unmarked_documents:
+                    self._superseded_indexes.add(index)
+                self.unmarked_documents[index] = name
+            elif row and is_extension(stored, row, PARAGRAPH_SEPARATOR):
+                self._superseded_indexes.discard(index)
+                self.unmarked_documents.pop(index, None)
+
     def _review_documents(self, name: str, documents: list[Document]) -> None:
         inventory = self._inventory
         for marking in set(map(get_marking, documents)):
@@ -194,7 +217,7 @@ class ImportSource:
             for index in identical.tolist():  # An earlier file may have marked another version.
                 if index not in self.marked_copies:
                     self.unmarked_documents.pop(index, None)
-            self.unmarked_documents |= dict.fromkeys(unmarked.tolist(), name)
+            self._review_versions(name, group, identified, unmarked)
             self._recognized_count += min(len(np.union1d(identical, unmarked)), len(group))
             if len(unmarked) or not len(identical):
                 self._add_loss(marking)
