@@ -12,3 +12,4 @@
 a new file whose time is wrong, such as 1980-01-01. The notice names the rows and the remedy.
 
 **Test:** `test_backlog_export_is_in_no_directory_that_was_imported_before_it` in `tests/silo/test_upgrade_readings.py`.
+`test_backlog_export_that_precedes_the_import_of_a_directory` shows the open part.

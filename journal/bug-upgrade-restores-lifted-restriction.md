@@ -9,6 +9,7 @@ restricted version, with exit code 0.
 
 **Fix:** A later row that only appends paragraphs to the stored version drops it too, unless the marked row has the stored text.
 
-**Limit:** A later row that is read differently in another way still leaves the older version stored, until its own file is imported.
+**Open:** A later row that is read differently in another way still leaves the older version stored, until its own file is imported.
 
 **Test:** `test_later_row_with_a_skipped_part_lifts_the_restriction_of_other_text` in `tests/silo/test_upgrade.py`.
+`test_later_row_with_another_reading_lifts_a_restriction` shows the open part.

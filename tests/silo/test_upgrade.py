@@ -496,6 +496,20 @@ def test_later_row_with_a_skipped_part_lifts_the_restriction_of_other_text(membe
     assert bool(upgrade.prepare_upgrade(member.config, 1).outdated_counts) == bool(marked_number)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No row gives the stored version")
+def test_later_row_with_another_reading_lifts_a_restriction(member):
+    member.is_flattened = False
+    notes = [create_note(0, is_restricted=True), replace(create_note(1), id="N0")]
+    (directory := member.directory / "in").mkdir()
+    for number, note in enumerate(notes):
+        row = {"id": note.id, "title": "Wire", "text": note.text}
+        content = json.dumps(row | {"is_restricted": note.is_restricted})
+        (directory / f"{number}.jsonl").write_text(content + "\n")
+        member.import_documents("in", [note])
+    counts = upgrade.prepare_upgrade(member.config, 1).outdated_counts
+    assert not any("0.jsonl" in str(source) for source in counts)
+
+
 @pytest.mark.parametrize("is_moved", [False, True])
 def test_message_that_a_marking_now_splits_replaces_its_whole_copy(member, is_moved):
     member.is_flattened, path = False, member.directory / "a.eml"

@@ -225,12 +225,11 @@ def test_file_of_a_later_night_keeps_the_correction_of_a_removed_file(machine, n
     assert machine.read_documents() == index_documents(ROWS[4:6], later)
 
 
-@pytest.mark.parametrize(("age_s", "is_stored"), [(15, True), (5, False)])
-def test_backlog_export_is_in_no_directory_that_was_imported_before_it(machine, age_s, is_stored):
+def test_backlog_export_is_in_no_directory_that_was_imported_before_it(machine):
     upgrade_silo(machine, ("/calls", ROWS[4:6]), ("/january.csv", ROWS[:2]))
     rows = [replace(ROWS[1], **CHANGES["account"])]
-    machine.import_documents("/february.csv", rows, modified_at_s=LONG_AGO_S + age_s)
-    assert machine.read_documents() == index_documents(ROWS[4:6], ROWS[:2], rows * is_stored)
+    machine.import_documents("/february.csv", rows, modified_at_s=LONG_AGO_S + 15)
+    assert machine.read_documents() == index_documents(ROWS[4:6], ROWS[:2], rows)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger lists no later row")
@@ -240,3 +239,11 @@ def test_large_nightly_files_get_any_reading(machine):
     spans = [FileSpan(f"/in/{n // 4}.csv", LONG_AGO_S + 10 * (n // 4) + 5, 1) for n in range(8)]
     machine.import_documents("/in", rows, spans=spans, batch_size=9)
     assert machine.read_documents() == index_documents(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The directory may have had the file")
+def test_backlog_export_that_precedes_the_import_of_a_directory(machine):
+    upgrade_silo(machine, ("/calls", ROWS[4:6]), ("/january.csv", ROWS[:2]))
+    rows = [replace(ROWS[1], **CHANGES["account"])]
+    machine.import_documents("/february.csv", rows, modified_at_s=LONG_AGO_S + 5)
+    assert machine.read_documents()[rows[0].id] == rows[0]
