@@ -502,7 +502,7 @@ def test_later_row_with_another_reading_lifts_a_restriction(member):
     notes = [create_note(0, is_restricted=True), replace(create_note(1), id="N0")]
     (directory := member.directory / "in").mkdir()
     for number, note in enumerate(notes):
-        row = {"id": note.id, "title": "Wire", "text": note.text}
+        row = {"id": note.id, "text": f"A skipped start. {note.text}"}
         content = json.dumps(row | {"is_restricted": note.is_restricted})
         (directory / f"{number}.jsonl").write_text(content + "\n")
         member.import_documents("in", [note])
