@@ -6,9 +6,8 @@
 
 **Cause:** The new check for excluded rows took any first row for a header, and any column with a `1` for flags.
 
-**Fix:** A header has two cells, a column with a number above 1 has no flags, and a column such as `IsDeleted` excludes rows only if it is
-set in another.
+**Fix:** A title, a counter and an `IsDeleted` column that is false throughout exclude no row ([narrowed since](bug-total-row-disables-retraction-flags.md)).
 
 **Cost:** None measured.
 
-**Test:** `test_other_column_excludes_no_row` and `test_title_of_a_list_is_no_flag_column` in `tests/importers/test_id_lists.py`.
+**Test:** `test_other_column_excludes_no_row` and `test_title_or_counter_is_no_flag_column` in `tests/importers/test_id_lists.py`.

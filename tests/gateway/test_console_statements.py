@@ -331,12 +331,21 @@ def test_masked_value_typed_with_its_label_is_found(page, cluster, text):
     expect_heading(page, ONE_MATCH)
 
 
-def test_typed_account_with_a_masked_shape_is_found(page, cluster):
-    import_text(cluster, "bank-b", "The applicant gave 219-09-9997 on the form.")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SSN 219-09-9997",
+        pytest.param(
+            "card 4111 1111 1111 1111", marks=pytest.mark.xfail(strict=True, raises=AssertionError)
+        ),
+    ],
+)
+def test_typed_account_with_a_masked_shape_is_found(page, cluster, text):
+    import_text(cluster, "bank-b", f"The applicant gave {text} on the form.")
     open_editor(page, "account 9988776655")
     click_button(page, "Add a subject")
     page.get_by_label("Kind").last.select_option("account")
-    page.get_by_label("Value", exact=True).last.fill("219-09-9997")
+    page.get_by_label("Value", exact=True).last.fill(text.partition(" ")[2])
     click_button(page, "Confirm and ask")
     expect_heading(page, ONE_MATCH)
 

@@ -18,6 +18,7 @@ UP, DOWN = "\u2191", "\u2193"
         (f"Restricted {UP}", "|Yes", [0, 1]),
         (f"Restricted {DOWN}", "Yes|Yes||", [1, 1, 0, 0]),
         (f"Owner {UP},Restricted {UP}", "Ann,Y|,|Bo,|,", [1, 1, 0, 0]),
+        (f"Restricted {DOWN}", "Yes||Yes|", [1, 1, 1, 1]),
         ("Restricted", "Yes||Yes|", [1, 0, 1, 0]),
         (f"Owner,Restricted {DOWN}", "Ann,Yes|Bo,", [1, 0]),
         (f"Owner {UP},Restricted", "Ann,Yes|,", [1, 0]),

@@ -112,6 +112,8 @@ def test_remark_may_repeat_a_listed_id_or_hold_a_count(tmp_path):
         "Withdraw,Note Ref\n1,CASE-1\n1,CASE-2\n0,CASE-3\n",
         "Review\n\nid,should_retract\nCASE-3,no\n",
         "id,IsDeleted\nCASE-1,true\nCASE-2,true\nCASE-3,false\n",
+        "id,Retract\nCASE-1,1\nCASE-2,1\nCASE-3,0\n,2\n",
+        ",Retract\nCASE-1,Y\nCASE-2,Y\nCASE-3,N\n",
         "id,Keep\nCASE-1,\nCASE-2,N\nCASE-3,Y\n",
         "id,Action\nCASE-1,Retract\nCASE-2,Retract\nCASE-3,Keep\n",
         "id,Decision\nCASE-1,\nCASE-2,\nCASE-3,Do not retract\n",
@@ -129,7 +131,7 @@ def test_list_that_excludes_a_row_is_refused(tmp_path, content):
         ("Retract", ["Y", "yes", "x"]),
         ("Retract", ["", "", ""]),
         ("Retract", ["Yes - duplicate", "Yes", "Y"]),
-        ("Removal Reason Code", ["2", "3", "0"]),
+        ("Removal Reason Code", ["2", "3", "2"]),
         ("IsDeleted", ["false", "false", "false"]),
         ("Keep", ["N", "No", ""]),
         ("Action", ["Retract", "Delete", "Remove"]),
@@ -147,5 +149,6 @@ def test_other_column_excludes_no_row(tmp_path, heading, values):
     assert read_content(tmp_path, f"id,{heading}\n{rows}") == IDS
 
 
-def test_title_of_a_list_is_no_flag_column(tmp_path):
-    assert read_content(tmp_path, "Documents to retract,\nNo,ID\n7,CASE-1\n") == ["CASE-1"]
+@pytest.mark.parametrize("header", ["Documents to retract,\nNo,ID", "Retraction No,ID"])
+def test_title_or_counter_is_no_flag_column(tmp_path, header):
+    assert read_content(tmp_path, f"{header}\n1,CASE-1\n2,CASE-2\n") == IDS[:2]

@@ -1,6 +1,7 @@
 """A typed part that no record can match is refused, instead of getting "no match"."""
 
 import pytest
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.query import Part, Query, Subject
 from fedanswer.member.query import parse_question, prepare_query
@@ -18,7 +19,6 @@ def create_query(kind, value):
         ("identifier", "411111******1111", "kind card_last_four"),
         ("card", "card ****1111", "kind card_last_four"),
         ("card", "1111", "kind card_last_four"),
-        ("account", "XXXX3358", "kind last_four"),
         ("card", "Visa 4111 1111 1111 1111", "without its label"),
         ("tax_id", "ITIN 912-70-1234", "without its label"),
         ("tax_id", "SS# 219-09-9999", "without its label"),
@@ -36,6 +36,10 @@ def test_labelled_truncated_or_listed_value_is_refused(kind, value, remedy):
     ("kind", "value"),
     [
         ("identifier", "KH 6902387"),
+        ("account", "XXXX3358"),
+        ("identifier", "ending in 3358"),
+        ("organization", "Hartford Separate Account 2001"),
+        ("name", "SQ *1234 Cafe"),
         ("tax_id", "GB 123456789"),
         ("identity_document", "CA D1234567"),
         ("identifier", "GB29 NWBK 6016 1331 9268 19"),
@@ -48,6 +52,11 @@ def test_labelled_truncated_or_listed_value_is_refused(kind, value, remedy):
 )
 def test_value_with_letters_or_spaces_is_sent_as_written(kind, value):
     query = create_query(kind, value)
+    assert prepare_query(query).subjects == query.subjects
+
+
+def test_query_of_a_watch_is_not_refused():
+    query = replace(create_query("tax_id", "ITIN 912-70-1234"), imported_since=1)
     assert prepare_query(query).subjects == query.subjects
 
 

@@ -21,7 +21,8 @@ _RETRACT_HEADING = re.compile(
     r"\b(?:delet|eras|expung|purg|remov|retract|withdraw)(?:e|ed|ion|al|n)?\b", re.I
 )
 _KEEP_HEADING = re.compile(r"\b(?:keep|retain)\b", re.I)
-_NUMBER_ABOVE_ONE = re.compile(r"0*(?:[2-9]|[1-9]\d+)")
+_POSITIVE_NUMBER = re.compile(r"0*[1-9]\d*")
+_PAST_HEADING = re.compile(r"(?:is )?\w+ed", re.I)
 _YES_REMARK = re.compile(r"(?<=^yes)\W.*", re.I | re.S)
 _KEEP_VALUE = re.compile(r"keep|retain|do(?:no|n)t(?:delete|remove|retract|withdraw)")
 
@@ -63,7 +64,7 @@ def _check_exclusions(table: Table) -> None:
     ]
     for start, (_, header) in enumerate(table[:MAX_HEADER_ROW], 1):
         for index, heading in enumerate(map(split_name, map(clean_cell, header))):
-            is_title = sum(map(bool, header)) < 2
+            is_title = not any(header[1:])
             if not is_title and (_KEEP_HEADING.search(heading) or _RETRACT_HEADING.search(heading)):
                 body = [(number, row) for number, row in table[start:] if row != header]
                 numbers += _list_excluded_rows(body, index, heading)
@@ -78,16 +79,15 @@ def _check_exclusions(table: Table) -> None:
 def _list_excluded_rows(body: Table, column: int, heading: str) -> list[int]:
     """Return the rows whose flag is set below `Keep`, or is not set below `Retract`."""
     values = {number: clean_cell(row[column]) if column < len(row) else "" for number, row in body}
-    if any(map(_NUMBER_ABOVE_ONE.fullmatch, values.values())):  # A counter or a code.
-        return []
     values = {number: _YES_REMARK.sub("", value) for number, value in values.items()}
     flags = {n: not is_false_value(value) for n, value in values.items() if is_flag_value(value)}
     if _KEEP_HEADING.search(heading):
         return [number for number, is_set in flags.items() if is_set]
-    is_pending = heading.lower().endswith("ed") and not any(flags.values())  # `IsDeleted`: false.
-    return (
-        [number for number in values if not flags.get(number)] if flags and not is_pending else []
-    )
+    is_counter = all(map(_POSITIVE_NUMBER.fullmatch, values.values()))
+    is_pending = _PAST_HEADING.fullmatch(heading) and all(map(is_false_value, values.values()))
+    if is_counter or is_pending or not flags:  # `IsDeleted` is false until the rows are retracted.
+        return []
+    return [number for number in values if not flags.get(number)]
 
 
 def _find_stored_texts(

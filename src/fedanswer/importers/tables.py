@@ -246,13 +246,14 @@ def _fill_group_cells(cells: list[object], group_values: dict[int, object]) -> N
     for index, cell in enumerate(cells[: max(group_values, default=-1) + 1]):
         if index not in group_values or isinstance(cell, ImpliedValue):
             continue
-        if cell == group_values[index] and index == min(group_values) and not is_blank(cell):
-            group_values.clear()  # A value that repeats is sorted, and not grouped.
+        if cell == group_values[index] and len(group_values) == 1 and not is_blank(cell):
+            group_values.clear()  # A value that repeats in the next row is sorted, and not grouped.
         elif not is_blank(cell):
             group_values.update({later: None for later in group_values if later > index})
             group_values[index] = cell
-        elif group_values[index] is not None:
-            cells[index] = ImpliedValue(group_values[index])
+        elif (value := group_values[index]) is not None:
+            implied = value if isinstance(value, ImpliedValue) else ImpliedValue(value)
+            cells[index] = group_values[index] = implied
 
 
 def _report_unnamed_columns(source: Source, indexes: list[int], cells: Cells) -> None:
