@@ -111,7 +111,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [accept-loss-lets-backup-serve-replaced-text](bug-accept-loss-lets-backup-serve-replaced-text.md) | After `accept-loss`, an old backup served a replaced version |
 | [account-in-reply-to-two-item-prompt-is-lost](bug-account-in-reply-to-two-item-prompt-is-lost.md) | An account in reply to "account number and PIN" was not found |
 | [accused-customer-below-heading-is-not-searched](bug-accused-customer-below-heading-is-not-searched.md) | An accused customer below `Customer information` was withheld |
-| [accused-customer-is-dropped-beside-own-value](bug-accused-customer-is-dropped-beside-own-value.md) | An accused customer's name was not searched |
+| [accused-customer-is-dropped-beside-own-value](bug-accused-customer-is-dropped-beside-own-value.md) | An accused customer's name is not searched (open) |
 | [added-label-changes-derived-id](bug-added-label-changes-derived-id.md) | A new label changed a file's ID |
 | [added-member-holds-no-share](bug-added-member-holds-no-share.md) | An added member held no share |
 | [address-fields-misread](bug-address-fields-misread.md) | An address's fields were misread |
@@ -123,8 +123,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [archive-refill-reported-healthy](bug-archive-refill-reported-healthy.md) | An emptied archive was reported as working |
 | [archived-file-reverts-later-corrections](bug-archived-file-reverts-later-corrections.md) | An archived file reverted its successor's restriction |
 | [async-import-loses-reused-mapping](bug-async-import-loses-reused-mapping.md) | The asynchronous import lost the records of a reused mapping |
-| [attachment-boundary-shows-withheld-claim](bug-attachment-boundary-shows-withheld-claim.md) | A line break can show a withheld claim of privilege (open) |
+| [attachment-boundary-shows-withheld-claim](bug-attachment-boundary-shows-withheld-claim.md) | A line break showed a withheld claim of privilege |
+| [attachment-separator-outdates-stored-mail](bug-attachment-separator-outdates-stored-mail.md) | An upgrade outdated unchanged mails with an attachment |
 | [back-shows-refined-search-above-old-answer](bug-back-shows-refined-search-above-old-answer.md) | Back left a refined search above the first answer |
+| [backlog-export-is-skipped-after-upgrade](bug-backlog-export-is-skipped-after-upgrade.md) | An export that was never imported corrected nothing |
 | [backup-cannot-repair-grown-release-log](bug-backup-cannot-repair-grown-release-log.md) | A backup did not repair a release log file that had grown |
 | [backup-link-and-stray-files](bug-backup-link-and-stray-files.md) | A link failed a backup, and a stray file failed its restore |
 | [backup-lost-in-private-tmp](bug-backup-lost-in-private-tmp.md) | `backup` confirmed a copy that only the silo could see |
@@ -136,8 +138,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [blocked-edit-stalls-recovery](bug-blocked-edit-stalls-recovery.md) | A retracted row's amount blocked another row's edit |
 | [blocked-member-refused-by-limit](bug-blocked-member-refused-by-limit.md) | A silo that had blocked a member still refused it for its limit |
 | [blocking-caller-refused-when-silos-slow](bug-blocking-caller-refused-when-silos-slow.md) | A caller that blocked its event loop was refused once silos became slower |
+| [box-after-colon-label-is-full-match](bug-box-after-colon-label-is-full-match.md) | An unchecked item after a colon was a full match |
 | [card-list-stalls-imports](bug-card-list-stalls-imports.md) | A list of cards made an import quadratic |
 | [card-with-fields-sent-as-pattern](bug-card-with-fields-sent-as-pattern.md) | A card with its expiry date was sent as a pattern word |
+| [case-lists-searched-subject-as-not-searched](bug-case-lists-searched-subject-as-not-searched.md) | A case said "Not searched" of a subject whose holders it showed |
 | [cell-line-period-unmasks-value](bug-cell-line-period-unmasks-value.md) | A period in a cell unmasked its next line |
 | [cell-link-crashes-import-or-withholds-text](bug-cell-link-crashes-import-or-withholds-text.md) | A cell's link crashed an import or withheld a sentence |
 | [cell-paragraph-ends-before-secret-or-sar-subject](bug-cell-paragraph-ends-before-secret-or-sar-subject.md) | A period in a cell separated a cue from its subject |
@@ -173,6 +177,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [coordinator-stop-refuses-websocket-quorum](bug-coordinator-stop-refuses-websocket-quorum.md) | A coordinator's graceful stop refused questions if silos use WebSockets |
 | [corrected-amount-keeps-unrestricted-version](bug-corrected-amount-keeps-unrestricted-version.md) | A corrected amount made a row another row |
 | [corrected-pin-not-masked](bug-corrected-pin-not-masked.md) | A corrected PIN was quoted |
+| [corrected-row-leaves-original-after-marking](bug-corrected-row-leaves-original-after-marking.md) | A corrected row's original stayed searchable after its marking |
 | [correction-escapes-retraction-keys](bug-correction-escapes-retraction-keys.md) | A correction during a retraction escaped its content keys |
 | [correction-of-shifted-row-keeps-old-version](bug-correction-of-shifted-row-keeps-old-version.md) | A shifted row's correction kept the wrong version |
 | [corrupt-answer-stops-all-questions](bug-corrupt-answer-stops-all-questions.md) | One corrupt answer stopped all questions |
@@ -187,6 +192,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [deceived-customers-source-account-is-sent](bug-deceived-customers-source-account-is-sent.md) | A deceived customer's source account was sent |
 | [deception-cue-sends-relatives-values](bug-deception-cue-sends-relatives-values.md) | A relative's values were sent as the offender's |
 | [decorated-marking-column-ignored](bug-decorated-marking-column-ignored.md) | A marking column with a prefix or suffix marked nothing |
+| [delayed-request-charged-twice](bug-delayed-request-charged-twice.md) | A request that a partition delayed was charged again |
 | [deleted-controls-file-lifts-veto](bug-deleted-controls-file-lifts-veto.md) | A deleted controls file lifted a pause and a veto |
 | [deleted-release-log-keeps-releasing](bug-deleted-release-log-keeps-releasing.md) | Releases reached no file after the open one was deleted |
 | [deleted-segment-not-repaired](bug-deleted-segment-not-repaired.md) | A deleted segment or catalog stopped the next start |
@@ -208,6 +214,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [edited-rows-exchange-ids](bug-edited-rows-exchange-ids.md) | Edited rows of one template exchanged their IDs |
 | [editor-labelled-ssn-finds-nothing](bug-editor-labelled-ssn-finds-nothing.md) | A labelled SSN or card in the editor found nothing |
 | [editor-saves-removed-added-ssn](bug-editor-saves-removed-added-ssn.md) | An SSN that was added and removed in the editor was saved |
+| [editor-turns-account-into-required-lookup](bug-editor-turns-account-into-required-lookup.md) | The editor made every 16-digit account a charged lookup |
+| [editor-value-searched-literally-gives-all-clear](bug-editor-value-searched-literally-gives-all-clear.md) | A value typed in the console's editor gave a false all-clear |
 | [either-question-becomes-conjunction](bug-either-question-becomes-conjunction.md) | A question for either subject needed both |
 | [empty-table-heads-following-form](bug-empty-table-heads-following-form.md) | An empty table's header labelled a form |
 | [encoding-option-undoes-retraction](bug-encoding-option-undoes-retraction.md) | `--encoding` spoiled the first column of a Unicode file |
@@ -234,7 +242,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [fixed-width-fields-hide-values](bug-fixed-width-fields-hide-values.md) | Fields without separators hid an account and showed a card |
 | [flowed-mail-splits-values](bug-flowed-mail-splits-values.md) | Flowed mail split its values |
 | [footer-releases-forwarded-advice](bug-footer-releases-forwarded-advice.md) | Counsel's forwarded mail was quoted below a stock footer |
-| [footer-withholds-attachment](bug-footer-withholds-attachment.md) | A mail's footer withheld its attachments |
+| [footer-with-other-subject-hides-thread](bug-footer-with-other-subject-hides-thread.md) | A footer that does not say `this email` withheld the earlier messages |
+| [footer-withholds-attachment](bug-footer-withholds-attachment.md) | A mail's footer withholds its attachments (open) |
 | [footnote-after-punctuation-hides-holder](bug-footnote-after-punctuation-hides-holder.md) | A footnote after a period hid an account |
 | [form-field-and-long-legend-lose-marking](bug-form-field-and-long-legend-lose-marking.md) | A form's field or check box marked nothing |
 | [formatted-cell-crashes-import](bug-formatted-cell-crashes-import.md) | One formatted cell crashed the import |
@@ -242,6 +251,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [former-id-blocks-stored-record](bug-former-id-blocks-stored-record.md) | A retracted former ID stopped a recovery |
 | [frame-burst-stops-enclave](bug-frame-burst-stops-enclave.md) | A burst of small frames stopped an enclave |
 | [full-disk-hides-failed-watch](bug-full-disk-hides-failed-watch.md) | On a full disk, a watch failed silently and a request was asked twice |
+| [full-export-cannot-redact-after-deleted-row](bug-full-export-cannot-redact-after-deleted-row.md) | A full export could not redact a row next to a deleted one |
 | [gateway-casework-wrong-results](bug-gateway-casework-wrong-results.md) | Cases, watches and screenings showed wrong results |
 | [gateway-keeps-incomplete-requests](bug-gateway-keeps-incomplete-requests.md) | The gateway kept a connection with unfinished headers |
 | [group-heading-marks-nothing](bug-group-heading-marks-nothing.md) | A group heading marked nothing |
@@ -250,7 +260,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [grown-mailbox-undoes-merged-retraction](bug-grown-mailbox-undoes-merged-retraction.md) | A grown mailbox undid the retraction of merged messages |
 | [hash-key-blocks-own-ids](bug-hash-key-blocks-own-ids.md) | A retraction blocked a member's other IDs that looked derived |
 | [heading-above-header-restricts-whole-table](bug-heading-above-header-restricts-whole-table.md) | A row above the header restricted a whole table |
-| [health-word-in-company-name-gives-wrong-holders](bug-health-word-in-company-name-gives-wrong-holders.md) | A health term in a company's name was masked |
+| [health-word-in-company-name-gives-wrong-holders](bug-health-word-in-company-name-gives-wrong-holders.md) | A health term in a company's name is masked (open) |
 | [hedged-or-repeated-reply-not-masked](bug-hedged-or-repeated-reply-not-masked.md) | A secret was quoted after "I think it's", or when it was read back |
 | [highlight-splits-identifier](bug-highlight-splits-identifier.md) | A highlight divided an identifier |
 | [html-layout-separates-value-from-label](bug-html-layout-separates-value-from-label.md) | HTML forms and grids separated values from their labels |
@@ -262,7 +272,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [import-during-recovery-replaces-distinct-record](bug-import-during-recovery-replaces-distinct-record.md) | A new record replaced a missing one during a recovery |
 | [incidental-date-becomes-filter](bug-incidental-date-becomes-filter.md) | An incidental date became a filter |
 | [inclusive-phrase-becomes-exclusion](bug-inclusive-phrase-becomes-exclusion.md) | An inclusive phrase or a comment became an exclusion |
-| [incremental-export-confuses-rows](bug-incremental-export-confuses-rows.md) | Incremental exports of rows without an ID lost a row or kept a redacted one (partly open) |
+| [incremental-export-confuses-rows](bug-incremental-export-confuses-rows.md) | Incremental exports of rows without an ID can lose a row or keep a redacted one (open) |
 | [indirect-statement-not-withheld](bug-indirect-statement-not-withheld.md) | An indirect statement about a filing was quoted |
 | [inferred-id-replaces-explicit-id](bug-inferred-id-replaces-explicit-id.md) | An inferred ID replaced a record that had an explicit one |
 | [inserted-name-breaks-birth-date-and-values](bug-inserted-name-breaks-birth-date-and-values.md) | The inserted whole name hid a birth date and joined two people |
@@ -284,6 +294,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [later-pause-loses-to-clock-skew](bug-later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
 | [later-unrelated-change-sends-victims-contact](bug-later-unrelated-change-sends-victims-contact.md) | An unrelated change sent a victim's telephone |
 | [lawyers-signature-not-recognized-below-footer](bug-lawyers-signature-not-recognized-below-footer.md) | Some lawyers' signatures were not recognized |
+| [legal-link-or-payee-line-hides-thread](bug-legal-link-or-payee-line-hides-thread.md) | A link named `Legal` counted as a lawyer's signature |
 | [legend-after-banner-releases-privileged-body](bug-legend-after-banner-releases-privileged-body.md) | A legend after any sentence no longer withheld the mail's body |
 | [legend-before-number-or-initial-lost](bug-legend-before-number-or-initial-lost.md) | `SAR - No. 31000123` was read as a denied flag |
 | [legend-beside-empty-box-or-null-lost](bug-legend-beside-empty-box-or-null-lost.md) | A legend beside empty boxes was lost |
@@ -312,6 +323,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [marking-leaves-copy-from-dated-export](bug-marking-leaves-copy-from-dated-export.md) | A dated export's edited comment left a second copy |
 | [marking-leaves-labelled-copy-of-dated-export](bug-marking-leaves-labelled-copy-of-dated-export.md) | A restriction left a labelled row's earlier copy |
 | [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
+| [matching-typed-part-is-refused](bug-matching-typed-part-is-refused.md) | The check of typed parts refused some that matched |
 | [mbox-messages-lost](bug-mbox-messages-lost.md) | An mbox file gave only its first message |
 | [mbox-separator-without-time](bug-mbox-separator-without-time.md) | An mbox whose separators have no time was one message |
 | [member-fills-store-disks](bug-member-fills-store-disks.md) | One member could fill every store's disk |
@@ -323,8 +335,11 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [missing-open-log-file-stops-store](bug-missing-open-log-file-stops-store.md) | A store did not recover from the loss of its open log file |
 | [misspelled-lower-case-name-missed](bug-misspelled-lower-case-name-missed.md) | A misspelled name of ordinary lower-case words was missed |
 | [modern-css-conceals-text](bug-modern-css-conceals-text.md) | Text that newer CSS conceals was quoted |
+| [month-before-sar-is-read-as-given-name](bug-month-before-sar-is-read-as-given-name.md) | `JUNE SAR` was read as a person |
 | [move-back-after-accept-loss-reverts-restriction](bug-move-back-after-accept-loss-reverts-restriction.md) | Moving back after `accept-loss` reverted a restriction |
 | [move-back-hides-arrival-from-watch](bug-move-back-hides-arrival-from-watch.md) | Moving back hid a record from watches |
+| [moved-files-in-order-keep-oldest-version](bug-moved-files-in-order-keep-oldest-version.md) | Moved files in their original order left the oldest version |
+| [moved-large-files-revert-restrictions](bug-moved-large-files-revert-restrictions.md) | Moved files of over 2,000 rows reverted later restrictions |
 | [name-ending-in-born-drops-date-filter](bug-name-ending-in-born-drops-date-filter.md) | A name that ends in `born` cancelled a date filter |
 | [name-fragment-matches-other-parties](bug-name-fragment-matches-other-parties.md) | A fragment of a name matched other parties |
 | [name-in-separate-fields-not-found](bug-name-in-separate-fields-not-found.md) | A name in separate fields was not found |
@@ -339,6 +354,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [narrative-sends-victim-values](bug-narrative-sends-victim-values.md) | A narrative sent the victim's details |
 | [narrative-sends-victims-contact-and-account](bug-narrative-sends-victims-contact-and-account.md) | A narrative sent its victim's telephone, e-mail address, home and account |
 | [narrowed-marking-rules-release-restricted-rows](bug-narrowed-marking-rules-release-restricted-rows.md) | Exceptions to the marking rules released restricted records |
+| [negated-label-restricts-whole-file](bug-negated-label-restricts-whole-file.md) | `Restricted`, `No` in a title restricted every record |
 | [negated-or-prefixed-field-restricts-record](bug-negated-or-prefixed-field-restricts-record.md) | A fix restricted `not_restricted` and `device_restricted` |
 | [new-export-after-upgrade-loses-correction](bug-new-export-after-upgrade-loses-correction.md) | A new export was taken for an earlier release's file |
 | [new-keys-undo-renewal](bug-new-keys-undo-renewal.md) | New keys undid a renewal |
@@ -346,14 +362,18 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [new-member-reads-removed-members-answers](bug-new-member-reads-removed-members-answers.md) | A newcomer under a removed member's name read that member's answers |
 | [new-rejections-refuse-ordinary-rows](bug-new-rejections-refuse-ordinary-rows.md) | New rejections refused ordinary rows |
 | [new-row-shares-label-with-retracted-row](bug-new-row-shares-label-with-retracted-row.md) | A new row was skipped for a retracted row's label (partly open) |
+| [new-secret-rules-hide-ordinary-values](bug-new-secret-rules-hide-ordinary-values.md) | Rules for implied secrets hid an address, an amount and a name |
 | [new-subject-reading-loses-holder](bug-new-subject-reading-loses-holder.md) | New readings of a subject lost its holder |
 | [newest-first-export-keeps-restricted-row](bug-newest-first-export-keeps-restricted-row.md) | An edited row without an identifier stayed quoted |
+| [nightly-directory-keeps-old-readings](bug-nightly-directory-keeps-old-readings.md) | A nightly directory kept its old readings, except the first night's |
 | [nul-in-question-raises-index-error](bug-nul-in-question-raises-index-error.md) | A NUL in a question raised `IndexError` |
-| [number-that-victim-called-is-not-searched](bug-number-that-victim-called-is-not-searched.md) | The number that a victim called was not searched |
+| [number-that-offender-called-is-sent](bug-number-that-offender-called-is-sent.md) | A victim's telephone was sent after `He called` |
+| [number-that-victim-called-is-not-searched](bug-number-that-victim-called-is-not-searched.md) | The number that a victim called is not searched (open) |
 | [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
-| [offenders-payment-address-after-second-her-is-not-searched](bug-offenders-payment-address-after-second-her-is-not-searched.md) | An offender's account after a second `her` was not searched |
+| [offenders-payment-address-after-second-her-is-not-searched](bug-offenders-payment-address-after-second-her-is-not-searched.md) | An offender's account after a second `her` is not searched (open) |
 | [offenders-records-read-as-victims](bug-offenders-records-read-as-victims.md) | An offender's records were read as the victim's |
+| [offenders-value-after-had-her-is-withheld](bug-offenders-value-after-had-her-is-withheld.md) | An offender's value after `had her` was not searched |
 | [offenders-value-after-verb-and-her-is-not-searched](bug-offenders-value-after-verb-and-her-is-not-searched.md) | An offender's value after a verb and `her` was withheld |
 | [old-backup-reinstates-merged-messages](bug-old-backup-reinstates-merged-messages.md) | A backup of 0.3.0 reinstated a retracted message inside a merged document |
 | [one-archive-credentials-stop-service](bug-one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
@@ -374,19 +394,25 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [partition-refuses-question-with-exclusion](bug-partition-refuses-question-with-exclusion.md) | One lost link refused the questions that exclude a silo |
 | [password-after-event-label-confirmed-by-guess](bug-password-after-event-label-confirmed-by-guess.md) | A password after an event could be confirmed |
 | [past-retirement-date-stops-service](bug-past-retirement-date-stops-service.md) | A retirement date in the past stopped the service |
+| [pasted-alert-list-withholds-its-note](bug-pasted-alert-list-withholds-its-note.md) | A pasted list of alerts restricted its note |
 | [pasted-list-items-merge-or-split](bug-pasted-list-items-merge-or-split.md) | Items of a pasted list were split or merged |
+| [patients-condition-quoted-in-company-name](bug-patients-condition-quoted-in-company-name.md) | A customer's condition was quoted in a company's name |
 | [pause-succeeds-but-silo-releases](bug-pause-succeeds-but-silo-releases.md) | `pause` and `block` exited with 0 while the silo released |
 | [paused-coordinator-cuts-websocket-silos](bug-paused-coordinator-cuts-websocket-silos.md) | One paused coordinator cut off the WebSocket silos |
 | [paused-coordinator-fails-waiting-calls](bug-paused-coordinator-fails-waiting-calls.md) | A paused coordinator failed calls that waited for all silos |
+| [paused-coordinator-refuses-websocket-questions](bug-paused-coordinator-refuses-websocket-questions.md) | One paused coordinator refused questions when silos used WebSockets |
+| [pay-yourself-scam-sends-victims-contact](bug-pay-yourself-scam-sends-victims-contact.md) | A victim's contact was sent in a pay-yourself scam |
 | [payers-birth-date-removes-payee](bug-payers-birth-date-removes-payee.md) | A payer's birth date removed the payee's holder |
 | [pdf-id-depends-on-earlier-files](bug-pdf-id-depends-on-earlier-files.md) | A PDF's ID in 0.3.0 depends on the files before it |
 | [pdf-overhang-joins-words](bug-pdf-overhang-joins-words.md) | A PDF lost the spaces between words |
+| [pdf-space-fix-changes-id-without-alias](bug-pdf-space-fix-changes-id-without-alias.md) | Keeping a PDF's spaces undid its retraction |
 | [pdf-table-with-close-columns-not-masked](bug-pdf-table-with-close-columns-not-masked.md) | A PDF's table with close columns lost its headings |
 | [pdf-title-and-empty-cell-shift-headings](bug-pdf-title-and-empty-cell-shift-headings.md) | A title and an empty cell shifted a PDF's headings |
 | [pending-export-is-taken-for-repetition](bug-pending-export-is-taken-for-repetition.md) | An export of the downtime was taken for a repetition |
 | [phrase-across-a-cut](bug-phrase-across-a-cut.md) | A phrase was missed where the index divided its record |
 | [phrase-respaced-twice](bug-phrase-respaced-twice.md) | A phrase that was respaced in two places was missed |
 | [phrase-spacing-not-ignored](bug-phrase-spacing-not-ignored.md) | A phrase depended on spacing |
+| [placeholder-of-another-table-erases-row](bug-placeholder-of-another-table-erases-row.md) | A placeholder erased another table's row |
 | [placeholder-or-other-field-contradicts-subject](bug-placeholder-or-other-field-contradicts-subject.md) | A placeholder or another field removed a holder |
 | [plain-html-rows-take-menu-as-header](bug-plain-html-rows-take-menu-as-header.md) | A row of tabs labelled a form below it |
 | [plural-or-numbered-category-column-ignored](bug-plural-or-numbered-category-column-ignored.md) | A `Categories` column marked nothing |
@@ -428,7 +454,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-takes-misread-copy-for-correction](bug-recovery-takes-misread-copy-for-correction.md) | A recovery took a copy without a column for a correction |
 | [recovery-with-repeated-rows-never-ends](bug-recovery-with-repeated-rows-never-ends.md) | Identical rows made a recovery endless |
 | [redaction-in-later-batch-leaves-original](bug-redaction-in-later-batch-leaves-original.md) | A redaction in a later batch left its original |
-| [refunded-transfers-destination-is-not-searched](bug-refunded-transfers-destination-is-not-searched.md) | The destination of a refunded transfer was not searched |
+| [refund-sends-victims-account](bug-refund-sends-victims-account.md) | The account that received a victim's refund was sent |
+| [refunded-transfers-destination-is-not-searched](bug-refunded-transfers-destination-is-not-searched.md) | The destination of a refunded transfer is not searched (partly open) |
 | [refusal-leaves-stale-preview](bug-refusal-leaves-stale-preview.md) | A refused question had no preview, or that of earlier text |
 | [regressions-of-forms-names-and-requests](bug-regressions-of-forms-names-and-requests.md) | A checked item, a middle name and an early request were lost |
 | [reimport-of-moved-file-keeps-old-copy](bug-reimport-of-moved-file-keeps-old-copy.md) | A misread file that had moved was stored twice |
@@ -437,11 +464,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [removed-member-fails-export-and-corpus](bug-removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
 | [removed-tax-id-is-saved](bug-removed-tax-id-is-saved.md) | A tax ID that an edit removed was saved |
 | [renewal-reinstates-replaced-key](bug-renewal-reinstates-replaced-key.md) | A renewal put a replaced key back in force |
+| [repeated-group-label-releases-restricted-rows](bug-repeated-group-label-releases-restricted-rows.md) | A group's repeated label ended the grouping |
 | [repeated-join-fails-after-lost-files](bug-repeated-join-fails-after-lost-files.md) | Repeating `join` failed with a key backup from a rotation |
 | [repeated-reference-quadratic](bug-repeated-reference-quadratic.md) | A question that repeated a pronoun took quadratic time |
 | [repeated-revocations-exhaust-limit](bug-repeated-revocations-exhaust-limit.md) | Repeated revocations used up the limit |
 | [replaced-replica-without-archives-reports-ready](bug-replaced-replica-without-archives-reports-ready.md) | A replacement replica without archives reported nothing |
 | [reply-after-rejection-masked-as-secret](bug-reply-after-rejection-masked-as-secret.md) | The reply to a new request was masked after a rejected secret |
+| [reported-accusation-sends-victims-name](bug-reported-accusation-sends-victims-name.md) | A victim's name was sent as an accused customer's |
 | [request-id-lost-with-profile](bug-request-id-lost-with-profile.md) | A repeated `request_id` was asked again after the gateway's profile was replaced |
 | [request-without-speaker-unmasks-reply](bug-request-without-speaker-unmasks-reply.md) | A reply without a speaker was quoted |
 | [requested-customer-is-not-searched](bug-requested-customer-is-not-searched.md) | A question about the asker's own mule searched nobody |
@@ -462,17 +491,20 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [restricted-term-not-withheld](bug-restricted-term-not-withheld.md) | The bank's own subpoena was quoted |
 | [resumed-upgrade-import-reverts-corrections](bug-resumed-upgrade-import-reverts-corrections.md) | A resumed import after an upgrade reverted corrections |
 | [retired-code-creates-storage-key](bug-retired-code-creates-storage-key.md) | Retired code created the next storage key |
+| [retracted-narrative-returns-in-follow-up-row](bug-retracted-narrative-returns-in-follow-up-row.md) | A retracted narrative returned in a follow-up row |
 | [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
 | [retracted-row-returns-beside-same-account](bug-retracted-row-returns-beside-same-account.md) | A retracted row returns beside a row with its account |
 | [retracted-row-returns-with-masked-account](bug-retracted-row-returns-with-masked-account.md) | A retracted row returned with a masked account |
 | [retraction-list-ignores-its-flags](bug-retraction-list-ignores-its-flags.md) | A retraction list's `N` rows were retracted |
 | [retraction-list-misread-during-recovery](bug-retraction-list-misread-during-recovery.md) | A retraction list was misread during a recovery |
 | [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |
+| [retraction-list-title-reads-as-flag-column](bug-retraction-list-title-reads-as-flag-column.md) | A retraction list's title was read as a column of flags |
 | [retraction-misses-alias-on-other-machine](bug-retraction-misses-alias-on-other-machine.md) | A failover undid the retraction of an upgraded file |
 | [retraction-of-absent-row-blocks-its-label](bug-retraction-of-absent-row-blocks-its-label.md) | Open: retracting an absent row blocks its label |
 | [retraction-of-merged-id-misses-messages](bug-retraction-of-merged-id-misses-messages.md) | Retracting merged messages' ID left all but the first |
 | [reversed-two-item-reply-unmasks-secret](bug-reversed-two-item-reply-unmasks-secret.md) | A secret that came first in a two-item reply was quoted |
 | [revocation-ignored-after-clock-skew](bug-revocation-ignored-after-clock-skew.md) | A revocation had no effect on a profile from a faster clock |
+| [revoked-person-cannot-be-readmitted-at-gateway](bug-revoked-person-cannot-be-readmitted-at-gateway.md) | A revoked person cannot be readmitted at the gateway (open) |
 | [revoked-person-reads-screening-hits](bug-revoked-person-reads-screening-hits.md) | A revoked person read a screening's hits |
 | [rolling-coordinator-restart-refuses-websocket-questions](bug-rolling-coordinator-restart-refuses-websocket-questions.md) | A rolling restart of the coordinators refused questions if silos use WebSockets |
 | [rotate-key-as-root-stops-silo](bug-rotate-key-as-root-stops-silo.md) | `rotate-key` by root made the silo exit |
@@ -482,12 +514,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [row-replaces-earlier-row-of-other-file](bug-row-replaces-earlier-row-of-other-file.md) | A row replaced an earlier release's row of another file |
 | [row-returns-without-equal-column](bug-row-returns-without-equal-column.md) | A retracted row returned without one of two text columns |
 | [ruled-pdf-cell-paragraphs-withheld-together](bug-ruled-pdf-cell-paragraphs-withheld-together.md) | The paragraphs of a cell were withheld together |
+| [sar-attachment-after-footer-is-quoted](bug-sar-attachment-after-footer-is-quoted.md) | An attached SAR was quoted below a stock footer |
 | [sar-elements-dropped-silently](bug-sar-elements-dropped-silently.md) | A SAR batch's other elements were dropped silently |
 | [sar-flag-with-edited-comment-keeps-row](bug-sar-flag-with-edited-comment-keeps-row.md) | A row that became a SAR stayed searchable under its first ID |
 | [sar-heading-after-any-line-loses-marking](bug-sar-heading-after-any-line-loses-marking.md) | A SAR's heading below another line marked nothing |
 | [sar-heading-below-sentence-loses-marking](bug-sar-heading-below-sentence-loses-marking.md) | A SAR whose heading followed a sentence was quoted |
 | [sar-status-sets-no-type](bug-sar-status-sets-no-type.md) | `SAR File Date` and `SAR Status` set no type |
 | [scam-subpoena-hides-holder](bug-scam-subpoena-hides-holder.md) | A scammer's subpoena hid a holder |
+| [scattered-passage-displaces-full-match](bug-scattered-passage-displaces-full-match.md) | Scattered words displaced a full match (partly open) |
 | [scattered-words-hide-exact-phrase](bug-scattered-words-hide-exact-phrase.md) | Passages with scattered words hid the exact phrase |
 | [scheme-noun-displaces-pattern-words](bug-scheme-noun-displaces-pattern-words.md) | The noun `kiting` displaced a narrative's pattern words |
 | [screening-asks-excluded-silo](bug-screening-asks-excluded-silo.md) | A screening asked an excluded member |
@@ -509,6 +543,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [screening-sends-unpunctuated-note](bug-screening-sends-unpunctuated-note.md) | A screening sent a note in upper case as part of a name |
 | [screening-sends-upper-case-note](bug-screening-sends-upper-case-note.md) | A screening sent a remark in upper case |
 | [screening-strings-raises-attribute-error](bug-screening-strings-raises-attribute-error.md) | Screening a list of strings raised AttributeError |
+| [screening-strips-letter-into-another-identifier](bug-screening-strips-letter-into-another-identifier.md) | A screening searched a tax ID without its check letter |
 | [sdk-calls-hang-forever](bug-sdk-calls-hang-forever.md) | Calls of the SDK never returned |
 | [sdk-import-drops-notes-and-keys](bug-sdk-import-drops-notes-and-keys.md) | A case's notes from a program replaced each other |
 | [sdk-replay-fails-on-stored-call](bug-sdk-replay-fails-on-stored-call.md) | A program's replay failed at a call that the disk already had |
@@ -554,6 +589,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [stock-footer-cancels-attachments-legend](bug-stock-footer-cancels-attachments-legend.md) | A stock footer cancelled the legend before it |
 | [store-outage-reported-as-quorum](bug-store-outage-reported-as-quorum.md) | An outage of the stores was reported as `quorum_not_met` |
 | [store-partition-reported-as-overload](bug-store-partition-reported-as-overload.md) | Silos without stores were reported as an overload |
+| [stored-watch-stops-after-typed-part-check](bug-stored-watch-stops-after-typed-part-check.md) | A stored watch failed for all its subjects |
 | [stray-quote-merges-tsv-rows](bug-stray-quote-merges-tsv-rows.md) | Two stray quotes merged rows of a TSV |
 | [subject-column-of-exported-mail-marks-nothing](bug-subject-column-of-exported-mail-marks-nothing.md) | A privileged subject marked a message, but not its row in an export |
 | [subject-homonym-types-message-as-sar](bug-subject-homonym-types-message-as-sar.md) | A homonym in a subject made a message a SAR |
@@ -569,7 +605,9 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [timed-caption-splits-restricted-sentence](bug-timed-caption-splits-restricted-sentence.md) | A caption's time divided a restricted sentence |
 | [tls-error-fails-archived-fetch](bug-tls-error-fails-archived-fetch.md) | A TLS error of one bucket failed every archived fetch |
 | [torn-save-breaks-audit-export](bug-torn-save-breaks-audit-export.md) | A torn commit broke `audit --json` for good |
+| [total-row-disables-retraction-flags](bug-total-row-disables-retraction-flags.md) | A total below a list's flags retracted the rows to keep |
 | [track-one-card-not-masked](bug-track-one-card-not-masked.md) | A card beside a letter was quoted whole |
+| [trailing-box-lowers-confirmed-pattern](bug-trailing-box-lowers-confirmed-pattern.md) | Another field's empty box lowered a full match (partly open) |
 | [transcript-reply-secret-not-masked](bug-transcript-reply-secret-not-masked.md) | A transcript with timestamps quoted its secrets |
 | [transcript-table-reply-not-masked](bug-transcript-table-reply-not-masked.md) | A transcript in a table quoted its replies |
 | [transcript-without-job-name-rejected](bug-transcript-without-job-name-rejected.md) | A Transcribe result without a job name was rejected |
@@ -584,15 +622,18 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [unauthenticated-policy-pages-stop-service](bug-unauthenticated-policy-pages-stop-service.md) | Unsigned policies from two connections stopped all answers |
 | [unavailable-fetch-waits-three-minutes](bug-unavailable-fetch-waits-three-minutes.md) | A fetch from unreachable archives was repeated for minutes |
 | [unchanged-import-lost-on-move-back](bug-unchanged-import-lost-on-move-back.md) | An import that changed nothing on the standby was lost on the move back |
+| [unchanged-placeholder-erases-rows-that-leave-export](bug-unchanged-placeholder-erases-rows-that-leave-export.md) | A stored placeholder erased the rows that left its export |
 | [unchecked-item-before-box-is-full-match](bug-unchecked-item-before-box-is-full-match.md) | An unchecked item of a form was a full match (partly open) |
 | [unchecked-reimport-reverts-correction](bug-unchecked-reimport-reverts-correction.md) | Repeating an unchecked import reverted corrections |
 | [unit-letter-becomes-direction](bug-unit-letter-becomes-direction.md) | A unit was read as a house number |
+| [unlabelled-last-four-misses-card](bug-unlabelled-last-four-misses-card.md) | `****6467` does not find a card (open) |
 | [unpunctuated-transcript-withheld-whole](bug-unpunctuated-transcript-withheld-whole.md) | A transcript without punctuation was withheld whole |
 | [unquoted-comma-shifts-marking](bug-unquoted-comma-shifts-marking.md) | An unquoted comma moved a marking |
 | [unreadable-archive-copy-not-rewritten](bug-unreadable-archive-copy-not-rewritten.md) | A copy whose read failed was never rewritten |
 | [unrecognized-party-not-listed](bug-unrecognized-party-not-listed.md) | A party was neither searched nor listed (partly open) |
 | [unrestricted-value-restricts-row](bug-unrestricted-value-restricts-row.md) | `0.00` and `Not restricted` restricted a row |
 | [update-member-twice-drops-new-keys](bug-update-member-twice-drops-new-keys.md) | Two updates of one member dropped its new keys |
+| [updated-contact-on-file-is-withheld](bug-updated-contact-on-file-is-withheld.md) | A contact that an offender put on file was not searched |
 | [upgrade-from-0-1-0-undoes-text-file-retraction](bug-upgrade-from-0-1-0-undoes-text-file-retraction.md) | A text file that 0.1.0 retracted returned as rows |
 | [upgrade-from-0-2-0-restores-lifted-restriction](bug-upgrade-from-0-2-0-restores-lifted-restriction.md) | An upgrade from 0.2.0 restored a lifted restriction |
 | [upgrade-hides-arrival-from-checked-watch](bug-upgrade-hides-arrival-from-checked-watch.md) | An upgrade reset the arrival times |
@@ -605,6 +646,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [upgrade-reimport-reverts-directory-correction](bug-upgrade-reimport-reverts-directory-correction.md) | Repeating one file of a directory reverted a later file |
 | [upgrade-reimport-reverts-late-correction](bug-upgrade-reimport-reverts-late-correction.md) | Repeating a listed file reverted a correction made after the review |
 | [upgrade-reimport-undoes-retraction](bug-upgrade-reimport-undoes-retraction.md) | Importing files again after the upgrade from 0.2.0 undid retractions |
+| [upgrade-restores-lifted-restriction](bug-upgrade-restores-lifted-restriction.md) | An upgrade restored a restricted version that a later file had replaced |
 | [upgrade-treats-unreadable-file-as-gone](bug-upgrade-treats-unreadable-file-as-gone.md) | The upgrade took an unreadable file for a deleted one |
 | [upgraded-silo-waits-for-unrepeatable-import](bug-upgraded-silo-waits-for-unrepeatable-import.md) | An upgraded silo waited for an import that no reader could repeat |
 | [upper-case-name-unmasks-health-condition](bug-upper-case-name-unmasks-health-condition.md) | A health condition after a name in upper case is not masked |
@@ -636,6 +678,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [word-symbol-loses-marking](bug-word-symbol-loses-marking.md) | A check mark from Insert Symbol marked nothing |
 | [word-transparent-text-quoted](bug-word-transparent-text-quoted.md) | Word text without a fill was imported |
 | [workbook-cover-legend-lost](bug-workbook-cover-legend-lost.md) | A legend on a cover sheet marked nothing |
+| [workbook-title-label-above-empty-row-lost](bug-workbook-title-label-above-empty-row-lost.md) | A sheet's label above an empty row marked nothing |
 | [zeroed-retraction-file-unblocks-document](bug-zeroed-retraction-file-unblocks-document.md) | A zeroed block undid a retraction |
 | [zip-code-matches-last-four](bug-zip-code-matches-last-four.md) | A ZIP code matched a question for last four digits |
 | [zip-placeholder-or-false-state-hides-holder](bug-zip-placeholder-or-false-state-hides-holder.md) | A placeholder ZIP code contradicted an address |
