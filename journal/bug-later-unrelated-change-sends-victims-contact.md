@@ -6,6 +6,6 @@
 
 **Cause:** Any later `changed`, `added` or `not recognize` made the contact a possible offender's.
 
-**Fix:** Such a verb is ignored if its whole object is a password, payee or payment.
+**Fix:** Such a verb is ignored if its whole object is a password, payee or payment, and [no contact's noun follows](bug-contact-changed-with-password-is-not-searched.md).
 
 **Test:** `tests/query/test_possessors.py`.

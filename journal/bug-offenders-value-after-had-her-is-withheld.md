@@ -6,7 +6,7 @@
 
 **Cause:** After [these phrases](bug-victims-account-after-phrasal-verb-or-object-is-sent.md), every later `her` meant the customer.
 
-**Fix:** They count only for an account that does not follow `to`, `into` or `with`, and for the value that was accessed.
+**Fix:** They count only for an account that [follows `from`](bug-offenders-account-or-ip-after-weak-object-is-not-searched.md), and for the value that was accessed.
 
 **Cost:** In `The scammer had her wire $900. Her phone is X`, X is sent even if it is the victim's, as before those phrases counted.
 

@@ -6,8 +6,8 @@
 
 **Cause:** The rules for a victim's records accepted any four words before `to`, and ignored the words that mark a recipient or an impostor.
 
-**Fix:** `receiving`, `destination` and an impostor's `pretending` end those rules.
+**Fix:** An impostor's `pretending` ends those rules.
 
-**Failed attempt:** Ending them also at `sent to`, `transfer to` and `which received the funds` [sent the victim's account](bug-refund-sends-victims-account.md).
+**Failed attempt:** Ending them also at `sent to`, `transfer to` and `which received the funds` [sent the victim's account](bug-refund-sends-victims-account.md). So did [ending them at `receiving`](bug-victims-receiving-account-is-sent.md).
 
 **Test:** `tests/query/test_possessors.py`, where the open cases are expected to fail.

@@ -216,6 +216,8 @@ def test_item_before_an_empty_box_is_no_full_match(record):
         "Fraud type: check washing  Police notified \u2610",
         "Customer reported check washing  Follow-up needed \u2610",
         "4412 | 05/03/2026 | check washing | \u2610",
+        "Fraud type: \u2612 Check washing \u2610 Kiting  Escalated \u2610",
+        "Fraud type: [x] Check washing [ ] Kiting Other: [ ]",
     ],
 )
 def test_pattern_before_an_empty_box_of_an_undelimited_field_is_a_full_match(record):

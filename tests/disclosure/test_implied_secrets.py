@@ -179,9 +179,24 @@ def test_reply_on_another_topic_is_shown(prompt, reply):
     ["What is your verbal password?", "And the password on the account?", "Your maiden name?"],
 )
 def test_hedged_reply_is_masked(prompt, reply, secret):
-    assert (
-        reply.format("****")[:-1] in disclose_text(create_call(prompt, reply.format(secret))).text
-    )
+    text = disclose_text(create_call(prompt, reply.format(secret))).text
+    assert text.startswith(create_call(prompt, ""))
+    assert text.rstrip("?").endswith("****" + reply.rstrip("?").partition("{}")[2])
+    assert secret not in text
+
+
+@pytest.mark.parametrize(
+    ("prompt", "reply"),
+    [
+        ("What is your mother's maiden name?", "Mine is actually Kowalczyk."),
+        ("What is your mother's maiden name?", "Should be still Kowalczyk."),
+        ("What is the answer to your security question?", "Probably still Kowalczyk."),
+        ("Can I have your name and mother's maiden name?", "Probably Kowalczyk, I think."),
+        ("Can I have your name and mother's maiden name?", "Could be Kowalczyk, or Baker."),
+    ],
+)
+def test_hedged_security_answer_with_other_words_is_masked(prompt, reply):
+    assert "Kowalczyk" not in disclose_text(create_call(prompt, reply)).text
 
 
 def test_last_four_of_a_tax_id_are_masked_where_they_are_read_back():

@@ -18,6 +18,7 @@ VALUES = {
     "account": "7731004599",
     "wallet": "bc1qxy2kgdygjrsqtzq2n0yrf2493p83kkfjhx0wlh",
     "ip": "203.0.113.7",
+    "device": "A1B2C3D4E5F6",
 }
 
 
@@ -181,7 +182,6 @@ ROBERT, COMPANY = MARY.replace("Mary", "Robert"), "Our customer Acme Tooling LLC
         MARY + " The suspect deposited the checks into her account {account} at Chase.",
         MARY + " The caregiver moved $9,000 to her own account {account}.",
         MARY + " The scammer said she worked at the IRS and that her direct line was {phone}.",
-        MARY + " The receiving account {account} was emptied the same day.",
         ROBERT + " He called us from {phone} pretending to be the customer.",
         MARY + " The recruiter said she needed a deposit. Her email is {email}.",
         MARY + " The seller asked for Zelle to her phone {phone}.",
@@ -222,6 +222,9 @@ def test_deceived_customers_source_account_is_not_sent(statement):
     [
         MARY + " The scammer wanted gift cards. She refused. Her account is {account}.",
         MARY + " The scammer used her account {account}.",
+        MARY + " A scammer called her claiming to be from Microsoft. She paid from her account "
+        "{account}.",
+        MARY + " The scammer had her wire $900. Her account is {account}.",
         "Customer information\nName: Edith Marsh\nAccount: {account}\n\nPayee: Kevin Doyle\n",
         MARY + " She sent a wire. Originating account: {account}.",
         "The victim wired $9,000 after a fake invoice. We closed account {account}.",
@@ -256,6 +259,14 @@ def test_victims_value_in_wording_that_also_fits_an_offender_is_not_sent(opening
         "account {account}.",
         "The seller sent her checking account {account} for the deposit.",
         "The caregiver moved the funds into her account {account}.",
+        "The seller had her wire $4,200 to her checking account number {account}.",
+        "The seller had her wire $4,200. Her account is {account} at Chase.",
+        "The caregiver took over her finances and deposited the checks in her account {account} "
+        "at Chase.",
+        "The fraudster logged into her account at IP {ip}.",
+        "The fraudster logged into her account on device {device}.",
+        "The recruiter contacted her on LinkedIn. Her email is {email}.",
+        "The caller told her she was from Amazon. Her number is {phone}.",
     ],
 )
 def test_offenders_value_after_a_verb_and_possessive_her_is_sent(statement):
@@ -270,6 +281,7 @@ def test_offenders_value_after_a_verb_and_possessive_her_is_sent(statement):
     [
         "We gave provisional credit for the transfer to account {account}.",
         "We refunded $900 sent to account {account}.",
+        "The receiving account {account} was emptied the same day.",
         "We closed account {account}, which received the funds.",
         "The customer called {phone} and reached a fake help desk.",
         "She called {phone} and reached a fake help desk.",
@@ -310,6 +322,12 @@ def test_number_that_an_offender_called_is_not_sent(statement):
         "The phone on file is {phone}. The fraudster changed her password. He also updated it.",
         "The phone on file is {phone}. She did not recognize the number.",
         "Chase confirmed that the phone on file is {phone}.",
+        "The email on file is {email}. The fraudster changed the password on May 3 along with the "
+        "email.",
+        "The email on file is {email}. The fraudster changed her password on May 3 and email on "
+        "May 4.",
+        "The phone on file is {phone}. The fraudster changed the password on May 3, then the phone "
+        "number.",
         "Phone on file: {phone}. Logs show an update to the phone on May 3 from a new device.",
         "The phone on file is {phone} after an update on May 3 that she did not make.",
         "Phone on file: {phone}. The fraudster changed the password on Monday and the phone on "
@@ -317,7 +335,8 @@ def test_number_that_an_offender_called_is_not_sent(statement):
     ],
 )
 def test_contact_on_file_that_is_disputed_or_from_another_bank_is_sent(statement):
-    assert VALUES["phone"] in list_sent_values(f"{MARY} {statement.format(**VALUES)}{ENDING}")
+    expected = VALUES["phone" if "{phone}" in statement else "email"]
+    assert expected in list_sent_values(f"{MARY} {statement.format(**VALUES)}{ENDING}")
 
 
 @pytest.mark.parametrize(
@@ -340,7 +359,10 @@ def test_contact_on_file_that_is_disputed_or_from_another_bank_is_sent(statement
         "The fraudster gained access to her account {account}.",
         "The scammer had her wire $4,200 from her account {account}.",
         "The scammer made her withdraw $9,000 from her savings account {account}.",
-        "A scammer called her claiming to be from Microsoft. She paid from her account {account}.",
+        "A scammer called her claiming to be a technician. She paid from her account {account}.",
+        "The receiving account {account} was debited for the returned check.",
+        "The fraudster hacked into her online banking account {account}.",
+        "The phone on file is {phone}. The fraudster changed her password on May 3.",
         "The scammer told her to move the money to her savings account {account}.",
         "The scammer told her to send $900 from her account {account}.",
         "The scammer told her that her account {account} was compromised.",

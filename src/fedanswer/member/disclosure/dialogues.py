@@ -155,7 +155,8 @@ class _Request(NamedTuple):
     is_later_item: bool
 
 
-def list_turn_edits(scan: Scan) -> Iterator[Edit]:
+def list_turn_edits(scan: Scan, *, keeps_hedges: bool = False) -> Iterator[Edit]:
+    """Yield the edits of the turns in `scan`. Only that of a hedge has an empty replacement."""
     text, evident_turns = scan.text, find_turns(scan.text)
     labels = sorted({label[1:] for label in scan.list_labels(_SENSITIVE_LABELS)})
     # A code may be of any kind, so only a bare number in reply is taken for a secret.
@@ -186,7 +187,7 @@ def list_turn_edits(scan: Scan) -> Iterator[Edit]:
                 zip(turns[index + 1 : retry_stop], ends[index + 1 : retry_stop], strict=True)
             )
             if requests := [each for each in requested if each.start not in code_starts]:
-                label_edits += _label_reply(text, requests, turn.speaker, replies)
+                label_edits += _label_reply(text, requests, turn.speaker, replies, keeps_hedges)
             label_edits += _label_corrections(text, requested[-1], replies)
             label = text[requests[-1].start : requests[-1].end] if requests else "PIN"
             label_edits += _label_delayed_reply(text, label, replies)
@@ -359,7 +360,11 @@ def _is_unrelated_message(text: str, turns: list[Turn], index: int, end: int) ->
 
 
 def _label_reply(
-    text: str, requests: list[_Request], asker: str, replies: list[tuple[Turn, int]]
+    text: str,
+    requests: list[_Request],
+    asker: str,
+    replies: list[tuple[Turn, int]],
+    keeps_hedges: bool,
 ) -> Iterator[Edit]:
     """Insert the labels into the first of `replies`, each with its end, that is no stalling."""
     for turn, end in replies:
@@ -369,7 +374,7 @@ def _label_reply(
         if start == end or (turn.speaker == asker and label in text[start:end].lower()):
             continue  # The asker may repeat the prompt.
         if turn.speaker != asker:
-            if hedge := _HEDGE.match(text, start, end):
+            if not keeps_hedges and (hedge := _HEDGE.match(text, start, end)):
                 yield Edit(*hedge.span(), "")
                 start = hedge.end()
             item = _LAST_ITEM.match(text, start, end)

@@ -60,7 +60,12 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     turn_edits: list[Edit] = []
     if scan.links or scan.label_kinds & _TURN_LABELS or _PREFIX_DIGIT.search(text):
         turn_edits += list_turn_edits(scan)
-    masks = add_requested_accounts(scan, _find_view_masks(scan, turn_edits))
+    masks = _find_view_masks(scan, turn_edits)
+    if any(not edit.replacement for edit in turn_edits):
+        # The removal of a hedge can expose a secret: "Mine is actually Kowalczyk."
+        hedged_edits = [*list_turn_edits(scan, keeps_hedges=True)]
+        masks = _merge_masks(masks + _find_view_masks(scan, hedged_edits))
+    masks = add_requested_accounts(scan, masks)
     others = find_health_masks(text)
     for pattern in rules.mask_expressions:
         others += [

@@ -51,7 +51,11 @@ _TARGETED_POSSESSIVE = re.compile(
 _ACCESS = (
     r"(?:took over|(?:logged|hacked) (?:in ?)?to|(?:gained|got|obtained)(?: remote)? access to)"
 )
-_ACCESSED_VALUE = re.compile(rf"(?i)\b{_ACCESS} her(?: (?!with |using |from )\w+){{1,3}},? \(?#?\Z")
+_ACCESSED_VALUE = re.compile(
+    rf"(?i)\b{_ACCESS} her"
+    r"(?: (?:online|bank(?:ing)?|checking|savings|account|acct|email|address|phone|number)){1,3}"
+    r",? \(?#?\Z"
+)
 # After these, a later "her" is often the party: "The seller had her pay into her account".
 _WEAK_OBJECT = re.compile(
     rf"(?i){_ACCESS} her"
@@ -110,6 +114,7 @@ _UNRELATED_DOUBT = re.compile(
     r"(?i)\b(?:send|give)(?: \w+)? an update\b"
     r"|\b(?:changed|updated|added|recogni[sz]e)(?: (?:an?|the|her|his|new)){1,2}"
     r" (?:password|pin|payee|wire|transfer|payment|transaction|charge)s?"
+    r"(?![^.]*\b(?:phone|telephone|cell|mobile|number|e-?mail|address|contact))"
     r"(?=[.;]| (?:on|to|from|in|at|that) (?![^.;]* and (?:the|her|his) ))"
 )
 _THIRD_PARTY_REPORT = re.compile(
@@ -123,7 +128,6 @@ _HARMED_ACCOUNT = re.compile(
     rf"|(?:provisional credit|we (?:refunded|reimbursed))(?: \S+){{0,4}} to){_ACCOUNT}"
 )
 _HARMED_ACCOUNT_AFTER = re.compile(r" was (?:debited|drained|emptied|compromised|taken over)\b")
-_RECEIVING_WORDS = {"receiving", "destination"}
 _IMPERSONATION = re.compile(r",? (?:but|pretending|posing|impersonating) ")
 _REPLACEMENT = re.compile(
     rf"(?i)\bwe (?:closed(?: \S+){{1,4}} and )?opened (?:a )?(?:new|replacement){_ACCOUNT}"
@@ -261,8 +265,7 @@ def _is_victims_account(question: Question, span: Span, names: list[Span]) -> bo
         return is_only or text.startswith(" and opened", span.end)
     if _search_before(_SOURCE_ACCOUNT, text, span) and not text.startswith(" at ", span.end):
         return not has_party or span.get_key_before() in ("checking", "savings")
-    is_receiving = not _RECEIVING_WORDS.isdisjoint(span.list_keys_before(2))
-    return not (has_party or is_receiving) and bool(_HARMED_ACCOUNT_AFTER.match(text, span.end))
+    return not has_party and _HARMED_ACCOUNT_AFTER.match(text, span.end) is not None
 
 
 def _is_own_subject(question: Question, span: Span, names: list[Span], verb_start: int) -> bool:
@@ -420,7 +423,8 @@ def _is_first_pronoun_object(text: str, tokens: list[Token], span: Span) -> bool
         return all(_get_noun_cue(token).role is not Role.PARTY for token in tokens)
     if tokens[index].key != "her" or not tokens[index].index:
         return False
-    is_source = _is_account(span) and _DESTINATION_WORDS.isdisjoint(span.list_keys_before(4))
+    keys = span.list_keys_before(4)
+    is_source = _is_account(span) and "from" in keys and _DESTINATION_WORDS.isdisjoint(keys)
     if is_source or _search_before(_ACCESSED_VALUE, text, span):
         matches = (_WEAK_OBJECT.match(text, token.start) for token in tokens[:index][-4:])
         if any(match and match.end() >= tokens[index].end for match in matches):
@@ -439,9 +443,7 @@ def _has_companion(tokens: list[Token]) -> bool:
 
 def _is_only_woman(tokens: list[Token], names: list[Span]) -> bool:
     """Return whether "she" can only be the customer. "He" may also be any unknown offender."""
-    brands = [name for name in names if [t.word.word_class for t in name.tokens] == ["well_known"]]
-    people = [name for name in names if not (name.is_organization or name in brands)]
-    genders = [(name.cue.role, get_name_gender(name)) for name in people]
+    genders = [(name.cue.role, get_name_gender(name)) for name in names if not name.is_organization]
     if any(role <= Role.PARTY and gender != MALE for role, gender in genders):
         return False
     strangers = [token for token in tokens if _get_noun_cue(token).role <= Role.PARTY]
