@@ -149,6 +149,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [changed-reading-undoes-retraction](bug-changed-reading-undoes-retraction.md) | A corrected reader undid retractions of 0.3.0 |
 | [chat-export-reply-not-masked](bug-chat-export-reply-not-masked.md) | A reply's secret was quoted in captions and chat exports |
 | [check-box-and-meta-marking-ignored](bug-check-box-and-meta-marking-ignored.md) | A Word check box and a page's meta element marked nothing |
+| [checked-item-before-trailing-box-is-possible-match](bug-checked-item-before-trailing-box-is-possible-match.md) | A checked item before a trailing box is only a possible match (open) |
 | [checklist-reply-negates-presupposed-pattern](bug-checklist-reply-negates-presupposed-pattern.md) | A reply of No denied a pattern that its question presupposed |
 | [citation-omits-held-subject](bug-citation-omits-held-subject.md) | A citation omitted a subject of its record |
 | [city-of-english-words-matches-other-state](bug-city-of-english-words-matches-other-state.md) | A city of English words matched another state |
@@ -173,6 +174,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [conjunction-becomes-alternatives](bug-conjunction-becomes-alternatives.md) | `AND` was searched as `or` |
 | [conjunction-shares-qualifier](bug-conjunction-shares-qualifier.md) | One party's qualifier was compared with the other's |
 | [console-wrong-statements](bug-console-wrong-statements.md) | The console sent other than it showed, and said untrue things |
+| [contact-changed-with-password-is-not-searched](bug-contact-changed-with-password-is-not-searched.md) | A contact that was changed with a password was not searched |
 | [coordinator-response-crashes-silo](bug-coordinator-response-crashes-silo.md) | One malformed response of a coordinator ended a silo |
 | [coordinator-stop-refuses-websocket-quorum](bug-coordinator-stop-refuses-websocket-quorum.md) | A coordinator's graceful stop refused questions if silos use WebSockets |
 | [corrected-amount-keeps-unrestricted-version](bug-corrected-amount-keeps-unrestricted-version.md) | A corrected amount made a row another row |
@@ -262,6 +264,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [heading-above-header-restricts-whole-table](bug-heading-above-header-restricts-whole-table.md) | A row above the header restricted a whole table |
 | [health-word-in-company-name-gives-wrong-holders](bug-health-word-in-company-name-gives-wrong-holders.md) | A health term in a company's name is masked (open) |
 | [hedged-or-repeated-reply-not-masked](bug-hedged-or-repeated-reply-not-masked.md) | A secret was quoted after "I think it's", or when it was read back |
+| [hedged-security-answer-is-quoted](bug-hedged-security-answer-is-quoted.md) | A hedged security answer was quoted |
 | [highlight-splits-identifier](bug-highlight-splits-identifier.md) | A highlight divided an identifier |
 | [html-layout-separates-value-from-label](bug-html-layout-separates-value-from-label.md) | HTML forms and grids separated values from their labels |
 | [html-paragraphs-and-tabs-read-as-rows](bug-html-paragraphs-and-tabs-read-as-rows.md) | Paragraphs and tabs were read as a table's rows |
@@ -371,6 +374,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [number-that-victim-called-is-not-searched](bug-number-that-victim-called-is-not-searched.md) | The number that a victim called is not searched (open) |
 | [numbered-company-cannot-be-paged](bug-numbered-company-cannot-be-paged.md) | The editor refused a company with a number |
 | [numeric-party-cell-not-found](bug-numeric-party-cell-not-found.md) | An identifier that was held as a number lost digits |
+| [offenders-account-or-ip-after-weak-object-is-not-searched](bug-offenders-account-or-ip-after-weak-object-is-not-searched.md) | An offender's account or IP address after `her` was not searched |
+| [offenders-contact-after-brand-is-not-searched](bug-offenders-contact-after-brand-is-not-searched.md) | An offender's contact after a brand was not searched |
 | [offenders-payment-address-after-second-her-is-not-searched](bug-offenders-payment-address-after-second-her-is-not-searched.md) | An offender's account after a second `her` is not searched (open) |
 | [offenders-records-read-as-victims](bug-offenders-records-read-as-victims.md) | An offender's records were read as the victim's |
 | [offenders-value-after-had-her-is-withheld](bug-offenders-value-after-had-her-is-withheld.md) | An offender's value after `had her` was not searched |
@@ -660,7 +665,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [veto-of-stopped-silo-misses-standby](bug-veto-of-stopped-silo-misses-standby.md) | A stopped silo's veto never reached its standby |
 | [veto-removal-misses-old-profile](bug-veto-removal-misses-old-profile.md) | A lifted veto never reached a profile of 0.3.0 |
 | [veto-unpublished-after-start](bug-veto-unpublished-after-start.md) | A silo that started with a veto of the running code never published it |
-| [victims-account-after-phrasal-verb-or-object-is-sent](bug-victims-account-after-phrasal-verb-or-object-is-sent.md) | A victim's account was sent after `took over her` |
+| [victims-account-after-phrasal-verb-or-object-is-sent](bug-victims-account-after-phrasal-verb-or-object-is-sent.md) | A victim's account was sent after `took over her` (partly open) |
+| [victims-receiving-account-is-sent](bug-victims-receiving-account-is-sent.md) | A victim's receiving account was sent |
 | [wait-for-all-cites-superseded-boot](bug-wait-for-all-cites-superseded-boot.md) | A first answer cited a superseded boot's retracted document |
 | [wait-for-all-fails-on-late-replica-pause](bug-wait-for-all-fails-on-late-replica-pause.md) | A replica that paused late in the wait failed `wait_for_all` calls |
 | [wait-for-missed-raises](bug-wait-for-missed-raises.md) | `wait_for_missed` raised although the first answer was saved |
