@@ -10,7 +10,7 @@
 
 **Failed attempts:** Refusing old requests at the aggregator was rejected on paper: it cannot tell a delay from a client's wrong clock.
 
-**Cost:** At 40 batches a second, a silo's recent calls take 23 to 33 MB instead of 2 to 8 MB (batches of 1 and 10 queries without hits).
+**Cost:** At 40 batches a second, a silo's recent calls take 23 to 33 MB instead of 2 to 8 MB (batches of 1 and 10 queries without hits). With hits, at 125 questions of six subjects a second, a silo grew by 48 MB instead of 2.
 
 **Limit:** A silo still remembers only 16,384 queries, which is 41 s at 400 queries a second. A later attempt is charged again.
 

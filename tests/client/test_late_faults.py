@@ -238,3 +238,15 @@ def test_failover_keeps_its_time_although_its_coordinator_was_paused_earlier(
     retry = harness.attempts.pop()
     assert retry.route.coordinator is second
     assert retry.get_timeout_s(0) == first.get_timeout_s(0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="After one overload, a call never waits")
+def test_call_that_met_one_overload_outlasts_a_short_stall():
+    harness = Harness()
+    harness.add_calls(1)
+    harness.scheduler.handle_failure(harness.attempts.pop(), Cause.OVERLOADED, OVERLOADED, 0)
+    (retry := harness.attempts.pop()).record_send(0)
+    harness.advance_time(0.5)
+    harness.send_reports(**dict.fromkeys("abc", State.STALLED))
+    harness.scheduler.handle_failure(retry, Cause.BELOW_QUORUM, BELOW_QUORUM, harness.now_s)
+    assert harness.refused == []
