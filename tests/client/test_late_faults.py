@@ -240,7 +240,7 @@ def test_failover_keeps_its_time_although_its_coordinator_was_paused_earlier(
     assert retry.get_timeout_s(0) == first.get_timeout_s(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="After one overload, a call never waits")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It waits for no stall")
 def test_call_that_met_one_overload_outlasts_a_short_stall():
     harness = Harness()
     harness.add_calls(1)
