@@ -164,6 +164,12 @@ def test_stored_placeholder_withholds_no_row_that_leaves_its_export(machine, imp
     assert (import_rows(name, [PLACEHOLDER, *WIRES[1:]]), machine.guessed_ids) == (WIRES, [])
 
 
+@pytest.mark.parametrize("date", ["2026-03-01T00:00:00-05:00", "2026-03-01 10:15"])
+def test_lone_placeholder_with_a_round_time_withholds_no_row(import_rows, date):
+    import_rows("north.csv", WIRES[:1], date=date)
+    assert import_rows("south.csv", [PLACEHOLDER], date=date) == WIRES[:1]
+
+
 @pytest.mark.parametrize("date", ["", "2026-03-01"])
 @pytest.mark.parametrize("stored", [WIRES[:1], WIRES[:2]])
 def test_placeholder_of_another_table_withholds_no_row(import_rows, stored, date):

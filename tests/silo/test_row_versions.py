@@ -378,6 +378,13 @@ def test_retracted_row_without_a_party_stays_blocked_with_another_amount(machine
     assert import_rows("b.csv", ["The caller paid $550 for a car."]) == []
 
 
+def test_retraction_blocks_no_row_for_a_standard_sentence_with_another_number(machine, import_rows):
+    import_rows("a.csv", ["The caller bought a car from a fake dealer. We will call in 2 days."])
+    machine.retract_documents([BASE_ID])
+    row = "The caller lost a rental deposit to a forged listing. We will call in 10 days."
+    assert import_rows("b.csv", [row]) == [row]
+
+
 def test_marking_leaves_no_version_with_an_account_that_it_corrects(import_rows):
     import_rows("a.csv", [CALL, WIRE])
     assert import_rows("a.csv", [CALL, STANDARD], [OTHER_WIRE]) == [CALL, STANDARD]

@@ -165,9 +165,7 @@ def list_retraction_keys(
     other_texts = list(map(row_text.get_further_text, others))
     if has_label and (values := row_text.list_specific_values(further_text, other_texts)):
         shared_forms = (row_text.list_amount_forms(each.text) for each in siblings)
-        values += sorted(row_text.list_amount_forms(document.text).difference(*shared_forms))[
-            : row_text.MAX_VALUE_COUNT
-        ]
+        values += sorted(row_text.list_amount_forms(document.text).difference(*shared_forms))
         keys += _compute_label_keys([f"hash {match[1]}", document.id], get_reference)
         keys += _compute_value_keys(match[1], values, get_reference)
     return keys

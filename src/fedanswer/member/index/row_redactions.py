@@ -6,7 +6,6 @@ have that row. So each batch lists the candidates, and the import decides after 
 
 from collections import defaultdict
 from dataclasses import dataclass
-from datetime import time
 from itertools import pairwise
 
 from fedanswer.member.index.row_features import Row
@@ -81,7 +80,9 @@ def _create_redactions(
     earlier_ids = {name for name, origin in origins.items() if is_same_path or origin != row.origin}
     is_repeating = any(n in rows and n in unchanged_ids for n in earlier_ids)
     earlier_ids.difference_update(record.id for record in records)
-    # So is a file that redacts the only record of a time of day. Unrelated tables share dates.
-    if row.document.created_at and row.document.created_at.time() != time.min:
+    # So is a file that redacts the only record of an exact time. Unrelated tables share dates,
+    # whose local midnight is on a quarter hour in UTC.
+    created_at = row.document.created_at
+    if created_at and (created_at.minute % 15 or created_at.second):
         is_repeating |= len(redacted) == len(records) and len(set(candidates.values())) == 1
     return Redactions(row, len(redacted), is_repeating, candidates, earlier_ids)

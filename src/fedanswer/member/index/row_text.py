@@ -189,15 +189,16 @@ def list_specific_values(text: str, other_texts: list[str]) -> list[str]:
 
 
 def list_amount_forms(text: str) -> frozenset[str]:
-    """Return the sentences of a row's narrative without their numbers, if it names no party.
+    """Return a row's whole narrative without its numbers, if it has some and names no party.
 
     Nothing else links such a row to its version with a corrected amount.
     """
     narrative = find_narrative(further_text := text.partition(PARAGRAPH_SEPARATOR)[2])
     if any(find_identifiers(further_text)) or list_names(narrative):
         return frozenset()
-    pairs = ((each.split(), remove_numbers(each)) for each in split_sentences(narrative))
-    return frozenset(_AMOUNT_PREFIX + " ".join(rest) for words, rest in pairs if rest != words)
+    words, rest = normalize_words(narrative).split(), remove_numbers(narrative)
+    has_form = rest != words and len(words) >= MIN_SENTENCE_WORDS
+    return frozenset([_AMOUNT_PREFIX + " ".join(rest)] * has_form)
 
 
 def list_values(text: str) -> Set[str]:
