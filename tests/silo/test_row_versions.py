@@ -385,6 +385,15 @@ def test_retraction_blocks_no_row_for_a_standard_sentence_with_another_number(ma
     assert import_rows("b.csv", [row]) == [row]
 
 
+def test_marked_row_with_another_account_and_amount_replaces_no_row(import_rows):
+    first, second = (
+        "Account 71100050 sent $500 to a kiosk.",
+        "Account 93300072 sent $90 to a kiosk.",
+    )
+    import_rows("a.csv", [CALL, first])
+    assert first in import_rows("a.csv", [CALL, STANDARD], [second])
+
+
 def test_marking_leaves_no_version_with_an_account_that_it_corrects(import_rows):
     import_rows("a.csv", [CALL, WIRE])
     assert import_rows("a.csv", [CALL, STANDARD], [OTHER_WIRE]) == [CALL, STANDARD]

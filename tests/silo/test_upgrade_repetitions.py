@@ -115,6 +115,13 @@ def test_other_imports_replace_by_id(machine, source, modified_at_s):
     assert machine.read_documents() == {item.id: item for item in MARKED}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a renamed /january.csv")
+def test_backlog_export_that_repeats_an_earlier_file_replaces_by_id(machine):
+    upgrade_silo(machine, ("/january.csv", JANUARY), ("/february.csv", CORRECTIONS))
+    machine.import_documents("/undo.csv", MARKED, modified_at_s=LONG_AGO_S)
+    assert machine.read_documents() == {item.id: item for item in MARKED}
+
+
 def test_new_reading_replaces_the_versions_of_its_own_file(machine):
     upgrade_silo(machine, ("/january.csv", JANUARY[:3]))
     documents = [replace(item, text="Read anew.") for item in JANUARY[:3]]

@@ -117,13 +117,14 @@ def remove_numbers(text: str) -> list[str]:
 
 
 def is_correction(stored_text: str, text: str) -> bool:
-    """Return whether the texts differ only in numbers, and in the spelling of one word."""
-    first, second = remove_numbers(stored_text), remove_numbers(text)
+    """Return whether the texts differ only in one number, and in the spelling of one word."""
+    first, second = normalize_words(stored_text).split(), normalize_words(text).split()
     pairs = [pair for pair in zip(first, second, strict=False) if pair[0] != pair[1]]
+    word_pairs = [pair for pair in pairs if not all(map(str.isdigit, pair))]
     return (
         len(first) == len(second)
-        and len(pairs) <= 1
-        and not any(have_other_names([left], [right]) for left, right in pairs)
+        and max(len(word_pairs), len(pairs) - len(word_pairs)) <= 1
+        and not any(have_other_names([left], [right]) for left, right in word_pairs)
     )
 
 
