@@ -127,6 +127,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [attachment-separator-outdates-stored-mail](bug-attachment-separator-outdates-stored-mail.md) | An upgrade outdated unchanged mails with an attachment |
 | [back-shows-refined-search-above-old-answer](bug-back-shows-refined-search-above-old-answer.md) | Back left a refined search above the first answer |
 | [backlog-export-is-skipped-after-upgrade](bug-backlog-export-is-skipped-after-upgrade.md) | An export that was never imported corrected nothing |
+| [backlog-full-export-loses-its-corrections](bug-backlog-full-export-loses-its-corrections.md) | A waiting full export loses its corrections after an upgrade (open) |
 | [backup-cannot-repair-grown-release-log](bug-backup-cannot-repair-grown-release-log.md) | A backup did not repair a release log file that had grown |
 | [backup-link-and-stray-files](bug-backup-link-and-stray-files.md) | A link failed a backup, and a stray file failed its restore |
 | [backup-lost-in-private-tmp](bug-backup-lost-in-private-tmp.md) | `backup` confirmed a copy that only the silo could see |
@@ -318,6 +319,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [marked-redacted-row-keeps-original](bug-marked-redacted-row-keeps-original.md) | A row that is marked and redacted keeps its original |
 | [marked-row-replaces-distinct-labelled-row](bug-marked-row-replaces-distinct-labelled-row.md) | A marked row without an identifier replaces another file's |
 | [marked-row-replaces-whole-group](bug-marked-row-replaces-whole-group.md) | One marked row replaces every row of its group |
+| [marked-template-row-erases-another-account](bug-marked-template-row-erases-another-account.md) | A marked row withheld another account's row of the same template |
 | [marking-column-lost-with-prefix-or-preceding-word](bug-marking-column-lost-with-prefix-or-preceding-word.md) | A fix lost the markings of `sar_submitted` and `FLG_RESTRICTED` |
 | [marking-column-with-party-word-ignored](bug-marking-column-with-party-word-ignored.md) | A marking column that names a party marked nothing |
 | [marking-column-with-unlisted-word-ignored](bug-marking-column-with-unlisted-word-ignored.md) | A marking column with one unknown word marked nothing |
@@ -405,6 +407,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [pause-succeeds-but-silo-releases](bug-pause-succeeds-but-silo-releases.md) | `pause` and `block` exited with 0 while the silo released |
 | [paused-coordinator-cuts-websocket-silos](bug-paused-coordinator-cuts-websocket-silos.md) | One paused coordinator cut off the WebSocket silos |
 | [paused-coordinator-fails-waiting-calls](bug-paused-coordinator-fails-waiting-calls.md) | A paused coordinator failed calls that waited for all silos |
+| [paused-coordinator-refuses-question-early](bug-paused-coordinator-refuses-question-early.md) | A paused coordinator rarely gets a question refused within a second (open) |
 | [paused-coordinator-refuses-websocket-questions](bug-paused-coordinator-refuses-websocket-questions.md) | One paused coordinator refused questions when silos used WebSockets |
 | [pay-yourself-scam-sends-victims-contact](bug-pay-yourself-scam-sends-victims-contact.md) | A victim's contact was sent in a pay-yourself scam |
 | [payers-birth-date-removes-payee](bug-payers-birth-date-removes-payee.md) | A payer's birth date removed the payee's holder |
@@ -419,6 +422,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [phrase-spacing-not-ignored](bug-phrase-spacing-not-ignored.md) | A phrase depended on spacing |
 | [placeholder-of-another-table-erases-row](bug-placeholder-of-another-table-erases-row.md) | A placeholder erased another table's row |
 | [placeholder-or-other-field-contradicts-subject](bug-placeholder-or-other-field-contradicts-subject.md) | A placeholder or another field removed a holder |
+| [placeholder-with-offset-date-erases-another-tables-row](bug-placeholder-with-offset-date-erases-another-tables-row.md) | A placeholder dated at local midnight withheld another table's row |
 | [plain-html-rows-take-menu-as-header](bug-plain-html-rows-take-menu-as-header.md) | A row of tabs labelled a form below it |
 | [plural-or-numbered-category-column-ignored](bug-plural-or-numbered-category-column-ignored.md) | A `Categories` column marked nothing |
 | [policy-status-passes-paused-replica](bug-policy-status-passes-paused-replica.md) | `policy status` passed a paused replica |
@@ -500,6 +504,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [retracted-record-returns](bug-retracted-record-returns.md) | A retracted record returned under another derived ID |
 | [retracted-row-returns-beside-same-account](bug-retracted-row-returns-beside-same-account.md) | A retracted row returns beside a row with its account |
 | [retracted-row-returns-with-masked-account](bug-retracted-row-returns-with-masked-account.md) | A retracted row returned with a masked account |
+| [retraction-blocks-rows-with-a-standard-sentence](bug-retraction-blocks-rows-with-a-standard-sentence.md) | A retraction blocked a row that shared one standard sentence |
 | [retraction-list-ignores-its-flags](bug-retraction-list-ignores-its-flags.md) | A retraction list's `N` rows were retracted |
 | [retraction-list-misread-during-recovery](bug-retraction-list-misread-during-recovery.md) | A retraction list was misread during a recovery |
 | [retraction-list-skips-ids](bug-retraction-list-skips-ids.md) | A retraction list skipped stored IDs |

@@ -441,3 +441,11 @@ def test_harmed_customer_below_a_heading_is_not_sent(statement):
 )
 def test_customer_who_is_the_payee_or_wrote_a_bad_check_is_sent(question):
     assert list_sent_values(question) == ["Devon Pike"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_victims_contact_is_not_sent_after_a_change_from_another_address():
+    statement = (
+        " Phone on file is {phone}. The fraudster changed the password from a new IP address."
+    )
+    assert not list_sent_values(MARY + statement.format(**VALUES) + ENDING)

@@ -19,10 +19,10 @@ _COMPOUND_VALUE = re.compile(r"(?:[A-Za-z#:,;] |[*\u2022]|[xX]{3}|\.{3})[- A-Z]?
 
 
 def check_typed_parts(query: Query) -> None:
+    """An exclusion that matches nothing hides no holder, so it is not checked."""
     if query.imported_since is not UNSET:  # A stored watch must still search its other subjects.
         return
-    parts = (part for each in query.subjects for part in each.list_parts() + each.list_exclusions())
-    for part in parts:
+    for part in (part for subject in query.subjects for part in subject.list_parts()):
         if (remedy := _find_remedy(part)) and part not in _list_parsed_parts(query.question):
             message = f'The {part.kind} "{part.label}" cannot be searched as written.'
             raise RefusalError("invalid_question", f"{message} {remedy}")
