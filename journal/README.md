@@ -240,6 +240,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [failed-repeat-reuses-old-screening](bug-failed-repeat-reuses-old-screening.md) | After a failed repeat, the next screening reported old results |
 | [failed-retraction-discards-correction](bug-failed-retraction-discards-correction.md) | After a failed retraction, a correction had no effect |
 | [failed-retraction-undoes-next-retraction](bug-failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
+| [fault-scenarios-at-120-silos](bug-fault-scenarios-at-120-silos.md) | Three fault scenarios fail with 120 silos (open) |
 | [female-offenders-values-read-as-victims](bug-female-offenders-values-read-as-victims.md) | A female offender's values were read as the victim's |
 | [file-of-directory-cannot-correct-its-records](bug-file-of-directory-cannot-correct-its-records.md) | A file of an imported directory could not correct its records |
 | [fixed-width-fields-hide-values](bug-fixed-width-fields-hide-values.md) | Fields without separators hid an account and showed a card |

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedanswer import Query, Subject
 from tests.answering.support import ask_question, get_grades, grade_record
 from tests.query.support import NARRATIVE, parse_text
 
@@ -41,3 +42,8 @@ def test_many_scattered_passages_do_not_hide_a_record_that_lacks_one_word():
 def test_unlabelled_last_four_digits_find_a_card_or_have_a_notice():
     answer = ask_question([["The mule used card 4539 1488 0343 6467."]], "****6467")
     assert answer.matches or answer.not_searched
+
+
+def test_two_misspelled_words_around_another_are_no_possible_match():
+    query = Query(subjects=[Subject(name="dabix vobix")])
+    assert grade_record("Paid dagix charity vobex today.", query) is None
