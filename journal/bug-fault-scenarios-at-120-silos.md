@@ -8,7 +8,7 @@ The run was stopped for time after `race_retractions`.
 | Scenario | Result | Cause |
 |---|---|---|
 | `wait_for_paused_silo` | 2,639 of 13,635 calls were refused as `overloaded` | Probably the one client process: it needed 2.7 CPU ms a query, which is more than one CPU at 400 queries/s, and sent up to 0.6 s late |
-| `partition_two_replicas` | One of 36,074 answers had an excerpt without a word of the question | No fault is needed. The name `dabix vobix` gives a possible match on `dagix charity vobex`, as at `98b0bd9`: each word is one edit away, and the third reads as a middle name. |
+| `partition_two_replicas` | One of 36,074 answers had an excerpt without a word of the question | No fault is needed. The name `dabix vobix` gives a possible match on `dagix charity vobex`, as in 0.3.0: each word is one edit away, and the third reads as a middle name. |
 | `race_retractions` | A retraction's p99 was 358 ms (limit 100). During the bulk retraction, 99.85% of the silos contributed (limit 99.9%). | Not traced. The fixes of 0.4.0 [slowed retractions](../docs/performance.md#120-silos-on-one-machine). |
 
 **Fix:** None was tried. The scenarios and their limits are unchanged.
