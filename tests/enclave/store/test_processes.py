@@ -107,7 +107,9 @@ async def test_recovering_store_serves_reads_but_does_not_vote(group):
     group.kill_store(2)
     group.kill_store(0)
     group.start_store(0)
-    await group.wait_for_status(0, lambda status: status.waiting_for == "catch-up from replica-2")
+    await group.wait_for_status(  # The status also reports a host's nearly full disk.
+        0, lambda s: str(s.waiting_for).split(" and more disk")[0] == "catch-up from replica-2"
+    )
     await assert_store_holds(group, 0, saved)
     with pytest.raises(RefusalError) as refusal:
         await save_records(client, 1, timeout_s=1)
