@@ -1,7 +1,8 @@
 """numba decorators, and a machine-code cache that is filled once per machine.
 
 numba invalidates a cached function only when its own file changes, although the function embeds
-its callees from other files. The cache directory is therefore named after all kernel sources.
+its callees from other files. The cache directory is therefore named after the content of all kernel
+sources. Their paths and times do not count, because a copy or a container layer changes those.
 """
 
 import fcntl
@@ -17,7 +18,7 @@ from typing import Any, TypeVar, cast
 import numba
 from llvmlite import binding  # type: ignore[import-untyped]
 from numba.core import types
-from numba.core.caching import FunctionCache
+from numba.core.caching import CompileResultCacheImpl, FunctionCache, InTreeCacheLocator
 from numba.core.codegen import JITCodeLibrary
 from numba.core.compiler import Compiler
 
@@ -43,7 +44,7 @@ def _find_cache_directory() -> Path:
     ]
     paths += [Path(str(module.__file__)) for module in (fanout, index_types, lexicon, plans, words)]
     identity = (
-        [(str(path), path.stat().st_mtime_ns, path.read_bytes()) for path in paths],
+        [(path.name, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),
         (binding.get_host_cpu_name(), binding.get_host_cpu_features().flatten()),
     )
@@ -53,11 +54,23 @@ def _find_cache_directory() -> Path:
 CACHE_DIRECTORY = _find_cache_directory()
 
 
+class _KernelLocator(InTreeCacheLocator):
+    def __init__(self, py_func: Any, py_file: str) -> None:
+        cast(Any, super()).__init__(py_func, py_file)
+        self._cache_path = str(CACHE_DIRECTORY / py_func.__module__)
+
+
+class _KernelCacheImpl(CompileResultCacheImpl):
+    _locator_classes: Any = (_KernelLocator,)
+
+
 class _KernelCache(FunctionCache):
     """Loads machine code without importing the compiler's library and scipy (journal/start-up.md).
 
     Kernels do not use numba's runtime, which is the only part of those that loaded code can need.
     """
+
+    _impl_class = _KernelCacheImpl
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         return cast(Any, self)._load_overload(sig, target_context)
@@ -99,12 +112,7 @@ def short_kernel(function: Function) -> Function:
 
 def _compile_kernel(function: Function, releases_gil: bool) -> Function:
     dispatcher: Any = numba.njit(nogil=releases_gil, **_OPTIONS)(function)
-    config: Any = numba.config
-    previous_directory, config.CACHE_DIR = config.CACHE_DIR, str(CACHE_DIRECTORY)
-    try:
-        dispatcher._cache = cast(Any, _KernelCache)(function)
-    finally:
-        config.CACHE_DIR = previous_directory
+    dispatcher._cache = cast(Any, _KernelCache)(function)
     return cast(Function, dispatcher)
 
 
