@@ -82,7 +82,7 @@ class Identity:
 class Hello(msgspec.Struct, frozen=True):
     service_id: str
     policy_version: int
-    protocol_version: Literal[6] = 6
+    protocol_version: Literal[7] = 7
 
 
 class Offer(msgspec.Struct, frozen=True):

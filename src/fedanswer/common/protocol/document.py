@@ -19,6 +19,21 @@ NO_PARTY = " no party"
 
 DocumentType = Literal["case_note", "sar", "call_transcript"]
 Disclosure = Literal["excerpt", "match_only", "exclude"]
+Role = Literal["suspect", "victim", "other"]
+Disposition = Literal["confirmed", "suspected", "cleared"]
+# What a document's ID stands for. "legacy" marks a document that a release before 0.5.0 stored.
+Identity = Literal["legacy", "key", "path", "message_id", "content"]
+
+
+class Field(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A labelled cell of a row. Unless it `is_quotable`, an excerpt has it only if it matched."""
+
+    label: str
+    value: str
+    is_quotable: bool = False
+
+    def __repr__(self) -> str:
+        return "Field(...)"
 
 
 class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -35,6 +50,11 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     supplied although it ends like a derived one. `merged_ids`, which are not stored, are those of
     `alias_ids` that also stood for the following messages of its mailbox. It never takes one.
     `column_spans`, which are not stored, locate a row's several text columns, by descending rank.
+
+    `source` names the source that owns the document. `version` orders the rows of one key: its
+    first byte is its kind, values of one kind compare as bytes, and an empty one has no order.
+    `role` and `disposition` describe only the party in `fields`. If `keeps_text`, which is not
+    stored, `text` is a change feed's placeholder for the stored text.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -43,6 +63,13 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     title: str | None = None
     created_at: datetime | None = None
     is_restricted: bool = False
+    fields: tuple[Field, ...] = ()
+    role: Role | None = None
+    disposition: Disposition | None = None
+    source: str = ""
+    identity: Identity = "legacy"
+    version: bytes = b""
+    keeps_text: bool = False
     alias_ids: tuple[str, ...] = ()
     flat_fingerprint: bytes = b""
     outdated_source: str | None = None
@@ -55,6 +82,25 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"
+
+
+class Deletion(msgspec.Struct, frozen=True, gc=False):
+    """A row that deletes the document `id`, unless the stored `version` is newer."""
+
+    id: str
+    version: bytes = b""
+
+
+class Restriction(msgspec.Struct, frozen=True, gc=False):
+    """The marking of a rejected row. It applies to the stored document `id` all the same."""
+
+    id: str
+    version: bytes = b""
+    is_restricted: bool = False
+    is_sar: bool = False
+
+
+Change = Document | Deletion | Restriction
 
 
 def remove_import_fields(document: Document) -> Document:

@@ -117,7 +117,8 @@ def _may_be_sent(text: str, mask: Mask) -> bool:
 
 
 def _normalize_document(document: Document) -> str:
-    text = normalize_text(document.text)
+    lines = [document.text, *(f"{field.label}: {field.value}" for field in document.fields)]
+    text = normalize_text("\n".join(lines))
     return f"{normalize_text(document.title)}\n{text}".strip() if document.title else text
 
 

@@ -34,11 +34,11 @@ from fedanswer.member.text.terms import (
 from fedanswer.member.text.words import compact_text, stem_word
 
 # An index that was built with another version is rebuilt from its documents.
-ANALYZER_VERSION = 14
+ANALYZER_VERSION = 15
 # An index of this version or later is searched while it is rebuilt. Raise it whenever a lookup
 # stops producing the terms of an earlier version, which would then silently match nothing,
 # and whenever disclosure hides more, since an earlier index would still quote that text.
-MIN_SEARCHABLE_VERSION = 14
+MIN_SEARCHABLE_VERSION = 15
 PASSAGE_WORDS = 400
 
 # A mask can keep a non-ASCII separator, which must stay so that byte offsets do not shift.
