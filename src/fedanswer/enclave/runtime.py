@@ -34,6 +34,7 @@ from fedanswer.common.protocol.launch import EnclaveConfig, EnclaveRole
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES, answer_exchange
 from fedanswer.common.protocol.requests import REQUEST_CAPACITIES, SESSION_HEADER_BYTES
+from fedanswer.common.tasks import start_supervised_task, start_task
 from fedanswer.common.work_pacer import WorkBudget
 from fedanswer.enclave.paced_link import PacedLink
 from fedanswer.enclave.request_pacer import RequestPacer
@@ -287,7 +288,7 @@ class Enclave:
         max_size = min(MAX_UNAUTHENTICATED_CONNECTIONS, get_descriptor_limit() // 2)
         policies = HostRequestPacer(lambda request: handlers[request.kind](request))
         state = _ListenerState(ConnectionPool(max_size), policies)
-        self._pool_ticker = asyncio.create_task(state.unauthenticated.tick_forever())
+        self._pool_ticker = start_supervised_task(state.unauthenticated.tick_forever)
         handlers: HostHandlers = {
             HostKind.STATUS: send_status,
             HostKind.EXCHANGE_POLICIES: exchange_policies,
@@ -296,7 +297,7 @@ class Enclave:
         family, *_, endpoint = socket.getaddrinfo(*parse_address(self.config.listen_address))[0]
         listener = socket.create_server(endpoint, family=family, backlog=LISTEN_BACKLOG)
         create_protocol = partial(_InboundConnection, self.network, handler, handlers, state)
-        self._acceptor = asyncio.create_task(_accept_forever(listener, create_protocol))
+        self._acceptor = start_task(_accept_forever(listener, create_protocol))
 
 
 async def _accept_forever(listener: socket.socket, create_protocol: Callable[[], Link]) -> None:
@@ -327,7 +328,7 @@ def run_enclave(role: EnclaveRole, serve: Callable[[Enclave], Awaitable[None]]) 
         enclave = Enclave(role, decode_message(read_launch_config(), EnclaveConfig), stop)
         await enclave.refresh_evidence()
         log_event("attested", role=role, slot=enclave.config.slot, measurement=enclave.measurement)
-        refresher = asyncio.create_task(enclave.refresh_evidence_forever())
+        refresher = start_supervised_task(enclave.refresh_evidence_forever)
         try:
             await serve(enclave)
         finally:

@@ -14,6 +14,7 @@ import aiohttp
 import msgspec
 
 from fedanswer import FedanswerError
+from fedanswer.common.tasks import start_supervised_task
 
 SAMPLE_INTERVAL_S = 1.0
 SAMPLE_TIMEOUT_S = 10.0
@@ -41,7 +42,7 @@ async def record_clock_samples(
 ) -> AsyncIterator[None]:
     """Sample the coordinator at `url` while the body runs. Only the first sample must succeed."""
     # A load on one machine needs only the SDK.
-    from fedanswer.member.client.connector import create_connector
+    from fedanswer.member.client.connector import create_session
 
     async def record_sample() -> None:
         sent_at = read_clock()
@@ -59,11 +60,9 @@ async def record_clock_samples(
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
     timeout = aiohttp.ClientTimeout(total=SAMPLE_TIMEOUT_S)
-    async with aiohttp.ClientSession(
-        connector=create_connector(https_proxy), timeout=timeout
-    ) as session:
+    async with create_session(https_proxy, timeout) as session:
         await record_sample()
-        sampler = asyncio.create_task(record_samples_forever())
+        sampler = start_supervised_task(record_samples_forever)
         try:
             yield
         finally:

@@ -14,6 +14,7 @@ from fedanswer.common.network.session import Identity, Peer, Session, SessionKin
 from fedanswer.common.protocol.encoding import Buffer
 from fedanswer.common.protocol.framing import FrameConnection
 from fedanswer.common.protocol.launch import EnclaveRole
+from fedanswer.common.tasks import start_supervised_task
 
 TICK_INTERVAL_S = 1.0
 # Timeouts count ticks and not seconds, so a pause of this process times out no peer.
@@ -124,7 +125,7 @@ class Dialer:
         self.last_error: Exception | None = None
         self._endpoint = parse_address(address)
         self._network = network
-        self._task = asyncio.create_task(self._redial_forever(role, handler))
+        self._task = start_supervised_task(lambda: self._redial_forever(role, handler))
 
     def close(self) -> None:
         self._task.cancel()
@@ -165,7 +166,7 @@ class Network:
         self.open_tunnel = open_tunnel
         self.links: set[Link] = set()
         self.dialers: set[Dialer] = set()
-        self._ticker = asyncio.create_task(self._tick_forever())
+        self._ticker = start_supervised_task(self._tick_forever)
         identity.chain.listeners.insert(0, self._handle_policy_change)
 
     def dial(self, address: str, role: EnclaveRole, handler: LinkHandler) -> Dialer:

@@ -3,7 +3,6 @@
 Calls block and use `http.client`, so that a silo does not load an HTTP framework.
 """
 
-import ssl
 from collections.abc import Sequence
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
@@ -20,6 +19,7 @@ from fedanswer.common.protocol.policy_exchange import iterate_pages
 from fedanswer.common.protocol.proposals import Ballot
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.member.client.proxy import open_blocking_tunnel
+from fedanswer.member.client.tls import get_tls_context
 
 T = TypeVar("T")
 
@@ -71,13 +71,16 @@ class CoordinatorApi:
 
     def _create_connection(self, url: SplitResult, timeout_s: float) -> HTTPConnection:
         """Unlike urllib, this tunnels plain HTTP too, and follows no coordinator's redirect."""
-        connection_type = HTTPSConnection if url.scheme == "https" else HTTPConnection
-        connection = connection_type(url.netloc, timeout=timeout_s)
+        connection = (
+            HTTPSConnection(url.netloc, timeout=timeout_s, context=get_tls_context())
+            if url.scheme == "https"
+            else HTTPConnection(url.netloc, timeout=timeout_s)
+        )
         if self._proxy:
             host = connection.host
             tunnel = open_blocking_tunnel(self._proxy, host, connection.port, timeout_s)
             if url.scheme == "https":
-                tunnel = ssl.create_default_context().wrap_socket(tunnel, server_hostname=host)
+                tunnel = get_tls_context().wrap_socket(tunnel, server_hostname=host)
             connection.sock = tunnel
         return connection
 

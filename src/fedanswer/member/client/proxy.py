@@ -5,19 +5,26 @@ Repeated failed logins lock the proxy account, so all connections of a process s
 
 import asyncio
 import os
+import re
 import socket
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from base64 import b64encode
+from contextlib import ExitStack
 from http import HTTPStatus
+from http.client import responses
 from typing import NamedTuple
-from urllib.parse import urlsplit
+from urllib.parse import unquote_to_bytes, urlsplit
+
+from aiohappyeyeballs import start_connection
 
 PROBE_INTERVAL_S = 1.0
 POLL_INTERVAL_S = 0.02
 MIN_BACKOFF_S = 15.0
 MAX_BACKOFF_S = 900.0
+CONNECT_TIMEOUT_S = 60.0
+MAX_RESPONSE_BYTES = 2**16
+_STATUS_LINE = re.compile(rb"HTTP/1\.\d (\d{3})\b")
 _ALL_TARGETS = ""
 _LOGIN_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.PROXY_AUTHENTICATION_REQUIRED)
 
@@ -82,41 +89,73 @@ def _add_credentials(proxy_url: str) -> str:
     return environment_url if is_same else proxy_url
 
 
-@contextmanager
-def _record_attempt(backoff: ProxyBackoff, target: str) -> Iterator[None]:
-    from python_socks import ProxyError  # Importing it takes 20 ms, and few members need it.
+class _ConnectExchange:
+    """One CONNECT request and its response. Sans-IO.
 
-    try:
-        yield
-    except ProxyError as error:
-        message = f"The proxy refused {target}: {error}"
-        if error.error_code:
-            backoff.record_response(target, error.error_code, message, time.monotonic())
-        raise ConnectionError(message) from None
-    backoff.record_response(target, HTTPStatus.OK, "", time.monotonic())
+    An enclave speaks first, so the response is read bytewise: the tunnel starts after its header.
+    """
+
+    def __init__(self, proxy_url: str, host: str, port: int) -> None:
+        self._backoff = _BACKOFFS.setdefault(proxy_url, ProxyBackoff())
+        self._target = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        self._response = bytearray()
+        if not all(character.isprintable() and character != " " for character in host):
+            raise ConnectionError(f"{host=} is not a host name")
+        proxy = urlsplit(_add_credentials(proxy_url))
+        self.proxy_address = proxy.hostname or "", proxy.port or 80
+        lines = [f"CONNECT {self._target} HTTP/1.1", f"Host: {self._target}"]
+        if proxy.username:
+            login = unquote_to_bytes(f"{proxy.username}:{proxy.password or ''}")
+            lines.append(f"Proxy-Authorization: Basic {b64encode(login).decode()}")
+        self.request = "\r\n".join([*lines, "", ""]).encode()
+
+    def reserve_attempt(self) -> bool:
+        return self._backoff.reserve_attempt(self._target, time.monotonic())
+
+    def receive_byte(self, byte: bytes) -> bool:
+        """Return whether the tunnel has started. Raise ConnectionError if it will not."""
+        self._response += byte
+        if byte and len(self._response) < MAX_RESPONSE_BYTES:
+            if not self._response.endswith((b"\n\r\n", b"\n\n")):
+                return False
+            if match := _STATUS_LINE.match(self._response):
+                self._check_status(int(match[1]))
+                return True
+        raise ConnectionError(f"The proxy sent no complete HTTP response for {self._target}")
+
+    def _check_status(self, status: int) -> None:
+        message = f"The proxy refused {self._target}: {status} {responses.get(status, '')}"
+        self._backoff.record_response(self._target, status, message, time.monotonic())
+        if status // 100 != 2:
+            raise ConnectionError(message)
 
 
 async def open_proxy_tunnel(proxy_url: str, host: str, port: int) -> socket.socket:
     """Return a socket connected to `host` by a CONNECT request to `proxy_url`."""
-    from python_socks.async_.asyncio import Proxy
-
-    backoff, target = _BACKOFFS.setdefault(proxy_url, ProxyBackoff()), f"{host}:{port}"
-    while not backoff.reserve_attempt(target, time.monotonic()):
+    exchange, loop = _ConnectExchange(proxy_url, host, port), asyncio.get_running_loop()
+    while not exchange.reserve_attempt():
         await asyncio.sleep(POLL_INTERVAL_S)
-    with _record_attempt(backoff, target):
-        proxy = Proxy.from_url(_add_credentials(proxy_url))
-        tunnel: socket.socket = await proxy.connect(host, port)
+    async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        addresses = await loop.getaddrinfo(*exchange.proxy_address, type=socket.SOCK_STREAM)
+        tunnel = await start_connection(addresses)
+        with ExitStack() as cleanup:
+            cleanup.enter_context(tunnel)
+            await loop.sock_sendall(tunnel, exchange.request)
+            while not exchange.receive_byte(await loop.sock_recv(tunnel, 1)):
+                pass
+            cleanup.pop_all()
     return tunnel
 
 
 def open_blocking_tunnel(proxy_url: str, host: str, port: int, timeout_s: float) -> socket.socket:
     """The blocking form of `open_proxy_tunnel`."""
-    from python_socks.sync import Proxy
-
-    backoff, target = _BACKOFFS.setdefault(proxy_url, ProxyBackoff()), f"{host}:{port}"
-    while not backoff.reserve_attempt(target, time.monotonic()):
+    exchange = _ConnectExchange(proxy_url, host, port)
+    while not exchange.reserve_attempt():
         time.sleep(POLL_INTERVAL_S)
-    with _record_attempt(backoff, target):
-        proxy = Proxy.from_url(_add_credentials(proxy_url))
-        tunnel: socket.socket = proxy.connect(host, port, timeout_s)
+    with ExitStack() as cleanup:
+        tunnel = cleanup.enter_context(socket.create_connection(exchange.proxy_address, timeout_s))
+        tunnel.sendall(exchange.request)
+        while not exchange.receive_byte(tunnel.recv(1)):
+            pass
+        cleanup.pop_all()
     return tunnel

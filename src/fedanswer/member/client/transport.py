@@ -11,8 +11,6 @@ from functools import partial
 from random import Random
 from typing import Any, NamedTuple, TypeVar
 
-import aiohttp
-
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record
 from fedanswer.common.errors import FedanswerError, RefusalError, VerificationError
@@ -31,6 +29,7 @@ from fedanswer.common.protocol.requests import (
     SavedAnswer,
     get_turn_s,
 )
+from fedanswer.common.tasks import start_supervised_task
 from fedanswer.member.client.calls import (
     FIRST_TICK_S,
     TICK_INTERVAL_S,
@@ -42,7 +41,7 @@ from fedanswer.member.client.calls import (
     classify_refusal,
 )
 from fedanswer.member.client.connection import Connection
-from fedanswer.member.client.connector import create_connector
+from fedanswer.member.client.connector import create_session
 from fedanswer.member.client.profile import Profile
 from fedanswer.member.client.routes import MIN_PING_INTERVAL_S, Route, RouteTable
 from fedanswer.member.client.session import RequestSession
@@ -124,7 +123,7 @@ class Transport:
         self._scheduler = CallScheduler(
             self._table, self._notify_caller, self._start_attempt, self._notify_caller
         )
-        self._http_session = aiohttp.ClientSession(connector=create_connector(profile.https_proxy))
+        self._http_session = create_session(profile.https_proxy)
         self._clock = LoopClock()
         self._connections = {
             each: Connection(
@@ -137,7 +136,7 @@ class Transport:
             for each in self._table.coordinators
         }
         for connection in self._connections.values():
-            self._start_task(connection.reconnect_forever())
+            self._tasks.add(start_supervised_task(connection.reconnect_forever))
         self._schedule_tick(MIN_PING_INTERVAL_S)
 
     async def close(self) -> None:

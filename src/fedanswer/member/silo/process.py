@@ -13,6 +13,7 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.operations import FencedError
+from fedanswer.common.tasks import start_supervised_task
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.admin.listener import SocketOwner
 from fedanswer.member.silo.admin.server import serve_admin
@@ -96,10 +97,10 @@ async def _serve_silo(
     async with AsyncExitStack() as resources:
         lock = resources.enter_context(closing(ServingLock(config.trust_directory)))
         resources.callback(silo.close)
-        loader = follow_word_vectors(
-            identity.chain, config.word_vector_directory, collection, silo.gate
+        loader = partial(
+            follow_word_vectors, identity.chain, config.word_vector_directory, collection, silo.gate
         )
-        resources.callback(asyncio.create_task(loader).cancel)
+        resources.callback(start_supervised_task(loader).cancel)
         if config.monitoring_address:
             from fedanswer.member.silo.monitoring import (
                 serve_monitoring,  # Loads prometheus_client.
@@ -114,7 +115,7 @@ async def _serve_silo(
         )
         await socket_owner.review_path()
         lock.acquire()  # A command that finds no holder has stored its change before this.
-        resources.callback(asyncio.create_task(socket_owner.review_forever()).cancel)
+        resources.callback(start_supervised_task(socket_owner.review_forever).cancel)
         log_event("silo_started", member=config.member)
         await _serve_until_damaged(silo, stop)
 

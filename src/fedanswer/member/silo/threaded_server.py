@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager, suppress
 from typing import TypeVar
 
 from fedanswer.common.logs import log_error
+from fedanswer.common.tasks import start_supervised_task
 
 THREAD_COUNT = 128
 MAX_WAITING_CONNECTIONS = 256  # Past this, the oldest one that has no thread is closed.
@@ -67,7 +68,7 @@ async def serve_connections(
             await asyncio.sleep(0)  # A task that is cancelled before it starts closes nothing.
 
     listener.setblocking(False)
-    acceptor = asyncio.create_task(accept_connections())
+    acceptor = start_supervised_task(accept_connections)
     try:
         yield
     finally:

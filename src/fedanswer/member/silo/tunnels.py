@@ -7,11 +7,13 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
+from functools import partial
 
 import aiohttp
 
+from fedanswer.common.tasks import start_supervised_task, start_task
 from fedanswer.common.websocket_bridge import MAX_CHUNK_BYTES, bridge_stream
-from fedanswer.member.client.connector import create_connector
+from fedanswer.member.client.connector import create_session
 
 PROBE_INTERVAL_S = 0.3
 PROBE_TIMEOUT_S = 5.0
@@ -38,7 +40,7 @@ class WebSocketTunnels:
     async def open_tunnel(self, host: str, port: int) -> socket.socket:
         """Return a socket that is connected to the enclave at `host`, or raise OSError."""
         if len(self._bridges) > 1 and self._prober is None:
-            self._prober = asyncio.create_task(self._probe_coordinators())
+            self._prober = start_task(self._probe_coordinators())
         urls = list(self._bridges.keys() - self._silent_urls)
         random.shuffle(urls)
         for url in urls[1:]:
@@ -52,8 +54,7 @@ class WebSocketTunnels:
                 await bridge_stream(websocket, *await asyncio.open_connection(sock=bridge_socket))
 
         async with AsyncExitStack() as stack:
-            session = aiohttp.ClientSession(connector=create_connector(self._proxy))
-            await stack.enter_async_context(session)
+            session = await stack.enter_async_context(create_session(self._proxy))
             try:
                 websocket = await session.ws_connect(
                     f"{url}/v1/tunnel",
@@ -63,7 +64,7 @@ class WebSocketTunnels:
             except aiohttp.ClientError as error:
                 raise ConnectionError(f"{url}/v1/tunnel: {error}") from None
             link_socket, bridge_socket = socket.socketpair()
-            self._bridges[url].add(bridge := asyncio.create_task(run_bridge(stack.pop_all())))
+            self._bridges[url].add(bridge := start_task(run_bridge(stack.pop_all())))
             bridge.add_done_callback(self._bridges[url].discard)
             return link_socket
 
@@ -73,15 +74,14 @@ class WebSocketTunnels:
         async def probe_coordinator(url: str) -> None:
             while True:
                 with suppress(aiohttp.ClientError, OSError):
-                    async with session.get(f"{url}/healthz", allow_redirects=False) as response:
+                    async with session.get(f"{url}/healthz") as response:
                         await response.content.read(MAX_CHUNK_BYTES)
                     self._record_response(url, time.monotonic())
                 await asyncio.sleep(PROBE_INTERVAL_S)
 
-        timeout = aiohttp.ClientTimeout(PROBE_TIMEOUT_S)
-        connector = create_connector(self._proxy)
-        async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
-            await asyncio.gather(*map(probe_coordinator, self._bridges))
+        async with create_session(self._proxy, aiohttp.ClientTimeout(PROBE_TIMEOUT_S)) as session:
+            probers = [partial(probe_coordinator, url) for url in self._bridges]
+            await asyncio.gather(*map(start_supervised_task, probers))
 
     def _record_response(self, url: str, now_s: float) -> None:
         """Silence is counted in another coordinator's answers, which stop with this process."""

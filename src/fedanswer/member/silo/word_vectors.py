@@ -3,7 +3,6 @@
 import asyncio
 from pathlib import Path
 
-from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.index.collection import Collection
@@ -26,6 +25,6 @@ async def follow_word_vectors(
         try:
             collection.set_word_table(await asyncio.to_thread(load_word_table, digest, directory))
             gate.word_vector_digest = digest
-        except (FedanswerError, OSError) as error:
+        except Exception as error:
             log_event("word_vectors_unavailable", reason=str(error))
             asyncio.get_running_loop().call_later(RETRY_DELAY_S, load_due.set)

@@ -27,6 +27,7 @@ from fedanswer.common.protocol.policy import AttestedManifest, Policy, PolicyCha
 from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES
 from fedanswer.common.protocol.proposals import Ballot, combine_approvals
 from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.tasks import start_supervised_task
 from fedanswer.common.websocket_bridge import MAX_CHUNK_BYTES, bridge_stream
 from fedanswer.common.work_pacer import WorkPacer
 from fedanswer.operator.coordinator.bodies import BodyBuffers
@@ -87,9 +88,9 @@ class Coordinator:
             backlog=4096,
         )
         log_event("listening", address=self._config.listen_address)
-        poller = asyncio.create_task(self._monitor.poll_forever())
-        ticker = asyncio.create_task(self._pool.tick_forever())
-        pinger = asyncio.create_task(self._upstreams.run_forever(self._announce_failure))
+        poller = start_supervised_task(self._monitor.poll_forever)
+        ticker = start_supervised_task(self._pool.tick_forever)
+        pinger = start_supervised_task(lambda: self._upstreams.run_forever(self._announce_failure))
         await stop.wait()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
