@@ -3,7 +3,7 @@ import re
 
 import pytest
 
-from fedanswer.member.text.grids import format_table
+from fedanswer.labels.grids import format_table
 
 
 @pytest.mark.parametrize(

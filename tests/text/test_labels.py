@@ -1,6 +1,6 @@
 import pytest
 
-from fedanswer.member.text.labels import get_heading_kind
+from fedanswer.labels.phrases import get_heading_kind
 
 
 @pytest.mark.parametrize(

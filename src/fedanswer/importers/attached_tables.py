@@ -12,7 +12,7 @@ from fedanswer.importers.marking_columns import find_marking_columns
 from fedanswer.importers.markings import UNMARKED, Marking
 from fedanswer.importers.numbers import restore_digits
 from fedanswer.importers.source import InputError, Reading, Rows, Source, check_text_length
-from fedanswer.member.text.grids import join_paragraphs
+from fedanswer.labels.grids import join_paragraphs
 
 
 def read_attached_table(

@@ -13,7 +13,7 @@ from fedanswer.importers.numbers import format_number
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.parties import PARTY_FIELDS, format_party
 from fedanswer.importers.source import InputError
-from fedanswer.member.text.grids import CellKind, classify_cell, format_record, has_heading_words
+from fedanswer.labels.grids import CellKind, classify_cell, format_record, has_heading_words
 
 # Field -> groups of normalized column names, by descending priority.
 _NAME_GROUPS = {

@@ -29,7 +29,7 @@ from fedanswer.importers.source import (
     check_cell_count,
     check_text_length,
 )
-from fedanswer.member.text.grids import CellKind, classify_cell, format_table, join_paragraphs
+from fedanswer.labels.grids import CellKind, classify_cell, format_table, join_paragraphs
 
 _MAX_PREFIX_LENGTH = 200
 _MAX_DIVIDED_WORDS = 1000

@@ -6,7 +6,7 @@ Retractions are by ID, so these lists must not change. See journal/import-identi
 from contextlib import AbstractContextManager
 
 from fedanswer.importers.source import Reading
-from fedanswer.member.text.grids import limit_known_words
+from fedanswer.labels.grids import limit_known_words
 
 _WORDS = """
 2fa 4 a aba acc acceso access account accountholder accounts acct accts action addr address

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from selectolax.lexbor import LexborNode
 
 from fedanswer.importers.css_cascade import parse_length
-from fedanswer.member.text.grids import CellKind, classify_cell
+from fedanswer.labels.grids import CellKind, classify_cell
 
 MAX_INVISIBLE_OPACITY = 0.02  # A watermark has more.
 MIN_DISPLACEMENT_PIXELS = 2000

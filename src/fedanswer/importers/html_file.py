@@ -41,7 +41,7 @@ from fedanswer.importers.source import (
     check_cell_count,
     check_markup_size,
 )
-from fedanswer.member.text.grids import (
+from fedanswer.labels.grids import (
     CellKind,
     classify_cell,
     is_bare_label,

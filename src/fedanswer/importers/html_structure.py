@@ -6,7 +6,7 @@ from itertools import islice, takewhile
 from selectolax.lexbor import LexborHTMLParser, LexborNode
 
 from fedanswer.importers.html_styles import TextStyle
-from fedanswer.member.text.grids import (
+from fedanswer.labels.grids import (
     CellKind,
     classify_cell,
     is_bare_label,

@@ -34,7 +34,7 @@ from fedanswer.importers.pdf_words import (
 )
 from fedanswer.importers.properties import read_property_marking
 from fedanswer.importers.source import InputError, Reading, Rows, Source, report_damage
-from fedanswer.member.text.grids import CellKind, classify_cell, format_record, is_header
+from fedanswer.labels.grids import CellKind, classify_cell, format_record, is_header
 
 MAX_PAGES = 2000
 

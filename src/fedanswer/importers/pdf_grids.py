@@ -16,7 +16,7 @@ from fedanswer.importers.pdf_lines import (
 )
 from fedanswer.importers.pdf_rules import TOLERANCE, Rule, Rules
 from fedanswer.importers.pdf_words import Word, join_words
-from fedanswer.member.text.grids import CellKind, classify_cell, is_header
+from fedanswer.labels.grids import CellKind, classify_cell, is_header
 
 MAX_GRID_CELLS = 20_000
 

@@ -13,7 +13,7 @@ from fedanswer.importers.pdf_lines import MAX_LINE_PITCH, Line, is_code, is_pros
 from fedanswer.importers.pdf_tables import merge_header_lines
 from fedanswer.importers.pdf_words import Word, join_words
 from fedanswer.importers.source import Reading
-from fedanswer.member.text.grids import (
+from fedanswer.labels.grids import (
     CellKind,
     classify_cell,
     format_table,

@@ -14,7 +14,7 @@ from statistics import median
 from fedanswer.importers.pdf_glyphs import MAX_JOINED_GAP
 from fedanswer.importers.pdf_words import Box, Word, join_words
 from fedanswer.importers.source import InputError
-from fedanswer.member.text.grids import CellKind, classify_cell
+from fedanswer.labels.grids import CellKind, classify_cell
 
 MIN_COLUMN_GAP = 0.75  # A space of a monospaced font is 0.6.
 MAX_LINE_PITCH = 1.6

@@ -21,7 +21,7 @@ from fedanswer.importers.pdf_lines import (
 from fedanswer.importers.pdf_rules import group_rules
 from fedanswer.importers.pdf_words import PageText, Word, join_words
 from fedanswer.importers.source import Reading
-from fedanswer.member.text.grids import (
+from fedanswer.labels.grids import (
     GENERIC_HEADING,
     CellKind,
     classify_cell,

@@ -14,7 +14,7 @@ from fedanswer.importers.marking_columns import MarkingColumns, find_marking_col
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import Marking, read_legends
 from fedanswer.importers.source import Rows, Source
-from fedanswer.member.text.grids import is_header
+from fedanswer.labels.grids import is_header
 
 _DATE_OR_TIME = re.compile(r"\b(?:\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\d\d?:\d\d(?::\d\d)?)\b")
 # A sentence, a label with a value, an identifier or an e-mail address.

@@ -31,7 +31,7 @@ from fedanswer.importers.source import (
     report_damage,
 )
 from fedanswer.importers.word_styles import Styles, W, get_value, is_unfilled
-from fedanswer.member.text.grids import join_paragraphs
+from fedanswer.labels.grids import join_paragraphs
 
 MAX_LOGO_AREA = 12 * 914_400**2  # 12 square inches, an eighth of a page.
 

@@ -7,9 +7,9 @@ import re
 from collections.abc import Iterator
 from functools import cache, lru_cache
 
+from fedanswer.labels.phrases import get_heading_kind, read_phrases, split_heading
 from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.text.addresses import STATE_CODE
-from fedanswer.member.text.labels import get_heading_kind, read_phrases, split_heading
 
 MAX_KEY_LENGTH = 48
 MIN_UNAMBIGUOUS_LABEL_LENGTH = 6  # "SPIN" and "MARTIN" end with shorter ones.

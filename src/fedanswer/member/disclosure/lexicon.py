@@ -7,7 +7,7 @@ from functools import cached_property
 
 from ahocorasick_rs import BytesAhoCorasick, Implementation
 
-from fedanswer.member.text.labels import expand_phrases
+from fedanswer.labels.phrases import expand_phrases
 
 Phrase = tuple[str, int, int]  # Category, start and end.
 

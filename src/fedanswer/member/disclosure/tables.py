@@ -1,4 +1,4 @@
-"""Finds the tables and forms of plain text, and rewrites them as `text.grids` does real ones.
+"""Finds the tables and forms of plain text, and rewrites them as `labels.grids` does real ones.
 
 A label then stands beside its value: "Name: Ann Lee; SSN: 536228174."
 """
@@ -8,8 +8,7 @@ import re
 from collections.abc import Iterator
 from itertools import takewhile
 
-from fedanswer.member.disclosure.turns import match_turn
-from fedanswer.member.text.grids import (
+from fedanswer.labels.grids import (
     CellKind,
     classify_cell,
     format_record,
@@ -18,7 +17,8 @@ from fedanswer.member.text.grids import (
     is_bare_label,
     is_header,
 )
-from fedanswer.member.text.labels import get_heading_kind, get_phrase_kind
+from fedanswer.labels.phrases import get_heading_kind, get_phrase_kind
+from fedanswer.member.disclosure.turns import match_turn
 from fedanswer.member.text.lexicon import NUMBER_WORDS
 
 MAX_HEADING_LENGTH = 48

@@ -4,8 +4,8 @@ import re
 from functools import lru_cache
 from typing import NamedTuple
 
+from fedanswer.labels.phrases import get_heading_kind
 from fedanswer.member.names.frequencies import get_frequencies
-from fedanswer.member.text.labels import get_heading_kind
 from fedanswer.member.text.lexicon import parse_words
 
 MIN_GIVEN_NAME_SHARE = 1e-4
@@ -66,7 +66,7 @@ _JSON_PREFIX = re.compile(
     r""""(?:speaker|role|participant|author|from)\w*": ?"""
     r""""(?P<name>[^"]{1,40})"[^{}]{0,160}?"(?:text|content|message|transcript|utterance)": ?\""""
 )
-# A row of a table, as `text.grids` writes it: "Time: 10:01; Speaker: Agent; Text: ".
+# A row of a table, as `labels.grids` writes it: "Time: 10:01; Speaker: Agent; Text: ".
 _OTHER_CELLS = r"(?:[^;\n]{1,80}; ){0,4}?"
 _ROW_PREFIX = re.compile(
     rf"(?im)^{_OTHER_CELLS}(?:(?P<speaker>speaker)|role|participant|party|author|sender|from|who|name|user)"

@@ -4,11 +4,11 @@ from collections.abc import Iterator
 from functools import reduce
 from itertools import accumulate, chain, pairwise
 
+from fedanswer.labels.phrases import expand_phrases
 from fedanswer.member.disclosure.classifier import layout
 from fedanswer.member.disclosure.classifier.words import collect_letters
 from fedanswer.member.disclosure.concepts import BITS, DATA
 from fedanswer.member.native.hash_table import Entry, combine_keys, extend_key, find_slot
-from fedanswer.member.text.labels import expand_phrases
 from fedanswer.member.text.lexicon import MONTHS
 
 _MIN_WORD_SHARE = 5e-7  # A word that is this frequent in English is no misspelling.

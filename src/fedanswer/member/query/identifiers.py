@@ -8,11 +8,11 @@ from itertools import pairwise, takewhile
 from typing import cast, get_args
 
 from fedanswer.common.protocol.query import Part, PartKind
+from fedanswer.labels.phrases import get_label_words
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
-from fedanswer.member.text.labels import get_label_words
 from fedanswer.member.text.lookups import has_masked_shape
 from fedanswer.member.text.values import Value
 

@@ -14,6 +14,7 @@ from fedanswer.importers import DateOrder
 from fedanswer.importers.dates import parse_timestamp
 from fedanswer.importers.numbers import ROUNDED_NUMBER
 from fedanswer.importers.source import InputError
+from fedanswer.labels.grids import CellKind, classify_cell, has_heading_words
 from fedanswer.member.disclosure import find_redactions, normalize_text
 from fedanswer.member.screening.columns import NAME_PART_ROLES, NAME_ROLES, Role
 from fedanswer.member.screening.identifiers import (
@@ -26,7 +27,6 @@ from fedanswer.member.screening.identifiers import (
 from fedanswer.member.screening.logins import remove_passwords
 from fedanswer.member.screening.names import has_proper_name, is_company, read_names
 from fedanswer.member.screening.results import Notice
-from fedanswer.member.text.grids import CellKind, classify_cell, has_heading_words
 from fedanswer.member.text.values import find_values
 
 MAX_SERIAL_DATE_LENGTH = 5

@@ -2,10 +2,10 @@
 
 import re
 
+from fedanswer.labels.grids import has_heading_words
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.screening.identifiers import is_placeholder
 from fedanswer.member.screening.names import has_proper_name
-from fedanswer.member.text.grids import has_heading_words
 from fedanswer.member.text.values import find_values
 
 MIN_ACCOUNT_LENGTH = 7

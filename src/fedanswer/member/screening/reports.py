@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from fedanswer.importers.lists import Table
 from fedanswer.importers.source import InputError
 from fedanswer.importers.tables import MAX_HEADER_ROW
+from fedanswer.labels.grids import is_header
 from fedanswer.member.screening.columns import find_role
-from fedanswer.member.text.grids import is_header
 
 _MARKUP = re.compile(r"<(?:table|tr|html|!doctype|\?xml)\b", re.IGNORECASE)
 _ALIGNED_CELL = re.compile(r"\S+(?: \S+)*")

@@ -11,6 +11,7 @@ import msgspec
 from anyascii import anyascii
 
 from fedanswer.common.protocol import query
+from fedanswer.labels.phrases import LABELS_PATH
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.native.library import NativeLibrary, hash_sources
 from fedanswer.member.native.memory import ThreadMemory
@@ -23,8 +24,8 @@ from fedanswer.member.text.scanner.parts import PART_KINDS
 
 _DIRECTORY = Path(__file__).parent
 _DICTIONARY_SOURCES = [
-    _DIRECTORY / name
-    for name in ("dictionary.py", "labels.toml", "layout.py", "lexicon.py", "scanner/words.py")
+    LABELS_PATH,
+    *(_DIRECTORY / n for n in ("dictionary.py", "layout.py", "lexicon.py", "scanner/words.py")),
 ]
 SCANNER = NativeLibrary(
     [scan_document, scan_part, classify_part],

@@ -11,7 +11,7 @@ from enum import IntEnum
 from functools import lru_cache
 from itertools import groupby, zip_longest
 
-from fedanswer.member.text.labels import get_heading_kind, read_phrases
+from fedanswer.labels.phrases import get_heading_kind, read_phrases
 
 MAX_LABEL_WORDS = 8
 MAX_LABEL_LENGTH = 96

@@ -7,6 +7,8 @@ from functools import cache
 from itertools import product
 from pathlib import Path
 
+LABELS_PATH = Path(__file__).with_name("labels.toml")
+
 _HEADING_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+s?(?![a-z])|\d+")
 # These follow a label without changing its kind: "Account ID", "Phone No. 2".
 _HEADING_SUFFIX = re.compile(r"(?: ?(?:numbers?|num|nbr|nos?|nr|ids?|\d+))$")
