@@ -1,4 +1,4 @@
-"""IDs for records that have none. See journal/import-identity.md."""
+"""What a record's ID stands for, and the IDs that earlier releases derived from its content."""
 
 import hashlib
 import sqlite3
@@ -9,9 +9,76 @@ from unicodedata import normalize
 
 import msgspec
 
-from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
+from fedanswer.common.protocol.document import (
+    FINGERPRINT_BYTES,
+    MAX_DOCUMENT_ID_LENGTH,
+    Document,
+    Identity,
+)
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.importers.marking_words import UNMARKED, Marking, get_marking
+
+_DIGEST_LENGTH = 32  # No ID of an earlier release ends with this many hexadecimal digits.
+
+
+def join_key(values: Iterable[str]) -> str:
+    """Return the ID of a composite key. Distinct keys give distinct IDs."""
+    return "|".join(value.replace("\\", "\\\\").replace("|", "\\|") for value in values)
+
+
+def identify_by_key(document: Document) -> Document:
+    return msgspec.structs.replace(document, identity="key")
+
+
+def identify_by_path(document: Document, relative_path: str) -> Document:
+    return _assign_id(document, get_path_id(relative_path), "path")
+
+
+def identify_by_message_id(document: Document, message_id: str, part: str = "") -> Document:
+    """`part` distinguishes the documents of one message."""
+    name = message_id.strip().strip("<>") + f"#{part}" * bool(part)
+    return _assign_id(document, _shorten_id(name), "message_id")
+
+
+def identify_by_content(document: Document) -> Document:
+    return _assign_id(document, compute_content_id(document), "content")
+
+
+def get_path_id(relative_path: str) -> str:
+    return _shorten_id(normalize("NFC", relative_path))
+
+
+def compute_content_id(document: Document) -> str:
+    """The marking, the order of fields, white space and the Unicode form do not change the ID."""
+    content = _encode_content(document.text, document.title, document.created_at)
+    if document.fields:
+        cells = ((item.label.casefold(), _normalize_text(item.value)) for item in document.fields)
+        content += msgspec.json.encode(sorted(cells))
+    return f"row-{hashlib.sha256(content).hexdigest()[:_DIGEST_LENGTH]}"
+
+
+def restore_legacy_id(document: Document) -> Document:
+    """Return `document` as it was before a reader identified it, with the ID of release 0.4.0."""
+    if document.identity in ("legacy", "key") or not document.alias_ids:
+        return document
+    legacy_id, *alias_ids = document.alias_ids
+    return msgspec.structs.replace(
+        document, id=legacy_id, alias_ids=tuple(alias_ids), identity="legacy"
+    )
+
+
+def _assign_id(document: Document, document_id: str, identity: Identity) -> Document:
+    alias_ids = (document.id, *document.alias_ids)
+    return msgspec.structs.replace(document, id=document_id, identity=identity, alias_ids=alias_ids)
+
+
+def _shorten_id(name: str) -> str:
+    """Replace the end of a long or unprintable `name` by its digest."""
+    if name.isprintable() and len(name) <= MAX_DOCUMENT_ID_LENGTH:
+        return name
+    digest = hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()[:_DIGEST_LENGTH]
+    prefix = "".join(filter(str.isprintable, name))
+    return f"{prefix[: MAX_DOCUMENT_ID_LENGTH - _DIGEST_LENGTH - 1]}-{digest}"
 
 
 def derive_id(prefix: str, text: str, title: str | None, created_at: datetime | None) -> str:
