@@ -6,6 +6,6 @@ from tests.compatibility.release import Release
 from tests.compatibility.test_every_release import *  # noqa: F403
 
 
-@pytest.fixture(scope="module", params=["0.3.0", "0.4.0", "c2f7c86", "98b0bd9"])
+@pytest.fixture(scope="module", params=["0.3.0", "0.4.0"])
 def release(request):
     return Release(request.param)

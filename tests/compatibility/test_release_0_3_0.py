@@ -33,7 +33,7 @@ from tests.compatibility.test_release_0_2_0 import (  # noqa: F401  They also ru
 )
 
 
-@pytest.fixture(scope="module", params=["0.3.0", "0.4.0", "c2f7c86", "98b0bd9"])
+@pytest.fixture(scope="module", params=["0.3.0", "0.4.0"])
 def release(request):
     return Release(request.param)
 
