@@ -22,7 +22,13 @@ from fedanswer.common.network.links import Link, Network
 from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch, create_batch_key
+from fedanswer.common.protocol.fanout import (
+    REPLY_HEADER,
+    FanoutKind,
+    SearchBatch,
+    create_batch_key,
+    create_page_key,
+)
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import Plan, create_plan, encode_plan
 from fedanswer.common.protocol.policy import PolicyChain
@@ -70,6 +76,7 @@ class Probe:
             askers=[f"{self._member}/probe"],
             purposes=["fraud"],
             call_ids=secrets.token_bytes(CALL_ID_BYTES),
+            page_keys=create_page_key(f"{self._member}/probe", plan),
             batch_key=create_batch_key(time.time()),
             padding=b"",
         )

@@ -31,7 +31,13 @@ from fedanswer.cluster.local import LocalCluster
 from fedanswer.common.config import parse_address
 from fedanswer.common.network.links import Link, Network
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SearchBatch, create_batch_key
+from fedanswer.common.protocol.fanout import (
+    REPLY_HEADER,
+    FanoutKind,
+    SearchBatch,
+    create_batch_key,
+    create_page_key,
+)
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import Plan, encode_plans
 from fedanswer.common.protocol.replies import get_reply_dtype
@@ -98,6 +104,7 @@ def create_messages(batches: list[Batch], policy_version: int) -> Iterator[Searc
     random = Random()
     for batch_id, batch in enumerate(batches):
         ranks = [sample_zipf(random, INVESTIGATOR_COUNT) for _ in batch.queries]
+        askers = [f"bank-{rank % MEMBER_COUNT:03}/investigator-{rank}" for rank in ranks]
         yield SearchBatch(
             batch_id=batch_id,
             policy_version=policy_version,
@@ -105,9 +112,10 @@ def create_messages(batches: list[Batch], policy_version: int) -> Iterator[Searc
             timeout_s=TIMEOUT_S,
             top_k=batch.plans.shape.top_k,
             plans=encode_plans(batch.plans.plans),
-            askers=[f"bank-{rank % MEMBER_COUNT:03}/investigator-{rank}" for rank in ranks],
+            askers=askers,
             purposes=["fraud investigation"] * len(ranks),
             call_ids=secrets.token_bytes(CALL_ID_BYTES * len(ranks)),
+            page_keys=b"".join(map(create_page_key, askers, batch.plans.plans)),
             batch_key=create_batch_key(time.time()),
             padding=bytes(PADDING_BYTES_PER_QUERY * len(ranks)),
         )

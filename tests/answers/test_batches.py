@@ -41,7 +41,7 @@ def test_findings_do_not_depend_on_the_rest_of_the_batch(silo_count, max_byte):
     for index, query in enumerate(QUERIES):
         single = create_batch([query])
         own_replies = np.zeros(silo_count, get_reply_dtype(single.shape))
-        for name in ("passage_count", "total_length", "has_outdated_records"):
+        for name in ("passage_count", "total_length", "silo_flags"):
             own_replies[name] = replies[name]
         fields = zip(batch.locate_query_fields(index), single.locate_query_fields(0), strict=True)
         for (name, source), (_, target) in fields:

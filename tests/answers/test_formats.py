@@ -8,9 +8,18 @@ import pytest
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.grades import Grade, Omission, PassageKind, Reason
+from fedanswer.common.protocol.grades import (
+    Grade,
+    Omission,
+    PageState,
+    PassageKind,
+    Reason,
+    RecordFlag,
+    SiloFlag,
+)
 from fedanswer.common.protocol.query import NotSearched, Part, Query, Subject
 from fedanswer.common.protocol.requests import SavedAnswer
+from fedanswer.member.answers.coverage import compute_coverage
 from fedanswer.member.answers.expansion import expand_answer
 from tests.answers.replies import Replies, get_chain
 from tests.support import expect_error
@@ -63,6 +72,7 @@ def create_replies():
 def test_replies_give_the_pinned_findings():
     expected = read_vector(4)["answer"]
     answer = msgspec.json.decode(create_replies().compose_answer().to_json())
+    assert {citation.pop("is_edited") for citation in answer["citations"]} == {False}
     for name in ("text", "matches", "citations", "not_searched", "has_next_page"):
         assert answer[name] == expected[name]
 
@@ -77,7 +87,7 @@ def test_saved_record_expands_to_the_pinned_answer(format_version):
 
 
 def test_newer_record_format_is_refused():
-    saved = SavedAnswer("id", encode_message({"format_version": 6}), b"", 1)
+    saved = SavedAnswer("id", encode_message({"format_version": 7}), b"", 1)
     with expect_error("unsupported_version"):
         expand_answer(saved, get_chain(7))
 
@@ -103,3 +113,26 @@ def test_number_of_a_pins_length_has_its_notice_beside_a_holder(account, expecte
     replies = Replies(Query(subjects=[Subject(identifiers=[Part("account", account)])]), 7)
     replies.add_subject(1, 0)
     assert len(replies.compose_answer().not_searched) == expected_count
+
+
+def test_stale_silo_or_shifted_page_is_no_all_clear():
+    replies = Replies(Query(subjects=[Subject(name="Lena Marchetti")]), 7)
+    assert replies.compose_answer().stale_silos == []
+    replies.records["silo_flags"][[1, 2, 6]] = SiloFlag.STALE, 255, SiloFlag.STALE
+    replies.records["page_states"][[3, 4, 6], 0] = PageState.SHIFTED, 255, PageState.SHIFTED
+    replies.outcomes[6] = Outcome.TIMEOUT
+    answer = replies.compose_answer()
+    assert answer.stale_silos == ["bank-1", "bank-2"]
+    expected_silos = [["bank-2"], ["bank-1", "bank-2"], ["bank-3"], ["bank-4"]]
+    assert [item.silos for item in answer.not_searched] == expected_silos
+    assert compute_coverage(answer).partly_searched_silos == [f"bank-{n}" for n in range(1, 5)]
+    assert 'Not searched at bank-1, bank-2: "the most recent records"' in answer.text
+
+
+def test_citation_says_whether_its_record_was_edited():
+    replies = Replies(Query(subjects=[Subject(name="Lena Marchetti")], imported_since=1), 7)
+    replies.add_subject(1, 0, count=2)
+    for text in ("Lena Marchetti called.", "Lena Marchetti wrote."):
+        replies.add_passage(1, [0], text)
+    replies.records["record_flags"][1, 0, 1] = RecordFlag.EDITED
+    assert [each.is_edited for each in replies.compose_answer().citations] == [False, True]

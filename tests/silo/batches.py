@@ -2,7 +2,7 @@ import secrets
 import time
 
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key
+from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key, create_page_key
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.member.query import parse_question
@@ -33,4 +33,7 @@ def create_batch(*questions, **fields):
         "purposes": ["fraud"] * len(plans),
         "call_ids": secrets.token_bytes(CALL_ID_BYTES * len(plans)),
     }
+    defaults["page_keys"] = b"".join(map(create_page_key, defaults["askers"], plans))
+    if len(askers := fields.get("askers", ())) == len(plans):
+        defaults["page_keys"] = b"".join(map(create_page_key, askers, plans))
     return SearchBatch(**defaults | fields | {"plans": encode_plans(plans)})

@@ -192,12 +192,12 @@ def test_rows_that_lost_a_marking_are_outdated(member, is_removed, has_retractio
         assert collection.count_outdated_sources(9) == {
             str(member.directory / name): count - has_retraction
         }
-        assert search_plans(collection, [create_plan("lottery")])["has_outdated_records"]
+        assert search_plans(collection, [create_plan("lottery")])["silo_flags"]
         collection.add_documents(
             [create_note(0, type="sar"), create_note(1, type="sar"), *notes[2:]]
         )
         assert find_notes(collection) == [2, 3, 4, 5]
-        assert not search_plans(collection, [create_plan("lottery")])["has_outdated_records"]
+        assert not search_plans(collection, [create_plan("lottery")])["silo_flags"]
 
 
 @pytest.mark.parametrize("note_count", [3, 6])

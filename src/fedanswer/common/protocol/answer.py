@@ -47,7 +47,8 @@ class Outcome(IntEnum):
 class Citation(msgspec.Struct, frozen=True, gc=False):
     """One document of one member. Only that member can resolve `reference`.
 
-    `month` is YYYY-MM, or None for an undated record. `subjects` indexes `Query.subjects`.
+    `month` is YYYY-MM, or None for an undated record. `subjects` indexes `Query.subjects`. If it
+    `is_edited`, the member had an earlier version before the query's `imported_since`.
     """
 
     number: int
@@ -59,6 +60,7 @@ class Citation(msgspec.Struct, frozen=True, gc=False):
     month: str | UnsetType | None = UNSET
     is_partial: bool | UnsetType = UNSET
     subjects: list[int] | UnsetType = UNSET
+    is_edited: bool | UnsetType = UNSET
 
 
 class SubjectMatch(msgspec.Struct, frozen=True, gc=False):
@@ -120,7 +122,8 @@ class Audit(msgspec.Struct, frozen=True):
 class Answer:
     """A saved answer. `contributed`, `missed_deadline` and `excluded` partition the roster.
 
-    `previous_answer_id` names the answer that this one completes with late replies.
+    `previous_answer_id` names the answer that this one completes with late replies. `stale_silos`
+    contributed, but may lack recent records.
     """
 
     id: str
@@ -137,6 +140,7 @@ class Answer:
     page: int | UnsetType = UNSET
     has_next_page: bool | UnsetType = UNSET
     previous_answer_id: str | UnsetType | None = UNSET
+    stale_silos: list[str] | UnsetType = UNSET
 
     def to_json(self) -> bytes:
         """Return the canonical JSON, which is the same for every fetch of `id`."""

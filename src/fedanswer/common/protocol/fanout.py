@@ -7,11 +7,14 @@ from enum import IntEnum
 import msgspec
 
 from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.common.protocol.grades import BATCH_KEY_BYTES
+from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.signatures import Signed
 
 MAX_BATCH_QUERIES = 64
 MAX_CLOCK_DIFFERENCE_S = 60  # A silo rejects a batch whose timestamp is further from its clock.
+PAGE_KEY_BYTES = 8
 SECONDS_PER_DAY = 86_400
 
 REPLY_HEADER = struct.Struct("<Q")  # batch_id
@@ -69,6 +72,7 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     askers: list[str]  # MEMBER/INVESTIGATOR
     purposes: list[str]
     call_ids: bytes  # CALL_ID_BYTES for each query.
+    page_keys: bytes  # `create_page_key` of each query.
     batch_key: bytes
     padding: bytes  # Hides the lengths of the strings.
     is_resent: bool = False  # By its aggregator, on a new link. It is no new attempt of its calls.
@@ -78,3 +82,9 @@ def create_batch_key(timestamp_s: float) -> bytes:
     """Return a unique key, whose time locates the batch in a silo's release log."""
     random_part = secrets.token_bytes(BATCH_KEY_BYTES - BATCH_KEY_TIME.size)
     return BATCH_KEY_TIME.pack(int(timestamp_s)) + random_part
+
+
+def create_page_key(asker: str, plan: Plan) -> bytes:
+    """Return the page's number, and then a digest that all pages of this asker's query share."""
+    content = encode_message((asker, msgspec.structs.replace(plan, page=1)))
+    return bytes([plan.page]) + compute_digest(content)[: PAGE_KEY_BYTES - 1]

@@ -11,13 +11,14 @@ from fedanswer.common.protocol.grades import REFERENCE_BYTES
 MAX_EXCERPTS = 10
 # Details get this many bytes, and more for each subject of the query's size class. That
 # holds one citation and every subject of 120 members (journal/query-formats.md).
-DETAILS_BYTES = 3840
+DETAILS_BYTES = 3968
 DETAILS_BYTES_PER_SUBJECT = 320
 MIN_SUBJECT_CAPACITY = 4
 
-# A packed citation is its silo, reference, month, flags and excerpt, and then a little-endian
-# bitmap: of its subjects if it has HAS_SUBJECT_FLAG, and otherwise of its missing terms.
-CITATION_FIELD_FORMATS = "H", f"{REFERENCE_BYTES}s", "H", "B", "B"
+# A packed citation is its silo, reference, month, flags, excerpt and, from record format 6, its
+# `RecordFlag` values. Then comes a little-endian bitmap: of its subjects if it has
+# HAS_SUBJECT_FLAG, and otherwise of its missing terms.
+CITATION_FIELD_FORMATS = "H", f"{REFERENCE_BYTES}s", "H", "B", "B", "B"
 CITATION_HEADER = struct.Struct("<" + "".join(CITATION_FIELD_FORMATS))
 KIND_MASK, IS_MATCH_FLAG, HAS_SUBJECT_FLAG, RECORD_COUNT_SHIFT = 3, 4, 8, 4
 NO_EXCERPT = 255
@@ -78,8 +79,8 @@ class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`grades` has two bits for each cell [column, silo], starting at the low bits.
 
     The columns are the member's own `Grade`, each subject's `Grade`, and from record format 3 each
-    subject's `Omission` and the silo's `has_outdated_records`. They are never compressed or
-    omitted, so no silo's reply can remove another member from the answer.
+    subject's `Omission` and the `SiloFlag` values, and from format 6 the `PageState`. They are
+    never compressed or omitted, so no silo's reply can remove another member from the answer.
 
     In format 2, `compressed_details` is all of `Details`, and there are no `citations`.
     """
@@ -100,7 +101,7 @@ def get_details_capacity(subject_capacity: int) -> int:
 
 def get_findings_capacity(silo_count: int, subject_capacity: int) -> int:
     """Return an upper bound on the encoded size of `Findings`, from public values only."""
-    grades_size = -(-silo_count * (2 + 2 * subject_capacity) // 4)
+    grades_size = -(-silo_count * (3 + 2 * subject_capacity) // 4)
     return _FRAMING_BYTES + grades_size + get_details_capacity(subject_capacity)
 
 

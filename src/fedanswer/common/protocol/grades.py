@@ -35,6 +35,27 @@ class Omission(IntEnum):
     MASKED_VALUES = 3
 
 
+class PageState(IntEnum):
+    """Whether a silo's later page continues the asker's previous one."""
+
+    CONTINUOUS = 0
+    SHIFTED = 1
+    UNCHECKED = 2  # The silo does not remember the previous page.
+
+
+class SiloFlag(IntFlag):
+    """Which of a silo's records no search could find."""
+
+    OUTDATED = 1  # An upgrade left some unsearched until a new import.
+    STALE = 2  # A source is overdue, or its new rows await confirmation.
+
+
+class RecordFlag(IntFlag):
+    """What a citation says about its record."""
+
+    EDITED = 1  # The silo had an earlier version before `imported_since`.
+
+
 class Reason(IntFlag):
     """What weakens a subject's match. An answer holds the lower-case names."""
 

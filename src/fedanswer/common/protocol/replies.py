@@ -48,10 +48,12 @@ REPLY_COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("lengths", "<u2", ("query", "slot")),  # Of the whole passage, in terms.
     ("months", "<u2", ("query", "slot")),  # 12 * year + month - 1, or 0 for an undated record.
     ("text_ends", "<u2", ("query", "slot")),  # Cumulative, from the start of the query's text slot.
-    ("has_outdated_records", "u1", ()),  # An upgrade left some unsearched until a new import.
+    ("silo_flags", "u1", ()),  # `SiloFlag` values.
     ("outcomes", "u1", ("query",)),  # `Outcome` values.
+    ("page_states", "u1", ("query",)),  # `PageState` values.
     ("record_counts", "u1", ("query",)),  # Records of any subject, up to MAX_RECORD_COUNT.
     ("kinds", "u1", ("query", "slot")),  # `PassageKind` values, best passage first.
+    ("record_flags", "u1", ("query", "slot")),  # `RecordFlag` values.
     ("references", "u1", ("query", "slot", REFERENCE_BYTES)),  # Distinct within a query.
     ("texts", "u1", ("text",)),  # Finished excerpts, as masked UTF-8.
     # The pattern's features. A passage's window is its best sentence and two on each side.

@@ -153,7 +153,7 @@ class AuditRecord(msgspec.Struct, frozen=True, kw_only=True):
 class AnswerRecord(AuditRecord, frozen=True, kw_only=True):
     """The record that is saved for an answer. Format 2 has no `query_id`."""
 
-    format_version: Literal[2, 3, 4, 5] = 5
+    format_version: Literal[2, 3, 4, 5, 6] = 6
     query: Query
     query_id: bytes = b""
     page: int

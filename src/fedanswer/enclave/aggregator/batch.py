@@ -11,7 +11,7 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import EARLY_RULES, DeadlineRule, Outcome
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key
+from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key, create_page_key
 from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.plans import create_plan, encode_plan
 from fedanswer.common.protocol.policy import Policy
@@ -137,6 +137,7 @@ class Batch:
             askers=self.askers,
             purposes=purposes,
             call_ids=b"".join([query.ask.call_id for query in self.queries]),
+            page_keys=b"".join(map(create_page_key, self.askers, self.plans.plans)),
             batch_key=self.key,
             padding=bytes(padding_size),
             is_resent=is_resent,

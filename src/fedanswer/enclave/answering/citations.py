@@ -36,6 +36,7 @@ CITATION_DTYPE = np.dtype(
         ("month", "<u2"),
         ("flags", "u1"),
         ("excerpt", "u1"),
+        ("record_flags", "u1"),
         ("bitmap", "<u8"),
     ]
 )
@@ -77,6 +78,7 @@ def list_citations(graded: GradedBatch) -> Citations:
     rows = np.empty(len(passages), CITATION_DTYPE)
     rows["silo"], rows["month"], rows["excerpt"] = silos, months, NO_EXCERPT
     rows["reference"] = join_slots(replies["references"]).take(passages)
+    rows["record_flags"] = replies["record_flags"].take(passages)
     record_counts = np.minimum(replies["record_counts"], MAX_RECORD_COUNT).take(reply_indexes)
     rows["flags"] = (
         graded.kinds.take(passages)

@@ -14,6 +14,7 @@ from fedanswer.common.protocol.grades import (
     MAX_RECORD_COUNT,
     Grade,
     Omission,
+    PageState,
     PassageKind,
 )
 from fedanswer.common.protocol.query import Query
@@ -29,6 +30,7 @@ Indexes = NDArray[np.intp]
 # Plain integers, because numpy converts an enumeration's member slowly.
 _POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value
 _MAX_OMISSION, _MAX_KIND = max(Omission).value, max(PassageKind).value
+_MAX_PAGE_STATE, _CELL_MASK = max(PageState).value, 3
 
 
 def slice_groups(groups: Indexes, group_count: int) -> list[slice]:
@@ -112,17 +114,20 @@ class GradedBatch:
         np.maximum.at(member_grades, (queries, silos), self._subject_grades[cells])
         omissions = np.minimum(replies["subject_omissions"], _MAX_OMISSION)
         omissions *= is_contributed[:, self._subject_queries]
-        is_outdated = (replies["has_outdated_records"] != 0) & is_contributed.T
-        table = np.vstack((member_grades, is_outdated, self._subject_grades.T, omissions.T))
+        silo_flags = (replies["silo_flags"] & _CELL_MASK) * is_contributed.T
+        page_states = (np.minimum(replies["page_states"], _MAX_PAGE_STATE) * is_contributed).T
+        query_rows = member_grades, silo_flags, page_states
+        table = np.vstack((*query_rows, self._subject_grades.T, omissions.T))
         # Multiplying a cell moves its high bit to the second byte of a little-endian pair.
         bits = (table.astype("<u2", order="C") * 0x81 & 0x101).view(np.uint8)
         query_count, subject_count = len(batch.plans), batch.shape.subject_count
         packed = []
         for index, plan in enumerate(batch.plans):
-            start = 2 * query_count + batch.subject_offsets[index]
+            start = len(query_rows) * query_count + batch.subject_offsets[index]
             grade_rows = range(start, start + len(plan.subjects))
             omission_rows = [row + subject_count for row in grade_rows]
-            rows = bits.take([index, *grade_rows, *omission_rows, query_count + index], axis=0)
+            state_rows = query_count + index, 2 * query_count + index
+            rows = bits.take([index, *grade_rows, *omission_rows, *state_rows], axis=0)
             packed.append(np.packbits(rows, bitorder="little").tobytes())
         return packed
 

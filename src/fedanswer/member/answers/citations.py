@@ -24,7 +24,7 @@ _KINDS = bytes(flags & KIND_MASK for flags in range(256))
 _IS_PARTIAL = bytes(not flags & IS_MATCH_FLAG for flags in range(256))
 _HAS_SUBJECT = bytes(bool(flags & HAS_SUBJECT_FLAG) for flags in range(256))
 _RECORD_COUNTS = bytes(flags >> RECORD_COUNT_SHIFT for flags in range(256))
-_SILO_BYTES, _, _MONTH_BYTES, _FLAG_BYTES, _EXCERPT_BYTES = map(
+_SILO_BYTES, _, _MONTH_BYTES, _FLAG_BYTES, _EXCERPT_BYTES, _RECORD_FLAG_BYTES = map(
     struct.calcsize, CITATION_FIELD_FORMATS
 )
 _INTEGER_BYTES = 8  # Enough for a bitmap of a query's subjects or terms.
@@ -46,11 +46,12 @@ class CitationColumns(NamedTuple):
     missing_terms: Sequence[int]
     excerpts: bytes
     omitted_count: int
+    record_flags: bytes | None = None  # From record format 6.
 
 
-def read_citations(findings: Findings, details: Details) -> CitationColumns:
+def read_citations(findings: Findings, details: Details, format_version: int) -> CitationColumns:
     if findings.citations:
-        return _unpack_rows(findings.citations)
+        return _unpack_rows(findings.citations, has_record_flags=format_version >= 6)
     rows = details.citations  # Format 2.
     return CitationColumns(
         [row.silo for row in rows],
@@ -66,8 +67,9 @@ def read_citations(findings: Findings, details: Details) -> CitationColumns:
     )
 
 
-def _unpack_rows(packed: PackedCitations) -> CitationColumns:
+def _unpack_rows(packed: PackedCitations, has_record_flags: bool) -> CitationColumns:
     rows, row_size = packed.rows, CITATION_HEADER.size + packed.bitmap_size
+    row_size -= 0 if has_record_flags else _RECORD_FLAG_BYTES
     row_count, remainder = divmod(len(rows), row_size)
     if remainder or packed.bitmap_size > _INTEGER_BYTES:
         raise ProtocolError("malformed_message", f"The citations cannot have {row_size=}")
@@ -86,6 +88,7 @@ def _unpack_rows(packed: PackedCitations) -> CitationColumns:
     silos, references = read_integers(_SILO_BYTES), read_column(REFERENCE_BYTES, REFERENCE_BYTES)
     months, flags = read_integers(_MONTH_BYTES), read_column(_FLAG_BYTES, _FLAG_BYTES)
     excerpts = read_column(_EXCERPT_BYTES, _EXCERPT_BYTES)
+    record_flags = read_column(_RECORD_FLAG_BYTES, _RECORD_FLAG_BYTES) if has_record_flags else None
     missing_terms = bitmaps = read_integers(packed.bitmap_size)
     subjects: Sequence[int] = flags.translate(_HAS_SUBJECT)
     if 1 in subjects:
@@ -102,4 +105,5 @@ def _unpack_rows(packed: PackedCitations) -> CitationColumns:
         missing_terms,
         excerpts,
         packed.omitted_count,
+        record_flags,
     )

@@ -1,10 +1,10 @@
-"""Records of formats 2 to 5. A change to what they expand to needs a new format version (P2)."""
+"""Records of formats 2 to 6. A change to what they expand to needs a new format version (P2)."""
 
 import re
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import cache, cached_property
-from itertools import count
+from itertools import count, repeat
 from typing import Any, ClassVar, TypeVar
 
 from msgspec import UNSET, UnsetType
@@ -15,8 +15,11 @@ from fedanswer.common.protocol.findings import NO_EXCERPT, SubjectFinding, decom
 from fedanswer.common.protocol.grades import (
     Grade,
     Omission,
+    PageState,
     PassageKind,
     Reason,
+    RecordFlag,
+    SiloFlag,
     create_finding_reference,
 )
 from fedanswer.common.protocol.policy import Policy, PolicyChain
@@ -30,6 +33,7 @@ T = TypeVar("T")
 
 _LAZY_FIELDS = ("citations", "matches", "text")
 _POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value  # An enum's lookup is slow in a loop.
+_EDITED = RecordFlag.EDITED.value
 _NON_ZERO_BYTE = re.compile(b"[^\0]")
 _EXCERPT_INDEX = re.compile(b"[^%c]" % NO_EXCERPT)
 _NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
@@ -48,6 +52,19 @@ _FORMAT_2_OMISSION_TEXTS: dict[int, str] = {
 }
 OUTDATED_RECORDS = "some older records"  # The text of an omission that concerns every subject.
 _OUTDATED_REASON = "After an upgrade, their files must be imported again."
+RECENT_RECORDS = "the most recent records"
+_STALE_REASON = "An import of them is overdue."
+SHIFTED_RECORDS = "records that moved between pages"
+_PAGE_REASONS = {
+    PageState.SHIFTED: (
+        "Records changed after the previous page, so one may be skipped or repeated. "
+        "Start again at page 1."
+    ),
+    PageState.UNCHECKED: (
+        "The previous page was not asked recently, so a record may be skipped or repeated. "
+        "Start again at page 1."
+    ),
+}
 # A PIN's shape, as of format 3. It must not follow later changes of the scanner.
 _SECRET_SHAPE = re.compile(r"0*(?:\d[ -]?){3,8}")
 # From format 4, a number of a PIN's usual length has its notice even if another member holds it.
@@ -79,13 +96,17 @@ class _Expansion:
         self._record = record = decode_message(saved.record, AnswerRecord)
         self._policy = policy = chain.get_policy(record.policy_version)
         self._details = decompress_details(record.findings)
-        self._columns = read_citations(record.findings, self._details)
+        self._columns = read_citations(record.findings, self._details, record.format_version)
         query = record.query
         self.header = header = create_answer(
             saved, record, chain, query.question, query.since, query.until
         )
         header.query = query
         header.not_searched = _list_not_searched(record, policy)
+        header.not_searched += (gaps := _list_member_gaps(record, policy))
+        if record.format_version >= 6:
+            stale_gaps = (gap for gap in gaps if gap.text == RECENT_RECORDS)
+            header.stale_silos = [silo for gap in stale_gaps for silo in gap.silos or ()]
         header.not_searched += _list_possible_secrets(record, policy, header.audit.member)
         header.not_searched += _list_possible_passwords(record)
         header.page = record.page
@@ -180,7 +201,7 @@ def _list_citations(columns: CitationColumns, texts: list[str], policy: Policy) 
             excerpts[row], reasons[row] = texts[excerpt], None
         else:
             originals[row], reasons[row] = first_row + 1, "duplicate"
-    names = policy.member_names
+    names, flags = policy.member_names, columns.record_flags
     months = {month: _format_month(month) for month in set(columns.months)}
     fields = (
         count(1),
@@ -195,6 +216,7 @@ def _list_citations(columns: CitationColumns, texts: list[str], policy: Policy) 
             _select_items(range(each.bit_length()), each) if each else []
             for each in columns.subjects
         ],
+        repeat(UNSET) if flags is None else [each & _EDITED != 0 for each in flags],
     )
     return list(map(Citation, *fields))
 
@@ -281,7 +303,7 @@ def _get_reference(
 
 def _list_not_searched(record: AnswerRecord, policy: Policy) -> list[NotSearched]:
     subjects, items = record.query.subjects, list(record.query.not_searched)
-    *columns, outdated_silos = _unpack_grades(record, 1 + len(subjects), 2 + 2 * len(subjects))
+    columns = _unpack_grades(record, 1 + len(subjects), 1 + 2 * len(subjects))
     texts = OMISSION_TEXTS
     if record.format_version == 2:
         columns, texts = _unpack_grades(record, 1, 1 + len(subjects)), _FORMAT_2_OMISSION_TEXTS
@@ -289,9 +311,26 @@ def _list_not_searched(record: AnswerRecord, policy: Policy) -> list[NotSearched
         for value in sorted(texts.keys() & column.values()):
             names = [policy.member_names[silo] for silo, cell in column.items() if cell == value]
             items.append(NotSearched(subject.label, texts[value], silos=names))
-    if names := [policy.member_names[silo] for silo in outdated_silos]:
-        items.append(NotSearched(OUTDATED_RECORDS, _OUTDATED_REASON, silos=names))
     return items
+
+
+def _list_member_gaps(record: AnswerRecord, policy: Policy) -> list[NotSearched]:
+    """Return the omissions that concern the whole query. Earlier formats lack the last columns."""
+    start = 1 + 2 * len(record.query.subjects)
+    flags, page_states = _unpack_grades(record, start, start + 2)
+    gaps = [
+        (OUTDATED_RECORDS, _OUTDATED_REASON, [s for s in flags if flags[s] & SiloFlag.OUTDATED]),
+        (RECENT_RECORDS, _STALE_REASON, [s for s in flags if flags[s] & SiloFlag.STALE]),
+        *(
+            (SHIFTED_RECORDS, reason, [s for s in page_states if page_states[s] == state])
+            for state, reason in _PAGE_REASONS.items()
+        ),
+    ]
+    return [
+        NotSearched(text, reason, silos=[policy.member_names[silo] for silo in silos])
+        for text, reason, silos in gaps
+        if silos
+    ]
 
 
 def _list_possible_secrets(record: AnswerRecord, policy: Policy, member: str) -> list[NotSearched]:

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.document import Document, DocumentType
+from fedanswer.common.protocol.grades import SiloFlag
 from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
@@ -140,7 +141,7 @@ class Collection:
         self._store.check_mappings(snapshot := self._store.snapshot)
         self._searcher.search_batch(snapshot, search, deadline)
         if snapshot.outdated_count:
-            search.get_field("has_outdated_records")[...] = True
+            search.get_field("silo_flags")[...] = SiloFlag.OUTDATED
         self._store.check_mappings(snapshot)
 
     def remove_retracted(self, search: Search) -> None:

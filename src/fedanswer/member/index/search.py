@@ -139,6 +139,7 @@ class Search:
                 for name, index in self.plans.locate_query_fields(query_index):
                     self.get_field(name)[index] = 0
             self.get_field("is_active")[query_index] = False
+            self.get_field("page_digests")[query_index] = 0
             self.get_field("outcomes")[query_index] = outcome
         rows = self.get_field("findings")[: self.get_scalar("findings_size") // FINDING_BYTES]
         kept = rows[self.get_field("is_active").view(np.bool_)[rows[:, 0]]]

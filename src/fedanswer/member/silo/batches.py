@@ -4,7 +4,7 @@ import msgspec
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SearchBatch
+from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, PAGE_KEY_BYTES, SearchBatch
 from fedanswer.common.protocol.grades import BATCH_KEY_BYTES, CALL_ID_BYTES
 from fedanswer.common.protocol.policy import MAX_TOP_K
 from fedanswer.member.index.kernels.strings import are_columns_ascii
@@ -31,6 +31,7 @@ def decode_batch(payload: bytes) -> tuple[ReceivedBatch, Search]:
         batch.top_k <= MAX_TOP_K
         and 0 < query_count <= MAX_BATCH_QUERIES
         and len(batch.call_ids) == CALL_ID_BYTES * query_count
+        and len(batch.page_keys) == PAGE_KEY_BYTES * query_count
         and len(batch.batch_key) == BATCH_KEY_BYTES
         and (
             are_columns_ascii(bytes(batch.askers), bytes(batch.purposes), query_count)

@@ -19,6 +19,7 @@ class Gate:
         self.is_paused = False
         self.is_recovering = True
         self.awaits_import = False
+        self.has_stale_source = False  # It rejects no batch, but every reply reports it.
         self.lease_end_s = math.inf  # Monotonic. The stores' confirmations extend it.
         self.blocked_members: set[str] = set()
         self.word_vector_digest: str | None = None  # Of the model that searches use.

@@ -26,6 +26,7 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
+from fedanswer.common.protocol.grades import SiloFlag
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.search import Search
 from fedanswer.member.silo.batch_queue import BatchQueue
@@ -40,6 +41,7 @@ from fedanswer.member.silo.inline_budget import (
     estimate_reading_work,
     estimate_work,
 )
+from fedanswer.member.silo.page_history import PageHistory
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release_log import ReleaseRecord
 from fedanswer.member.silo.run_clock import RunClock
@@ -106,6 +108,7 @@ class Releaser:
         self._workers = ThreadPoolExecutor(WORKER_THREAD_COUNT, "release")
         self._inline_budget = inline_budget
         self._run_clock = RunClock()
+        self._page_history = PageHistory()
         self._jobs: set[_Job] = set()
         self._unreserved_jobs: deque[_Job] = deque()
         self._inline_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
@@ -330,6 +333,9 @@ class Releaser:
         self._refuse_blocked_queries(job)  # A block can be acknowledged during the search.
         if collection.retraction_version != retraction_version:
             collection.remove_retracted(job.search)
+        self._page_history.compare_pages(job.batch.page_keys, job.search)
+        if self._gate.has_stale_source:
+            job.search.get_field("silo_flags")[...] |= SiloFlag.STALE.value
 
     def _refuse_blocked_queries(self, job: _Job) -> list[int]:
         """Refuse the queries of blocked members, and return their indexes."""
@@ -343,6 +349,7 @@ class Releaser:
         batch, search = job.batch, job.search
         if refusals := self.quota.charge_findings(job.charge, search, time.monotonic()):
             search.clear_queries(refusals)
+        self._page_history.add_pages(batch.page_keys, search)
         record = ReleaseRecord(
             format_version=2,
             timestamp_s=batch.timestamp_s,

@@ -89,6 +89,9 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     # an exclusion or a conflicting qualifier removed. A held subject without a cell has its best.
     ("finding_documents", "i8", ("subject",)),
     ("removed_documents", "i8", ("subject",)),
+    # Of the records on earlier pages, and of those with this page's. 0 unless it contributes.
+    ("skipped_digests", "u4", ("query",)),
+    ("page_digests", "u4", ("query",)),
     ("finding_counts", "i8", ("query",)),
     ("findings_size", "i8", ()),  # The used bytes of `findings`.
     ("findings", "u1", ("finding", FINDING_BYTES)),

@@ -1,5 +1,6 @@
 """Lists what a reply reveals about each record, so that it is rechecked, charged and logged."""
 
+from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.index.kernels.compiler import subroutine
@@ -13,7 +14,8 @@ from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.types import FINDING_BYTES, NO_SUBJECT, FindingFlag
 
 _CITED, _BEST, _REMOVED = FindingFlag.CITED.value, FindingFlag.BEST.value, FindingFlag.REMOVED.value
-_SKIPPED = FindingFlag.SKIPPED.value
+_SKIPPED, _CONTRIBUTED = FindingFlag.SKIPPED.value, Outcome.CONTRIBUTED.value
+EMPTY_DIGEST = 1  # Every digest is odd, so 0 can stand for none.
 
 
 @subroutine
@@ -34,6 +36,27 @@ def _add_finding(
 def _get_document(segments: Array, passage: int) -> int:
     documents = get_columns(segments[passage >> 32]).passage_documents
     return int(passage & ~INDEX_MASK | documents[passage & INDEX_MASK])
+
+
+@subroutine
+def _add_to_digest(digest: int, segments: Array, passage: int) -> int:
+    """References are keyed hashes, so their sum identifies a set."""
+    document = _get_document(segments, passage) & INDEX_MASK
+    return int(digest + 2 * get_columns(segments[passage >> 32]).references[3 * document])
+
+
+@subroutine
+def _compute_page_digests(batch: Array, segments: Array, query_index: int) -> None:
+    fields, digest = get_fields(batch), EMPTY_DIGEST
+    skipped = get_pointer(fields.skipped_passages, query_index * MAX_PAGE * fields.top_k)
+    for rank in range(fields.skipped_counts[query_index]):
+        digest = _add_to_digest(digest, segments, skipped[rank])
+    fields.skipped_digests[query_index] = digest
+    for row in range(query_index * fields.top_k, (query_index + 1) * fields.top_k):
+        if fields.passages[row] == ABSENT:
+            break
+        digest = _add_to_digest(digest, segments, fields.passages[row])
+    fields.page_digests[query_index] = digest
 
 
 @subroutine
@@ -77,6 +100,8 @@ def list_findings(batch: Array, segments: Array) -> bool:
         fields.finding_counts[query_index] = 0
         if fields.is_active[query_index]:
             _list_query_findings(batch, segments, query_index)
+            if fields.outcomes[query_index] == _CONTRIBUTED:
+                _compute_page_digests(batch, segments, query_index)
         is_accounted &= fields.finding_counts[query_index] <= fields.max_finding_counts[query_index]
     for column in range(fields.subject_count):
         if fields.subject_grades[column] and fields.finding_documents[column] == ABSENT:

@@ -1,0 +1,29 @@
+# Records that move between pages
+
+## Problem
+
+A page is an offset into the silo's current order. After two of nine records were retracted between pages 1 and 2, two other live records were on no page,
+and no answer said so. An import repeats a record in the same way. Somebody must remember what the earlier pages showed, and `ask --page N` carries no state.
+
+## Options
+
+None but the last was built. Their costs are computed, not measured.
+
+| Option | Why not |
+|---|---|
+| The plan carries the references that were cited | Every silo would learn who matched |
+| The answer record holds a digest for each silo, and the next request names that record | A pattern has released passages at every silo, cited or not, so it needs the whole roster: 5.4 KB at 2,700 members for 16 bits each. Clients would also need a file of their last pages. |
+| The request names the previous query, and the silo finds it in its release log | That lookup scans a log file, and an asker could cause 64 scans with each batch. It needs the same client state. |
+| Name every member that wrote since page 1 | A large member writes every second, so every later page would have the notice |
+| **The silo remembers a digest for each query** | Chosen |
+
+## Decision
+
+The aggregator sends an 8-byte key for each query: the page number and a digest of the asker and the plan. The search kernel sums the references that a page skips,
+and those that it skips or releases. The silo keeps the second sum in a ring of 2^20 entries (12 MB, or 44 minutes at 400 queries/s). A later page must skip exactly
+its predecessor's set. If not, two bits of the reply and the record say so, and the answer names the member.
+
+A batch of first pages costs two array copies. A later page also scans the ring, whether or not it matched, so its time shows nothing. Programs, the command line and the gateway change nothing.
+
+The silo could instead remember the references and page around them, which needs no notice. That takes up to 27 references for each query, and an exclusion list in both the
+subjects' and the patterns' kernels, for an event that the asker repairs by starting again.

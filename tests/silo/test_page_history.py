@@ -1,0 +1,92 @@
+"""Pages show each record that stayed live exactly once, or the reply says that they may not."""
+
+from datetime import UTC, datetime, timedelta
+from random import Random
+
+import pytest
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.grades import PageState, SiloFlag
+from fedanswer.common.protocol.query import MAX_PAGE
+from fedanswer.member.silo.page_history import PageHistory
+from tests.index.support import create_plan, get_document_ids
+from tests.silo.test_releasing import HIT, harness  # noqa: F401
+
+ACCOUNT = "account:5820417731"
+QUERIES = [("", [ACCOUNT]), ("lavozak voucher", []), ("lavozak voucher", [ACCOUNT])]
+
+
+@pytest.fixture
+def silo(harness):  # noqa: F811
+    return harness
+
+
+def create_record(random, number):
+    text = "Account 5820417731 got a lavozak voucher." + " It was late." * random.randrange(9)
+    created_at = datetime(2026, 1, 1, tzinfo=UTC) + timedelta(random.randrange(300))
+    return Document(f"R{number}", text, created_at=created_at)
+
+
+async def ask_page(silo, page, query=("", [f"phone:{HIT}"]), **fields):
+    reply = await silo.ask(plans=[create_plan(*query, page=page, is_ranking_only=False)], **fields)
+    return get_document_ids(silo.collection, reply), PageState(reply["page_states"][0])
+
+
+async def follow_pages(silo, random, query, write_probability):
+    """Return whether the pages were right, and whether one reported a shift."""
+    live_ids = {f"R{number}" for number in range(14)}
+    silo.collection.add_documents([create_record(random, number) for number in range(14)])
+    cited_ids, states = [], set()
+    for page in range(1, MAX_PAGE + 1):
+        ids, state = await ask_page(silo, page, query)
+        cited_ids += ids
+        states.add(state)
+        if random.random() < write_probability / 2:
+            silo.collection.add_documents([create_record(random, random.randrange(20))])
+        if random.random() < write_probability / 2:
+            live_ids.remove(document_id := random.choice(sorted(live_ids)))
+            silo.collection.add_documents([Document(document_id, "x", is_restricted=True)])
+    assert PageState.UNCHECKED not in states
+    return all(cited_ids.count(each) == 1 for each in live_ids), PageState.SHIFTED in states
+
+
+@pytest.mark.parametrize("query", QUERIES)
+async def test_every_skipped_or_repeated_record_is_reported(silo, query):
+    random = Random(1)
+    assert await follow_pages(silo, random, query, write_probability=0) == (True, False)
+    results = set()
+    for _ in range(12):
+        silo.collection.add_documents([Document(f"R{n}", "Closed.") for n in range(14, 20)])
+        results.add(await follow_pages(silo, random, query, write_probability=0.5))
+    assert (False, True) in results
+    assert (False, False) not in results
+
+
+async def test_write_of_other_records_is_no_shift(silo):
+    await ask_page(silo, 1)
+    silo.collection.add_documents([Document("other", "The branch opened late.")])
+    assert (await ask_page(silo, 2))[1] == PageState.CONTINUOUS
+
+
+async def test_page_follows_only_its_own_askers_previous_page(silo):
+    await ask_page(silo, 1, askers=["bank-1/bob"])
+    assert (await ask_page(silo, 2))[1] == PageState.UNCHECKED
+    assert (await ask_page(silo, 2, askers=["bank-1/bob"]))[1] == PageState.CONTINUOUS
+    assert await ask_page(silo, 2, ("", [ACCOUNT])) == ([], PageState.CONTINUOUS)
+
+
+@pytest.mark.parametrize("earlier_count", range(5))
+async def test_latest_page_counts_until_it_is_overwritten(silo, earlier_count):
+    silo.releaser._page_history = PageHistory(capacity=4)
+    for _ in range(earlier_count):
+        await ask_page(silo, 1)
+    silo.collection.add_documents([Document("new", f"From {HIT}.", created_at=datetime.now(UTC))])
+    await ask_page(silo, 1)
+    states = [(await ask_page(silo, 2))[1] for _ in range(5)]
+    assert states == [PageState.CONTINUOUS] * 4 + [PageState.UNCHECKED]
+
+
+async def test_reply_reports_a_stale_source(silo):
+    assert (await silo.ask(HIT))["silo_flags"] == 0
+    silo.gate.has_stale_source = True
+    assert (await silo.ask(HIT))["silo_flags"] == SiloFlag.STALE
