@@ -7,6 +7,7 @@ if TYPE_CHECKING:
     from fedanswer.common.errors import FedanswerError, RefusalError
     from fedanswer.common.protocol.answer import Answer
     from fedanswer.common.protocol.query import NotSearched, Part, Query, Subject
+    from fedanswer.common.selection import Candidate, SelectionRequiredError
     from fedanswer.member.client.asynchronous import AsyncClient
     from fedanswer.member.client.blocking import Client
     from fedanswer.member.query import parse_question
@@ -16,12 +17,14 @@ __all__ = [
     "Answer",
     "AsyncClient",
     "AsyncSiloAdmin",
+    "Candidate",
     "Client",
     "FedanswerError",
     "NotSearched",
     "Part",
     "Query",
     "RefusalError",
+    "SelectionRequiredError",
     "SiloAdmin",
     "Subject",
     "parse_question",
@@ -32,12 +35,14 @@ _MODULE_BY_NAME = {
     "Answer": "common.protocol.answer",
     "AsyncClient": "member.client.asynchronous",
     "AsyncSiloAdmin": "member.silo.admin.client",
+    "Candidate": "common.selection",
     "Client": "member.client.blocking",
     "FedanswerError": "common.errors",
     "NotSearched": "common.protocol.query",
     "Part": "common.protocol.query",
     "Query": "common.protocol.query",
     "RefusalError": "common.errors",
+    "SelectionRequiredError": "common.selection",
     "SiloAdmin": "member.silo.admin.client",
     "Subject": "common.protocol.query",
     "parse_question": "member.query",

@@ -16,6 +16,7 @@ from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason, Span, SpanKind
 from fedanswer.member.query.vocabulary import WORDS
+from fedanswer.member.text.boundaries import WORD
 from fedanswer.member.text.lexicon import parse_words
 
 MAX_QUESTION_WORDS = 3000
@@ -27,11 +28,10 @@ MAX_FRAME_SENTENCES = 3  # At each end of a narrative: a request, and a greeting
 _OWN_PARTIES = parse_words("victim customer member complainant claimant originator sender")
 _LOOKUP_WORDS = frozenset(["you", "please", "check", "search", "screen", "run", "holds", "knows"])
 _COMPLAINT_WORDS = frozenset(["i", "my", "why", "how", "what", "where", "when"])
-_LETTER = r"[\w\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3]"
 _TOKEN = re.compile(
     r"([A-Za-z]+(?=[ ,?])"  # Most words take only this alternative.
     rf"|(?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d+(?:[.,]\d+){{1,8}}(?![.,]?\d|\w)|(?i:[adf]/[kb]/a\b)"
-    rf"|{_LETTER}+(?:(?:-'|['&-]|(?<=[\u05d0-\u05ea])\x22){_LETTER}+)*|&)"
+    rf"|{WORD.pattern}|&)"
 )
 _MAIL_HEADER = re.compile(r"(?i)(?:(?:from|to|cc|sent|date):.*\n)+")
 # A closing phrase, or a line with a name before a job title.

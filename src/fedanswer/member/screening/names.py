@@ -8,6 +8,7 @@ from fedanswer.member.disclosure import find_redactions
 from fedanswer.member.names.keys import PARTICLES
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.screening.results import Notice
+from fedanswer.member.text.boundaries import LETTER_WORD
 
 MAX_NAME_WORDS = 24
 MAX_MATCHED_SUFFIX_WORDS = 2  # With more words after it, a name is not even a possible match.
@@ -15,7 +16,6 @@ MAX_MATCHED_SUFFIX_WORDS = 2  # With more words after it, a name is not even a p
 NOTE_CAUSE = "Text that reads as a note is not sent"
 PARTY_SEPARATOR = re.compile(r"[;|]")
 
-_WORD = re.compile(r"[^\W\d_]+(?:['\u2019-][^\W\d_]+)*")
 _PLAIN_NAME = re.compile(r"[A-Za-z]+(?: [A-Z]\.?)?(?: [A-Za-z]+)?")
 _ALIAS_MARKER = re.compile(
     r"\(?\b(?:[af]ka|dba|DBA|(?i:[afn][/.]k[/.]a|d[/.]b[/.]a|(?<=[ (])[ot]/a"
@@ -57,7 +57,7 @@ def has_proper_name(text: str) -> bool:
 
 def is_prose(text: str) -> bool:
     """Return whether `text` reads as a note, such as `Spoke to customer`."""
-    texts = _WORD.findall(text)
+    texts = LETTER_WORD.findall(text)
     if not 2 < len(texts) <= MAX_NAME_WORDS or is_company(text):
         return len(texts) > MAX_NAME_WORDS
     words = list(map(get_word, texts))
@@ -103,12 +103,12 @@ def read_names(cell: str) -> tuple[list[str], Notice | None]:
 
 
 def _list_words(text: str) -> list[Word]:
-    return list(map(get_word, _WORD.findall(text)))
+    return list(map(get_word, LETTER_WORD.findall(text)))
 
 
 def _is_full_name(text: str) -> bool:
     """Return whether `text` has two words besides initials."""
-    return sum(len(word) > 1 for word in _WORD.findall(text)) > 1
+    return sum(len(word) > 1 for word in LETTER_WORD.findall(text)) > 1
 
 
 def _is_specific(name: str) -> bool:
@@ -156,7 +156,7 @@ def _is_business(text: str) -> bool:
 
 def _split_english_suffix(text: str) -> tuple[str, list[Word]]:
     """Return a person's name and the English words that follow it, or else no words."""
-    matches = list(_WORD.finditer(text))
+    matches = list(LETTER_WORD.finditer(text))
     words = [get_word(match[0]) for match in matches]
     if _is_business(text):
         return text, []
@@ -220,7 +220,7 @@ def _list_inner_names(text: str, has_defect: bool) -> list[str]:
 
 def _list_people(text: str) -> list[str]:
     """Return the names around a role, as in `ANN LEE SIGNER BO RAY`, or before a long suffix."""
-    matches = list(_WORD.finditer(text))
+    matches = list(LETTER_WORD.finditer(text))
     words = [get_word(match[0]) for match in matches]
     is_organization = is_company(text) or _DOTTED_LEGAL_FORM.search(text)
     if is_organization or not any(word.is_given_name for word in words):
@@ -241,7 +241,7 @@ def _is_separator(word: Word) -> bool:
 
 def _split_at_conjunctions(text: str) -> list[str]:
     """`Ann & Bo Lee`, `Lee, Ann & Bo` and `Ann Lee & Bo` have two people with one surname."""
-    pieces = [piece.strip(" ,") for piece in _CONJUNCTION.split(text) if _WORD.search(piece)]
+    pieces = [piece.strip(" ,") for piece in _CONJUNCTION.split(text) if LETTER_WORD.search(piece)]
     full_names = list(filter(_is_full_name, pieces))
     given_names = [piece for piece in pieces if piece not in full_names]
     if not (given_names and full_names):
@@ -250,7 +250,7 @@ def _split_at_conjunctions(text: str) -> list[str]:
     if is_company(text) or not all(w.is_given_name or w.word_class == "rare" for w in first_words):
         return full_names if full_names[1:] else []
     surname, comma, _ = full_names[0].partition(",")
-    words = [word for word in _WORD.findall(surname) if not _NAME_SUFFIX.fullmatch(word)]
+    words = [word for word in LETTER_WORD.findall(surname) if not _NAME_SUFFIX.fullmatch(word)]
     surnames = [surname] if comma else words[-1:]
     if not comma and full_names[0] == pieces[0] and not get_word(words[0]).is_given_name:
         surnames.append(words[0])  # "LEE ANN & BO"
@@ -259,7 +259,7 @@ def _split_at_conjunctions(text: str) -> list[str]:
 
 def _split_at_commas(text: str) -> list[str]:
     """A comma separates names, a name and its town, or a surname and the given names."""
-    pieces = [piece.strip() for piece in text.split(",") if _WORD.search(piece)]
+    pieces = [piece.strip() for piece in text.split(",") if LETTER_WORD.search(piece)]
     pieces = [piece for piece in pieces if not _NAME_SUFFIX.fullmatch(piece)]
     full_names = list(filter(_is_full_name, pieces))
     if len(pieces) < 2 or (is_company(pieces[-1]) and not _is_full_name(pieces[-1])):

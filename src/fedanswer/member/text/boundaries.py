@@ -1,0 +1,21 @@
+"""The definition of a word as written. `words.split_words` derives index terms, and is separate.
+
+Sentences have one definition too: `fedanswer.member.disclosure.split_sentences`.
+"""
+
+import re
+
+# Accents, vowel points and the vowel signs of Indic and Southeast Asian scripts are not in \w.
+_MARKS = r"\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0900-\u0963\u0970-\u109f\u1780-\u17d3"
+# A double quote abbreviates between Hebrew letters.
+_JOINER = r"(?:-'|['\u2019&-]|(?<=[\u05d0-\u05ea])\x22)"
+
+
+def _compile_word(character: str) -> re.Pattern[str]:
+    return re.compile(rf"{character}+(?:{_JOINER}{character}+)*")
+
+
+# Letters and digits with inner apostrophes, hyphens or ampersands: "O'Neil", "AT&T", "FR-2291".
+WORD = _compile_word(rf"[\w{_MARKS}]")
+# The same without digits and underscores, which separate such words.
+LETTER_WORD = _compile_word(rf"(?:[^\W\d_]|(?!\d)[{_MARKS}])")
