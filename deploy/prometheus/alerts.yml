@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: The registration lapses within 30 days. Run `fedanswer silo renew`.
 
+      - alert: FedanswerReleaseCopyBehind
+        expr: fedanswer_silo_release_copy_behind == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has one copy of its release log. Run `fedanswer silo doctor`."
+
       - alert: FedanswerSiloDisconnected
         expr: fedanswer_silo_aggregator_links == 0 or fedanswer_silo_store_links == 0
         for: 5m

@@ -62,6 +62,18 @@ tests:
           - exp_labels: {severity: warning, address: a}
             exp_annotations: {summary: "The disk of a is 80% used, or fills within a week. Enlarge it."}
 
+  - name: A release log without a current copy alerts after 2 minutes
+    interval: 1m
+    input_series:
+      - {series: 'fedanswer_silo_release_copy_behind{instance="a"}', values: 1+0x5}
+    alert_rule_test:
+      - {alertname: FedanswerReleaseCopyBehind, eval_time: 1m, exp_alerts: []}
+      - alertname: FedanswerReleaseCopyBehind
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: a has one copy of its release log. Run `fedanswer silo doctor`.}
+
   - name: A registration alerts from 30 days before its end
     interval: 1m
     input_series:

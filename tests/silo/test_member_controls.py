@@ -118,9 +118,13 @@ def test_export_log_finds_a_document_by_id_and_reports_truncation(cluster):
         )
         assert "not_found" in result.stderr
 
-    path = max(open_admin(cluster, "alder").config.release_log_directory.iterdir())
+    config = open_admin(cluster, "alder").config
+    path = max(config.release_log_directory.iterdir())
     content = path.read_bytes()
     path.write_bytes(content[:20])
+    assert run_silo_command(cluster, "alder", "export-log", "--document", "CASE-1").stdout == output
+    path.write_bytes(content[:20])
+    shutil.rmtree(config.get_release_copy_directory())
     assert path.name in run_silo_command(cluster, "alder", "export-log", exit_code=1).stderr
     cluster.stop_node("alder")
     assert path.name in run_silo_command(cluster, "alder", "export-log", exit_code=1).stderr

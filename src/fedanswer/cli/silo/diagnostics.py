@@ -60,8 +60,9 @@ def diagnose_silo(config: ConfigPath, as_json: JsonFlag = False) -> None:
         print_json(findings)
     else:
         for finding in findings:
-            print(f"{'FAIL' if finding.problem else 'ok':<5}{finding.check}")
-            _print_fields({"problem": finding.problem, "fix": finding.fix})
+            verdict = "FAIL" if finding.problem else "WARN" if finding.warning else "ok"
+            print(f"{verdict:<5}{finding.check}")
+            _print_fields({"problem": finding.problem or finding.warning, "fix": finding.fix})
     raise typer.Exit(int(any(finding.problem for finding in findings)))
 
 

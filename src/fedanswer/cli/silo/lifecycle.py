@@ -68,6 +68,10 @@ def initialize_member(
     ] = DEFAULT_DAILY_LIMIT,
     registered_until: RegistrationOption = None,
     data_directory: Annotated[Path | None, typer.Option(help="Default: DIRECTORY/data.")] = None,
+    release_copy_directory: Annotated[
+        Path | None,
+        typer.Option(help="For the release log's copy, on another machine. Default: in trust/."),
+    ] = None,
     https_proxy: Annotated[str | None, typer.Option(help="http://HOST:PORT")] = None,
     monitoring_address: Annotated[
         str | None, typer.Option(help="HOST:PORT for /healthz and /metrics.")
@@ -84,6 +88,7 @@ def initialize_member(
         disclosure=_choose_disclosures(sar, case_note, call_transcript),
         daily_limit=daily_limit,
         data_directory=data_directory and data_directory.absolute(),
+        release_copy_directory=release_copy_directory and release_copy_directory.absolute(),
         https_proxy=https_proxy,
         monitoring_address=monitoring_address,
     )

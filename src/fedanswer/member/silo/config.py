@@ -86,6 +86,7 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     key_file: Path
     trust_directory: Path
     data_directory: Path
+    release_copy_directory: Path | None = None  # Default: in `trust_directory`.
     admin_socket: Path
     monitoring_address: str | None = None  # HOST:PORT of /healthz and /metrics.
 
@@ -110,6 +111,9 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def release_log_directory(self) -> Path:
         return self.data_directory / "releases"
+
+    def get_release_copy_directory(self) -> Path:
+        return self.release_copy_directory or self.trust_directory / "release-copy"
 
     def get_member_limit(self) -> int:
         if self.member_daily_limit is None:

@@ -4,8 +4,10 @@ import shutil
 import stat
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
+from pathlib import Path
 
 import msgspec
 
@@ -27,11 +29,12 @@ Problems = Iterator[tuple[str, str]]  # Each with its fix.
 
 
 class Finding(msgspec.Struct, frozen=True):
-    """`problem` and `fix` are empty if the check passed."""
+    """`problem` and `fix` are empty if the check passed. A `warning` does not fail it."""
 
     check: str
     problem: str = ""
     fix: str = ""
+    warning: str = ""
 
 
 def _check_keys(config: SiloConfig) -> Problems:
@@ -59,10 +62,26 @@ def _check_membership(config: SiloConfig) -> Problems:
         )
 
 
+def _find_existing_ancestor(path: Path) -> Path:
+    return next(each for each in (path, *path.parents) if each.exists())
+
+
+def _check_copy_location(config: SiloConfig) -> Finding:
+    copy_directory = config.get_release_copy_directory()
+    directories = map(_find_existing_ancestor, (copy_directory, config.data_directory))
+    with suppress(OSError):  # The checks of the disk and the process report it.
+        if len({directory.stat().st_dev for directory in directories}) == 1:
+            warning = (
+                f"The release log has no copy on a second disk: {copy_directory} is on the file "
+                "system of data_directory"
+            )
+            fix = "Set release_copy_directory to another machine's storage, or mount that"
+            return Finding("release copy", fix=fix, warning=warning)
+    return Finding("release copy")
+
+
 def _check_disk(config: SiloConfig) -> Problems:
-    directory = next(
-        p for p in (config.data_directory, *config.data_directory.parents) if p.exists()
-    )
+    directory = _find_existing_ancestor(config.data_directory)
     if (free_bytes := shutil.disk_usage(directory).free) < MIN_FREE_BYTES:
         yield (
             f"{directory} has free_bytes={free_bytes}, and a silo that cannot log releases nothing",
@@ -101,6 +120,11 @@ def _check_process(config: SiloConfig) -> Problems:
         yield f"Plans expire: clock_difference_s={status.clock_difference_s:.0f}", "Enable NTP"
     if status.batch_error:
         yield f"The latest batch failed: {status.batch_error}", "See `batch_failed` in the log"
+    if status.release_copy_problem:
+        yield (
+            f"The release log has no current second copy: its copy {status.release_copy_problem}",
+            f"Repair or enlarge {config.get_release_copy_directory()}. The silo then catches up",
+        )
     for missing in status.missing_imports:
         yield f"{missing} is missing", "Import it again, or run `fedanswer silo accept-loss`"
     if status.outdated_count:
@@ -145,3 +169,4 @@ def run_checks(config: SiloConfig) -> Iterator[Finding]:
         except (FedanswerError, OSError) as error:
             problems = [(str(error), fix)]
         yield from [Finding(name, *problem) for problem in problems] or [Finding(name)]
+    yield _check_copy_location(config)

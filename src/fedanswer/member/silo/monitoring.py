@@ -56,6 +56,10 @@ class _SiloCollector:
             ),
             "missing_imports": ("Sources that must be imported again", len(status.missing_imports)),
             "store_loss": ("1 if the stores lost confirmed records", has_store_loss),
+            "release_copy_behind": (
+                "1 if the release log has no current second copy",
+                bool(status.release_copy_problem),
+            ),
             "registration_end_timestamp_seconds": ("When it lapses", status.registered_until_s),
             "index_bytes": ("Size of the documents and their index", status.disk_bytes),
             "policy_version": ("Newest verified policy", status.policy_version),

@@ -17,6 +17,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
+from itertools import accumulate
 from pathlib import Path
 
 from fedanswer.common.config import PRIVATE_MODE, create_directory, sync_directory
@@ -26,12 +27,26 @@ MAGIC = b"\xc1FA1"  # The last byte is the format version. 0xC1 occurs in no UTF
 BLOCK_BYTES = 4096
 EXTENSION_BYTES = 256 * 1024
 MAX_FILE_BYTES = 64 * 2**20
+MAX_TIME_S = 2**37  # In the year 6325.
 NO_DESCRIPTOR = -1
+
+LocatedRecord = tuple[int, bytes]  # The offset of a record in its file, and its payload.
 
 
 def format_file_name(created_at_s: float) -> str:
     """Return the name of a file that is created at a Unix time. Names sort as their times do."""
     return f"{datetime.fromtimestamp(created_at_s, UTC):%Y%m%dT%H%M%S.%fZ}.records"
+
+
+def select_file_names(names: Iterable[str], start_s: float, end_s: float) -> Iterator[str]:
+    """Yield the files that were being written between two Unix times, newest first."""
+    bounds_s = (min(max(time_s, 0), MAX_TIME_S) for time_s in (start_s, end_s))
+    first_name, last_name = map(format_file_name, bounds_s)
+    for name in sorted(names, reverse=True):
+        if name <= last_name:
+            yield name
+        if name < first_name:
+            return
 
 
 def list_log_files(directory: Path) -> list[Path]:
@@ -45,7 +60,7 @@ def parse_records(content: bytes) -> Iterator[bytes | None]:
     Damage after the last valid record is a write that never completed, and is not reported.
     """
     valid_end = 0
-    for offset, payload in _locate_records(content):
+    for offset, payload in locate_records(content):
         if offset > valid_end:
             yield None
         yield payload
@@ -55,7 +70,7 @@ def parse_records(content: bytes) -> Iterator[bytes | None]:
 def merge_copies(contents: Sequence[bytes]) -> bytes:
     """Return a file with each record that is intact in any copy. The most complete one wins."""
     merged = bytearray(max(contents, key=len))
-    copies = [(content, list(_locate_records(content))) for content in reversed(contents)]
+    copies = [(content, list(locate_records(content))) for content in reversed(contents)]
     for content, records in sorted(copies, key=lambda copy: len(copy[1])):
         for offset, payload in records:
             end = offset + HEADER.size + len(payload)
@@ -63,8 +78,21 @@ def merge_copies(contents: Sequence[bytes]) -> bytes:
     return bytes(merged)
 
 
-def _locate_records(content: bytes) -> Iterator[tuple[int, bytes]]:
-    """Yield the offset and the payload of each intact record."""
+def render_records(records: Sequence[LocatedRecord]) -> bytes:
+    """Invert `locate_records`. Of overlapping `records`, the first one stays intact."""
+    size = max((offset + HEADER.size + len(payload) for offset, payload in records), default=0)
+    content = bytearray(size)
+    for offset, payload in reversed(records):
+        content[offset : offset + HEADER.size + len(payload)] = _encode_record(payload)
+    return bytes(content)
+
+
+def _encode_record(payload: bytes) -> bytes:
+    return HEADER.pack(MAGIC, len(payload), zlib.crc32(payload)) + payload
+
+
+def locate_records(content: bytes) -> Iterator[LocatedRecord]:
+    """Yield each intact record."""
     offset = 0
     while 0 <= (offset := content.find(MAGIC, offset)) <= len(content) - HEADER.size:
         _, size, checksum = HEADER.unpack_from(content, offset)
@@ -83,14 +111,14 @@ class RecordLog:
     def __init__(self, directory: Path) -> None:
         create_directory(directory, 0o700)
         self.write_error: OSError | None = None  # Of the latest write.
-        self._directory = directory
+        self.directory = directory
         self._lock = threading.Lock()
         self._pending: deque[tuple[list[bytes], list[OSError | None]]] = deque()
         self._buffer = mmap.mmap(-1, EXTENSION_BYTES)  # Page-aligned, as direct I/O requires.
         self._descriptor = NO_DESCRIPTOR
         self._tail = b""  # The records' last, partial block, which the next write repeats.
         self._tail_offset = self._file_size = 0
-        self._file_name = ""
+        self.file_name = ""
         self._is_closed = False
 
     def append_records(self, payloads: Iterable[bytes]) -> None:
@@ -107,7 +135,7 @@ class RecordLog:
         """Return the existing files, to which nothing more will be appended."""
         with self._lock:
             self._close_file()
-            return list_log_files(self._directory)
+            return list_log_files(self.directory)
 
     def close(self) -> None:
         with self._lock:
@@ -124,14 +152,16 @@ class RecordLog:
         for _, result in group:
             result.append(self.write_error)
 
-    def _write_payloads(self, payloads: list[bytes]) -> None:
+    def _write_payloads(self, payloads: list[bytes]) -> list[LocatedRecord]:
         if self._descriptor == NO_DESCRIPTOR or self._tail_offset > MAX_FILE_BYTES:
             self._open_file()
-        records = [HEADER.pack(MAGIC, len(p), zlib.crc32(p)) + p for p in payloads]
+        records = list(map(_encode_record, payloads))
         self._write_content(b"".join([self._tail, *records]))
         if not os.fstat(self._descriptor).st_nlink:  # It was deleted, or moved to another volume.
             self._open_file()
             self._write_content(b"".join(records))
+        start = self._tail_offset + len(self._tail) - sum(map(len, records))
+        return list(zip(accumulate(map(len, records), initial=start), payloads, strict=False))
 
     def _write_content(self, content: bytes) -> None:
         size = len(content) + -len(content) % BLOCK_BYTES
@@ -153,13 +183,17 @@ class RecordLog:
         self._close_file()
         if self._is_closed:
             raise OSError(errno.EBADF, "The log is closed")
-        create_directory(self._directory, 0o700)
-        path = self._directory / format_file_name(time.time())
+        create_directory(self.directory, 0o700)
+        path = self.directory / self._create_file_name()
+        self.file_name = path.name  # No other thread may take the new file for a closed one.
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_DSYNC, PRIVATE_MODE)
         with suppress(OSError):  # O_DSYNC alone is as durable, where O_DIRECT is not supported.
             fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
-        sync_directory(self._directory)
-        self._descriptor, self._file_name = descriptor, path.name
+        sync_directory(self.directory)
+        self._descriptor = descriptor
+
+    def _create_file_name(self) -> str:
+        return format_file_name(time.time())
 
     def _close_file(self) -> None:
         if self._descriptor != NO_DESCRIPTOR:

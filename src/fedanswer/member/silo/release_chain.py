@@ -16,7 +16,7 @@ import msgspec
 
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.member.silo.ledger import LogAnchor
-from fedanswer.member.silo.record_log import RecordLog, list_log_files, parse_records
+from fedanswer.member.silo.record_log import LocatedRecord, RecordLog, list_log_files, parse_records
 
 GAP_PREFIX = "-gap-"  # It sorts before every file name.
 
@@ -54,7 +54,8 @@ class ChainedLog(RecordLog):
 
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
-        self._earlier_files = {p: create_empty_anchor(p.name) for p in list_log_files(directory)}
+        self._earlier_files = set(list_log_files(directory))
+        self._ledger_anchors: dict[str, LogAnchor] = {}
         self._anchors: dict[str, LogAnchor] = {}
         self._unhashed: deque[tuple[str, list[bytes]]] = deque()  # With the file's name.
         self._anchor_lock = threading.Lock()
@@ -76,23 +77,25 @@ class ChainedLog(RecordLog):
 
     def skip_anchored_files(self, anchors: Iterable[LogAnchor]) -> None:
         """A crash, or version 0.1, leaves records beyond the newest of the ledger's `anchors`."""
-        known = {self._directory / anchor.file_name: anchor for anchor in sorted(anchors)}
-        complete_paths = set(list(known)[:-1])
-        self._earlier_files = {
-            path: known.get(path, anchor)
-            for path, anchor in self._earlier_files.items()
-            if path not in complete_paths
-        }
+        self._ledger_anchors = {anchor.file_name: anchor for anchor in sorted(anchors)}
+        self._earlier_files -= {self.directory / name for name in list(self._ledger_anchors)[:-1]}
+
+    def add_earlier_file(self, path: Path) -> None:
+        """Have `anchor_earlier_file` read a closed file that has gained records."""
+        self._earlier_files.add(path)
 
     def anchor_earlier_file(self) -> None:
         """Have `get_anchors` include one more earlier file, unless it contradicts its anchor."""
         if self._earlier_files:
-            path, anchor = self._earlier_files.popitem()
+            path = self._earlier_files.pop()
             payloads = list(filter(None, parse_records(path.read_bytes())))
-            empty_anchor, count = create_empty_anchor(path.name), anchor.record_count
+            empty_anchor = create_empty_anchor(path.name)
+            anchor = self._ledger_anchors.get(path.name, empty_anchor)
+            count = anchor.record_count
             if extend_anchor(empty_anchor, payloads[:count]) == anchor:
                 self._anchors[path.name] = extend_anchor(anchor, payloads[count:])
 
-    def _write_payloads(self, payloads: list[bytes]) -> None:
-        super()._write_payloads(payloads)
-        self._unhashed.append((self._file_name, payloads))
+    def _write_payloads(self, payloads: list[bytes]) -> list[LocatedRecord]:
+        records = super()._write_payloads(payloads)
+        self._unhashed.append((self.file_name, payloads))
+        return records

@@ -11,12 +11,21 @@ import msgspec
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.common.protocol.grades import REFERENCE_BYTES, create_query_id
 from fedanswer.member.index.types import NO_SUBJECT, Finding, FindingFlag, decode_findings
 from fedanswer.member.silo.ledger import LogAnchor
-from fedanswer.member.silo.record_log import list_log_files, merge_copies, parse_records
+from fedanswer.member.silo.record_log import (
+    list_log_files,
+    merge_copies,
+    parse_records,
+    select_file_names,
+)
 from fedanswer.member.silo.release_chain import GAP_PREFIX, create_empty_anchor, extend_anchor
+from fedanswer.member.silo.standby.copy_directory import CopyDirectory
 
+# A record is written at most this long before or after its batch's timestamp, by the silo's clock.
+MAX_WRITE_OFFSET_S = 2 * MAX_CLOCK_DIFFERENCE_S
 _CITED, _SKIPPED = FindingFlag.CITED.value, FindingFlag.SKIPPED.value
 
 
@@ -100,6 +109,7 @@ def read_releases(
     end_s: float,
     anchors: Iterable[LogAnchor] = (),
     archive_directories: Iterable[Path] = (),
+    copy: CopyDirectory | None = None,
 ) -> Iterator[Release]:
     """Yield every intact release in the half-open interval, then raise if any can be missing."""
     paths = defaultdict[str, list[Path]](list)
@@ -108,13 +118,18 @@ def read_releases(
             paths[path.name].append(path)
     expected = {a.file_name: a for a in sorted(anchors) if a.start_s < end_s and start_s <= a.end_s}
     gaps = [expected.pop(name) for name in list(expected) if name.startswith(GAP_PREFIX)]
-    problems = dict.fromkeys(expected.keys() - paths.keys(), "is missing")
-    for name, copy_paths in sorted(paths.items()):
+    parts = copy.list_parts() if copy else {}
+    recent = select_file_names(parts, start_s - MAX_WRITE_OFFSET_S, end_s + MAX_WRITE_OFFSET_S)
+    copied_names = parts.keys() & {*expected, *recent}
+    problems = dict.fromkeys(expected.keys() - paths.keys() - copied_names, "is missing")
+    for name in sorted(paths.keys() | copied_names):
         anchor = expected.get(name) or create_empty_anchor(name)
-        contents = [path.read_bytes() for path in copy_paths]
+        contents = [path.read_bytes() for path in paths[name]]
+        if copy and name in copied_names:
+            contents.append(copy.read_content(name, parts[name]))
         contents += [merge_copies(contents)] if len(contents) > 1 else []
-        copies = (_read_copy(content, anchor) for content in contents)
-        problem, intact = max(copies, key=lambda copy: (len(copy[1]), not copy[0]))
+        results = (_read_copy(content, anchor) for content in contents)
+        problem, intact = max(results, key=lambda result: (len(result[1]), not result[0]))
         if problem:
             problems[name] = problem
         for payload in intact:

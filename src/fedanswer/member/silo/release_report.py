@@ -1,7 +1,7 @@
 """Read the release log for a report, verified against the ledger. The silo may be stopped."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,6 +15,7 @@ from fedanswer.member.silo.finding_references import resolve_finding_references
 from fedanswer.member.silo.ledger import LogAnchor
 from fedanswer.member.silo.ledger_files import create_codec, read_local_ledger
 from fedanswer.member.silo.release_log import Release, read_releases
+from fedanswer.member.silo.standby.copy_directory import CopyDirectory
 
 
 def _read_anchors(config: SiloConfig) -> tuple[list[LogAnchor], str]:
@@ -38,14 +39,16 @@ def _read_anchors(config: SiloConfig) -> tuple[list[LogAnchor], str]:
     )
 
 
-def _require_known_document(config: SiloConfig, document: str, references: set[str]) -> None:
+def _require_known_document(
+    config: SiloConfig, copy: CopyDirectory, document: str, references: set[str]
+) -> None:
     """An empty report must mean that nobody received the document, and not a mistyped name."""
     try:
         if any(SiloAdmin(config).find_document_ids(list(references))):
             return
         cause = f"is neither a document ID nor a reference of member={config.member!r}"
     except FedanswerError:
-        releases = read_releases(config.release_log_directory, -math.inf, math.inf)
+        releases = read_releases(config.release_log_directory, -math.inf, math.inf, copy=copy)
         if any(references.intersection(release.findings + release.skipped) for release in releases):
             return
         cause = "is in no release. Start the silo to learn whether that document exists"
@@ -57,25 +60,26 @@ def report_releases(
     start_s: float,
     end_s: float,
     document: str | None = None,
-    archive_directories: Iterable[Path] = (),
+    archive_directories: Sequence[Path] = (),
 ) -> Iterator[Release]:
     """Yield the releases in the half-open interval, then raise if the report may be incomplete.
 
     `document`, an ID or a reference, selects the releases of that document.
     """
+    keys, directory = PrivateKeys.read(config.key_file), config.release_log_directory
+    copy = CopyDirectory(config.get_release_copy_directory(), keys, archive_directories)
     references = set()
     if document is not None:
-        key = PrivateKeys.read(config.key_file).derive_data_key("reference")
+        key = keys.derive_data_key("reference")
         document = document.encode(errors="replace").decode()
         references = {document.lower(), create_reference_function(key)(document).hex()}
-        references = set(resolve_finding_references(config.release_log_directory, list(references)))
+        references = set(resolve_finding_references(directory, list(references), copy))
     (anchors, doubt), is_empty = _read_anchors(config), True
-    directory = config.release_log_directory
-    for release in read_releases(directory, start_s, end_s, anchors, archive_directories):
+    for release in read_releases(directory, start_s, end_s, anchors, archive_directories, copy):
         if document is None or references.intersection(release.findings + release.skipped):
             is_empty = False
             yield release
     if doubt:
         raise FedanswerError("unverified_release_log", doubt)
     if is_empty and document is not None:
-        _require_known_document(config, document, references)
+        _require_known_document(config, copy, document, references)

@@ -31,11 +31,12 @@ from fedanswer.member.silo.key_rotation import activate_next_keys
 from fedanswer.member.silo.ledger import LogAnchor, Reservation
 from fedanswer.member.silo.ledger_controls import merge_controls
 from fedanswer.member.silo.quota import get_day
-from fedanswer.member.silo.release_chain import ChainedLog
 from fedanswer.member.silo.release_log import read_last_records
 from fedanswer.member.silo.releasing import Releaser
 from fedanswer.member.silo.retraction_groups import RetractionGroups
 from fedanswer.member.silo.retraction_replay import RetractionReplayer
+from fedanswer.member.silo.standby.copied_log import CopiedLog
+from fedanswer.member.silo.standby.copy_directory import CopyDirectory
 from fedanswer.member.silo.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
 
@@ -71,7 +72,8 @@ class Silo:
         self._accounts_added = asyncio.Event()
         self._trust_changed = asyncio.Event()
         self.trust = TrustDirectory(config.trust_directory)
-        self.release_log = ChainedLog(config.release_log_directory)
+        copy = CopyDirectory(config.get_release_copy_directory(), identity.keys)
+        self.release_log = CopiedLog(config.release_log_directory, copy)
         self._stored_anchors: set[LogAnchor] = set()
         self._controls_lock = asyncio.Lock()
         self._controls = Controls()  # Those in effect, which outlast the loss of their file.
@@ -104,6 +106,7 @@ class Silo:
 
     async def serve_until(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Raises FencedError if a standby takes over."""
+        self.release_log.start_copying()
         stamp = self.trust.get_controls_stamp()
         self._load_controls()
         self._apply_controls()

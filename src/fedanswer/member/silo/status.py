@@ -88,6 +88,7 @@ async def get_status(silo: Silo) -> SiloStatus:
         awaits_import=waiting_for == FIRST_IMPORT_CAUSE,
         ledger_error=silo.ledger.incomplete_cause,
         has_store_loss=silo.trust.has_store_loss,
+        release_copy_problem=silo.release_log.describe_copy_problem(),
         is_disk_full=_is_disk_full(silo),
         boot_counter=boot.counter if boot else None,
         policy_version=silo.identity.chain.version,

@@ -157,8 +157,8 @@ class _RequestHandler:
                 references = [collection.get_reference(item).hex() for item in document_ids]
                 return messages.RetractionResult(unknown_ids, references)
             case messages.Resolve(references):
-                directory = silo.config.release_log_directory
-                references = resolve_finding_references(directory, references)
+                log = silo.release_log
+                references = resolve_finding_references(log.directory, references, log.copy)
                 return collection.resolve_references(list(map(_decode_reference, references)))
             case messages.FindKnownIds(document_ids, must_be_complete):
                 self._run_on_loop(self._wait_for_recovery())

@@ -1,0 +1,1 @@
+"""What a silo copies to other storage of its member, so that the loss of its disk loses nothing."""

@@ -1,0 +1,160 @@
+"""A release log whose appends also wait for the copy (journal/release-log-copy.md).
+
+The copy's storage may hang, so only two daemon threads access it. The sender copies new records.
+Whatever it drops, the reconciler copies from the log's files.
+"""
+
+import math
+import threading
+import time
+from collections.abc import Iterable
+from itertools import groupby
+from operator import itemgetter
+from pathlib import Path
+
+from fedanswer.common.logs import log_error
+from fedanswer.member.silo.record_log import LocatedRecord
+from fedanswer.member.silo.release_chain import ChainedLog
+from fedanswer.member.silo.standby.copy_directory import (
+    CopyDirectory,
+    PartWriter,
+    check_free_space,
+)
+from fedanswer.member.silo.standby.reconciler import Reconciler
+
+COPY_TIMEOUT_S = 0.1
+# After a timeout, appends wait again once the copy has kept within COPY_TIMEOUT_S for this long.
+RESUME_DELAY_S = 2.0
+MAX_QUEUED_RECORDS = 4096
+POLL_INTERVAL_S = 1.0
+CLOSE_TIMEOUT_S = 2.0
+REPORT_DELAY_S = 10.0  # A copy that is behind for less than this is not reported.
+
+
+class CopiedLog(ChainedLog):
+    """A failure of the copy never fails an append. Call `start_copying` once."""
+
+    def __init__(self, directory: Path, copy: CopyDirectory) -> None:
+        super().__init__(directory)
+        self.copy = copy
+        self._changed = threading.Condition()
+        self._queue: list[tuple[str, LocatedRecord]] = []
+        self._queued_count = self._sent_count = 0
+        self._resume_at_s = -math.inf  # Appends do not wait before this. Infinite during a stall.
+        self._needs_new_part = False
+        self._errors: dict[str, Exception] = {}  # By the activity whose last attempt failed.
+        self._in_sync_at_s = time.monotonic()
+        self._stop = threading.Event()
+        self._reconciler = Reconciler(self, copy, self._stop, self._request_new_part)
+        self._writer: PartWriter | None = None
+
+    def start_copying(self) -> None:
+        for target in (self._send_forever, self._reconcile_forever):
+            threading.Thread(target=target, name="release-copy", daemon=True).start()
+
+    def describe_copy_problem(self) -> str:
+        """Return why a record may have only one copy, or an empty string."""
+        for error in self._errors.copy().values():
+            return f"failed: {getattr(error, 'strerror', None) or type(error).__name__}"
+        if self._is_in_sync or time.monotonic() - self._in_sync_at_s < REPORT_DELAY_S:
+            return ""
+        if time.monotonic() < self._resume_at_s:
+            return f"takes over {COPY_TIMEOUT_S} s for a write"
+        return "is catching up"
+
+    def append_records(self, payloads: Iterable[bytes]) -> None:
+        super().append_records(payloads)
+        with self._changed:
+            count = self._queued_count
+
+            def is_released() -> bool:
+                return self._sent_count >= count or time.monotonic() < self._resume_at_s
+
+            if not self._changed.wait_for(is_released, COPY_TIMEOUT_S):
+                self._resume_at_s = math.inf
+
+    def close(self) -> None:
+        super().close()
+        with self._changed:
+            self._changed.wait_for(lambda: self._sent_count == self._queued_count, CLOSE_TIMEOUT_S)
+            self._stop.set()
+            self._changed.notify_all()
+
+    @property
+    def _is_in_sync(self) -> bool:
+        return self._reconciler.is_caught_up and time.monotonic() >= self._resume_at_s
+
+    def _request_new_part(self) -> None:
+        self._needs_new_part = True
+
+    def _write_payloads(self, payloads: list[bytes]) -> list[LocatedRecord]:
+        records = super()._write_payloads(payloads)
+        with self._changed:
+            if len(self._queue) >= MAX_QUEUED_RECORDS:
+                self._reconciler.mark_uncopied(self.file_name)
+            elif records:
+                self._queue += ((self.file_name, record) for record in records)
+                self._queued_count += len(records)
+                self._changed.notify_all()
+        return records
+
+    def _send_forever(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._queue or self._stop.is_set())
+                queue, self._queue = self._queue, []
+            if not queue:
+                return self._close_writer()
+            started_at_s = time.monotonic()
+            for name, group in groupby(queue, itemgetter(0)):
+                self._send_records(name, [record for _, record in group])
+            with self._changed:
+                now_s = time.monotonic()
+                if self._resume_at_s == math.inf or now_s - started_at_s > COPY_TIMEOUT_S:
+                    self._resume_at_s = now_s + RESUME_DELAY_S
+                self._sent_count += len(queue)
+                self._changed.notify_all()
+
+    def _send_records(self, name: str, records: list[LocatedRecord]) -> None:
+        if self._errors.keys() & {"send", "space"}:  # The reconciler finds out when to try again.
+            return self._reconciler.mark_uncopied(name)
+        try:
+            if self._needs_new_part or (self._writer and self._writer.log_name != name):
+                self._needs_new_part = False
+                self._close_writer()
+            self._writer = self._writer or self.copy.create_writer(name)
+            self._writer.copy_records(records)
+        except Exception as error:
+            self._needs_new_part = True
+            self._reconciler.mark_uncopied(name)
+            self._record_error("send", error)
+        return None
+
+    def _close_writer(self) -> None:
+        writer, self._writer = self._writer, None
+        if writer:
+            writer.close()
+
+    def _reconcile_forever(self) -> None:
+        delay_s = 0.0
+        while not self._stop.wait(delay_s):
+            delay_s = POLL_INTERVAL_S
+            try:
+                if self._reconciler.run_step():
+                    delay_s = 0
+                    self._errors.pop("send", None)
+                self._errors.pop("reconcile", None)
+            except Exception as error:
+                self._record_error("reconcile", error)
+            try:
+                check_free_space(self.copy.directory)
+                self._errors.pop("space", None)
+            except OSError as error:
+                self._record_error("space", error)
+            if self._is_in_sync:
+                self._in_sync_at_s = time.monotonic()
+
+    def _record_error(self, activity: str, error: Exception) -> None:
+        if activity not in self._errors:
+            log_error("release_copy_failed", error, activity=activity)
+        self._errors[activity] = error.with_traceback(None)

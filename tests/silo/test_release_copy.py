@@ -1,0 +1,179 @@
+"""The release log's second copy, without a cluster and then in one."""
+
+import math
+import shutil
+import threading
+from contextlib import ExitStack, closing
+
+import pytest
+
+from fedanswer import Client, Part, Query, SiloAdmin, Subject
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.member.silo.record_log import list_log_files
+from fedanswer.member.silo.release_chain import ChainedLog
+from fedanswer.member.silo.release_log import read_releases
+from fedanswer.member.silo.standby import copied_log, copy_directory
+from fedanswer.member.silo.standby.copied_log import CopiedLog
+from fedanswer.member.silo.standby.copy_directory import CopyDirectory, PartWriter
+from tests.silo.test_release_chain import encode_record, write_log
+from tests.support import expect_error, run_command, wait_until
+
+ACCOUNTS = [f"55012-8817{number}" for number in range(6)]
+KEYS = PrivateKeys.generate()
+
+
+@pytest.fixture
+def copy(tmp_path):
+    return CopyDirectory(tmp_path / "copy", KEYS)
+
+
+@pytest.fixture
+def open_log(tmp_path, copy, monkeypatch):
+    monkeypatch.setattr(copied_log, "POLL_INTERVAL_S", 0.01)
+    monkeypatch.setattr(copied_log, "RESUME_DELAY_S", 0.05)
+    monkeypatch.setattr(copied_log, "REPORT_DELAY_S", 0)
+    with ExitStack() as stack:
+
+        def open_log():
+            log = stack.enter_context(closing(CopiedLog(tmp_path / "log", copy)))
+            log.start_copying()
+            return log
+
+        yield open_log
+
+
+def count_releases(directory, anchors=(), copy=None):
+    return len(list(read_releases(directory, 0, math.inf, anchors, copy=copy)))
+
+
+def count_copied(copy):
+    parts = copy.list_parts()
+    return sum(len(dict(copy.read_records(name, paths))) for name, paths in parts.items())
+
+
+def test_append_returns_once_the_encrypted_copy_has_it(tmp_path, open_log, copy, monkeypatch):
+    monkeypatch.setattr(copied_log, "COPY_TIMEOUT_S", 60)
+    log = open_log()
+    for count in range(1, 21):
+        log.append_records([encode_record(count, "a purpose")])
+        assert count_releases(tmp_path / "empty", log.get_anchors(), copy) == count
+    assert not any(b"a purpose" in path.read_bytes() for path in copy.directory.iterdir())
+
+
+def test_copy_is_checked_against_the_anchors_and_the_key(tmp_path, open_log, copy):
+    log = open_log()
+    log.append_records([encode_record(1)])
+    wait_until(lambda: count_copied(copy) == 1)
+    shutil.copytree(copy.directory, tmp_path / "stale")
+    foreign_copy = CopyDirectory(copy.directory, PrivateKeys.generate())
+    with expect_error("corrupt_release_log"):
+        count_releases(tmp_path / "empty", log.get_anchors(), foreign_copy)
+    log.append_records([encode_record(2)])
+    log.close()
+    copy = CopyDirectory(tmp_path / "stale", KEYS)
+    with expect_error("corrupt_release_log") as error:
+        count_releases(tmp_path / "empty", log.get_anchors(), copy)
+    assert "has 1 of record_count=2" in error.value.message
+
+
+def test_appends_pass_a_blocked_copy_which_then_catches_up(open_log, copy, monkeypatch):
+    resumed, copy_records = threading.Event(), PartWriter.copy_records
+    monkeypatch.setattr(copied_log, "MAX_QUEUED_RECORDS", 5)
+    monkeypatch.setattr(
+        PartWriter, "copy_records", lambda *arguments: resumed.wait() and copy_records(*arguments)
+    )
+    log = open_log()
+    log.append_records([encode_record(0)])
+    monkeypatch.setattr(copied_log, "COPY_TIMEOUT_S", 3600)  # No later append may wait.
+    for number in range(1, 20):
+        log.append_records([encode_record(number)])
+    assert "takes over" in log.describe_copy_problem()
+    resumed.set()
+    wait_until(lambda: not log.describe_copy_problem())
+    assert count_copied(copy) == 20
+
+
+@pytest.mark.parametrize("fault", ["replaced", "full"])
+def test_failed_copy_is_reported_and_catches_up(open_log, copy, monkeypatch, fault):
+    log = open_log()
+    log.append_records([encode_record(0)])
+    wait_until(lambda: count_copied(copy) == 1 and not log.describe_copy_problem())
+    with monkeypatch.context() as patch:
+        if fault == "full":
+            patch.setattr(copy_directory, "MIN_FREE_BYTES", 2**70)
+        else:
+            patch.setattr(copy, "directory", copy.directory.with_name("file"))
+            copy.directory.touch()
+            shutil.rmtree(copy.directory.with_name("copy"))
+        wait_until(lambda: log.describe_copy_problem().startswith("failed"))
+        log.append_records([encode_record(1)])
+    log.append_records([encode_record(2)])
+    wait_until(lambda: count_copied(copy) == 3 and not log.describe_copy_problem())
+
+
+def test_earlier_files_are_copied_and_a_damaged_part_is_replaced(tmp_path, open_log, copy):
+    for timestamps_s in ([1, 2], [3], [4]):
+        write_log(tmp_path / "log", timestamps_s)
+    with closing(open_log()):
+        wait_until(lambda: count_copied(copy) == 4)
+    path = min(copy.directory.iterdir())
+    path.write_bytes(path.read_bytes()[:30])
+    assert count_copied(copy) == 2
+    open_log()
+    wait_until(lambda: count_copied(copy) == 4)
+
+
+def test_lost_files_are_restored_and_archived_ones_are_not(tmp_path, open_log, copy):
+    directory = tmp_path / "log"
+    archived, _ = write_log(directory, [1])
+    with closing(ChainedLog(directory)) as log:
+        log.append_records([encode_record(2)])
+        backup = (truncated := list_log_files(directory)[-1]).read_bytes()
+        log.append_records([encode_record(3)])
+    lost, anchors = write_log(directory, [4])
+    anchors |= log.get_anchors()
+    with closing(open_log()):
+        wait_until(lambda: count_copied(copy) == 4)
+    archived.unlink()
+    lost.unlink()
+    truncated.write_bytes(backup)
+    log = open_log()
+    wait_until(lambda: count_releases(directory) == 3 and not log.describe_copy_problem())
+    assert count_releases(directory, anchors) == 3
+    assert list_log_files(directory) == [truncated, lost]
+
+
+def test_report_and_finding_references_survive_the_loss_of_the_disk(start_cluster, tmp_path):
+    documents = [{"id": each, "text": f"Account {each} got a wire."} for each in ACCOUNTS]
+    cluster = start_cluster({"alder": documents}, replica_count=1, coordinator_count=1)
+    config = SiloAdmin.from_config(path := cluster.get_silo_config_path("alder")).config
+
+    def run_silo_command(*arguments, exit_code=0):
+        result = run_command("silo", *arguments, "--config", path)
+        assert result.returncode == exit_code, result
+        return result.stdout
+
+    run_silo_command("backup", tmp_path / "backup")
+    query = Query(subjects=[Subject(identifiers=[Part("account", each)]) for each in ACCOUNTS])
+    with Client.from_profile(cluster.get_profile_path("alder")) as client:
+        [match] = client.ask(query, investigator="recipient").matches
+    uncited = next(item for item in match.subjects if not item.citations)
+    expected_report = run_silo_command("export-log", "--document", uncited.reference)
+    assert "recipient" in expected_report
+    cluster.kill_node("alder")
+    shutil.rmtree(config.data_directory)
+    run_silo_command("restore", tmp_path / "backup")
+    cluster.start_node("alder")
+    assert run_silo_command("export-log", "--document", uncited.reference) == expected_report
+    wait_until(lambda: count_releases(config.release_log_directory) == 1)
+    assert run_silo_command("resolve", uncited.reference).strip() == ACCOUNTS[uncited.subject]
+
+    assert "no copy on a second disk" in run_silo_command("doctor")
+    config.release_log_directory.rename(tmp_path / "archive")
+    assert run_silo_command("resolve", uncited.reference).strip() == ACCOUNTS[uncited.subject]
+    cluster.stop_node("alder")
+    shutil.rmtree(config.get_release_copy_directory())
+    config.get_release_copy_directory().touch()
+    cluster.start_node("alder")
+    assert "no current second copy" in run_silo_command("doctor", exit_code=1)
+    assert "fedanswer_silo_release_copy_behind 1" in run_silo_command("metrics")
