@@ -71,6 +71,21 @@ def test_invalid_change_writes_no_proposal(flags, expected_code):
     assert not Path("next").exists()
 
 
+@pytest.mark.parametrize(
+    ("store_ports", "aggregator_count"),
+    [([1, 2, 3, 4, 5], 1), ([1, 2], 1), ([1, 1, 2], 1), ([1, 2, 3], 0), ([], 1)],
+)
+def test_addresses_must_cover_exactly_the_slots(store_ports, aggregator_count):
+    def propose_addresses(ports, count):
+        flags = [*(f"--store=host:{port}" for port in ports), *["--aggregator=host:9"] * count]
+        invoke_command("policy", "propose", "next", *flags, chain=CHAIN_FILE)
+
+    with expect_error("invalid_change"):
+        propose_addresses(store_ports, aggregator_count)
+    propose_addresses([1, 2, 3], 1)
+    assert Path("next").exists()
+
+
 def test_difference_shows_only_what_changes(capsys):
     invoke_command("policy", "propose", "next", chain=CHAIN_FILE, suspend_member="c", quorum=1)
     capsys.readouterr()

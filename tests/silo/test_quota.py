@@ -133,12 +133,29 @@ def test_clean_stops_forfeit_nothing_and_end_charging():
     assert (boot.spend_remainder(), boot.spend_remainder(asker=BOB)) == (210, 300)
 
 
-@pytest.mark.parametrize("limit", [3, 5, 30, 1000])
-def test_crash_loop_makes_the_silo_missed_and_refuses_nobody(limit):
+@pytest.mark.parametrize("limit", [30, 300, 100_000])
+def test_any_number_of_crashes_leaves_most_of_the_days_limit(limit):
+    ledger, released_count = [], 0
+    for _ in range(150):
+        boot = SimulatedBoot(ledger, limit)
+    assert not boot.quota.is_forfeited(NOON_S, TOP_K)
+    while boot.ask() == Outcome.CONTRIBUTED:
+        released_count += TOP_K
+    assert 0.57 * limit <= released_count <= limit
+    assert boot.ask() == Outcome.LIMIT_EXCEEDED
+    assert boot.ask(timestamp_s=MIDNIGHT_S) == Outcome.CONTRIBUTED
+    assert ledger[-1].investigator_block == max(TOP_K, limit // 20)
+
+
+@pytest.mark.parametrize(("old_limit", "limit"), [(3, 3), (5, 5), (10_000, 30), (10**6, 1000)])
+def test_forfeited_limit_makes_the_silo_missed_and_refuses_nobody(old_limit, limit):
     ledger = []
     for _ in range(25):
-        boot = SimulatedBoot(ledger, limit)
+        SimulatedBoot(ledger, old_limit)
+    boot = SimulatedBoot(ledger, limit)
     assert boot.ask() == Outcome.QUOTA_FORFEITED
+    assert boot.quota.is_forfeited(NOON_S, TOP_K)
+    assert not boot.quota.is_forfeited(MIDNIGHT_S, TOP_K)
 
 
 def test_investigator_who_spends_the_remainder_after_one_crash_is_refused():

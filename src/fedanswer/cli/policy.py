@@ -42,9 +42,11 @@ JoinRequestsOption = Annotated[list[Path] | None, Option(help="A member's join r
 NamesOption = Annotated[list[str] | None, Option(help="A member's name.")]
 MeasurementsOption = Annotated[list[str] | None, Option(help="From `fedanswer image build`.")]
 RootsOption = Annotated[list[Path] | None, Option(help="A platform's root.pem.")]
-AddressesOption = Annotated[
-    list[str] | None,
-    Option("--store", "--aggregator", help="HOST:PORT of an enclave. Silos connect to no other."),
+StoresOption = Annotated[
+    list[str] | None, Option("--store", help="HOST:PORT of each store. Silos connect to no other.")
+]
+AggregatorsOption = Annotated[
+    list[str] | None, Option("--aggregator", help="HOST:PORT of each aggregator.")
 ]
 PopulationOption = Annotated[
     int | None, Option(help="People in all silos' records, which decides how rare a name is.")
@@ -107,6 +109,21 @@ def _update_chain_file(chain_file: Path, coordinators: list[str] | None) -> Poli
     return chain
 
 
+def _list_enclave_addresses(
+    stores: list[str] | None, aggregators: list[str] | None, store_slot_count: int
+) -> list[str] | None:
+    """The result replaces the policy's whole list, so it must be complete."""
+    if not (stores or aggregators):
+        return None
+    if not (stores and aggregators and len(set(stores)) == len(stores) == store_slot_count):
+        message = (
+            f"Pass one distinct --store for each of {store_slot_count=} slots, which cannot "
+            "change, and --aggregator for every aggregator"
+        )
+        raise UsageError("invalid_change", message)
+    return stores + aggregators
+
+
 @app.command("init")
 def propose_genesis(
     proposal_file: ProposalArgument,
@@ -114,7 +131,8 @@ def propose_genesis(
     measurement: Annotated[str, Option(help="From `fedanswer image build`.")],
     platform_root: Annotated[list[Path], Option(help="A platform's root.pem.")],
     replicas: Annotated[int, Option(help="The number of stores. It cannot change later.")] = 3,
-    enclave_addresses: AddressesOption = None,
+    stores: StoresOption = None,
+    aggregators: AggregatorsOption = None,
     quorum: QuorumOption = None,
     population: PopulationOption = None,
     word_vector_digest: WordVectorOption = HUB_DIGEST,
@@ -127,7 +145,7 @@ def propose_genesis(
     roots = list(map(_read_root, platform_root))
     expiry_s = _compute_expiry(valid_days)
     values = _select_values(
-        enclave_addresses=enclave_addresses or None,
+        enclave_addresses=_list_enclave_addresses(stores, aggregators, replicas),
         quorum=quorum,
         population=population,
         word_vector_digest=word_vector_digest,
@@ -163,7 +181,8 @@ def propose_changes(
         Option("--defer-rotation", help="Keep an exposed storage key while no aggregator runs."),
     ] = False,
     coordinators: CoordinatorsOption = None,
-    enclave_addresses: AddressesOption = None,
+    stores: StoresOption = None,
+    aggregators: AggregatorsOption = None,
     quorum: QuorumOption = None,
     signature_threshold: int | None = None,
     minimum_daily_limit: int | None = None,
@@ -184,7 +203,9 @@ def propose_changes(
     """
     chain = _update_chain_file(chain_file, coordinators)
     values = _select_values(
-        enclave_addresses=enclave_addresses or None,
+        enclave_addresses=_list_enclave_addresses(
+            stores, aggregators, chain.current.store_slot_count
+        ),
         quorum=quorum,
         signature_threshold=signature_threshold,
         minimum_daily_limit=minimum_daily_limit,

@@ -88,7 +88,7 @@ def write_text(answer: Answer, record: AnswerRecord, omitted_citation_count: int
         _write_members(query, full, possible),
         _write_subjects(answer, query, is_page_only, scope),
         _write_excerpts(answer.citations),
-        _write_notes(answer, omitted_citation_count),
+        _write_notes(answer, omitted_citation_count, record.format_version),
     )
     return "\n\n".join(filter(None, map("\n".join, paragraphs)))
 
@@ -229,9 +229,10 @@ def _write_excerpts(citations: list[Citation]) -> Iterator[str]:
         yield f"{line} The same at {format_sources(copies)}." if copies else line
 
 
-def _write_notes(answer: Answer, omitted_citation_count: int) -> Iterator[str]:
+def _write_notes(answer: Answer, omitted_citation_count: int, format_version: int) -> Iterator[str]:
     if unquoted := [each for each in answer.citations if each.no_excerpt_reason == "match_only"]:
-        yield f"These members release no excerpts: {format_sources(unquoted)}."
+        cause = "members release no excerpts" if format_version < 6 else "records are not quoted"
+        yield f"These {cause}: {format_sources(unquoted)}."
     if answer.page != 1:
         yield f"This is page {answer.page}. It omits the records that earlier pages cite."
     elif any(

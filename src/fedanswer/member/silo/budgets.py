@@ -71,6 +71,9 @@ class Budgets:
     def has_new_accounts(self) -> bool:
         return self._passages.has_new_accounts
 
+    def is_forfeited(self, now_s: float) -> bool:
+        return self._passages.is_forfeited(now_s, self._chain.current.top_k)
+
     def get_lookup_usage(self, now_s: float) -> dict[str, int]:
         """Return the lookups that count against each investigator's limit today."""
         return self._lookups.get_usage(now_s)

@@ -32,6 +32,8 @@ from fedanswer.member.silo.account_table import NO_COUNTS, AccountTable
 from fedanswer.member.silo.ledger import AccountRecord, Budget, Reservation
 
 BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
+# After n crashes in a day, a block is (c / (c + n))^2 of its size. Any number forfeit under 43%.
+BLOCK_DECAY_CRASHES = 8
 NEXT_DAY_LEAD_S = 30
 RETAINED_DAY_COUNT = 8
 MAX_INVESTIGATORS_PER_MEMBER = 50_000  # Per day. It bounds the memory that one member can claim.
@@ -54,6 +56,14 @@ class _Day(AccountTable):
         self.unnamed_row = self.row_count  # The ledger has the names of all before it.
         self.is_requested = False  # This boot's opening block may be in the ledger.
         self.is_open = False  # It is in the ledger.
+        self.investigator_block = self.member_block = 0
+
+    def count_crashes(self) -> int:
+        return sum(len(entry.accounts) != entry.final_account_count for entry in self.history)
+
+    def scale_block(self, block: int) -> int:
+        scale = BLOCK_DECAY_CRASHES
+        return block * scale**2 // (scale + self.count_crashes()) ** 2
 
     def set_template(self, row: int, name: str, limit: int, block: int) -> None:
         """`name` is any account of that kind that `history` does not list."""
@@ -148,7 +158,8 @@ class TopUp(NamedTuple):
 class Quota:
     """The accounts of one boot, given the merged reservations of all earlier boots. Thread-safe.
 
-    A block is at least `top_k`. With a block of 0, each charge is in the ledger before its reply.
+    The day's first block is at least `top_k`. With a block of 0, each charge is in the ledger
+    before its reply.
     """
 
     def __init__(
@@ -271,7 +282,7 @@ class Quota:
                 day, rows = self._days[day_number], list(self._due[day_number])
                 blocks = [_reserve_block(day, row, top_up) for row in rows]
                 records = dict(zip(day.get_names(rows), blocks, strict=True))
-                top_up.entries.append(self._create_entry(day_number, records))
+                top_up.entries.append(self._create_entry(day_number, day, records))
             self._due = {}
             return top_up
 
@@ -291,8 +302,15 @@ class Quota:
     def has_crashed(self, now_s: float) -> bool:
         """Return whether an earlier boot may have charged today's accounts without naming them."""
         with self._lock:
-            history = day.history if (day := self._days.get(get_day(now_s))) else []
-        return any(len(entry.accounts) != entry.final_account_count for entry in history)
+            return bool((day := self._days.get(get_day(now_s))) and day.count_crashes())
+
+    def is_forfeited(self, now_s: float, max_count: int) -> bool:
+        """Return whether crashes left a new investigator less than `max_count` today."""
+        with self._lock:
+            if not ((day := self._days.get(get_day(now_s))) and day.is_requested and day.history):
+                return False
+            templates = day.counts[[INVESTIGATOR_TEMPLATE, MEMBER_TEMPLATE]]
+            return bool(templates["allowance"].min() < max_count <= templates["limit"].min())
 
     def add_askers(self, timestamp_s: float, askers: Collection[str]) -> None:
         """Have `get_usage` list `askers`, whom an earlier boot served but may not have named."""
@@ -308,14 +326,14 @@ class Quota:
 
         They only repeat the opening block, so no limit depends on their durability.
         """
-        record, entries = AccountRecord(0, 0, self._investigator_block), []
+        entries = []
         with self._lock:
             while self._unnamed_days:
                 day_number, day = self._unnamed_days.popitem()
                 names = [name for _, name in day.list_accounts(day.unnamed_row)]
-                day.unnamed_row = day.row_count
+                day.unnamed_row, record = day.row_count, AccountRecord(0, 0, day.investigator_block)
                 if records := {name: record for name in names if name.partition("/")[2]}:
-                    entries.append(self._create_entry(day_number, records))
+                    entries.append(self._create_entry(day_number, day, records))
         return entries
 
     def close(self) -> list[Reservation]:
@@ -329,7 +347,7 @@ class Quota:
                 if day.is_requested:
                     counts = day.count_charges()
                     records = {name: AccountRecord(sequence, n, n) for name, n in counts.items()}
-                    entries.append(self._create_entry(day_number, records, len(records)))
+                    entries.append(self._create_entry(day_number, day, records, len(records)))
             return entries
 
     def get_usage(self, now_s: float) -> dict[str, int]:
@@ -358,10 +376,12 @@ class Quota:
     def _request_day(self, day_number: int) -> _Day:
         day = self._days.get(day_number) or self._days.setdefault(day_number, _Day())
         if not day.is_requested:
-            limit, block = self._investigator_limit, self._investigator_block
+            day.investigator_block = day.scale_block(self._investigator_block)
+            day.member_block = day.scale_block(self._member_block)
+            limit, block = self._investigator_limit, day.investigator_block
             day.set_template(INVESTIGATOR_TEMPLATE, "/", limit, block)
             day.set_template(OVERFLOW_TEMPLATE, "/", 0, block)
-            day.set_template(MEMBER_TEMPLATE, "", self._member_limit, self._member_block)
+            day.set_template(MEMBER_TEMPLATE, "", self._member_limit, day.member_block)
             day.restore_accounts()
             day.is_requested = True
             self._due.setdefault(day_number, set())
@@ -372,9 +392,13 @@ class Quota:
         return day
 
     def _create_entry(
-        self, day_number: int, records: dict[str, AccountRecord], final_count: int | None = None
+        self,
+        day_number: int,
+        day: _Day,
+        records: dict[str, AccountRecord],
+        final_count: int | None = None,
     ) -> Reservation:
-        blocks = (self._investigator_block, self._member_block)
+        blocks = day.investigator_block, day.member_block
         return Reservation(self._boot_key, day_number, *blocks, records, final_count, self._budget)
 
 
