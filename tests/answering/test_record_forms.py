@@ -94,6 +94,11 @@ def test_only_the_city_of_an_address_contradicts_it(text, is_match):
         ("Check washing? Nope.", "possible"),
         ("Type: check washing Suspect: N/A", "match"),
         ("Check washing - no", "possible"),
+        ("Check washing | N/A", "possible"),
+        ("Check washing? Unknown.", "possible"),
+        ("Check washing? [ ] Yes [x] No", "possible"),
+        ("Check washing [ ] Yes [x] No", "possible"),
+        ("\u2610Check washing \u2612Kiting", "possible"),
         ("Check washing - no suspect", "match"),
         ("Check washing, suspect - none", "match"),
         ("[ ] Check washing [x] Kiting", "possible"),
@@ -160,6 +165,8 @@ def test_truncated_card_of_a_record_is_found_by_its_last_four_digits(card):
         "Check washing: Yes [x] No [ ]",
         "Check washing: Suspected [ ] Confirmed [x]",
         "We confirmed check washing. Police notified [ ]",
+        "4412 | check washing | No",
+        "AGENT: Check washing?\nCALLER: Yes.",
         "We confirmed check washing\nPolice notified [ ]",
     ],
 )
@@ -209,7 +216,6 @@ def test_item_before_an_empty_box_is_no_full_match(record):
     assert grade_record(record, "check washing") == "possible"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
     "record",
     [
@@ -220,10 +226,39 @@ def test_item_before_an_empty_box_is_no_full_match(record):
         "Fraud type: [x] Check washing [ ] Kiting Other: [ ]",
     ],
 )
-def test_pattern_before_an_empty_box_of_an_undelimited_field_is_a_full_match(record):
-    assert grade_record(record, "check washing") == "match"
+def test_pattern_before_an_empty_box_that_may_be_its_own_is_a_possible_match(record):
+    assert grade_record(record, "check washing") == "possible"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_inapplicable_item_of_a_form_is_no_full_match():
-    assert grade_record("Check washing: N/A", "check washing") == "possible"
+@pytest.mark.parametrize(
+    "value",
+    [
+        *(
+            "N/A",
+            "n/a.",
+            "NA",
+            "Not applicable",
+            "does not apply",
+            "Unknown",
+            "TBD",
+            "-",
+            "none found",
+        ),
+        *("", "\nKiting: Y", "N/A Elder financial abuse: Y", "N/A\n$500 was returned."),
+        *("[ ] Yes [x] No", "Yes [ ] No [ ]"),
+    ],
+)
+@pytest.mark.parametrize("label", ["Check washing:", "Check washing :"])
+def test_label_whose_value_does_not_affirm_it_is_a_possible_match(label, value):
+    assert grade_record(f"{label} {value}", "check washing") == "possible"
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        *("Yes", "X", "confirmed", "$4,500", "Dana Pike", "[x]", "[ ] No [x] Yes"),
+        *("the payee was altered.", "\nThe payee was altered.", "Y  Kiting: N/A"),
+    ],
+)
+def test_label_whose_value_affirms_it_is_a_full_match(value):
+    assert grade_record(f"Check washing: {value}", "check washing") == "match"

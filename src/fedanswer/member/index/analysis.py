@@ -16,8 +16,10 @@ from fedanswer.member.disclosure.sentences import CLASSIFIER
 from fedanswer.member.index.arrays import compute_offsets
 from fedanswer.member.index.chunk_table import ChunkTable
 from fedanswer.member.index.kernels import analysis as kernels
+from fedanswer.member.index.kernels.forms import mark_unaffirmed_labels
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.kernels.names.mentions import Mentions
+from fedanswer.member.index.kernels.negations import mark_negations
 from fedanswer.member.index.mentions import analyze_mentions
 from fedanswer.member.index.sentence_cuts import list_cut_terms
 from fedanswer.member.index.value_table import ValueTable
@@ -142,9 +144,9 @@ def analyze_documents(
     values[:, 1:3] = text.convert_to_bytes(values[:, 1:3])
     kernels.mark_values(chunks, values[:, 1].copy(), values[:, 2].copy())
     is_negated = np.empty(len(chunks.flags), np.bool_)
-    kernels.mark_negations(chunks.flags, offsets, is_negated)
+    mark_negations(chunks.flags, offsets, is_negated)
     source = np.frombuffer(searchable, np.uint8)
-    kernels.mark_denied_questions(source, chunks, offsets, document_offsets, is_negated)
+    mark_unaffirmed_labels(source, chunks, offsets, document_offsets, is_negated)
 
     divided_offsets, sentence_bounds = np.empty_like(chunks.starts), chunks.starts[offsets]
     offsets = divided_offsets[: kernels.divide_sentences(chunks, offsets, divided_offsets)]

@@ -32,6 +32,10 @@ DISJUNCTION = 1 << 10
 NEGATIVE_REPLY = 1 << 11  # After a label or before FOR, a dismissal.
 FOR = 1 << 12
 DEFINITE = 1 << 17  # A question presupposes the phrase after it: "Did she report the theft?"
+POSITIVE_REPLY = 1 << 24
+EMPTY_BOX = 1 << 25
+MARKED_BOX = 1 << 26
+DIVIDER = 1 << 27  # Of a form's cells.
 # These are set for each occurrence.
 CLAUSE_END = 1 << 13  # It has final punctuation.
 COMMA = 1 << 14  # That starts with a comma.
@@ -39,6 +43,13 @@ COLON = 1 << 15  # Or with a colon or question mark.
 VALUE = 1 << 16  # It overlaps a value.
 
 _NUMBER = re.compile(rf"(?:[!-')-/:-?]*[0-9]){{{MAX_WORD_DIGITS + 1}}}[!-')-?]*")
+_SYMBOL_FLAGS = {
+    **dict.fromkeys(["[", "[]", "[_]", "\u2610", "\u25a1"], EMPTY_BOX),
+    **dict.fromkeys(["\u2611", "\u2612", "\u25a0"], MARKED_BOX),
+    **dict.fromkeys(["", "]", "|", "-", "\u2013", "\u2014", "\u2022"], DIVIDER),
+    "n/a": NEGATIVE_REPLY | CLAUSE_END,  # No word continues it.
+}
+_BOX = re.compile(r"\[[x_*\u2713\u2714]\]|[\u2610-\u2612]")
 _JOINED_WORDS = re.compile(r"(?<![^\W_])[^\W\d_]+(?:[-._&/][^\W\d_]+)+(\d?)")
 
 
@@ -54,6 +65,7 @@ def _build_word_flags() -> dict[str, int]:
         (["out"], OUT),
         (["or", "nor"], DISJUNCTION),
         (["no", "n", "nope", "none", "negative", "false"], NEGATIVE_REPLY),
+        (["yes", "y", "x", "yeah", "true", "positive", "likely", "attempted"], POSITIVE_REPLY),
         (["for"], FOR),
         (["the", "her", "his", "its", "my", "our", "their", "your"], DEFINITE),
         ([head for head, _ in lexicon.COMPOUNDS.values()], COMPOUND_HEAD),
@@ -100,9 +112,12 @@ def analyze_chunk(chunk: str) -> tuple[int, list[int], list[int]]:
     for word in words + joined_words:
         flags |= _WORD_FLAGS.get(word, 0)
     if len(words) > 1:  # "card-not-present"
-        flags &= ~(FUNCTION_WORD | CLAUSE_OPENER | NEGATION | DISJUNCTION | NEGATIVE_REPLY | FOR)
+        flags &= ~(FUNCTION_WORD | CLAUSE_OPENER | NEGATION | DISJUNCTION | FOR)
+        flags &= ~(NEGATIVE_REPLY | POSITIVE_REPLY)
         # A slash may separate clauses: "inspected/no skimmer found".
         flags |= _WORD_FLAGS.get(folded.rpartition("/")[2], 0) & NEGATION
+    box = _BOX.search(folded)
+    flags |= _SYMBOL_FLAGS.get(box[0], MARKED_BOX) if box else _SYMBOL_FLAGS.get(folded, 0)
     parts = [part for word in words for part in lexicon.COMPOUNDS.get(word, ())]
     keys = map(stem_word, joined_words + parts)
     word_terms = _hash_words(words)
