@@ -23,6 +23,8 @@ In each area, entries about replaced designs come last.
 | | [masked-values](masked-values.md) | Masking on the digit stream, a label's scope, false all-clears and the lookup budget |
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
 | | [document-store](document-store.md) | Storing documents in the index's segments |
+| | [crash-forfeits](crash-forfeits.md) | Smaller reservations after crashes, and a silo that is ready only if it can contribute |
+| | [outbound-connections](outbound-connections.md) | Redirects, proxies and supervised tasks |
 | | [stable-pages](stable-pages.md) | Detecting records that move between two pages |
 | | [stored-formats](stored-formats.md) | What documents, sources and writes store from 0.5.0 on |
 | | [name-dictionary](name-dictionary.md) | Looking names up without reading records, and when a typing error is another name |

@@ -118,6 +118,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is paused or recovering. Run `fedanswer silo status`."
 
+      - alert: FedanswerSiloBlocked
+        expr: fedanswer_silo_blocked{cause!="pause"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot contribute: {{ $labels.cause }}. Run `fedanswer silo doctor`."
+
       - alert: FedanswerStoresLostRecords
         expr: fedanswer_silo_store_loss == 1
         for: 1m

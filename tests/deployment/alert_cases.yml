@@ -85,3 +85,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: The registration lapses within 30 days. Run `fedanswer silo renew`.}
+
+  - name: A silo that cannot contribute alerts with its cause
+    interval: 1m
+    input_series:
+      - {series: 'fedanswer_silo_blocked{instance="a",cause="clock"}', values: 1+0x8}
+      - {series: 'fedanswer_silo_blocked{instance="b",cause="pause"}', values: 1+0x8}
+    alert_rule_test:
+      - {alertname: FedanswerSiloBlocked, eval_time: 4m, exp_alerts: []}
+      - alertname: FedanswerSiloBlocked
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, cause: clock}
+            exp_annotations: {summary: "a cannot contribute: clock. Run `fedanswer silo doctor`."}

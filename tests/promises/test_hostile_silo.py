@@ -60,6 +60,7 @@ class MockSilo:
     def handle_message(self, link, kind, payload):
         if kind == FanoutKind.ASKERS:
             self.asker_lists.append(payload)
+        if kind != FanoutKind.BATCH:
             return
         batch, search = decode_batch(payload)
         self.collection.run_search(search, np.inf)

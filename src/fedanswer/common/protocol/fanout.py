@@ -33,6 +33,7 @@ class FanoutKind(IntEnum):
     ASKERS = 7  # Aggregator: padded KnownAskers, after the link's first SiloHello with a `boot`.
     ACKNOWLEDGMENT = 8  # Silo: REPLY_HEADER, for each batch that it does not answer at once.
     DEFERRAL = 9  # Silo: REPLY_HEADER, for a searched batch whose reply waits for the stores.
+    CLOCK = 10  # Aggregator: its Unix time, after each SiloHello.
     CHALLENGE = 16  # Aggregator: an integer that is greater than the last.
     CONFIRMATION = 17  # Silo: Confirmation.
 

@@ -302,6 +302,7 @@ class FanOut:
                     self._update_batch(batch)
             self._last_sessions[session.member] = session
         session.boot = hello.boot
+        session.link.send(FanoutKind.CLOCK, encode_message(time.time()))
         self._select_session(session.member)
         if missing := self._revocations.signed_revocations.difference(hello.revocations):
             session.link.send(FanoutKind.REVOCATIONS, encode_message(missing))

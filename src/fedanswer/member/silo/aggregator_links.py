@@ -41,6 +41,7 @@ class AggregatorLinks:
         self._releaser = releaser
         self._handle_revocations = handle_revocations
         self._share_requesters: set[Link] = set()
+        self._clock_offsets_s: dict[Link, float] = {}  # From the monotonic clock to the peer's.
         self._min_batch_ages_s: dict[Link, float] = {}
         identity.chain.listeners.append(self._repeat_share_releases)
         identity.chain.listeners.append(
@@ -91,6 +92,8 @@ class AggregatorLinks:
         elif kind == FanoutKind.ASKERS:
             known = decode_message(remove_padding(payload), KnownAskers)
             self._releaser.quota.add_askers(known.timestamp_s, known.askers)
+        elif kind == FanoutKind.CLOCK:
+            self._clock_offsets_s[link] = decode_message(payload, float) - time.monotonic()
         elif kind == FanoutKind.CHALLENGE:
             version = self._identity.chain.version
             confirmation = Confirmation(decode_message(payload, int), version, time.time())
@@ -107,10 +110,18 @@ class AggregatorLinks:
         self.measurements.pop(link, None)
         self._share_requesters.discard(link)
         self._min_batch_ages_s.pop(link, None)
+        self._clock_offsets_s.pop(link, None)
+
+    def get_clock_difference_s(self) -> float:
+        """Return this machine's clock minus the closest aggregator's. It shows a change at once."""
+        own_offset_s = time.time() - time.monotonic()
+        differences_s = [own_offset_s - each for each in self._clock_offsets_s.values()]
+        return min(differences_s, key=abs, default=0.0)
 
     def _record_arrival(self, link: Link, batch: ReceivedBatch) -> None:
         """The clocks differ, so only the delay above the link's recent minimum is known."""
         age_s = time.time() - batch.timestamp_s
+        self._clock_offsets_s[link] = batch.timestamp_s - time.monotonic()
         previous_s = self._min_batch_ages_s.get(link, math.inf)
         self._min_batch_ages_s[link] = min(previous_s + MAX_CLOCK_DRIFT_PER_BATCH_S, age_s)
         self._releaser.record_duration("arrival", age_s - previous_s)

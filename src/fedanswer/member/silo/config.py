@@ -15,6 +15,8 @@ if TYPE_CHECKING:
 # 33,000 questions a day, each with a full reply (journal/release-quota.md).
 DEFAULT_DAILY_LIMIT = 100_000
 MEMBER_LIMIT_FACTOR = 200
+# A member's limit refuses all its investigators, so its minimum is that of this many.
+MIN_MEMBER_LIMIT_FACTOR = 20
 
 Limit = Annotated[int, msgspec.Meta(ge=0, le=10**15)]
 WorkerCount = Annotated[int, msgspec.Meta(ge=1, le=256)]
@@ -119,6 +121,10 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         if self.member_daily_limit is None:
             return MEMBER_LIMIT_FACTOR * self.daily_limit
         return self.member_daily_limit
+
+    def get_lowest_limit(self) -> int:
+        """Return the value that must reach the policy's `minimum_daily_limit`."""
+        return min(self.daily_limit, self.get_member_limit() // MIN_MEMBER_LIMIT_FACTOR)
 
     def get_service_id(self) -> str:
         """Return the pinned service ID, or raise UsageError if the member has not joined."""

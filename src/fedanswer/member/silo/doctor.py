@@ -16,7 +16,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.silo.admin.client import SiloAdmin
-from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.config import MIN_MEMBER_LIMIT_FACTOR, SiloConfig
 from fedanswer.member.silo.connections import REJECTED_ADDRESS_ERROR
 from fedanswer.member.silo.inspection import inspect_enclaves
 from fedanswer.member.silo.membership import read_membership
@@ -55,10 +55,11 @@ def _check_membership(config: SiloConfig) -> Problems:
     elif member.registered_until_s - time.time() < REGISTRATION_WARNING_S:
         end = datetime.fromtimestamp(member.registered_until_s, UTC)
         yield f"The registration lapses on {end:%Y-%m-%d}", "Run `fedanswer silo renew`"
-    if min(config.daily_limit, config.get_member_limit()) < policy.minimum_daily_limit:
+    if config.get_lowest_limit() < policy.minimum_daily_limit:
         yield (
             "A limit is below the policy's minimum, so every answer lists this silo as missed",
-            f"Set daily_limit and member_daily_limit to at least {policy.minimum_daily_limit}",
+            f"Set daily_limit to at least {policy.minimum_daily_limit}, and member_daily_limit to "
+            f"at least {MIN_MEMBER_LIMIT_FACTOR * policy.minimum_daily_limit}",
         )
 
 

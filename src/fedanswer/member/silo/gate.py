@@ -23,7 +23,6 @@ class Gate:
         self.lease_end_s = math.inf  # Monotonic. The stores' confirmations extend it.
         self.blocked_members: set[str] = set()
         self.word_vector_digest: str | None = None  # Of the model that searches use.
-        self.clock_difference_s = 0.0  # Between this machine and the latest batch.
         self._chain = chain
         self._lowest_limit = lowest_limit
         self._last_tick_s = monotonic_s
@@ -65,8 +64,7 @@ class Gate:
             return Outcome.RECOVERING
         if monotonic_s > self.lease_end_s:
             return Outcome.RECOVERING
-        self.clock_difference_s = now_s - batch.timestamp_s
-        if not abs(self.clock_difference_s) <= MAX_CLOCK_DIFFERENCE_S:
+        if not abs(now_s - batch.timestamp_s) <= MAX_CLOCK_DIFFERENCE_S:
             return Outcome.EXPIRED
         if self.is_limit_below_minimum:
             return Outcome.LIMIT_BELOW_MINIMUM

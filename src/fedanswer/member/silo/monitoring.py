@@ -22,7 +22,7 @@ from fedanswer.common.config import parse_address
 from fedanswer.member.silo.admin.messages import SiloState, SiloStatus
 from fedanswer.member.silo.releasing import DURATION_BUCKETS_S
 from fedanswer.member.silo.service import Silo
-from fedanswer.member.silo.status import get_state, get_status
+from fedanswer.member.silo.status import find_blocker, get_status
 from fedanswer.member.silo.threaded_server import serve_connections
 
 PREFIX = "fedanswer_silo"
@@ -73,6 +73,9 @@ class _SiloCollector:
         for state in get_args(SiloState):
             states.add_metric([state], state == status.state)
         yield states
+        causes = GaugeMetricFamily(f"{PREFIX}_blocked", "Why it is not ready", labels=["cause"])
+        causes.add_metric([status.cause or "none"], bool(status.cause))
+        yield causes
         queries = CounterMetricFamily(f"{PREFIX}_queries", "Plans received", labels=["result"])
         for result in BATCH_RESULTS:
             queries.add_metric([result], silo.releaser.query_counts[result])
@@ -94,8 +97,9 @@ async def _create_response(silo: Silo, path: str) -> tuple[HTTPStatus, str]:
     if path == "/metrics":
         return HTTPStatus.OK, await format_metrics(silo)
     if path == "/healthz":
-        state, _ = get_state(silo)
-        return HTTPStatus.OK if state == "ready" else HTTPStatus.SERVICE_UNAVAILABLE, f"{state}\n"
+        if blocker := find_blocker(silo):
+            return HTTPStatus.SERVICE_UNAVAILABLE, f"{blocker.state}: {blocker.cause}\n"
+        return HTTPStatus.OK, "ready\n"
     return HTTPStatus.NOT_FOUND, "The paths are /healthz and /metrics.\n"
 
 

@@ -99,6 +99,7 @@ class Releaser:
         self.query_counts: Counter[str] = Counter()  # By what happened to the whole batch.
         self.duration_counts = {stage: [0] * (len(DURATION_BUCKETS_S) + 1) for stage in STAGES}
         self.last_error: Exception | None = None  # Cleared by the next release.
+        self.failed_search_count = 0  # Since the last search that succeeded.
         self._collection = collection
         self._release_log = release_log
         self._gate = gate
@@ -302,7 +303,9 @@ class Releaser:
             self._search_plans(job)
             self._charge_reply(job)
         except Exception as error:
+            self.failed_search_count += 1
             return self._report_error(error)
+        self.failed_search_count = 0
         self._end_stage(job, "search")
         if self.quota.is_reserved(job.charge):
             return Outcome.CONTRIBUTED

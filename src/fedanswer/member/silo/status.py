@@ -4,19 +4,30 @@ import asyncio
 import os
 import shutil
 import time
+from typing import NamedTuple
 
+from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.member.silo.admin.messages import (
     MAX_OUTDATED_IMPORTS,
     MissingImport,
     SiloState,
     SiloStatus,
 )
+from fedanswer.member.silo.config import MIN_MEMBER_LIMIT_FACTOR
 from fedanswer.member.silo.record_log import EXTENSION_BYTES
 from fedanswer.member.silo.service import Silo
 
-FIRST_IMPORT_CAUSE = "its first import"
+MAX_FAILED_SEARCHES = 3  # In a row.
 MAX_NAMED_IMPORTS = 5
 MIN_FREE_BYTES = 2 * EXTENSION_BYTES
+
+
+class Blocker(NamedTuple):
+    """`cause` is a fixed word, for metrics. `waiting_for` may name the member's files."""
+
+    state: SiloState
+    cause: str
+    waiting_for: str
 
 
 def _is_disk_full(silo: Silo) -> bool:
@@ -27,44 +38,69 @@ def _is_disk_full(silo: Silo) -> bool:
     )
 
 
-def get_state(silo: Silo) -> tuple[SiloState, str]:
-    """Return the state and what keeps it from being `ready`."""
+def find_blocker(silo: Silo) -> Blocker | None:
+    """Return what keeps the silo from contributing, or None if it is ready."""
     if silo.is_stopping:
-        return "stopping", ""
+        return Blocker("stopping", "stop", "")
+    return _find_recovery_blocker(silo) or _find_serving_blocker(silo)
+
+
+def _describe_store_majority(silo: Silo) -> Blocker:
+    slots = sorted(silo.store.connected_slots)
+    return Blocker("recovering", "stores", f"a majority of stores (connected_slots={slots})")
+
+
+def _find_recovery_blocker(silo: Silo) -> Blocker | None:
     if _is_disk_full(silo):
-        return "recovering", "free disk space"
+        return Blocker("recovering", "disk", "free disk space")
     if error := silo.release_log.write_error:
-        return "recovering", f"a release log that it can write ({error.strerror})"
+        return Blocker("recovering", "disk", f"a release log that it can write ({error.strerror})")
     if not silo.recovered.is_set():
         if cause := silo.ledger.incomplete_cause:
-            return "recovering", f"its complete ledger: {cause}"
+            return Blocker("recovering", "ledger", f"its complete ledger: {cause}")
         if not silo.connections.get_statuses():
-            return "recovering", "a coordinator"
+            return Blocker("recovering", "coordinator", "a coordinator")
         if not silo.store.is_majority_connected:
-            slots = sorted(silo.store.connected_slots)
-            return "recovering", f"a majority of stores (connected_slots={slots})"
-        return "recovering", "its ledger from the stores"
+            return _describe_store_majority(silo)
+        return Blocker("recovering", "ledger", "its ledger from the stores")
     if missing := silo.imports.get_missing_imports():
         names = ", then ".join(map(str, missing[:MAX_NAMED_IMPORTS]))
         suffix = " and others" if len(missing) > MAX_NAMED_IMPORTS else ""
-        return "recovering", f"the missing import of {names}{suffix}"
+        return Blocker("recovering", "missing_import", f"the missing import of {names}{suffix}")
     if silo.gate.lacks_word_vectors:
-        return "recovering", "the policy's word vectors, from their hub or word_vector_directory"
+        need = "the policy's word vectors, from their hub or word_vector_directory"
+        return Blocker("recovering", "word_vectors", need)
+    return None
+
+
+def _find_serving_blocker(silo: Silo) -> Blocker | None:
+    policy, now_s = silo.identity.chain.current, time.time()
     if silo.gate.is_paused:
-        return "paused", "`fedanswer silo resume`"
+        return Blocker("paused", "pause", "`fedanswer silo resume`")
     if silo.gate.is_limit_below_minimum:
-        minimum = silo.identity.chain.current.minimum_daily_limit
-        return "paused", f"a daily_limit of at least minimum_daily_limit={minimum}"
+        minimum = policy.minimum_daily_limit
+        need = f"a daily_limit of at least minimum_daily_limit={minimum}, and a member_daily_limit"
+        return Blocker("paused", "limit", f"{need} of at least {MIN_MEMBER_LIMIT_FACTOR * minimum}")
     if time.monotonic() > silo.gate.lease_end_s:
-        return (
-            "recovering",
-            f"a majority of stores (connected_slots={sorted(silo.store.connected_slots)})",
-        )
+        return _describe_store_majority(silo)
     if not silo.aggregators.measurements:
-        return "recovering", "a verified aggregator"
+        return Blocker("recovering", "aggregator", "a verified aggregator")
     if silo.gate.awaits_import:
-        return "recovering", FIRST_IMPORT_CAUSE
-    return "ready", ""
+        return Blocker("recovering", "first_import", "its first import")
+    if not abs(difference_s := silo.aggregators.get_clock_difference_s()) <= MAX_CLOCK_DIFFERENCE_S:
+        need = f"a clock within {MAX_CLOCK_DIFFERENCE_S} s of the service's ({difference_s=:.0f})"
+        return Blocker("paused", "clock", need)
+    member = policy.members_by_name.get(silo.config.member)
+    if not (member and member.is_active(now_s) and now_s < policy.expires_at_s):
+        return Blocker("paused", "membership", "an unexpired policy in which its member is active")
+    if silo.releaser.quota.is_forfeited(now_s):
+        need = "00:00 UTC or a higher daily_limit, because crashes have forfeited today's"
+        return Blocker("paused", "limit", need)
+    if silo.releaser.failed_search_count >= MAX_FAILED_SEARCHES:
+        return Blocker(
+            "recovering", "search", "a search that succeeds (see `batch_failed` in its log)"
+        )
+    return None
 
 
 async def get_status(silo: Silo) -> SiloStatus:
@@ -74,18 +110,19 @@ async def get_status(silo: Silo) -> SiloStatus:
         count_sources = silo.collection.count_outdated_sources
         outdated_counts = await asyncio.to_thread(count_sources, MAX_OUTDATED_IMPORTS)
     statistics = silo.collection.get_statistics()
-    state, waiting_for = get_state(silo)
+    state, cause, waiting_for = find_blocker(silo) or Blocker("ready", "", "")
     boot, error = silo.aggregators.boot, silo.releaser.last_error
     member = silo.identity.chain.current.members_by_name.get(silo.config.member)
     return SiloStatus(
         member=silo.config.member,
         pid=os.getpid(),
         state=state,
+        cause=cause,
         waiting_for=waiting_for,
         missing_imports=silo.imports.get_missing_imports(),
         outdated_count=silo.collection.outdated_count,
         outdated_imports=[MissingImport(*item) for item in outdated_counts.items()],
-        awaits_import=waiting_for == FIRST_IMPORT_CAUSE,
+        awaits_import=cause == "first_import",
         ledger_error=silo.ledger.incomplete_cause,
         has_store_loss=silo.trust.has_store_loss,
         release_copy_problem=silo.release_log.describe_copy_problem(),
@@ -100,6 +137,6 @@ async def get_status(silo: Silo) -> SiloStatus:
         disk_bytes=statistics.disk_bytes,
         vetoed_measurements=sorted(silo.identity.vetoed_measurements),
         links=silo.connections.get_statuses(),
-        clock_difference_s=silo.gate.clock_difference_s,
+        clock_difference_s=silo.aggregators.get_clock_difference_s(),
         batch_error=(getattr(error, "strerror", None) or type(error).__name__) if error else "",
     )

@@ -191,11 +191,12 @@ class LinkStatus(msgspec.Struct, frozen=True):
 
 
 class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """`waiting_for` says what keeps `state` from being `ready`."""
+    """`waiting_for` says what keeps `state` from being `ready`, and `cause` is one word for it."""
 
     member: str
     pid: int
     state: SiloState
+    cause: str = ""
     waiting_for: str
     missing_imports: list[MissingImport]
     outdated_count: int  # Documents of an earlier release that are not searched.
@@ -215,5 +216,5 @@ class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
     disk_bytes: int
     vetoed_measurements: list[str]
     links: list[LinkStatus]
-    clock_difference_s: float  # This machine's clock minus the latest batch's timestamp.
+    clock_difference_s: float  # This machine's clock minus the closest aggregator's.
     batch_error: str  # Why the latest batch failed, if it did.

@@ -32,7 +32,7 @@ from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S
 from fedanswer.member.silo.finding_references import resolve_finding_references
 from fedanswer.member.silo.import_session import ImportSession, open_session
 from fedanswer.member.silo.service import Silo
-from fedanswer.member.silo.status import get_state, get_status
+from fedanswer.member.silo.status import find_blocker, get_status
 from fedanswer.member.silo.threaded_server import THREAD_COUNT, serve_connections
 
 T = TypeVar("T")
@@ -194,7 +194,8 @@ class _RequestHandler:
         try:
             await asyncio.wait_for(self._silo.recovered.wait(), APPEND_TIMEOUT_S)
         except TimeoutError:
-            message = f"The silo waits for {get_state(self._silo)[1]}"
+            blocker = find_blocker(self._silo)
+            message = f"The silo waits for {blocker.waiting_for if blocker else 'its ledger'}"
             raise RefusalError("unavailable", message) from None
 
     async def _accept_loss(self) -> list[messages.MissingImport]:

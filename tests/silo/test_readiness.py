@@ -1,0 +1,78 @@
+"""A silo that cannot contribute is not ready, and says why."""
+
+import os
+import socket
+import urllib.error
+import urllib.request
+
+import pytest
+from msgspec.structs import replace
+
+from fedanswer import Client, SiloAdmin
+from fedanswer.common.config import write_config
+from fedanswer.member.silo.doctor import run_checks
+from tests.support import wait_until
+
+MEMBER = "bank-2"
+# The silo's clock is ahead by the number in this file.
+CLOCK_SHIM = """
+import pathlib, time
+get_time, path = time.time, pathlib.Path(__file__).with_name("offset")
+time.time = lambda: get_time() + int(path.read_text() or 0)
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    documents = [{"id": "1", "text": "Account 7731-0045-9921 got a wire."}]
+    return start_module_cluster({f"bank-{number}": documents for number in range(3)})
+
+
+def restart_silo(cluster, **settings):
+    path = cluster.get_silo_config_path(MEMBER)
+    cluster.stop_node(MEMBER)
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+        config = SiloAdmin.from_config(path).config
+        write_config(path, replace(config, monitoring_address=address, **settings))
+        cluster.start_node(MEMBER)
+    return SiloAdmin.from_config(path)
+
+
+def get_outcome(cluster):
+    with Client.from_profile(cluster.get_profile_path("bank-0")) as client:
+        answer = client.ask("account 7731-0045-9921", investigator="alice", wait_for_all=True)
+    return answer.audit.outcomes[MEMBER]
+
+
+def assert_cause_is_named(admin, cause):
+    wait_until(lambda: admin.get_status().cause == cause)
+    assert admin.get_status().state != "ready"
+    assert any(cause in finding.fix for finding in run_checks(admin.config))
+    assert f'fedanswer_silo_blocked{{cause="{cause}"}} 1.0' in admin.get_metrics()
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with pytest.raises(urllib.error.HTTPError, match="503") as error:
+        opener.open(f"http://{admin.config.monitoring_address}/healthz")
+    assert cause in error.value.read().decode()
+
+
+def test_wrong_clock_is_named_before_any_question(cluster, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(CLOCK_SHIM)
+    (offset_file := tmp_path / "offset").write_text("0")
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        admin = restart_silo(cluster)
+    offset_file.write_text("90")
+    assert_cause_is_named(admin, "clock")
+    assert get_outcome(cluster) == "expired"
+    offset_file.write_text("0")
+    assert admin.get_status().state == "ready"
+    assert get_outcome(cluster) == "contributed"
+
+
+def test_member_limit_of_one_investigator_refuses_nobody(cluster):
+    assert_cause_is_named(restart_silo(cluster, member_daily_limit=300), "limit")
+    assert get_outcome(cluster) == "limit_below_minimum"
+    assert restart_silo(cluster, member_daily_limit=6000).get_status().state == "ready"
