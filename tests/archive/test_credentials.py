@@ -47,12 +47,13 @@ def test_error_while_a_body_is_read_is_an_os_error(closed_port):
         backend.read_object("identity.json", range(1))
 
 
-def test_credentials_are_looked_up_again_after_a_refusal(closed_port):
+@pytest.mark.parametrize(("code", "status"), [("AccessDenied", 403), ("ExpiredToken", 400)])
+def test_credentials_are_looked_up_again_after_a_refusal(closed_port, code, status):
     backend = open_backend(f"http://127.0.0.1:{closed_port}/answers")
-    response = {"Error": {"Code": "AccessDenied"}, "ResponseMetadata": {"HTTPStatusCode": 403}}
+    response = {"Error": {"Code": code}, "ResponseMetadata": {"HTTPStatusCode": status}}
     client = mock.Mock(**{"get_object.side_effect": ClientError(response, "GetObject")})
     with mock.patch.object(backend, "_create_client", return_value=client) as create_client:
         for _ in range(2):
-            with pytest.raises(OSError, match="AccessDenied"):
+            with pytest.raises(OSError, match=code):
                 backend.read_object("identity.json", range(1))
     assert create_client.call_count == 2

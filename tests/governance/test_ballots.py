@@ -1,6 +1,8 @@
 import time
 from datetime import UTC, datetime
 
+from msgspec.structs import replace
+
 from fedanswer import Client, SiloAdmin
 from fedanswer.common.attestation.enclave import verify_enclave
 from fedanswer.common.config import read_json
@@ -92,6 +94,7 @@ def test_status_names_what_a_ready_enclave_needs():
     check = check_enclave(entry, chain, consortium.now_s)
     assert check.is_ready
     assert check.detail.endswith("more disk space")
+    assert not check_enclave(replace(entry, is_writable=False), chain, consortium.now_s).is_ready
 
 
 def test_old_code_is_approved_only_until_its_retirement():

@@ -301,3 +301,14 @@ def test_store_that_repairs_an_answer_tells_aggregators_that_it_votes(tmp_path):
     service.handle_open(link)
     service._send_heartbeats()
     assert decode_message(link.send.call_args.args[1], tuple[bool, bool])[0]
+
+
+@pytest.mark.parametrize("is_failed", [False, True])
+def test_full_store_lets_a_peer_recover_only_once_its_incarnation_is_durable(is_failed):
+    group = ScriptedGroup(3)
+    group.logs[1].is_full, group.logs[1].is_failed = True, is_failed
+    group.wipe_store(0)
+    group.synchronize_store(0)
+    assert group.replicas[0].is_ready is not is_failed
+    durable_vector = Storage(group.logs[1].copy_durable_state(), 3).vector
+    assert (durable_vector[0] == group.replicas[0].incarnation) is not is_failed

@@ -111,7 +111,7 @@ class FaultInjector:
         return True
 
     def _fill_disk(self, store):
-        store.log.is_full = True
+        store.log.is_full, store.log.is_failed = True, not store.log.is_failed
         self._world.schedule_call(self._draw_duration(), setattr, store.log, "is_full", False)
 
     def _partition_network(self, _):

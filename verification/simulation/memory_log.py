@@ -13,10 +13,14 @@ class MemoryLog:
     is_full: bool = False
     staged: list = field(default_factory=list)
     retained_log: "MemoryLog | None" = None
+    reserved_frame: bytes | None = None
+    is_failed: bool = False  # Unlike a full disk, it also refuses the reserved frame.
 
     def copy_durable_state(self):
         retained_log = self.retained_log and self.retained_log.copy_durable_state()
-        return MemoryLog(list(self.frames), self.snapshot, retained_log=retained_log)
+        copy = MemoryLog(list(self.frames), self.snapshot, retained_log=retained_log)
+        copy.reserved_frame = self.reserved_frame
+        return copy
 
     def stage_frame(self, body):
         self.staged.append(body)
@@ -38,7 +42,14 @@ class MemoryLog:
         self._require_space()
         self.snapshot = len(self.frames), body
 
+    def write_reserved_frame(self, body):
+        if self.is_failed:
+            self._require_space()
+        self.reserved_frame = body
+
     def replay_frames(self):
+        if self.reserved_frame:
+            yield 0, self.reserved_frame
         if self.snapshot:
             yield self.snapshot
         for position in range(self.snapshot[0] if self.snapshot else 0, len(self.frames)):

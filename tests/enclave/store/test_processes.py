@@ -201,6 +201,18 @@ async def test_full_disks_refuse_appends_serve_reads_and_recover_without_restart
     await assert_store_holds(group, 2, saved)
 
 
+async def test_store_restarts_while_a_peer_has_a_full_disk(group):
+    saved = await save_records(group.connect_client(), 3)
+    await group.wait_for_status(1, lambda status: status.metrics["written_records_total"] == 3)
+    resource.prlimit(group.pids[1], resource.RLIMIT_FSIZE, (16_384, resource.RLIM_INFINITY))
+    saved |= await save_records(group.connect_client(), 1)
+    await group.wait_for_status(1, lambda status: not status.is_writable)
+    group.kill_store(0)
+    group.start_store(0)
+    await group.wait_for_status(0, lambda status: status.state == "ready" and status.is_writable)
+    await assert_store_holds(group, 0, saved | await save_records(group.connect_client(), 1))
+
+
 async def test_invalid_calls_fail_without_affecting_later_ones(group):
     client = group.connect_client()
     with pytest.raises(ProtocolError, match="MAX_PAYLOAD_BYTES"):

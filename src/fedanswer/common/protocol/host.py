@@ -78,6 +78,7 @@ class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     state: Literal["ready", "recovering", "stopping", "unreachable"]
     waiting_for: str = ""
+    is_writable: bool = True  # False for a store whose disk takes no answers.
     metrics: dict[str, float] = {}
     silo_metrics: dict[str, dict[str, float]] = {}
     stage_counts: dict[str, list[int]] = {}  # Batches in each of STAGE_BUCKETS_S, and beyond.
@@ -95,6 +96,7 @@ class DirectoryEntry(msgspec.Struct, frozen=True):
     waiting_for: str
     policy_version: int
     evidence: bytes
+    is_writable: bool = True
 
 
 class Directory(msgspec.Struct, frozen=True):

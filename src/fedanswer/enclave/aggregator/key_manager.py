@@ -15,6 +15,7 @@ from fedanswer.common.network.session import VerifiedMember
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.policy import AttestedManifest, KeyManifest, Policy, decode_policy
 from fedanswer.common.protocol.policy_rules import check_draft_roster, compute_holders_digest
+from fedanswer.common.tasks import start_task
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.keyring import Keyring
 from fedanswer.enclave.runtime import Enclave, HostRequest
@@ -157,6 +158,6 @@ class KeyManager(Keyring):
         self._dialers = [network.dial(address, "aggregator", self) for address in addresses]
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
-        task = asyncio.create_task(coroutine)
+        task = start_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)

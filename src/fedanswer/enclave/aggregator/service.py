@@ -31,6 +31,7 @@ from fedanswer.common.protocol.requests import (
     WaitForMissed,
 )
 from fedanswer.common.replication.client import StoreClient
+from fedanswer.common.tasks import start_task
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue
 from fedanswer.enclave.aggregator.archive import LIST_CAPACITY, fetch_record, list_answers
 from fedanswer.enclave.aggregator.authentication import Authenticator, AuthorizedResponder
@@ -267,7 +268,7 @@ class Aggregator:
         except Exception as error:
             self._send_result(responder, (convert_error(error), 0))
         else:
-            task = asyncio.create_task(self._serve_request(responder, credential, request))
+            task = start_task(self._serve_request(responder, credential, request))
             tasks[task] = time.monotonic()
             task.add_done_callback(tasks.pop)
         return session.credential is not None

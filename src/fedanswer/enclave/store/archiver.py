@@ -9,14 +9,14 @@ import hashlib
 import random
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from http import HTTPStatus
 from http.client import HTTPException
 from itertools import accumulate, islice
 from typing import Any
-from urllib.error import HTTPError
-from urllib.request import ProxyHandler, Request, build_opener
+from urllib.request import HTTPHandler, OpenerDirector, Request
 
 from fedanswer.common.errors import ProtocolError, RefusalError
 from fedanswer.common.logs import log_event
@@ -62,7 +62,8 @@ class Archiver:
         self._manifests = replica.storage.manifests
         self._verifications: dict[bytes, bool] = {}
         self._verifications_expire_at_s = 0.0
-        self._opener = build_opener(ProxyHandler({}))
+        self._opener = OpenerDirector()  # It has no handler of proxies or redirects.
+        self._opener.add_handler(HTTPHandler())
         self._readers = ThreadPoolExecutor(READ_THREAD_COUNT)
         log.segment_bytes = min(settings.max_log_bytes // 16, MAX_FILE_BYTES)
 
@@ -98,6 +99,9 @@ class Archiver:
         causes = self._check_error, self._archiving_error, *islice(self.damaged_digests.values(), 1)
         cause = next(filter(None, causes), "a refill is in progress" * self._is_refilling)
         return f"two working archives ({cause})" if cause else self._disk_error
+
+    def list_loops(self) -> list[Callable[[], Awaitable[None]]]:
+        return [self.check_forever, self.archive_forever, self.scrub_forever, self.refill_forever]
 
     async def check_forever(self) -> None:
         """Notice a failed archive even while there is nothing to archive."""
@@ -263,12 +267,10 @@ class Archiver:
     ) -> bytes:
         request = Request(f"http://{self._settings.proxy_address}/{path}", body, method=method)
         try:
-            try:
-                with self._opener.open(request, timeout=timeout_s) as response:
+            with self._opener.open(request, timeout=timeout_s) as response:
+                if response.status == HTTPStatus.OK:
                     return read_response(response)
-            except HTTPError as error:
-                with error:
-                    cause = repr(error.read(MAX_CAUSE_BYTES))[2:-1]  # Escapes control bytes.
+                cause = repr(response.read(MAX_CAUSE_BYTES))[2:-1]  # Escapes control bytes.
         except (OSError, HTTPException) as error:
             cause = f"the archive proxy did not complete a request: {type(error).__name__}"
         raise ProxyError(cause)

@@ -1,4 +1,4 @@
-"""The store's log in plain files: append-only segments and one snapshot.
+"""The store's log in plain files: append-only segments, one snapshot and one reserved frame.
 
 A frame is a marker, the body's length, its checksum and the body. The marker is random per segment
 and is part of the file name. Replay searches for it after a torn or corrupt frame, and no member
@@ -28,6 +28,7 @@ SEGMENT_BYTES = 2**30
 MAX_OPEN_SEGMENTS = 64
 SNAPSHOT_NAME = "snapshot.v2"
 RETAINED_PREFIX = "retained-"
+RESERVED_NAME = "reserved.v1"
 
 _MARKER_BYTES = 8
 _HEADER = struct.Struct(f">{_MARKER_BYTES}sII")
@@ -35,6 +36,8 @@ _CHECKSUM_SEED = 1  # Nonzero, so that a run of zero bytes is not a valid frame.
 _SEGMENT_PATTERN = r"(\d{10})-([0-9a-f]{16})\.log\.v1"
 _POSITIONS_PER_SEGMENT = 2**32
 _MAX_BODY_BYTES = 2**23
+_RESERVED_FRAME_BYTES = 4096
+_RESERVED_OFFSETS = (0, _RESERVED_FRAME_BYTES)  # A torn write leaves one of two copies intact.
 
 
 class _SnapshotFile(msgspec.Struct, array_like=True):
@@ -67,6 +70,7 @@ class FileLog:
         self.handle_deletion: Callable[[], None] = lambda: None  # Of the active segment's file.
         self._directory, self._prefix = directory, prefix
         self._snapshot_path = directory / (prefix + SNAPSHOT_NAME)
+        self._reserved_path = directory / (prefix + RESERVED_NAME)
         paths = sorted(directory.iterdir())
         matches = (re.fullmatch(prefix + _SEGMENT_PATTERN, path.name) for path in paths)
         self._markers = {int(match[1]): bytes.fromhex(match[2]) for match in matches if match}
@@ -128,7 +132,21 @@ class FileLog:
             os.fdatasync(file)
         temporary_path.replace(self._snapshot_path)
 
+    def write_reserved_frame(self, body: bytes) -> None:
+        content = (_encode_header(b"", body) + body).ljust(_RESERVED_FRAME_BYTES, b"\0")
+        descriptor = os.open(self._reserved_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o644)
+        try:
+            for offset in _RESERVED_OFFSETS:
+                if os.pwrite(descriptor, content, offset) < len(content):
+                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        finally:
+            os.close(descriptor)
+        sync_directory(self._directory)
+
     def replay_frames(self) -> Iterator[tuple[int, Buffer]]:
+        with suppress(FileNotFoundError), self._reserved_path.open("rb") as file:
+            bodies = [_read_body(file.fileno(), offset) for offset in _RESERVED_OFFSETS]
+            yield from ((0, body) for body in bodies if body)
         snapshot = self._read_snapshot()
         if snapshot:
             yield 0, snapshot.body

@@ -7,6 +7,7 @@ acknowledgment carries every incarnation whose listing preceded the acknowledged
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import count, islice, takewhile
 from typing import NamedTuple
 
@@ -221,6 +222,9 @@ class Replica:
             self.disk_error = error.with_traceback(None)
             self.counters["disk_errors_total"] += 1
             self._synchronize_at_s = now_s + DISK_RETRY_DELAY_S
+            if not self.storage.is_vector_durable:  # A peer's recovery waits for it.
+                with suppress(OSError):
+                    self.storage.write_reserved_vector()
             return False
         if staged:
             self.disk_error = None
@@ -241,10 +245,11 @@ class Replica:
                 return messages.Records(request_id, self._read_page(message.extents)[0])
             case _ if isinstance(message, Reply):
                 return None
+            # It lists only committed records, and an uncommitted fence is only more cautious.
+            case messages.ListChanges() if storage.is_vector_durable and not self.is_superseded:
+                return self._list_changes(message)
             case _ if not is_durable:
                 return Refused(request_id, "disk_failed")
-            case messages.ListChanges() if not self.is_superseded:
-                return self._list_changes(message)
             case _ if not self.is_operational:
                 return Refused(request_id, "recovering")
             case messages.AppendAnswers():

@@ -8,7 +8,7 @@ import asyncio
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from fedanswer.common.errors import RefusalError
@@ -19,6 +19,7 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.host import EnclaveStatus
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.messages import Message, Sender
+from fedanswer.common.tasks import start_supervised_task, start_task
 from fedanswer.enclave.runtime import Enclave
 from fedanswer.enclave.store.archiver import Archiver
 from fedanswer.enclave.store.file_log import RETAINED_PREFIX, FileLog
@@ -110,6 +111,7 @@ class StoreService:
         return EnclaveStatus(
             state="ready" if self._replica.is_ready and not self._lacks_archives else "recovering",
             waiting_for=" and ".join(filter(None, causes)),
+            is_writable=disk.free >= RESERVED_DISK_BYTES and not self._replica.disk_error,
             metrics={
                 **{name: self._replica.counters[name] for name in _COUNTER_NAMES},
                 "overloaded_total": self._overloaded_count,
@@ -192,7 +194,7 @@ class StoreService:
         if not request.may_read_archive:
             _send_message(link, messages.Refused(request.request_id, "archived"))
         elif key not in reads and len(reads) < MAX_ARCHIVE_READS:  # Or else it is retransmitted.
-            reads[key] = asyncio.create_task(_send_archived(link, archiver, request))
+            reads[key] = start_task(_send_archived(link, archiver, request))
             reads[key].add_done_callback(lambda _: reads.pop(key))
 
     @property
@@ -249,6 +251,8 @@ async def serve_store(enclave: Enclave) -> None:
         slot_count = enclave.chain.current.store_slot_count
         storage = await asyncio.to_thread(Storage, log, slot_count, retained_log=retained_log)
         storage.bind_service(enclave.chain.service_id)
+        with suppress(OSError):  # This reserves the space, unless the disk is full already.
+            storage.write_reserved_vector()
         replica = Replica(config.slot, enclave.keys.signing_key, storage)
         archiver = Archiver(replica, log, config.archive) if config.archive else None
         service = StoreService(replica, data_directory, archiver)
@@ -257,18 +261,9 @@ async def serve_store(enclave: Enclave) -> None:
         for slot, address in enumerate(config.store_addresses):
             if slot != config.slot:
                 enclave.network.dial(address, "store", service)
-        async with asyncio.TaskGroup() as group:
-            loops = (
-                (
-                    archiver.check_forever(),
-                    archiver.archive_forever(),
-                    archiver.scrub_forever(),
-                    archiver.refill_forever(),
-                )
-                if archiver
-                else ()
-            )
-            tasks = list(map(group.create_task, loops))
+        tasks = list(map(start_supervised_task, archiver.list_loops() if archiver else ()))
+        try:
             await service.process_batches(enclave.stop)
+        finally:
             for task in tasks:
                 task.cancel()

@@ -64,8 +64,11 @@ class Log(Protocol):
     def write_snapshot(self, body: bytes) -> None:
         """Replace the snapshot with one that covers every durable frame."""
 
+    def write_reserved_frame(self, body: bytes) -> None:
+        """Durably replace the reserved frame. Only the first call needs free space."""
+
     def replay_frames(self) -> Iterator[tuple[int, Buffer]]:
-        """Yield the snapshot if it is intact, then each intact frame that it does not cover."""
+        """Yield the intact ones of the reserved frame, the snapshot and the frames after it."""
 
 
 class _Owner(msgspec.Struct, array_like=True, kw_only=True):
@@ -174,10 +177,20 @@ class Storage:
     def merge_vector(self, vector: Vector) -> None:
         self.vector = merge_vectors(self.vector, vector)
 
+    @property
+    def is_vector_durable(self) -> bool:
+        return self.vector == self._durable_vector
+
+    def write_reserved_vector(self) -> None:
+        """Make only the vector durable, which a full disk allows once this has succeeded."""
+        metadata = _Metadata(self.vector, {}, service_id=self._service_id)
+        self._log.write_reserved_frame(encode_message(metadata))
+        self._durable_vector = self.vector
+
     def commit_records(self, records: Iterable[Record]) -> None:
         """Make `records`, the vector and the heads durable with one sync, or raise OSError."""
         heads = self.get_changed_heads(self._durable_head_version)
-        if heads or self.vector != self._durable_vector:
+        if heads or not self.is_vector_durable:
             self._stage_frame(_Metadata(self.vector, heads, service_id=self._service_id))
         staged = [(record, self._stage_frame(record)) for record in records]
         self._log.sync_frames()

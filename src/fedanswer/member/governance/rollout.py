@@ -28,5 +28,7 @@ def check_enclave(entry: DirectoryEntry, chain: PolicyChain, now_s: float) -> En
         return EnclaveCheck(False, f"policy_version={entry.policy_version} is not {chain.version}")
     if entry.state != "ready":
         return EnclaveCheck(False, f"{entry.state}, waits for {entry.waiting_for or 'nothing'}")
+    if not entry.is_writable:  # With another store down, too few might be able to save an answer.
+        return EnclaveCheck(False, f"saves nothing, so restart no other: needs {entry.waiting_for}")
     need = f", but waits for {entry.waiting_for}" if entry.waiting_for else ""
     return EnclaveCheck(True, enclave.measurement + need)

@@ -6,6 +6,7 @@ import os
 import threading
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Protocol
 
@@ -75,14 +76,15 @@ class S3Backend:
 
     @contextmanager
     def _use_client(self) -> Iterator["S3Client"]:
-        """Credentials are looked up on first use, and again after the bucket has refused them."""
+        """Credentials are looked up on first use, and again after the bucket refused a request."""
         with _convert_errors():
             with self._lock:
                 client = self._client = self._client or self._create_client()
             try:
                 yield client
             except ClientError as error:
-                if error.response["ResponseMetadata"].get("HTTPStatusCode") in (401, 403):
+                # Servers differ in the status: Amazon S3 refuses an expired token with 400.
+                if HTTPStatus.BAD_REQUEST <= _get_status(error) < HTTPStatus.INTERNAL_SERVER_ERROR:
                     self._client = None
                 raise
 
@@ -128,6 +130,10 @@ def open_backend(location: str, creates_directory: bool = False) -> Backend:
     if creates_directory and isinstance(parsed, Path):
         create_directory(parsed)
     return DirectoryBackend(parsed) if isinstance(parsed, Path) else S3Backend(parsed)
+
+
+def _get_status(error: ClientError) -> int:
+    return error.response["ResponseMetadata"].get("HTTPStatusCode", 0)
 
 
 @contextmanager

@@ -122,6 +122,7 @@ class Monitor(Collector):
             waiting_for=status.waiting_for,
             policy_version=status.policy_version,
             evidence=status.evidence,
+            is_writable=status.is_writable,
         )
 
     async def _exchange_with_all(self) -> PolicyChain:
