@@ -17,6 +17,8 @@ from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.trust import TrustDirectory
 
+TIME_STEP_S = 0.001  # Orders a revocation, its readmission and the next profile.
+
 
 def _check_name(investigator: str | None) -> None:
     try:
@@ -41,7 +43,7 @@ def issue_credential(
         str | None, typer.Option(help="Default: the silo's proxy, without its user and password.")
     ] = None,
 ) -> None:
-    """Write a profile for an investigator, an auditor or a gateway."""
+    """Write a profile for an investigator, an auditor or a gateway, and readmit its holder."""
     from fedanswer.common.crypto.keys import PrivateKeys
     from fedanswer.member.client.profile import issue_profile
     from fedanswer.member.client.proxy import remove_credentials
@@ -55,11 +57,12 @@ def issue_credential(
     trust = TrustDirectory(settings.trust_directory)
     chain = trust.read_chain(settings.get_service_id())
     controls = trust.read_controls()
-    revoked_at_s = [
-        each.revoked_at_s
+    revocations = [
+        each
         for each in controls.list_revocations().values()
         if each.subject == (settings.member, investigator)
     ]
+    revoked_at_s = max((each.revoked_at_s for each in revocations), default=0)
     credential = issue_profile(
         output,
         member=settings.member,
@@ -72,10 +75,18 @@ def issue_credential(
         minimum_policy_version=chain.version,
         https_proxy=https_proxy or remove_credentials(settings.https_proxy or "") or None,
         vetoes=controls.create_veto_list(settings.member) if controls.vetoed_measurements else None,
-        not_before_s=max(revoked_at_s, default=0) + 0.001,
+        not_before_s=revoked_at_s + 2 * TIME_STEP_S,
     )
     record_credential(settings, credential)
     print(f"Wrote {output} with public key {credential.public_key.hex()}")
+    if not auditor and any(not each.is_readmission for each in revocations):
+        # It is dated by the revocation that it lifts, so a later one wins wherever it was issued.
+        readmission = Revocation(
+            settings.member, revoked_at_s + TIME_STEP_S, investigator, is_readmission=True
+        )
+        signed = PrivateKeys.read(settings.key_file).sign_message("revocation", readmission)
+        typer.echo(f"{investigator!r} was revoked, and is readmitted at gateways too.", err=True)
+        SiloAdmin.from_config(config).add_revocation(signed)
     if not https_proxy and "@" in (settings.https_proxy or ""):
         message = "The profile omits the proxy's password. Its holder sets one in HTTPS_PROXY."
         typer.echo(message, err=True)

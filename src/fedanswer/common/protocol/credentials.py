@@ -7,6 +7,7 @@ from contextlib import suppress
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from fedanswer.common.errors import ProtocolError, VerificationError
 from fedanswer.common.protocol.encoding import Bytes32, decode_message, encode_message
@@ -40,7 +41,8 @@ class Credential(msgspec.Struct, frozen=True):
 class Revocation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Revokes the credential of `public_key`, or the person `investigator`.
 
-    A revoked person can act again only with a personal credential issued after `revoked_at_s`.
+    A revoked person can act again with a personal credential issued after `revoked_at_s`. If the
+    person's newest statement `is_readmission`, credentials for any investigator also serve them.
     """
 
     member: str
@@ -48,6 +50,7 @@ class Revocation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     investigator: InvestigatorName | None = None
     public_key: Bytes32 | None = None
     format_version: Literal[1] = 1
+    is_readmission: bool | UnsetType = UNSET  # UNSET is not encoded, so older signatures verify.
 
     @property
     def subject(self) -> Subject:
@@ -92,6 +95,7 @@ class RevocationSet:
         # By signing key, because a new key signs all again.
         self._newest: defaultdict[bytes, dict[Subject, tuple[float, Signed]]] = defaultdict(dict)
         self._revoked_at_s: dict[Subject, float] = {}
+        self._barred_at_s: dict[Subject, float] = {}  # The same, without the readmissions.
 
     def add(self, signed_revocations: Iterable[Signed], chain: PolicyHistory) -> list[Signed]:
         """Add and return those that are new and valid. A former member's are: it may return."""
@@ -140,15 +144,20 @@ class RevocationSet:
         self.signed_revocations.discard(previous or signed)
         self.signed_revocations.add(signed)
         self._revoked_at_s[subject] = max(self._revoked_at_s.get(subject, 0), newest[subject][0])
+        if not revocation.is_readmission:
+            self._barred_at_s[subject] = max(self._barred_at_s.get(subject, 0), newest[subject][0])
         return True
 
     def is_revoked(self, credential: Credential, investigator: str) -> bool:
         if (credential.member, credential.public_key) in self._revoked_at_s:
             return True
-        revoked_at_s = self._revoked_at_s.get((credential.member, investigator))
+        subject = credential.member, investigator
+        revoked_at_s = self._revoked_at_s.get(subject)
         if revoked_at_s is None:
             return False
-        return credential.investigator is None or credential.issued_at_s <= revoked_at_s
+        if credential.investigator is None:
+            return self._barred_at_s.get(subject) == revoked_at_s
+        return credential.issued_at_s <= revoked_at_s
 
 
 class VetoRegistry:
