@@ -38,6 +38,20 @@ def ask_question(page, question=f"account {ACCOUNT}"):
     page.get_by_role("button", name="Ask all members").dblclick()
 
 
+def upload_list(page, path):
+    page.get_by_role("link", name="Screening").click()
+    page.get_by_label("List, as CSV or xlsx").set_input_files(path)
+    click_button(page, "Screen the list")
+
+
+def save_watch(page, question, case_reference=""):
+    page.get_by_label("Case reference").fill(case_reference)
+    ask_question(page, question)
+    click_button(page, "Watch")
+    click_button(page, "Save watch")
+    page.get_by_role("link", name="Watches").click()
+
+
 def lose_next_answer(page):
     page.evaluate(
         """() => {

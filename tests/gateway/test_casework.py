@@ -2,6 +2,8 @@
 
 import codecs
 import csv
+import hmac
+import re
 import sqlite3
 from base64 import b64encode
 from collections import Counter
@@ -15,10 +17,9 @@ from msgspec.structs import replace
 
 from fedanswer import Client
 from fedanswer.common.config import read_config
+from fedanswer.common.crypto.symmetric import derive_key
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.member.client.profile import Profile
-from fedanswer.member.gateway.database import Database
-from fedanswer.member.gateway.questions import Ask
 from tests.gateway.provider import create_bearer_header
 from tests.gateway.support import (
     ACCOUNT,
@@ -31,7 +32,7 @@ from tests.gateway.support import (
     run_gateway,
     wait_for_all_silos,
 )
-from tests.support import run_command, wait_until
+from tests.support import expect_error, run_command, wait_until
 
 TOMORROW = (datetime.now(UTC) + timedelta(days=1)).date().isoformat()
 
@@ -160,15 +161,25 @@ def test_enclave_checks_the_revocation_of_the_reader(start_gateway, cluster):
         assert successor.get(f"answers/{answer_id}").json()["id"] == answer_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No statement lifts a revocation")
 def test_gateway_serves_a_person_who_has_a_newer_profile(start_gateway, cluster, tmp_path):
     options = "--config", cluster.get_silo_config_path("bank-a"), "--investigator", "returner"
+    run_command("silo", "issue", *options, "--output", tmp_path / "former.toml")
     with start_gateway("returner") as [client]:
-        path = f"answers/{ask_question(client)}"
+        answer_id = ask_question(client)
+        path = f"answers/{answer_id}"
         run_command("silo", "revoke", *options)
         wait_until(lambda: client.get(path).is_error)
+        run_command("silo", "issue", *options, "--auditor", "--output", tmp_path / "auditor.toml")
+        assert get_error(client.get(path)) == (403, "credential_revoked")
         run_command("silo", "issue", *options, "--output", tmp_path / "profile.toml")
         assert client.get(path).is_success
+        with Client.from_profile(tmp_path / "profile.toml") as readmitted:
+            assert readmitted.fetch(answer_id).id == answer_id
+        former = Client.from_profile(tmp_path / "former.toml")
+        with former, expect_error("credential_revoked"):
+            former.fetch(answer_id)
+        run_command("silo", "revoke", *options)
+        wait_until(lambda: client.get(path).is_error)
 
 
 def test_shared_case_survives_a_new_profile(start_gateway, cluster, tmp_path):
@@ -198,26 +209,67 @@ def test_request_id_survives_a_new_profile(start_gateway, cluster, tmp_path):
     assert b"request-1" not in read_files(tmp_path / "data")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its key was the former profile's")
 def test_request_id_of_release_0_3_0_survives_a_new_profile(start_gateway, cluster, tmp_path):
     with start_gateway("early-repeater") as [client]:
         first = ask_question(client, request_id="request-1")
-        investigator = client.get("person").json()["investigator"]
-    ask = Ask(question=ACCOUNT, wait_for_all=True, request_id="request-1")
-    request = msgspec.json.encode([investigator, ask], order="deterministic")
+    # The fields of a request of 0.3.0, which its digest covers in this order.
+    ask = {"question": ACCOUNT, "purpose": "fraud investigation", "case_reference": ""}
+    ask |= {"since": None, "until": None, "page": 1, "wait_for_all": True, "exclude_silos": []}
+    request = msgspec.json.encode(["early-repeater", ask | {"request_id": "request-1"}])
     private_seed = read_config(cluster.get_profile_path("bank-a"), Profile).private_seed
-    with closing(Database(tmp_path / "data", private_seed)) as database:
-        digest = database.compute_digest(request)
-    with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection, connection:
-        connection.execute("UPDATE history SET request_digest = ?", [digest])
-        connection.execute("DELETE FROM request_keys")
-    with start_gateway("early-repeater") as [client]:
-        if ask_question(client, request_id="request-1") != first:
-            pytest.fail("The digest of format 4 is not found with its own profile")
+    digest = hmac.digest(derive_key(private_seed, "gateway digest"), request, "sha256").hex()
+    with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection:
+        with connection:
+            connection.execute("UPDATE history SET request_digest = ?", [digest])
+            connection.execute("DELETE FROM request_keys")
+        with start_gateway():  # The person sends nothing while the former profile is in use.
+            wait_until(lambda: len(connection.execute("SELECT 1 FROM request_keys").fetchall()) > 1)
     config, profile = cluster.get_silo_config_path("bank-a"), tmp_path / "profile.toml"
     run_command("silo", "issue", "--config", config, "--any-investigator", "--output", profile)
     with start_gateway("early-repeater", profile=profile) as [client]:
         assert ask_question(client, request_id="request-1") == first
+
+
+def test_answer_is_put_in_a_case_without_moving_a_share(start_gateway, cluster, tmp_path):
+    def set_case(client, answer_id, reference):
+        return client.post(f"answers/{answer_id}/case", json={"case_reference": reference})
+
+    with start_gateway("filer", "case-reader") as (owner, reader):
+        loose, anchor, kept, private = (
+            ask_question(owner, case_reference=name) for name in ("", "numbat", "numbat", "quoll")
+        )
+        saved_content = owner.get(f"answers/{loose}").content
+        share_answer(owner, reader, anchor, "case")
+        set_case(owner, loose, " Numbat ").raise_for_status()
+        assert search_history(reader) == [kept, anchor, loose]
+        assert get_error(set_case(reader, loose, "other")) == (403, "forbidden")
+        set_case(owner, anchor, "quoll").raise_for_status()
+        assert search_history(reader) == [kept, loose]
+        assert owner.get(f"answers/{loose}").content == saved_content
+    config, profile = cluster.get_silo_config_path("bank-a"), tmp_path / "profile.toml"
+    run_command("silo", "issue", "--config", config, "--any-investigator", "--output", profile)
+    with start_gateway("filer", "case-reader", profile=profile) as (owner, reader):
+        assert search_history(owner, text="quoll") == [private, anchor]
+        assert search_history(reader) == [kept, loose]
+        for answer_id in (loose, kept):
+            set_case(owner, answer_id, "quoll").raise_for_status()
+        assert search_history(reader) == []
+    assert not re.search(b"(?i)numbat|quoll", read_files(tmp_path / "data"))
+
+
+def test_no_screening_is_deleted_for_a_newer_one(start_gateway):
+    with start_gateway("collector") as [client]:
+        screening_ids = []
+        for _ in range(12):
+            upload = create_upload("account", ACCOUNT) | {"case_reference": "FR-12"}
+            screening_ids.append(client.post("screenings", json=upload).json()["id"])
+            rows = download_result(client, screening_ids[-1])
+        assert len(download_result(client, screening_ids[0])) == len(rows) == 2
+    with start_gateway("collector") as [client]:
+        statuses = client.get("screenings").json()
+    assert [status["id"] for status in statuses] == screening_ids[::-1]
+    labels = {(each["file_name"], each["case_reference"], each["total_count"]) for each in statuses}
+    assert labels == {("wombat.csv", "FR-12", 1)}
 
 
 @pytest.mark.parametrize("column", ["answer_id", "encrypted_key"])
@@ -471,7 +523,8 @@ def test_watch_reports_a_shown_record_that_gains_a_subject(start_gateway, cluste
         assert check_watch(client, watch_id) == []
         admin.import_documents([{"id": "6613077462-2020", "text": f"{text} Call 646-555-0142."}])
         [update] = client.post(f"watches/{watch_id}/check").json()["updates"]
-    assert [change["subjects"] for change in update["changes"]] == [[1]]
+    [change] = update["changes"]
+    assert (change["subjects"], change["citations"], change["edited_citations"]) == ([1], [], [1])
 
 
 @pytest.mark.parametrize(

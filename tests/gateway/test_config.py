@@ -23,7 +23,6 @@ OIDC = CLIENT | {"required_claims": {"groups": "fraud"}}
         ({"oidc": OIDC, "public_url": "http://ask.example"}, "must use https"),
         ({"oidc": OIDC, "public_url": "https://ask.example/console"}, "no path"),
         ({"oidc": OIDC | {"issuer": "http://id.example"}}, "must use https"),
-        ({"oidc": OIDC | {"api_audience": "console"}}, "would accept ID tokens"),
         ({"oidc": CLIENT}, "required_claims"),
     ],
 )

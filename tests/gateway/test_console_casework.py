@@ -16,7 +16,9 @@ from tests.gateway.console import (
     click_button,
     expect_heading,
     get_history_entries,
+    save_watch,
     sign_in,
+    upload_list,
 )
 from tests.gateway.provider import create_bearer_header
 from tests.gateway.support import (
@@ -34,12 +36,6 @@ def save_answers(client, headers, questions, case_reference=""):
     for question in questions:
         body = {"question": question, "case_reference": case_reference, "wait_for_all": True}
         client.post("/api/v1/answers", json=body, headers=headers).raise_for_status()
-
-
-def upload_list(page, path):
-    page.get_by_role("link", name="Screening").click()
-    page.get_by_label("List, as CSV or xlsx").set_input_files(path)
-    click_button(page, "Screen the list")
 
 
 def test_history_is_paged_searched_and_grouped_by_case(page, client, issuer, investigator):
@@ -152,7 +148,8 @@ def test_watch_shows_only_new_members_and_records(page, cluster):
     click_button(page, "Watch")
     click_button(page, "Save watch")
     page.get_by_role("link", name="Watches").click()
-    expect(page.get_by_role("main")).to_contain_text("Nothing new")
+    expect(page.get_by_role("main")).to_contain_text("Not checked yet")
+    expect(page.get_by_role("main")).not_to_contain_text(re.compile("Nothing new|Last checked"))
     import_text(cluster, "bank-b", f"Account {account} was frozen.")
     import_text(cluster, "bank-c", f"A wire went to account {account}.")
     click_button(page, "Check now")
@@ -168,8 +165,9 @@ def test_watch_shows_only_new_members_and_records(page, cluster):
     for index in range(5):
         import_text(cluster, "bank-c", f"Wire {index} went to account {account}.")
     click_button(page, "Check now")
-    expect(page.get_by_role("main")).to_contain_text("bank-c has more new records")
+    expect(page.get_by_role("main")).to_contain_text("bank-c has more new or edited records")
     click_button(page, "Remove")
+    click_button(page, "Remove watch")
     expect(page.get_by_role("main")).to_contain_text("You have no watches")
 
 
@@ -230,14 +228,6 @@ def test_unreadable_list_is_explained_at_its_field(page, tmp_path):
     expect(page.locator("#content-error")).to_contain_text("needs a header")
 
 
-def save_watch(page, question, case_reference=""):
-    page.get_by_label("Case reference").fill(case_reference)
-    ask_question(page, question)
-    click_button(page, "Watch")
-    click_button(page, "Save watch")
-    page.get_by_role("link", name="Watches").click()
-
-
 def test_case_adds_arrivals_and_marks_a_former_holder(page, cluster, client, issuer, investigator):
     account = f"44{secrets.randbelow(10**10):010}"
     for index in range(5):
@@ -260,6 +250,7 @@ def test_case_adds_arrivals_and_marks_a_former_holder(page, cluster, client, iss
 
 def test_watch_and_case_show_that_a_pin_is_never_found(page):
     save_watch(page, "account 483920", "FR-9")
+    click_button(page, "Check now")
     expect(page.locator(".watch")).to_contain_text("may give that number as a PIN")
     expect(page.locator(".watch")).to_contain_text("Nothing new in the part that was searched")
     page.get_by_role("link", name="Case FR-9").click()
@@ -387,6 +378,8 @@ def test_screening_at_a_limit_shows_its_hits_and_resumes_without_the_member(
     assert sorted((row["subject"], row["not_searched"]) for row in rows) == [
         (subject, "bank-b") for subject in sorted(unsearched)
     ]
+    click_button(page, "Ask bank-b now")
+    expect(page.get_by_role("alert")).to_contain_text("Too little of today's limit")
 
 
 def test_missed_subjects_are_counted_once(page, cluster, tmp_path):

@@ -160,6 +160,19 @@ def test_exhausted_silo_can_be_excluded(page, cluster, investigator):
     expect(page.get_by_role("alert")).to_contain_text("Daily limit reached")
 
 
+def test_limit_is_not_called_reached_if_only_a_qualifier_does_not_fit(page, cluster, investigator):
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        for _ in range(17):  # Of the limit of 20, a subject needs 3, and a qualifier 1.
+            client.ask("Odalys Brennerman", investigator=investigator, wait_for_all=True)
+    ask_question(page, "Lena Marchetti, born 17 Feb 1984")
+    expect(page.get_by_role("alert")).to_contain_text("ask without the birth date")
+    expect(page.get_by_role("alert")).not_to_contain_text("reached")
+    click_button(page, "Ask again without bank-b")
+    expect(page.get_by_title("bank-b: Excluded")).to_be_visible()
+    ask_question(page, "Lena Marchetti")
+    expect(page.get_by_title("bank-b: Matched")).to_be_visible()
+
+
 def test_lookup_refusal_names_the_number_and_its_remedy(page):
     refusal = {"error": {"code": "lookup_limit_exceeded", "message": "", "silos": ["bank-b"]}}
     page.route(ANSWERS, lambda route: route.fulfill(status=429, json=refusal))
@@ -169,14 +182,16 @@ def test_lookup_refusal_names_the_number_and_its_remedy(page):
     )
 
 
-def test_remedy_of_a_lookup_refusal_finds_the_account(page, cluster, investigator):
-    import_text(cluster, "bank-b", "Refunds were redirected to account 512447799.")
+@pytest.mark.parametrize("question", ["512447799"])
+def test_remedy_of_a_lookup_refusal_finds_the_account(page, cluster, investigator, question):
+    number = question.split()[-1].replace("-", "")
+    import_text(cluster, "bank-b", f"Refunds were redirected to account {number}.")
     client = Client.from_profile(cluster.get_profile_path("bank-a"))
     subjects = [Subject(identifiers=[Part("tax_id", f"512-44-778{n}")]) for n in range(4)]
     with client, expect_error("lookup_limit_exceeded"):
         for _ in range(200):
             client.ask(Query(subjects=subjects), investigator=investigator, wait_for_all=True)
-    ask_question(page, "512447799")
+    ask_question(page, question)
     expect(page.get_by_role("alert")).to_contain_text("choose Edit search and set its Kind")
     click_button(page, "Edit search")
     page.get_by_label("Kind").select_option("account")

@@ -8,6 +8,7 @@ import threading
 from base64 import urlsafe_b64encode
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -17,6 +18,7 @@ from joserfc.jwk import RSAKey
 
 from fedanswer.cluster.ports import reserve_addresses
 from fedanswer.common.config import read_config
+from fedanswer.common.errors import FedanswerError
 from fedanswer.member.client.profile import Profile
 from fedanswer.member.gateway import oidc, signing_keys
 from fedanswer.member.gateway.config import OidcConfig
@@ -41,6 +43,8 @@ class MockProviderHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         server, issuer = self.server, self.server.issuer
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        server.paths.append(self.path)
+        status = 307 if self.path == server.redirected_path else server.status
         endpoints = ("authorization_endpoint", "token_endpoint", "userinfo_endpoint", "jwks_uri")
         match self.path:
             case "/.well-known/openid-configuration":
@@ -51,12 +55,17 @@ class MockProviderHandler(BaseHTTPRequestHandler):
                 value = {"keys": [server.key.as_dict(private=False, kid=server.key.thumbprint())]}
             case "/token_endpoint":
                 claims = {"iss": issuer, "aud": CLIENT_ID, "nonce": ATTEMPT.nonce} | server.claims
-                value = {"access_token": "graph", "token_type": "Bearer"}
+                value = {"access_token": server.access_token, "token_type": "Bearer"}
                 value["id_token"] = sign_token(claims)
+            case "/userinfo_endpoint":
+                is_authorized = self.headers["Authorization"] == "Bearer graph"
+                value = {"sub": server.claims["sub"]} | server.user_info
+                status = status if is_authorized else 401
             case "/v1.0/me/checkMemberGroups" if self.headers["Authorization"] == "Bearer graph":
                 value = {"value": list(server.groups.intersection(json.loads(body)["groupIds"]))}
         value = server.replaced_documents.get(self.path, value)
-        self.send_response(server.status)
+        self.send_response(status)
+        self.send_header("Location", f"{issuer}/redirect-target")
         self.end_headers()
         self.wfile.write(json.dumps(value).encode())
 
@@ -70,6 +79,8 @@ def mock_provider():
         server.issuer = f"http://127.0.0.1:{server.server_port}"
         server.key, server.status = SIGNING_KEY, 200
         server.key_request_count, server.replaced_documents = 0, {}
+        server.access_token, server.user_info = "graph", {}
+        server.paths, server.redirected_path = [], None
         server.is_responding = threading.Event()
         server.is_responding.set()
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
@@ -80,13 +91,13 @@ def mock_provider():
 
 @pytest.fixture
 def create_party(mock_provider, tmp_path):
-    def create_relying_party(required_claims=None, **fields):
+    def create_relying_party(required_claims=None, api_audience=API_AUDIENCE, **fields):
         config = OidcConfig(
             issuer=mock_provider.issuer,
             client_id=CLIENT_ID,
             client_secret_file=tmp_path / "secret",
             required_claims=required_claims or {},
-            api_audience=API_AUDIENCE,
+            api_audience=api_audience,
             **fields,
         )
         relying_party = oidc.RelyingParty(config, REDIRECT_URI, People(database))
@@ -329,13 +340,81 @@ async def test_name_links_only_an_id_without_a_directory_id_to_one_with_it(creat
         assert await list_other_ids(database, "namesake") == ["other-api-sub"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-async def test_entra_api_id_of_release_0_3_0_is_linked_at_sign_in(create_party, tmp_path):
+@pytest.mark.parametrize("has_signed_in", [False, True])
+async def test_entra_api_id_of_release_0_3_0_is_linked_at_sign_in(
+    create_party, mock_provider, tmp_path, has_signed_in
+):
+    """The configured scope names the API, so the sign-in's access token is for that audience."""
+    directory = {"tid": "tenant", "oid": "object"}
+    claims = directory | {"iss": mock_provider.issuer, "aud": API_AUDIENCE, "scp": "ask"}
+    mock_provider.access_token = sign_token(claims | {"sub": "api-sub"}, typ="JWT")
     with closing(Database(tmp_path, bytes(32))) as database:
-        for investigator in ("api-sub", "ann"):  # The API's tokens had no name.
-            await People(database).record_person(create_person(investigator))
-        await create_party().sign_in(tid="tenant", oid="object")
-        assert "api-sub" in await database.select_column("SELECT investigator FROM person_ids")
+        for investigator in ["api-sub", "other-api-sub"] + ["ann"] * has_signed_in:
+            await People(database).record_person(create_person(investigator))  # It has no name.
+        own_id = await create_party().sign_in(**directory)
+        assert own_id == ("ann" if has_signed_in else "api-sub")
+        assert await list_other_ids(database, "ann") == ["api-sub"]
+        assert await list_other_ids(database, "other-api-sub") == []
+
+
+async def test_entra_registration_serves_both_the_console_and_the_api(create_party):
+    party, directory = create_party(api_audience=CLIENT_ID), {"tid": "tenant", "oid": "object"}
+    assert await party.sign_in(**directory) == "ann"
+    assert await party.send_token(aud=CLIENT_ID, scp="ask", azpacr="1", **directory) == "ann"
+    for id_token_claims in ({}, {"nonce": "1"}, {"nonce": "1", "scp": "ask"}):
+        with expect_error("unauthenticated"):
+            await party.send_token(aud=CLIENT_ID, **directory, **id_token_claims)
+
+
+async def test_claims_that_the_id_token_lacks_are_read_from_user_info(create_party, mock_provider):
+    party = create_party({"groups": "fraud"}, person_id_claim="employee_id")
+    mock_provider.user_info = {"groups": ["staff", "fraud"], "employee_id": "E-17"}
+    assert await party.sign_in() == "E-17"
+    with expect_error("forbidden"):  # The ID token takes precedence.
+        await party.sign_in(groups=["staff"])
+    mock_provider.user_info["sub"] = "another-user"
+    assert await party.sign_in(groups=["fraud"], employee_id="E-18") == "E-18"
+    with expect_error("unauthenticated"):
+        await party.sign_in()
+    mock_provider.replaced_documents = {"/userinfo_endpoint": ["groups"]}
+    with expect_error("unauthenticated"):
+        await party.sign_in()
+    mock_provider.access_token = "for-another-resource"
+    with expect_error("forbidden"):
+        await party.sign_in()
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "/.well-known/openid-configuration",
+        "/token_endpoint",
+        "/jwks_uri",
+        "/v1.0/me/checkMemberGroups",
+        "/userinfo_endpoint",
+    ],
+)
+async def test_redirect_of_the_provider_is_not_followed(create_party, mock_provider, path):
+    party = create_party({"groups": "fraud", "unit": "cards"})
+    mock_provider.groups, mock_provider.user_info = {"fraud"}, {"unit": "cards"}
+    mock_provider.redirected_path, mock_provider.replaced_documents = path, {path: {}}
+    with pytest.raises(FedanswerError):
+        await party.sign_in(_claim_names={"groups": "src1"})
+    assert path in mock_provider.paths
+    assert "/redirect-target" not in mock_provider.paths
+
+
+async def test_unexpected_error_of_a_key_download_is_reported(monkeypatch):
+    async def download_keys():
+        if next(download_indexes) == 1:
+            raise RuntimeError
+
+    download_indexes, reports = count(), []
+    monkeypatch.setattr(signing_keys, "KEY_REFRESH_INTERVAL_S", 0.02)
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: reports.append(context))
+    await signing_keys.SigningKeys(download_keys).refresh_keys()
+    await asyncio.to_thread(wait_until, lambda: reports)
+    assert reports[0]["message"] == "A background task of fedanswer failed"
 
 
 async def test_entra_group_overage_is_resolved_at_sign_in(create_party, mock_provider):

@@ -165,3 +165,12 @@ async def test_request_id_is_remembered_while_the_disk_is_full(client, database)
     await database.execute_statement("PRAGMA query_only = ON")
     await history.add_answer(answer, "digest")
     assert await history.find_answer(PERSON, "digest") == answer
+
+
+async def test_unexpected_error_of_a_check_is_no_all_clear(client, watches):
+    first = await client.ask(Query(subjects=SUBJECTS))
+    await watches.set_watch(PERSON, create_request(first))
+    client.ask = None
+    with pytest.raises(TypeError):
+        await watches.check_watch(PERSON, first.id)
+    assert [each.error_code for each in await watches.list_watches(PERSON)] == ["internal_error"]

@@ -19,6 +19,7 @@ from fedanswer.member.gateway.cases import CaseOverview, create_overview
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.details import AnswerDetails, compute_details
 from fedanswer.member.gateway.history import (
+    CaseAssignment,
     History,
     HistoryEntry,
     HistoryPage,
@@ -28,6 +29,7 @@ from fedanswer.member.gateway.history import (
 from fedanswer.member.gateway.openapi import Operation
 from fedanswer.member.gateway.people import People
 from fedanswer.member.gateway.questions import Ask, Preview, Questions
+from fedanswer.member.gateway.request_keys import RequestKeys
 from fedanswer.member.gateway.responses import create_json_response
 from fedanswer.member.gateway.screenings import (
     MAX_UPLOAD_BYTES,
@@ -60,7 +62,8 @@ class Api:
         self._history = history = History(database, client)
         self.watches = watches = Watches(database, history, client)
         self.screenings = screenings = Screenings(database, history, client)
-        questions = Questions(database, history, client)
+        self.request_keys = RequestKeys(database, client)
+        questions = Questions(self.request_keys, history, client)
         shares = Shares(database, history, people)
         answer, watch = "/api/v1/answers/{answer_id}", "/api/v1/watches/{answer_id}"
         screening = "/api/v1/screenings/{screening_id}"
@@ -81,6 +84,7 @@ class Api:
             Operation("GET", f"{answer}/receipt", self.fetch_receipt, Receipt),
             Operation("GET", f"{answer}/details", self.fetch_details, AnswerDetails),
             Operation("GET", f"{answer}/case", history.fetch_case, list[Answer]),
+            Operation("POST", f"{answer}/case", history.set_case, CaseAssignment, CaseAssignment),
             Operation("GET", f"{answer}/case/overview", self.fetch_case_overview, CaseOverview),
             Operation("GET", f"{answer}/case/shares", shares.list_case_shares, list[CaseShare]),
             Operation("POST", f"{answer}/shares", shares.add_share, list[Share], ShareRequest),
@@ -156,7 +160,8 @@ class Api:
     async def fetch_case_overview(self, person: Person, answer_id: str) -> CaseOverview:
         """Return the answers of a case, and which of their subjects are the same."""
         answers = await self._history.fetch_case(person, answer_id)
-        return await asyncio.to_thread(create_overview, answers)
+        case_reference = await self._history.read_case_reference(answers[0])
+        return await asyncio.to_thread(create_overview, case_reference, answers)
 
     async def _run_operation(
         self, operation: Operation, pool: ConnectionPool, request: web.Request
@@ -184,7 +189,10 @@ class Api:
                 del self._request_counts[person.investigator]
         # Without the header, an answer's JSON is the same in every release.
         if isinstance(result, Answer) and request.headers.get("Prefer") == "coverage":
-            result = msgspec.to_builtins(result) | {"coverage": compute_coverage(result)}
+            additions: dict[str, object] = {"coverage": compute_coverage(result)}
+            if (case_reference := await self._history.find_added_case(result)) is not None:
+                additions["case_reference"] = case_reference
+            result = msgspec.to_builtins(result) | additions
         return result if isinstance(result, web.Response) else create_json_response(result)
 
 

@@ -22,14 +22,16 @@ class CaseOverview(msgspec.Struct, frozen=True):
     It and `coverage` are keyed by answer ID.
     """
 
+    case_reference: str
     answers: list[Answer]
     subject_ids: dict[str, list[int]]
     coverage: dict[str, Coverage]
 
 
-def create_overview(answers: list[Answer]) -> CaseOverview:
+def create_overview(case_reference: str, answers: list[Answer]) -> CaseOverview:
     ids: dict[object, int] = {}
-    overview = CaseOverview(answers, {}, {each.id: compute_coverage(each) for each in answers})
+    coverage = {answer.id: compute_coverage(answer) for answer in answers}
+    overview = CaseOverview(case_reference, answers, {}, coverage)
     for answer in answers:
         keys = map(_normalize_subject, answer.query.subjects if answer.query else ())
         overview.subject_ids[answer.id] = [ids.setdefault(key, len(ids)) for key in keys]

@@ -41,8 +41,6 @@ class OidcConfig(
 
     def __post_init__(self) -> None:
         check_transport("issuer", self.issuer)
-        if self.api_audience == self.client_id:
-            raise ValueError("api_audience equals client_id, which would accept ID tokens")
 
 
 class GatewayConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

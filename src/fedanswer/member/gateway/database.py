@@ -1,4 +1,4 @@
-"""The gateway's SQLite file. It holds IDs, times and keyed digests, and no question or answer."""
+"""The gateway's SQLite file. It holds IDs, times, keyed digests and encrypted labels."""
 
 import asyncio
 import hmac
@@ -90,26 +90,47 @@ _MIGRATIONS = (
         PRIMARY KEY (investigator, fingerprint)
     );
     """,
+    """
+    -- An unlisted answer is part of its case, and in no list or search of the history.
+    ALTER TABLE history ADD COLUMN is_listed INTEGER DEFAULT 1;
+    -- NULL unless the answer was added to a case after it was saved.
+    ALTER TABLE history ADD COLUMN encrypted_case_reference BLOB;
+    INSERT OR IGNORE INTO history (investigator, answer_id, asked_at, is_listed)
+        SELECT investigator, answer_id, started_at, 0
+        FROM screening_answers JOIN screenings ON id = screening_id;
+    ALTER TABLE screenings ADD COLUMN encrypted_label BLOB;
+    -- The newest unfiltered answer that the watch has added to its case.
+    ALTER TABLE watches ADD COLUMN totals_answer_id TEXT;
+    UPDATE history SET case_digest = wrap_digest(case_digest) WHERE case_digest != '';
+    UPDATE screenings SET list_digest = wrap_digest(list_digest);
+    """,
 )
+
+
+def compute_hmac(key: bytes, value: bytes) -> str:
+    return hmac.digest(key, value, "sha256").hex()
 
 
 class Database:
     """Statements run on one thread, so that fsync does not block the event loop.
 
     The keys derive from the profile's `private_seed`, so a copy of `data_directory` alone does not
-    let its holder test guesses against a digest.
+    let its holder test guesses against a digest. `format_4_key` alone keys the request digests of
+    formats 2 to 4, and outlasts the profile (request_keys.py). So other digests need a second key.
     """
 
     def __init__(self, data_directory: Path, private_seed: bytes) -> None:
         self.encryption_key = derive_key(private_seed, "gateway encryption")
-        self._digest_key = derive_key(private_seed, "gateway digest")
-        self.fingerprint = self.compute_digest(b"")
+        self.format_4_key = derive_key(private_seed, "gateway digest")
+        self._outer_key = derive_key(private_seed, "gateway outer digest")
+        self.fingerprint = compute_hmac(self.format_4_key, b"")
         create_directory(data_directory, 0o700)
         path = data_directory / "history.sqlite"
         path.touch(PRIVATE_MODE)
         sync_directory(data_directory)
         self._executor = ThreadPoolExecutor(max_workers=1)
         self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        self._connection.create_function("wrap_digest", 1, self._wrap_digest)
         try:
             self._migrate_schema(path)
             self._discard_values_of_other_keys()
@@ -117,7 +138,7 @@ class Database:
             raise FedanswerError("storage_failed", f"Cannot open {path}: {error}") from None
 
     def compute_digest(self, value: bytes) -> str:
-        return hmac.digest(self._digest_key, value, "sha256").hex()
+        return self._wrap_digest(compute_hmac(self.format_4_key, value))
 
     def submit_statement(self, statement: str, *parameters: object) -> Future[list[Any]]:
         """Queue `statement`. Statements run in order, and `close` waits for them."""
@@ -132,6 +153,9 @@ class Database:
     def close(self) -> None:
         self._executor.shutdown()
         self._connection.close()
+
+    def _wrap_digest(self, digest: str) -> str:
+        return compute_hmac(self._outer_key, digest.encode())
 
     def _run_statement(self, statement: str, parameters: tuple[object, ...]) -> list[Any]:
         try:
@@ -159,6 +183,6 @@ class Database:
         if self._connection.execute("SELECT * FROM key_fingerprint").fetchone() != (fingerprint,):
             self._connection.executescript(
                 "UPDATE history SET case_digest = NULL; UPDATE people SET encrypted_name = NULL;"
-                "DELETE FROM key_fingerprint;"
+                "UPDATE screenings SET encrypted_label = NULL; DELETE FROM key_fingerprint;"
             )
             self._connection.execute("INSERT INTO key_fingerprint VALUES (?)", (fingerprint,))

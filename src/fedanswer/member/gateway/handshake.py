@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import cast
 
 from fedanswer.common.protocol.connection_pool import ConnectionPool
+from fedanswer.common.tasks import start_task
 
 HANDSHAKE_TIMEOUT_S = 30
 
@@ -35,7 +36,7 @@ class PooledHandshake(asyncio.Protocol, asyncio.Transport):
             self._socket: socket.socket = transport.get_extra_info("socket").dup()
         finally:
             cast(asyncio.Transport, transport).abort()
-        self._task = asyncio.create_task(self._run_handshake())
+        self._task = start_task(self._run_handshake())
         self._pool.mark_active(self)
 
     def is_closing(self) -> bool:

@@ -1,7 +1,7 @@
 """The OpenID Connect relying party: authorization code flow with PKCE, and JWT access tokens."""
 
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 from urllib.parse import urljoin
 
@@ -26,7 +26,7 @@ from fedanswer.member.gateway.claims import (
     has_group_overage,
     is_access_token,
 )
-from fedanswer.member.gateway.config import OidcConfig, read_secret
+from fedanswer.member.gateway.config import OidcConfig, check_transport, read_secret
 from fedanswer.member.gateway.people import People
 from fedanswer.member.gateway.sessions import Person, create_person
 from fedanswer.member.gateway.signing_keys import SigningKeys
@@ -143,9 +143,14 @@ class RelyingParty:
             )
             if "groups" in config.required_claims and has_group_overage(claims):
                 claims["groups"] = await self._fetch_required_groups(token["access_token"])
+            paths = config.person_id_claim, *config.required_claims
+            if any(get_claim(claims, path) is None for path in paths):
+                claims = await self._fetch_user_info(token["access_token"], claims["sub"]) | claims
         check_required_claims(claims, config.required_claims)
         person = create_person(get_claim(claims, config.person_id_claim), claims.get("name"))
         if directory_id := get_directory_id(claims):
+            with _translate_errors():
+                await self._link_api_id(directory_id, token.get("access_token", ""))
             investigator = await self._people.resolve_sign_in_id(
                 directory_id, person.investigator, is_pairwise=config.person_id_claim == "sub"
             )
@@ -156,18 +161,45 @@ class RelyingParty:
         config = self._config
         if not config.api_audience:
             raise FedanswerError("unauthenticated", "Bearer tokens need oidc.api_audience.")
-        issuers = [config.issuer, config.api_issuer or config.issuer]
         await self._signing_keys.refresh_keys()
         with _translate_errors():
-            claims = await self._verify_token(
-                {"id_token": access_token}, issuers, config.api_audience, None, _AccessTokenClaims
-            )
+            claims = await self._verify_api_token(access_token, config.api_audience)
         check_required_claims(claims, config.required_claims)
         person_id = get_access_token_person_id(claims, config.person_id_claim)
         if directory_id := get_directory_id(claims):
             own_id = create_person(person_id).investigator
             person_id = await self._people.resolve_token_id(directory_id, own_id)
         return create_person(person_id, claims.get("name"))
+
+    async def _verify_api_token(self, access_token: str, audience: str) -> dict[str, Any]:
+        issuers = [self._config.issuer, self._config.api_issuer or self._config.issuer]
+        token = {"id_token": access_token}
+        return await self._verify_token(token, issuers, audience, None, _AccessTokenClaims)
+
+    async def _link_api_id(self, directory_id: str, access_token: str) -> None:
+        """If `scope` names the API, a sign-in's access token has the person's ID for the API."""
+        if audience := self._config.api_audience:
+            with suppress(AuthlibBaseError, FedanswerError, ValueError):
+                claims = await self._verify_api_token(access_token, audience)
+                if get_directory_id(claims) == directory_id:
+                    api_id = get_access_token_person_id(claims, self._config.person_id_claim)
+                    await self._people.link_used_id(directory_id, str(api_id))
+
+    async def _fetch_user_info(self, access_token: str, subject: str) -> dict[str, Any]:
+        """Return the claims of the provider's UserInfo endpoint (OpenID Connect Core, 5.3)."""
+        if not (url := (await self._client.load_server_metadata()).get("userinfo_endpoint")):
+            return {}
+        check_transport("userinfo_endpoint", url)
+        async with httpx2.AsyncClient(timeout=PROVIDER_TIMEOUT_S) as http_client:
+            response = await http_client.get(
+                url, headers={"Authorization": f"Bearer {access_token}"}
+            )
+        if response.status_code in (401, 403):  # The token is for another resource.
+            return {}
+        claims = msgspec.json.decode(response.raise_for_status().content, type=dict[str, Any])
+        if claims.get("sub") != subject:
+            raise ValueError("UserInfo has another sub than the ID token")
+        return claims
 
     async def _download_keys(self) -> None:
         with _translate_errors():

@@ -73,6 +73,11 @@ class People:
             await self._add_person_id(directory_id, own_id)
         return investigator or own_id
 
+    async def link_used_id(self, directory_id: str, investigator: str) -> None:
+        """Record `investigator` as an ID of `directory_id`, if a request has ever had that ID."""
+        if await self._has_used_gateway(investigator):
+            await self._add_person_id(directory_id, investigator)
+
     async def _has_used_gateway(self, investigator: str) -> bool:
         statement = "SELECT 1 FROM people WHERE investigator = ?"
         return bool(await self._database.execute_statement(statement, investigator))

@@ -17,7 +17,6 @@ from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.lookups import list_lookups
-from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History
 from fedanswer.member.gateway.request_keys import RequestKeys
 from fedanswer.member.gateway.responses import LimitError, attribute_errors
@@ -114,8 +113,8 @@ def explain_limit(
 
 
 class Questions:
-    def __init__(self, database: Database, history: History, client: AsyncClient) -> None:
-        self._request_keys = RequestKeys(database, client)
+    def __init__(self, request_keys: RequestKeys, history: History, client: AsyncClient) -> None:
+        self._request_keys = request_keys
         self._history = history
         self._client = client
         self._request_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -142,6 +141,8 @@ class Questions:
         first = await self._history.fetch_own_answer(person, answer_id)
         answer = await self._client.wait_for_missed(first, investigator=person.investigator)
         await self._history.add_answer(answer)
+        if (reference := await self._history.find_added_case(first)) is not None:
+            await self._history.move_answer(answer, reference)
         return answer
 
     async def _send_question(self, person: Person, ask: Ask, request_digest: str | None) -> Answer:

@@ -1,7 +1,8 @@
 """Screenings that run in the background.
 
-A list and its result are only in memory. The disk holds the IDs of the saved answers, and the
-options under a key that needs the list, so that after a restart the same list resumes unchanged.
+A list and its result are only in memory. The disk holds the IDs of the saved answers, an encrypted
+label, and the options under a key that needs the list, so that after a restart the same list
+resumes unchanged.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ from collections import Counter
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from hashlib import sha256
+from itertools import chain
 from pathlib import PurePath
 from typing import Annotated, Literal
 
@@ -21,9 +23,10 @@ from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.common.tasks import start_task
 from fedanswer.importers import DateOrder
 from fedanswer.importers.lists import ListFile
-from fedanswer.member.answers.coverage import MISSED
+from fedanswer.member.answers.coverage import EXCLUDED, MISSED
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History
@@ -42,10 +45,12 @@ from fedanswer.member.screening.subject_list import (
 )
 
 MAX_UPLOAD_BYTES = 16 * 2**20
-MAX_SCREENINGS_PER_PERSON = 10
+MAX_SCREENINGS_PER_PERSON = 1000
+MAX_SUBJECTS_IN_MEMORY_PER_PERSON = 10 * MAX_ROWS
 MAX_LISTED_ROWS = 20
 MEMORY_LIFETIME_S = 48 * 3600
 
+_STATUS_COLUMNS = "id, started_at, encrypted_options NOT NULL, encrypted_label"
 _STATUS_ORDER = ("match", "possible", "rejected", "not_searched", "ignored")
 
 
@@ -70,9 +75,13 @@ class ScreeningRequest(ScreeningOptions, frozen=True, kw_only=True, forbid_unkno
 
 
 class ResumeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """`exclude_silos` are left out of this run, besides those of the screening's options."""
+    """`exclude_silos` are left out of this run, besides those of the screening's options.
+
+    `include_silos` are no longer left out for those options.
+    """
 
     exclude_silos: list[str] = []
+    include_silos: list[str] = []
 
 
 class ScreeningPreview(ListPreview, frozen=True):
@@ -85,9 +94,10 @@ class ScreeningStatus(msgspec.Struct):
     """`error` is why a screening is "stopped". One that "needs_list" is no longer in memory.
 
     Unless it `has_saved_options`, it resumes with those of the request. If it `has_result`, which a
-    stopped one may, `row_counts` counts the rows by status, and `first_rows` starts with hits.
-    `missed_count` subjects lack a reply from one of `missed_silos`. Its last run left out
-    `excluded_silos`.
+    stopped one may, `row_counts` counts the rows by status, `subject_counts` counts the distinct
+    subjects of those rows, and `first_rows` starts with hits. `missed_count` subjects lack a reply
+    from one of `missed_silos`, and `unasked_count` were not sent to one of `unasked_silos`. Its
+    last run left out `excluded_silos`.
     """
 
     id: str
@@ -107,6 +117,17 @@ class ScreeningStatus(msgspec.Struct):
     missed_count: int = 0
     excluded_silos: list[str] = []
     first_rows: list[ScreeningRow] = []
+    subject_counts: dict[str, int] = {}
+    unasked_silos: list[str] = []
+    unasked_count: int = 0
+
+
+class _Label(msgspec.Struct, frozen=True):
+    """The fields of a ScreeningStatus that identify it without its list."""
+
+    file_name: str = ""
+    case_reference: str = ""
+    total_count: int = 0
 
 
 class _AnswerIds(dict[str, str]):
@@ -151,6 +172,30 @@ def _select_first_rows(rows: list[ScreeningRow]) -> list[ScreeningRow]:
     return sorted(rows, key=lambda row: _STATUS_ORDER.index(row.status))[:MAX_LISTED_ROWS]
 
 
+def _find_absences(screening: Screening, reason: str) -> tuple[int, list[str]]:
+    """Return the number of subjects with a gap for `reason`, and the members of those gaps."""
+    absences = [result.list_absent_silos(reason) for result in screening.results.values()]
+    return sum(map(bool, absences)), sorted(set[str]().union(*absences))
+
+
+def _summarize_result(screening: Screening, rows: list[ScreeningRow]) -> dict[str, object]:
+    """Return the fields of a ScreeningStatus that describe its result."""
+    statuses = ({row.status for row in each.list_rows()} for each in screening.results.values())
+    missed_count, missed_silos = _find_absences(screening, MISSED)
+    unasked_count, unasked_silos = _find_absences(screening, EXCLUDED)
+    return {
+        "has_result": True,
+        "first_rows": _select_first_rows(rows),
+        "row_counts": dict(Counter(row.status for row in rows)),
+        "subject_counts": dict(Counter(chain.from_iterable(statuses))),
+        "unsearched_silos": sorted(set[str]().union(*(row.not_searched for row in rows))),
+        "missed_count": missed_count,
+        "missed_silos": missed_silos,
+        "unasked_count": unasked_count,
+        "unasked_silos": unasked_silos,
+    }
+
+
 class Screenings:
     def __init__(self, database: Database, history: History, client: AsyncClient) -> None:
         self._database = database
@@ -171,9 +216,10 @@ class Screenings:
             self._refuse_second_job(person)
             options = await self._read_options(person, request)
             subject_list, preview = await asyncio.to_thread(_read_list, request.content, options)
-            status = await self._register_list(person, request, options)
-            status.file_name, status.case_reference = options.file_name, options.case_reference
-            status.columns, status.total_count = preview.columns, preview.subject_count
+            label = _Label(options.file_name, options.case_reference, preview.subject_count)
+            await self._check_capacity(person, request.screening_id, preview.subject_count)
+            status = await self._register_list(person, request, options, label)
+            status.columns = preview.columns
             rows = await self._database.execute_statement(
                 "SELECT key, answer_id FROM screening_answers "
                 "WHERE screening_id = ? ORDER BY rowid",
@@ -198,29 +244,13 @@ class Screenings:
             return self._start_job(_Job(status, screening, subject_list, options.exclude_silos))
 
     async def list_screenings(self, person: Person) -> list[ScreeningStatus]:
-        """List the person's latest screenings, newest first."""
-        rows = await self._database.execute_statement(
-            "SELECT id, started_at, encrypted_options NOT NULL FROM screenings "
-            "WHERE investigator = ? ORDER BY rowid DESC",
-            person.investigator,
-        )
-        jobs = self._jobs
-        statuses = [
-            jobs[key].status if key in jobs else ScreeningStatus(key, started_at, bool(has_options))
-            for key, started_at, has_options in rows
-        ]
-        # Results come from memory, so one fetch lets the enclave refuse a revoked person.
-        screenings = [jobs[status.id].screening for status in statuses if status.id in jobs]
-        answer_ids = (value for screening in screenings for value in screening.answer_ids.values())
-        if answer_id := next(answer_ids, None):
-            await self._history.check_revocation(person.investigator, answer_id)
-        return statuses
+        """List the person's screenings, newest first."""
+        return await self._read_statuses(person, None)
 
     async def get_screening(self, person: Person, screening_id: str) -> ScreeningStatus:
         """Return a screening's progress."""
-        for status in await self.list_screenings(person):
-            if status.id == screening_id:
-                return status
+        for status in await self._read_statuses(person, screening_id):
+            return status
         raise FedanswerError("not_found", "You have no screening with this ID.")
 
     async def resume_screening(
@@ -233,9 +263,9 @@ class Screenings:
     async def repeat_missed(
         self, person: Person, request: ResumeRequest, screening_id: str
     ) -> ScreeningStatus:
-        """Ask again for the subjects of a finished screening that a member missed."""
+        """Ask again for the subjects that a member missed, or that an included one was not sent."""
         job = await self._get_job(person, screening_id, expected_state="finished")
-        if not job.status.missed_count:
+        if not (job.status.missed_count or job.status.unasked_count):
             return job.status
         job.screening.repeats_missed = True
         return self._restart_job(person, job, request)
@@ -260,8 +290,9 @@ class Screenings:
         await asyncio.gather(*map(self._stop_job, list(self._jobs)))
 
     async def _add_to_history(self, answer: Answer) -> None:
-        if answer.matches:
-            await self._history.add_answer(answer)
+        """An answer without a hit is only part of its case, which shows every searched subject."""
+        if answer.matches or answer.audit.case_reference.strip():
+            await self._history.add_answer(answer, is_listed=bool(answer.matches))
 
     def _derive_options_key(self, content: bytes) -> bytes:
         return derive_key(self._database.encryption_key, "screening", sha256(content).digest())
@@ -285,23 +316,66 @@ class Screenings:
         excluded_silos = sorted({*options.exclude_silos, *request.exclude_silos})
         return msgspec.structs.replace(options, exclude_silos=excluded_silos)
 
-    async def _register_list(
-        self, person: Person, request: ScreeningRequest, options: ScreeningOptions
+    async def _read_statuses(
+        self, person: Person, screening_id: str | None
+    ) -> list[ScreeningStatus]:
+        rows = await self._database.execute_statement(
+            f"SELECT {_STATUS_COLUMNS} FROM screenings "
+            "WHERE investigator = ? AND id = coalesce(?, id) ORDER BY rowid DESC",
+            person.investigator,
+            screening_id,
+        )
+        jobs = {row[0]: self._jobs[row[0]] for row in rows if row[0] in self._jobs}
+        statuses = [
+            jobs[row[0]].status if row[0] in jobs else self._decode_status(*row) for row in rows
+        ]
+        # Labels and results are local, so one fetch lets the enclave refuse a revoked person.
+        answer_ids = (each for job in jobs.values() for each in job.screening.answer_ids.values())
+        if (answer_id := next(answer_ids, "")) or len(jobs) < len(rows):
+            await self._history.check_revocation(person.investigator, answer_id)
+        return statuses
+
+    def _decode_status(
+        self, screening_id: str, started_at: str, has_options: int, encrypted_label: bytes | None
     ) -> ScreeningStatus:
-        if not request.screening_id:
-            for oldest in (await self.list_screenings(person))[MAX_SCREENINGS_PER_PERSON - 1 :]:
-                await self.delete_screening(person, oldest.id)
+        """A screening of database format 5, or of a former profile, has no label."""
+        label = _Label()
+        if encrypted_label:
+            text = decrypt_record(self._database.encryption_key, "label", encrypted_label)
+            label = msgspec.json.decode(text, type=_Label)
+        fields = msgspec.structs.asdict(label)
+        return ScreeningStatus(screening_id, started_at, bool(has_options), **fields)
+
+    async def _check_capacity(
+        self, person: Person, screening_id: str | None, subject_count: int
+    ) -> None:
+        """Raise FedanswerError unless one more list fits. Only its owner removes a screening."""
+        others = [each for each in await self.list_screenings(person) if each.id != screening_id]
+        subject_count += sum(each.total_count for each in others if each.state != "needs_list")
+        if len(others) >= MAX_SCREENINGS_PER_PERSON:
+            limit = f"{MAX_SCREENINGS_PER_PERSON:,} screenings"
+        elif subject_count > MAX_SUBJECTS_IN_MEMORY_PER_PERSON:
+            limit = f"{MAX_SUBJECTS_IN_MEMORY_PER_PERSON:,} subjects in screenings with a result"
+        else:
+            return
+        raise FedanswerError("conflict", f"The limit is {limit}. Remove a screening first.")
+
+    async def _register_list(
+        self, person: Person, request: ScreeningRequest, options: ScreeningOptions, label: _Label
+    ) -> ScreeningStatus:
         key = self._derive_options_key(request.content)
         [row] = await self._database.execute_statement(
-            "INSERT INTO screenings VALUES (?1, ?2, ?3, ?4, ?5) "
-            "ON CONFLICT (id) DO UPDATE SET encrypted_options = ?5 RETURNING id, started_at",
+            "INSERT INTO screenings VALUES (?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT (id) "
+            "DO UPDATE SET encrypted_options = ?5, encrypted_label = ?6 "
+            f"RETURNING {_STATUS_COLUMNS}",
             request.screening_id or secrets.token_hex(16),
             person.investigator,
             datetime.now(UTC).isoformat("T", "seconds"),
             self._database.compute_digest(request.content),
             encrypt_record(key, "options", msgspec.json.encode(options)),
+            encrypt_record(self._database.encryption_key, "label", msgspec.json.encode(label)),
         )
-        return ScreeningStatus(*row)
+        return self._decode_status(*row)
 
     async def _get_job(self, person: Person, screening_id: str, expected_state: str) -> _Job:
         status = await self.get_screening(person, screening_id)
@@ -317,6 +391,7 @@ class Screenings:
 
     def _restart_job(self, person: Person, job: _Job, request: ResumeRequest) -> ScreeningStatus:
         self._refuse_second_job(person)
+        job.excluded_silos = sorted(set(job.excluded_silos).difference(request.include_silos))
         job.screening.exclude_silos = sorted({*job.excluded_silos, *request.exclude_silos})
         return self._start_job(job)
 
@@ -325,7 +400,7 @@ class Screenings:
             previous.task.cancel()  # It only waits for MEMORY_LIFETIME_S.
         job.status.state, job.status.error = "running", None
         job.status.excluded_silos = list(job.screening.exclude_silos)
-        job.task = asyncio.create_task(self._run_job(job))
+        job.task = start_task(self._run_job(job))
         self._jobs[job.status.id] = job
         return job.status
 
@@ -337,25 +412,32 @@ class Screenings:
             await asyncio.wait([job.task])
 
     async def _run_job(self, job: _Job) -> None:
-        screening, status, error = job.screening, job.status, None
+        status, error = job.status, None
         try:
-            rows = await screening.screen_subjects(job.subject_list)
+            await self._screen_list(job)
         except Exception as exception:
             if isinstance(exception, RefusalError):
-                exception = explain_limit(exception, self._client, screening.exclude_silos)
+                exception = explain_limit(exception, self._client, job.screening.exclude_silos)
             error = describe_error(exception)
-            rows = await asyncio.to_thread(screening.list_partial_rows, job.subject_list)
-        if rows or not error:
-            # Excel reads a file without a byte-order mark in the system's code page.
-            job.table = await asyncio.to_thread(format_table, rows, "utf-8-sig")
-            missed = [each.list_absent_silos(MISSED) for each in screening.results.values()]
-            status.has_result, status.first_rows = True, _select_first_rows(rows)
-            status.row_counts = dict(Counter(row.status for row in rows))
-            status.unsearched_silos = sorted(set[str]().union(*(row.not_searched for row in rows)))
-            status.missed_count = sum(map(bool, missed))
-            status.missed_silos = sorted(set[str]().union(*missed))
         status.state, status.error = "stopped" if error else "finished", error
-        if not (error or status.missed_count):
-            job.subject_list, screening.results = SubjectList(), {}
+        if not (error or status.missed_count or status.unasked_count):
+            job.subject_list, job.screening.results = SubjectList(), {}
         await asyncio.sleep(MEMORY_LIFETIME_S)
         del self._jobs[status.id]
+
+    async def _screen_list(self, job: _Job) -> None:
+        """Set the job's result, which is partial if this raises."""
+        try:
+            rows = await job.screening.screen_subjects(job.subject_list)
+        except Exception:
+            if rows := await asyncio.to_thread(job.screening.list_partial_rows, job.subject_list):
+                await self._set_result(job, rows)
+            raise
+        await self._set_result(job, rows)
+
+    async def _set_result(self, job: _Job, rows: list[ScreeningRow]) -> None:
+        fields = await asyncio.to_thread(_summarize_result, job.screening, rows)
+        # Excel reads a file without a byte-order mark in the system's code page.
+        job.table = await asyncio.to_thread(format_table, rows, "utf-8-sig")
+        for name, value in fields.items():
+            setattr(job.status, name, value)

@@ -18,6 +18,7 @@ from fedanswer.common.errors import UsageError
 from fedanswer.common.http_connection import PooledConnection
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.connection_pool import ConnectionPool, get_descriptor_limit
+from fedanswer.common.tasks import start_supervised_task
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.profile import Profile
 from fedanswer.member.gateway.api import Api
@@ -69,13 +70,15 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
             application = _create_application(api, sign_in, client.member, pool)
             runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
             await runner.setup()
-            schedule = asyncio.create_task(api.watches.run_schedule())
+            routines = api.watches.run_schedule, api.request_keys.save_missing_keys
+            tasks = [start_supervised_task(routine) for routine in routines]
             try:
                 with closing(await _start_listener(config, runner, pool)):
                     log_event("gateway_started", url=config.origin, sign_in=sign_in.method)
                     await stop.wait()
             finally:
-                schedule.cancel()
+                for task in tasks:
+                    task.cancel()
                 await runner.cleanup()
                 await api.screenings.close()
     log_event("gateway_stopped")

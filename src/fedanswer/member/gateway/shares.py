@@ -68,7 +68,10 @@ class Shares:
         colleagues = await self._people.list_colleagues(person)
         if request.reader not in [colleague.investigator for colleague in colleagues]:
             raise FieldError("reader", "Choose a colleague who has signed in to this gateway.")
-        if request.scope == "case" and not answer.audit.case_reference.strip():
+        if (
+            request.scope == "case"
+            and not (await self._history.read_case_reference(answer)).strip()
+        ):
             raise FieldError("scope", "This answer has no case reference.")
         shares = await self.list_shares(person, answer.id)
         if request not in [ShareRequest(share.reader, share.scope) for share in shares]:

@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.tasks import start_task
 
 KEY_REFRESH_INTERVAL_S = 10
 MAX_KEY_AGE_S = 900
@@ -46,7 +47,7 @@ class SigningKeys:
             if self._timer:
                 self._timer.cancel()
             self._wait_until_s = time.monotonic() + REFRESH_WAIT_S
-            self._download = asyncio.create_task(self._run_download())
+            self._download = start_task(self._run_download())
         return self._download
 
     async def _run_download(self) -> None:

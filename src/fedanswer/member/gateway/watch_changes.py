@@ -27,8 +27,9 @@ LASTING_REASONS = OMISSION_TEXTS[Omission.WORK_LIMIT], OMISSION_TEXTS[Omission.D
 class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     """What arrived at one member.
 
-    `citations` numbers its new records, and `subjects` indexes theirs. If it `has_more`, the
-    answer cannot show all of them.
+    `citations` numbers its new records. `edited_citations` numbers older records that it edited,
+    and that were not shown with one of their subjects before. `subjects` indexes the subjects of
+    both. If it `has_more`, the answer cannot show all new and edited records.
     """
 
     silo: str
@@ -36,6 +37,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     citations: list[int]
     subjects: list[int]
     has_more: bool = False
+    edited_citations: list[int] = []
 
 
 class Cursor(NamedTuple):
@@ -92,6 +94,16 @@ def create_first_cursors(*answers: Answer) -> dict[str, Cursor]:
         for answer in answers
         for silo in set(answer.contributed) - list_deferred_silos(answer)
     }
+
+
+def summarize_totals(answer: Answer) -> object:
+    """Return a value that differs between two answers if a case would show them differently."""
+    counts = {
+        (match.silo, held.subject, held.is_partial, held.record_count)
+        for match in answer.matches
+        for held in match.subjects or ()
+    }
+    return counts, list_gaps(answer)
 
 
 class _Report(NamedTuple):
@@ -155,7 +167,11 @@ class ChangeTracker:
         """Return what is new in `answer`. An update of database format 2 has no `scope`."""
         matches = [each for each in answer.matches if not scope or each.silo in scope.silos]
         changes = [self._add_match(answer, match, scope) for match in matches]
-        return [change for change in changes if change.citations or change.has_more]
+        return [
+            change
+            for change in changes
+            if change.citations or change.edited_citations or change.has_more
+        ]
 
     def _add_match(self, answer: Answer, match: Match, scope: Scope | None) -> Change:
         member, count = self._members[match.silo], _count_records(match)
@@ -175,8 +191,14 @@ class ChangeTracker:
             has_more &= bool(citations) or count > known_count
         subjects = {index for citation in citations for index in member.list_new_subjects(citation)}
         subjects.update(held.subject for held in match.subjects or () if has_more)
-        numbers = [citation.number for citation in citations]
-        change = Change(match.silo, not member.reports, numbers, sorted(subjects), has_more)
+        shown_references = {reference for reference, _, _ in member.findings}
+        edited = [
+            each.number
+            for each in citations
+            if each.is_edited or each.reference in shown_references
+        ]
+        new = [citation.number for citation in citations if citation.number not in edited]
+        change = Change(match.silo, not member.reports, new, sorted(subjects), has_more, edited)
         if citations or has_more:
             for citation in citations:
                 member.add_citation(citation)

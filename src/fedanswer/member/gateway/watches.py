@@ -35,6 +35,7 @@ from fedanswer.member.gateway.watch_changes import (
     get_asked_at_s,
     list_deferred_silos,
     list_lasting_gaps,
+    summarize_totals,
 )
 
 CHECK_INTERVAL_S = 24 * 3600
@@ -76,7 +77,8 @@ class Watch(msgspec.Struct, frozen=True, omit_defaults=True):
     `checked_at`, `missed_silos` and `not_searched` describe the last check that succeeded. A later
     check reports what arrived at a missed member meanwhile, unless it is one of `excluded_silos`.
     `not_searched` keeps the omissions of earlier checks that no later one makes up for. It also
-    has the parts of the question that no check sends.
+    has the parts of the question that no check sends. While it `awaits_first_check`, these fields
+    describe `answer`. `case_reference` is set if `answer` was put in a case after it was saved.
     """
 
     answer: Answer
@@ -87,6 +89,8 @@ class Watch(msgspec.Struct, frozen=True, omit_defaults=True):
     updates: list[WatchUpdate]
     not_searched: list[NotSearched] = []
     excluded_silos: list[str] = []
+    awaits_first_check: bool = False
+    case_reference: str | None = None
 
 
 class _Row(NamedTuple):
@@ -95,6 +99,7 @@ class _Row(NamedTuple):
     error_code: str | None
     cursors: str | None
     excluded_silos: str | None
+    totals_answer_id: str | None
 
     def list_excluded_silos(self, first: Answer) -> list[str]:
         if self.excluded_silos is None:
@@ -142,7 +147,7 @@ class Watches:
         if silos and (unknown := set(silos).difference(self._client.policy.member_names)):
             raise FieldError("exclude_silos", f"{min(unknown)!r} is no member.", "unknown_silo")
         await self._database.execute_statement(
-            "INSERT INTO watches VALUES (?1, ?2, ?3, ?4, ?1, NULL, NULL, coalesce(?5, '[]')) "
+            "INSERT INTO watches VALUES (?1, ?2, ?3, ?4, ?1, NULL, NULL, coalesce(?5, '[]'), NULL) "
             "ON CONFLICT (answer_id) "
             "DO UPDATE SET until = ?3, excluded_silos = coalesce(?5, excluded_silos)",
             answer.id,
@@ -216,10 +221,11 @@ class Watches:
         except sqlite3.Error:
             self._unsaved_ids.add(watch_id)
             raise
-        except FedanswerError as error:
+        except Exception as error:
             self._unsaved_ids.add(watch_id)
+            code = error.code if isinstance(error, FedanswerError) else "internal_error"
             await self._database.execute_statement(
-                "UPDATE watches SET error_code = ? WHERE answer_id = ?", error.code, watch_id
+                "UPDATE watches SET error_code = ? WHERE answer_id = ?", code, watch_id
             )
             self._unsaved_ids.discard(watch_id)
             raise
@@ -275,6 +281,9 @@ class Watches:
                 await add_update(answer, Scope(silos, has_overlap=True))
                 deferred_silos |= list_deferred_silos(answer)
             cursors |= dict.fromkeys(set(silos) - deferred_silos, create_cursor(latest))
+        if (await self._history.read_case_reference(first)).strip():
+            # Edits and retractions make a sum of arrivals differ from a member's count.
+            await self._save_totals(person, watch_id, row, await ask_subjects(0))
         # Saved after the updates: a crash in between repeats the check, and loses nothing.
         await self._database.execute_statement(
             "UPDATE watches SET next_check_at_s = ?, last_answer_id = ?, cursors = ?, "
@@ -283,6 +292,22 @@ class Watches:
             latest.id,
             msgspec.json.encode(cursors).decode(),
             watch_id,
+        )
+
+    async def _save_totals(self, person: Person, watch_id: str, row: _Row, totals: Answer) -> None:
+        """Add the unfiltered answer `totals` to the case, unless that already shows the same."""
+        if row.totals_answer_id and not await self._database.execute_statement(
+            "SELECT 1 FROM history AS own JOIN history AS other USING (investigator, case_digest) "
+            "WHERE own.answer_id = ? AND other.sequence > own.sequence AND other.is_listed LIMIT 1",
+            row.totals_answer_id,
+        ):
+            previous = await self._history.fetch_answer(person, row.totals_answer_id)
+            is_same_case = previous.audit.case_reference == totals.audit.case_reference
+            if is_same_case and summarize_totals(previous) == summarize_totals(totals):
+                return
+        await self._history.add_answer(totals, is_listed=False)
+        await self._database.execute_statement(
+            "UPDATE watches SET totals_answer_id = ? WHERE answer_id = ?", totals.id, watch_id
         )
 
     async def _ask_subjects(
@@ -303,7 +328,7 @@ class Watches:
             query,
             investigator=person.investigator,
             purpose=first.audit.purpose,
-            case_reference=first.audit.case_reference,
+            case_reference=await self._history.read_case_reference(first),
             exclude_silos=[
                 silo for silo in excluded_silos if silo in self._client.policy.member_names
             ],
@@ -358,6 +383,8 @@ class Watches:
             updates=[update for update in updates if update.sequence in unread],
             not_searched=omissions + [item for item in gaps if item not in omissions],
             excluded_silos=row.list_excluded_silos(first),
+            awaits_first_check=last.id == first.id,
+            case_reference=await self._history.find_added_case(first),
         )
 
     async def _replay_updates(
@@ -385,8 +412,8 @@ class Watches:
     async def _read_row(self, person: Person, watch_id: str) -> _Row:
         """Raise FedanswerError unless `person` owns the watch."""
         rows = await self._database.execute_statement(
-            "SELECT until, last_answer_id, error_code, cursors, excluded_silos FROM watches "
-            "WHERE answer_id = ? AND investigator = ?",
+            "SELECT until, last_answer_id, error_code, cursors, excluded_silos, totals_answer_id "
+            "FROM watches WHERE answer_id = ? AND investigator = ?",
             watch_id,
             person.investigator,
         )

@@ -4,6 +4,9 @@
 export const isPartlySearched = ({ coverage }, silo) =>
   coverage?.partly_searched_silos.includes(silo) ?? true;
 
+/** Returns the case that `answer` is in now, which may differ from the one that it was saved with. */
+export const getCaseReference = (answer) => answer.case_reference ?? answer.audit.case_reference;
+
 /** Returns the references of a match: its citations, and those of its uncited subjects. */
 export function listReferences({ citations, subjects = [] }, answer) {
   const uncitedSubjects = subjects.filter((held) => held.reference && !held.citations.length);

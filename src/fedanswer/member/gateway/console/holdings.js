@@ -16,15 +16,15 @@ function summarizeSearches(allSearches) {
   };
 }
 
-/** Returns `holder` with a `finding` of a search that saw only some of its records. */
-function addFinding(holder, finding, isIncrement) {
-  const newCount = finding.references.filter((each) => !holder.references.includes(each)).length;
-  const uncitedCount = Math.max(0, (finding.record_count ?? 0) - finding.references.length);
-  const count = (holder.record_count ?? 0) + (isIncrement ? newCount + uncitedCount : 0);
+/**
+ * Returns `holder` with a later `finding`. Only an unfiltered search counts all of its records:
+ * arrivals cannot be added up, because they include edits and omit retractions.
+ */
+function addFinding(holder, finding, isUnfiltered) {
+  const knownCount = isUnfiltered ? 0 : (holder.record_count ?? 0);
   return {
     ...(holder.is_partial > finding.is_partial ? finding : holder),
-    record_count: Math.max(count, finding.record_count ?? 0),
-    references: [...holder.references, ...finding.references],
+    record_count: Math.max(knownCount, finding.record_count ?? 0),
   };
 }
 
@@ -50,7 +50,7 @@ export function listHoldings(answers, subjectIds) {
     );
   answers.forEach(listSubjectHoldings); // The newest answer gives the order and the labels.
   for (const answer of answers.toReversed()) {
-    const { query, page, citations, audit, coverage } = answer;
+    const { query, page, audit, coverage } = answer;
     const subjectHoldings = listSubjectHoldings(answer);
     // A later page omits the records of the earlier ones, so it cannot show that a subject has none.
     (page === 1 && coverage ? coverage.gaps : []).forEach((gaps, index) => {
@@ -70,12 +70,11 @@ export function listHoldings(answers, subjectIds) {
           silo,
           askedAt: audit.asked_at,
           isPartOfQuestion: query?.subjects[held.subject].is_partial,
-          references: (held.citations ?? []).map((number) => citations[number - 1].reference),
         };
         const holder = holders.get(silo);
-        const isIncrement = page === 1 && Boolean(query?.imported_since);
+        const isUnfiltered = page === 1 && !formatFilters(query);
         const isKnown = holder && !holder.isFormer;
-        holders.set(silo, isKnown ? addFinding(holder, finding, isIncrement) : finding);
+        holders.set(silo, isKnown ? addFinding(holder, finding, isUnfiltered) : finding);
       }
     }
   }

@@ -69,7 +69,11 @@ const ERRORS = {
         "records",
         error,
         !isLimitReached(error) &&
-          "A member needs room for the most that it could return, so ask for fewer subjects.",
+          `A member needs room for the most that it could return, so ${
+            error.size?.[error.code] < 2
+              ? "ask without the birth date, routing number or exclusion"
+              : "ask for fewer subjects"
+          }.`,
       ),
   ],
   lookup_limit_exceeded: [

@@ -27,6 +27,9 @@ function listParts({ name, name_kind, birth_date, identifiers = [], exclusions =
 
 const isMainPart = ({ kind, isExcluded }) => !isExcluded && !QUALIFIER_KINDS.includes(kind);
 
+/** Returns whether `subject` has a qualifier or an exclusion. */
+export const isQualified = (subject) => !listParts(subject).every(isMainPart);
+
 const getPartLabel = ({ kind, value }) =>
   MASKED_KINDS.includes(kind) ? value.replace(/\w(?=.{4})/g, "*") : value;
 

@@ -18,6 +18,7 @@ const INITIAL_STATE = {
   route: { view: "ask", id: "" },
   form: EMPTY_FORM,
   isFormEdited: false, // Since it was filled or answered.
+  typedFields: [], // The names of the other fields that were typed since the last question.
   isReviewing: false,
   unsentForms: [], // Edited forms that another question replaced.
   unansweredQuestion: null, // Members may have received it.

@@ -1,5 +1,6 @@
 // Sends questions. Every way to ask fills the form first, so what it shows is what is asked.
 
+import { getCaseReference } from "../answers.js";
 import { getPath, sendRequest } from "../api.js";
 import { focusElement, preserveScrollPosition } from "../dom.js";
 import { createDraft, describeParts } from "../query.js";
@@ -16,6 +17,7 @@ import { loadHistory } from "./casework.js";
 import {
   createBody,
   fetchPreview,
+  getTypedValues,
   openEditor,
   replaceForm,
   restoreUnsentForm,
@@ -78,7 +80,7 @@ export async function submitForm(options = {}, maxRetryDelayMs = MAX_RESUBMIT_DE
   const isRetry = isRepeated && Date.now() - error?.failedAt < maxRetryDelayMs;
   const submission = isRetry ? state.submission : { body, options, requestId: crypto.randomUUID() };
   schedulePreview.cancel();
-  updateState({ submission });
+  updateState({ submission, typedFields: [] });
   showForm();
   const outcome = await runRequest("ask", async () => {
     const preview = await fetchPreview(form);
@@ -118,14 +120,22 @@ export function retryForm(changes) {
   submitForm({ ...(isUnchanged && options), ...changes }, MAX_RETRY_DELAY_MS);
 }
 
-const fillForm = ({ purpose, case_reference }, fields) =>
-  replaceForm({ purpose, case_reference, ...fields });
+/** A purpose or case reference that the person typed takes precedence over that of `answer`. */
+const fillForm = (answer, fields) =>
+  replaceForm({
+    purpose: answer.audit.purpose,
+    case_reference: getCaseReference(answer),
+    ...getTypedValues("purpose", "case_reference"),
+    ...fields,
+  });
 
-function copyQuestion({ question, query, audit }) {
+function copyQuestion(answer, typedDates = {}) {
+  const { question, query, audit } = answer;
   // A query's date may come from the text, and then must not outlast it.
   const getDate = (name) => ((!query || state.form[name] === audit[name]) && audit[name]) || "";
-  const draft = query ? createDraft(query) : null;
-  fillForm(audit, { question, since: getDate("since"), until: getDate("until"), draft });
+  const draft = query ? createDraft({ ...query, ...typedDates }) : null;
+  const dates = { since: getDate("since"), until: getDate("until"), ...typedDates };
+  fillForm(answer, { question, ...dates, draft });
 }
 
 export function askAgain(answer, options) {
@@ -141,19 +151,20 @@ export const askNextPage = (answer) =>
   });
 
 export function editQuestion(answer) {
-  copyQuestion(answer);
+  copyQuestion(answer, getTypedValues("since", "until"));
   showForm();
   openEditor();
 }
 
-export function askAboutSubject({ audit }, subject) {
-  const draft = createDraft({ subjects: [{ ...subject, is_partial: false }] });
-  fillForm(audit, { question: describeParts(draft.subjects[0].parts), draft });
+export function askAboutSubject(answer, subject) {
+  const dates = getTypedValues("since", "until");
+  const draft = createDraft({ subjects: [{ ...subject, is_partial: false }], ...dates });
+  fillForm(answer, { question: describeParts(draft.subjects[0].parts), ...dates, draft });
   submitForm();
 }
 
-export function startCaseQuestion({ audit }) {
-  fillForm(audit, {});
+export function startCaseQuestion(answer) {
+  fillForm(answer, { case_reference: getCaseReference(answer) });
   showForm();
   focusElement("#question");
 }

@@ -14,7 +14,11 @@ export function loadHistory(previousPage) {
   return runRead("history", async () => {
     const search = { text, before: previousPage?.next_before };
     const page = await sendRequest("POST", getPath("history", "search"), search);
-    return { ...page, text, answers: [...(previousPage?.answers ?? []), ...page.answers] };
+    const answers = page.answers.map((answer) => ({
+      ...answer,
+      case_reference: page.case_references[answer.id],
+    }));
+    return { ...page, text, answers: [...(previousPage?.answers ?? []), ...answers] };
   });
 }
 

@@ -64,8 +64,9 @@ function setQuestion(question) {
 export function setField(name, value) {
   const { draft } = state.form;
   const isDraftField = draft && ["since", "until"].includes(name);
-  if (name === "question") setQuestion(value);
-  else updateForm({ [name]: value, draft: isDraftField ? { ...draft, [name]: value } : draft });
+  if (name === "question") return setQuestion(value);
+  updateState({ typedFields: [...new Set([...state.typedFields, name])] });
+  updateForm({ [name]: value, draft: isDraftField ? { ...draft, [name]: value } : draft });
 }
 
 export function updateDraft(changes) {
@@ -122,17 +123,28 @@ export function removeSubject(index) {
   });
 }
 
+const isFormUnsent = ({ form, isFormEdited }) =>
+  isFormEdited && (form.question.trim() || form.draft);
+
+/** Returns the typed values among the fields `names`, unless they are for an unsent question. */
+export function getTypedValues(...names) {
+  const typedNames = names.filter(
+    (name) => state.typedFields.includes(name) && !isFormUnsent(state),
+  );
+  return Object.fromEntries(typedNames.map((name) => [name, state.form[name]]));
+}
+
 /** Replaces the form. One that was edited and has no answer is kept in `unsentForms`. */
 export function replaceForm(fields, unsentForms = state.unsentForms) {
-  const { form, isFormEdited } = state;
-  const isKept = isFormEdited && (form.question.trim() || form.draft);
+  const { form, typedFields } = state;
   schedulePreview.cancel();
   clearRequests("preview");
   updateState({
     form: { ...EMPTY_FORM, ...fields },
     isFormEdited: false,
     isReviewing: false,
-    unsentForms: isKept ? [...unsentForms, form] : unsentForms,
+    typedFields: typedFields.filter((name) => fields[name] === form[name]),
+    unsentForms: isFormUnsent(state) ? [...unsentForms, form] : unsentForms,
   });
 }
 

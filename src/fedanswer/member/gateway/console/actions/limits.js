@@ -1,14 +1,20 @@
 // The members that the person leaves out until a daily limit resets.
 
+import { isQualified } from "../query.js";
 import { state, updateState } from "../state.js";
 
 const MAX_GROUP_SIZE = 64; // The subjects of one question of a screening.
+const QUALIFIER_SIZE = 0.25; // In subjects. A qualifier needs one passage, and a subject up to four.
 
 /** Returns what a question needs of each daily limit, by the code of that limit's refusal. */
-export const getQuestionSize = (preview) => ({
-  release_limit_exceeded: Math.max(1, preview?.query.subjects.length ?? 0),
-  lookup_limit_exceeded: preview?.lookups.length ?? 0,
-});
+export function getQuestionSize(preview) {
+  const subjects = preview?.query.subjects ?? [];
+  const qualifiedCount = subjects.filter(isQualified).length;
+  return {
+    release_limit_exceeded: Math.max(1, subjects.length) + QUALIFIER_SIZE * qualifiedCount,
+    lookup_limit_exceeded: preview?.lookups.length ?? 0,
+  };
+}
 
 export const getListSize = (preview) => ({
   release_limit_exceeded: Math.min(MAX_GROUP_SIZE, preview?.subject_count ?? 1),

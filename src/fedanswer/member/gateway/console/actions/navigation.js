@@ -1,18 +1,20 @@
 // The route in the URL's fragment, and the data that each route shows.
 
+import { getCaseReference } from "../answers.js";
 import { getPath, sendRequest } from "../api.js";
 import { focusElement } from "../dom.js";
 import { clearRequests, isSuccess, runRead, setRequest, state, updateState } from "../state.js";
-import { loadShares, loadWatches } from "./casework.js";
-import { expandLists, updateDialog } from "./commands.js";
-import { clearAnsweredForm } from "./form.js";
+import { loadHistory, loadShares, loadWatches } from "./casework.js";
+import { expandLists, runCommand, setDialog, updateDialog } from "./commands.js";
+import { clearAnsweredForm, setField } from "./form.js";
 import { loadScreenings } from "./screenings.js";
+
+const CASE_TIMEOUT_MS = 120_000; // A screening adds up to thousands of answers to its case.
 
 const LOADERS = {
   ask: () => focusElement("#question"),
   answer: loadAnswer,
-  case: (id) =>
-    runRead("case", () => sendRequest("GET", getPath("answers", id, "case", "overview"))),
+  case: loadCase,
   watches: loadWatches,
   screenings: loadScreenings,
 };
@@ -23,12 +25,33 @@ export const fetchDetails = (id) => sendRequest("GET", getPath("answers", id, "d
 
 const loadDetails = (id) => runRead("details", () => fetchDetails(id));
 
+function loadCase(id) {
+  const path = getPath("answers", id, "case", "overview");
+  runRead("case", () => sendRequest("GET", path, undefined, { timeoutMs: CASE_TIMEOUT_MS }));
+}
+
 async function loadAnswer(id) {
-  if (isSuccess(await runRead("answer", () => sendRequest("GET", getPath("answers", id))))) {
+  const { typedFields } = state;
+  const outcome = await runRead("answer", () => sendRequest("GET", getPath("answers", id)));
+  if (isSuccess(outcome)) {
+    // What was typed for an earlier answer must not move this one's follow-ups to another case.
+    const isTypedEarlier = state.typedFields === typedFields;
+    if (isTypedEarlier && getCaseReference(outcome.value)) updateState({ typedFields: [] });
     clearAnsweredForm();
     loadDetails(id);
     focusElement("#answer-heading");
   }
+}
+
+/** Puts the displayed answer in a case, or in none if `case_reference` is empty. */
+export async function setCase({ id }, case_reference) {
+  const saveCase = () => sendRequest("POST", getPath("answers", id, "case"), { case_reference });
+  if (!(await runCommand(saveCase, "Case saved"))) return;
+  setDialog(null);
+  loadHistory();
+  if (state.route.id !== id) return;
+  setField("case_reference", case_reference);
+  runRead("answer", () => sendRequest("GET", getPath("answers", id)));
 }
 
 function setRoute(view, id) {

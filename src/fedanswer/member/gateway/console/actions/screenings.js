@@ -89,7 +89,9 @@ export async function startScreening() {
 
 async function changeScreening(method, segments, body) {
   const path = getPath("screenings", ...segments);
-  if (await runCommand(() => sendRequest(method, path, body))) loadScreenings();
+  const isChanged = await runCommand(() => sendRequest(method, path, body));
+  if (isChanged) loadScreenings();
+  return isChanged;
 }
 
 /** It leaves out `excludedSilos`, and the members that the page says questions leave out. */
@@ -107,6 +109,10 @@ export function resumeScreening(screening, excludedSilos) {
 }
 
 export const repeatMissed = (screening) => restartScreening(screening, "repeat-missed");
+
+/** It asks the members that were left out, even if the page says that questions leave them out. */
+export const askExcludedSilos = ({ id, unasked_silos }) =>
+  changeScreening("POST", [id, "repeat-missed"], { include_silos: unasked_silos });
 
 export const deleteScreening = ({ id }) => changeScreening("DELETE", [id]);
 

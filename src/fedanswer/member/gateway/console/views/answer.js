@@ -4,11 +4,11 @@ import { askAboutSubject, askAgain, askNextPage, editQuestion } from "../actions
 import { downloadReceipt, openShareDialog } from "../actions/casework.js";
 import { expandLists, setDialog } from "../actions/commands.js";
 import { getFragment } from "../actions/navigation.js";
-import { listMatches } from "../answers.js";
+import { getCaseReference, listMatches } from "../answers.js";
 import { focusElement, tags } from "../dom.js";
 import { listHoldings } from "../holdings.js";
 import { formatCount, formatDates, formatList, formatTime, summarizeAnswer } from "../messages.js";
-import { getPerson, getRequest } from "../state.js";
+import { getPerson, getRequest, state } from "../state.js";
 import { renderAttestation } from "./attestation.js";
 import {
   getDisplayName,
@@ -62,10 +62,14 @@ function renderSource(answer, { subject, citations, reference, label, silo }) {
 function renderActions(answer) {
   const isOwner = answer.audit.investigator === getPerson().investigator;
   const canWatch = isOwner && answer.query?.subjects.length && answer.page === 1;
+  const caseReference = getCaseReference(answer);
+  const openCaseDialog = () =>
+    setDialog({ type: "case", answer, reference: state.form.case_reference || caseReference });
   return div(
     { class: "row" },
     renderButton("Refine", () => editQuestion(answer)),
     canWatch && renderButton("Watch", () => setDialog({ type: "watch", answer })),
+    isOwner && renderButton(caseReference ? "Change case" : "Add to case", openCaseDialog),
     isOwner && renderButton("Share", () => openShareDialog(answer, "answer")),
     renderButton("Print or save as PDF", () => window.print()),
     renderButton("Export with receipt", () => downloadReceipt(answer)),
@@ -82,6 +86,7 @@ function renderSummary(answer) {
     "Dated records only": formatDates(audit),
     "Imported since": query?.imported_since && formatTime(1000 * query.imported_since),
   };
+  const caseReference = getCaseReference(answer);
   const askerName = getDisplayName(audit.investigator);
   return section(
     { class: "card stack summary", "aria-label": "Summary" },
@@ -107,7 +112,8 @@ function renderSummary(answer) {
         Investigator: `${audit.member}/${audit.investigator}`,
         "Shared by": askerName !== audit.investigator && askerName,
         Purpose: audit.purpose,
-        Case: audit.case_reference && a({ href: getFragment("case", id) }, audit.case_reference),
+        Case: caseReference && a({ href: getFragment("case", id) }, caseReference),
+        "Asked in case": caseReference !== audit.case_reference && audit.case_reference,
         "Late replies added to":
           previous_answer_id &&
           a({ href: getFragment("answer", previous_answer_id) }, "the first answer"),

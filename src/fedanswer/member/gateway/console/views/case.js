@@ -102,9 +102,10 @@ function listUnsentParts(answers, holdings) {
   return [...new Map(notices.map((notice) => [notice.text + notice.reason, notice])).values()];
 }
 
-export function renderCase({ answers: allAnswers, subject_ids, coverage }) {
+export function renderCase({ case_reference, answers: allAnswers, subject_ids, coverage }) {
   const answers = omitSuperseded(allAnswers).map((answer) => ({
     ...answer,
+    case_reference,
     coverage: coverage[answer.id],
   }));
   const [latest] = answers;
@@ -133,7 +134,7 @@ export function renderCase({ answers: allAnswers, subject_ids, coverage }) {
       div(
         { class: "row spread" },
         div(
-          h2("Case ", bdi(audit.case_reference)),
+          h2("Case ", bdi(case_reference)),
           p({ class: "muted" }, facts.filter(Boolean).join(" · ")),
         ),
         div(

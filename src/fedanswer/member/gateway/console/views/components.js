@@ -1,6 +1,6 @@
 // Elements that several views use.
 
-import { expandLists } from "../actions/commands.js";
+import { expandLists, setDialog } from "../actions/commands.js";
 import { tags } from "../dom.js";
 import { describeError } from "../messages.js";
 import { getRequest, state } from "../state.js";
@@ -31,6 +31,10 @@ export function renderButton(text, action, { isBusy, ...attributes } = {}) {
   const onclick = () => isBusy || action();
   return button({ type: "button", onclick, "aria-disabled": isBusy, ...attributes }, text);
 }
+
+/** `removeItem` runs once the person confirms, and returns whether it succeeded. */
+export const renderRemoveButton = (noun, consequence, removeItem) =>
+  renderButton("Remove", () => setDialog({ type: "removal", noun, consequence, removeItem }));
 
 export const renderTag = (text, variant = "") => bdi({ class: `tag ${variant}` }, renderText(text));
 

@@ -1,8 +1,9 @@
-// The dialogs that contact a member, share an answer or case, and set a watch.
+// The dialogs that contact a member, share an answer or case, set a case or watch, and confirm.
 
 import { addShare, deleteShares, setWatch } from "../actions/casework.js";
 import { copyText, setDialog, updateDialog } from "../actions/commands.js";
-import { getFragment } from "../actions/navigation.js";
+import { getFragment, setCase } from "../actions/navigation.js";
+import { getCaseReference } from "../answers.js";
 import { tags } from "../dom.js";
 import { composeContactMessage, formatCount, formatList } from "../messages.js";
 import { describeSubject } from "../query.js";
@@ -17,7 +18,7 @@ import {
   renderTag,
 } from "./components.js";
 
-const { a, bdi, button, dialog, div, form, h2, input, label, li, option, p } = tags;
+const { a, bdi, button, datalist, dialog, div, form, h2, input, label, li, option, p } = tags;
 const { select, span, ul } = tags;
 
 const EMAIL_ADDRESS = /^[\w.+-]+@[\w.-]+$/;
@@ -153,7 +154,63 @@ function renderWatch(properties) {
   ];
 }
 
-const RENDERERS = { contact: renderContact, share: renderShare, watch: renderWatch };
+function renderCaseChoice({ answer, reference }) {
+  const ownAnswers = (getRequest("history").value?.answers ?? []).filter(
+    ({ audit }) => audit.investigator === getPerson().investigator,
+  );
+  const recentCases = [...new Set(ownAnswers.map(getCaseReference))].filter(Boolean);
+  const attributes = {
+    id: "new-case",
+    list: "recent-cases",
+    maxlength: 256,
+    autofocus: true,
+    required: !getCaseReference(answer),
+    value: reference,
+    oninput: (event) => updateDialog({ reference: event.target.value }),
+  };
+  return [
+    "Put this answer in a case",
+    p(
+      { class: "muted small" },
+      "Colleagues who can read that case can then read this answer. Its receipt does not change.",
+    ),
+    form(
+      {
+        class: "fields",
+        autocomplete: "off",
+        spellcheck: "false",
+        onsubmit: createSubmitHandler(() => setCase(answer, reference)),
+      },
+      renderField("Case", input, attributes),
+      datalist(
+        { id: "recent-cases" },
+        recentCases.map((value) => option({ value })),
+      ),
+      button({ class: "primary" }, "Save"),
+    ),
+  ];
+}
+
+function renderRemoval({ noun, consequence, removeItem }) {
+  const confirmRemoval = async () => (await removeItem()) && setDialog(null);
+  return [
+    `Remove this ${noun}?`,
+    p(consequence),
+    div(
+      { class: "row end" },
+      renderButton("Keep it", () => setDialog(null), { autofocus: true }),
+      renderButton(`Remove ${noun}`, confirmRemoval, { class: "primary" }),
+    ),
+  ];
+}
+
+const RENDERERS = {
+  case: renderCaseChoice,
+  contact: renderContact,
+  removal: renderRemoval,
+  share: renderShare,
+  watch: renderWatch,
+};
 
 export function renderDialog(properties) {
   const [heading, ...content] = RENDERERS[properties.type](properties);

@@ -2,7 +2,7 @@
 
 import { loadOlderHistory, setHistoryText } from "../actions/casework.js";
 import { getFragment } from "../actions/navigation.js";
-import { omitSuperseded } from "../answers.js";
+import { getCaseReference, omitSuperseded } from "../answers.js";
 import { tags } from "../dom.js";
 import { formatFilters, formatTime, summarizeAnswer } from "../messages.js";
 import { describeSubject } from "../query.js";
@@ -46,13 +46,13 @@ export function renderAnswerLink(answer) {
   );
 }
 
-const getCaseKey = ({ audit }) =>
-  `${audit.investigator}\n${audit.case_reference.trim().toLowerCase()}`;
+const getCaseKey = (answer) =>
+  `${answer.audit.investigator}\n${getCaseReference(answer).trim().toLowerCase()}`;
 
 function renderGroup(answers) {
   const [{ id, audit }] = answers;
   const isShared = audit.investigator !== getPerson().investigator;
-  const reference = audit.case_reference.trim();
+  const reference = getCaseReference(answers[0]).trim();
   return div(
     { key: getCaseKey(answers[0]), role: "group", "aria-label": reference || "No case" },
     h3(

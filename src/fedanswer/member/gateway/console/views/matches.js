@@ -55,6 +55,7 @@ function renderCitation(citation, match, answer, segments) {
         { class: "row muted small" },
         month !== undefined && span({ class: "month" }, month ? formatMonth(month) : "Undated"),
         is_partial && !match.is_partial && renderGrade(true),
+        citation.is_edited && span("An older record that was edited"),
         citation.isRestored && span("Only the first answer has this excerpt"),
         renderReference(reference, number),
       ),

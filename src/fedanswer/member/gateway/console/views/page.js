@@ -73,6 +73,9 @@ function showHistory() {
 
 function renderSections() {
   const unreadCount = getRequest("watches").value?.filter((watch) => watch.updates.length).length;
+  const hasNewRecords = getRequest("watches")
+    .value?.flatMap((watch) => watch.updates.flatMap((update) => update.changes))
+    .some((change) => change.citations.length);
   const current = ["answer", "case"].includes(state.route.view) ? "ask" : state.route.view;
   const renderLink = (view, ...text) =>
     a({ href: `#${view}`, "aria-current": view === current && "page" }, text);
@@ -82,7 +85,8 @@ function renderSections() {
     renderLink(
       "watches",
       "Watches ",
-      unreadCount && span({ class: "badge" }, `${unreadCount} new`),
+      unreadCount &&
+        span({ class: "badge" }, `${unreadCount} ${hasNewRecords ? "new" : "updated"}`),
     ),
     renderLink("screenings", "Screening"),
     renderButton("History", showHistory),

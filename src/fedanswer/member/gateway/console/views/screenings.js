@@ -3,6 +3,7 @@
 import { getListSize } from "../actions/limits.js";
 import { getFragment } from "../actions/navigation.js";
 import {
+  askExcludedSilos,
   deleteScreening,
   downloadResult,
   previewList,
@@ -13,7 +14,13 @@ import {
   updateScreeningForm,
 } from "../actions/screenings.js";
 import { tags } from "../dom.js";
-import { formatCount, formatMembers, formatTime, SCREENING_STATUSES } from "../messages.js";
+import {
+  formatCount,
+  formatDay,
+  formatMembers,
+  formatTime,
+  SCREENING_STATUSES,
+} from "../messages.js";
 import { getRequest, state } from "../state.js";
 import {
   createSubmitHandler,
@@ -24,6 +31,8 @@ import {
   renderField,
   renderNotice,
   renderRead,
+  renderRemoveButton,
+  renderTruncated,
 } from "./components.js";
 import { renderColumns, renderResultRows, renderUnreadCells } from "./screening-tables.js";
 import { renderLimitedSilos } from "./searched.js";
@@ -31,6 +40,7 @@ import { renderLimitedSilos } from "./searched.js";
 const { a, bdi, button, div, form, h2, h3, input, label, li, option, p, progress } = tags;
 const { section, select, ul } = tags;
 
+const VISIBLE_SCREENING_COUNT = 10;
 const DATE_ORDERS = { "": "Year only", mdy: "Month first", dmy: "Day first" };
 
 function renderMaskedValueToggle(count) {
@@ -126,15 +136,17 @@ function renderUploadForm() {
 
 function renderResult(screening) {
   const { total_count, row_counts, missed_count, missed_silos, first_rows, columns } = screening;
+  const { subject_counts, unasked_count, unasked_silos } = screening;
+  // A subject can have several rows of one status. An unread cell has no subject.
   const counts = Object.entries(SCREENING_STATUSES).map(([status, text]) => [
     text,
-    row_counts[status] ?? 0,
+    subject_counts[status] ?? row_counts[status] ?? 0,
   ]);
   const totals = [["Subjects", total_count], ...counts].map(([text, count]) => [
     text,
     count.toLocaleString("en"),
   ]);
-  const rowCount = counts.reduce((sum, [, count]) => sum + count, 0);
+  const rowCount = Object.values(row_counts).reduce((sum, count) => sum + count, 0);
   return [
     renderDescriptions(Object.fromEntries(totals), "totals"),
     missed_count &&
@@ -144,6 +156,14 @@ function renderResult(screening) {
         `${formatMembers(missed_silos)} did not reply for ${formatCount(missed_count, "subject")}.`,
         "Asking for those again counts toward your limits at every member.",
         renderButton("Repeat the missed subjects", () => repeatMissed(screening)),
+      ),
+    unasked_count &&
+      screening.state === "finished" &&
+      renderNotice(
+        "warning small",
+        `${formatCount(unasked_count, "subject was", "subjects were")} not sent to ${formatMembers(unasked_silos)}.`,
+        "Daily limits reset at 00:00 UTC. Asking again counts toward your limits at every member.",
+        renderButton(`Ask ${formatMembers(unasked_silos)} now`, () => askExcludedSilos(screening)),
       ),
     renderResultRows(first_rows),
     rowCount > first_rows.length &&
@@ -171,9 +191,10 @@ function renderProgress(screening) {
   ];
 }
 
-const renderMissingList = () =>
+const renderMissingList = ({ total_count }) =>
   p(
     { class: "muted" },
+    total_count && `${formatCount(total_count, "subject")}. `,
     "The gateway keeps no list on disk, and no longer has this one. Resume with the same file.",
   );
 
@@ -199,14 +220,18 @@ function renderScreening(screening) {
     div(
       { class: "row spread" },
       div(
-        h3(bdi(screening.file_name || "Earlier screening")),
+        h3(bdi(screening.file_name || `Screening of ${formatDay(screening.started_at)}`)),
         p({ class: "muted small" }, formatTime(screening.started_at), renderCaseLink(screening)),
       ),
       div(
         { class: "row" },
         screening.has_result && renderButton("Download results", () => downloadResult(screening)),
         canResume && renderButton("Resume", () => resumeScreening(screening)),
-        renderButton("Remove", () => deleteScreening(screening)),
+        renderRemoveButton(
+          "screening",
+          "Its progress and its result are deleted. To get them again, the whole list must be asked again.",
+          () => deleteScreening(screening),
+        ),
       ),
     ),
     RENDERERS[screening.state](screening),
@@ -214,6 +239,7 @@ function renderScreening(screening) {
 }
 
 export function renderScreenings() {
+  const renderList = (items) => ul({ class: "plain stack" }, items);
   return [
     div(
       h2("Screening"),
@@ -224,7 +250,12 @@ export function renderScreenings() {
     ),
     renderUploadForm(),
     renderRead("screenings", (screenings) =>
-      ul({ class: "plain stack" }, screenings.map(renderScreening)),
+      renderTruncated(
+        "screenings",
+        renderList,
+        screenings.map(renderScreening),
+        VISIBLE_SCREENING_COUNT,
+      ),
     ),
   ];
 }

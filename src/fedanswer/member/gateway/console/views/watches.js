@@ -7,7 +7,13 @@ import { tags } from "../dom.js";
 import { formatDay, formatList, formatTime, getErrorTitle } from "../messages.js";
 import { describeSubject } from "../query.js";
 import { getRequest } from "../state.js";
-import { renderButton, renderNotice, renderRead, renderTag } from "./components.js";
+import {
+  renderButton,
+  renderNotice,
+  renderRead,
+  renderRemoveButton,
+  renderTag,
+} from "./components.js";
 import { renderMatch } from "./matches.js";
 import { renderNotSearched } from "./searched.js";
 
@@ -16,14 +22,16 @@ const { a, div, h2, li, p, ul } = tags;
 const renderOmissions = (notices) => renderNotSearched(notices, () => null);
 
 /** Returns what a watch without updates has shown. Only a whole check is an all-clear. */
-function summarizeCheck({ error_code, missed_silos, not_searched = [] }) {
+function summarizeCheck({ awaits_first_check, error_code, missed_silos, not_searched = [] }) {
   if (error_code) return "What arrived since the last successful check is not known.";
+  if (awaits_first_check) return "Not checked yet. What arrived since the answer is not known.";
   const isWhole = !missed_silos.length && !not_searched.length;
   return isWhole ? "Nothing new." : "Nothing new in the part that was searched.";
 }
 
 function renderUpdate({ answer, changes }) {
-  const renderChange = ({ silo, is_new_member, citations, subjects, has_more }) => {
+  const renderChange = (change) => {
+    const { silo, is_new_member, citations, edited_citations = [], subjects, has_more } = change;
     const match = answer.matches.find((item) => item.silo === silo);
     // The match's own count and subjects may include older records.
     const newSubjects = match.subjects.filter((held) => subjects.includes(held.subject));
@@ -32,17 +40,19 @@ function renderUpdate({ answer, changes }) {
     );
     const arrivals = {
       ...match,
-      citations,
+      citations: [...citations, ...edited_citations],
       subjects: newSubjects,
       identifiers,
       record_count: null,
     };
+    const kinds = [citations.length && "New", edited_citations.length && "Edited"].filter(Boolean);
+    const badge = `${kinds.length === 1 ? kinds[0] : "New or edited"} records`;
     return [
-      renderMatch(arrivals, answer, { badge: is_new_member ? "New member" : "New records" }),
+      renderMatch(arrivals, answer, { badge: is_new_member ? "New member" : badge }),
       has_more &&
         renderNotice(
           "warning small",
-          `${silo} has more new records than a check can show.`,
+          `${silo} has more new or edited records than a check can show.`,
           "Open the whole answer and ask for its next page, or contact the member.",
         ),
     ];
@@ -61,13 +71,14 @@ function renderUpdate({ answer, changes }) {
 
 function renderWatch(watch) {
   const { answer, until, checked_at, missed_silos, error_code, updates, not_searched = [] } = watch;
-  const { excluded_silos = [] } = watch;
+  const { excluded_silos = [], awaits_first_check, case_reference } = watch;
   const missedSilos = missed_silos.filter((silo) => !excluded_silos.includes(silo));
+  const caseReference = case_reference ?? answer.audit.case_reference;
   const hasEnded = until < new Date().toJSON().slice(0, 10);
   const facts = [
-    answer.audit.case_reference && `Case ${answer.audit.case_reference}`,
+    caseReference && `Case ${caseReference}`,
     `${hasEnded ? "Ended" : "Daily until"} ${formatDay(until)}`,
-    `Last checked ${formatTime(checked_at)}`,
+    `${awaits_first_check ? "Asked" : "Last checked"} ${formatTime(checked_at)}`,
   ];
   return li(
     { class: "card stack watch", key: answer.id },
@@ -85,7 +96,11 @@ function renderWatch(watch) {
         renderButton("Change date", () =>
           setDialog({ type: "watch", answer, until, isSaved: true }),
         ),
-        renderButton("Remove", () => deleteWatch(watch)),
+        renderRemoveButton(
+          "watch",
+          "Its subjects are no longer asked, and its unread updates are no longer listed here.",
+          () => deleteWatch(watch),
+        ),
       ),
     ),
     p(
@@ -104,7 +119,7 @@ function renderWatch(watch) {
     missedSilos.length &&
       renderNotice(
         "warning small",
-        "The last check was incomplete.",
+        `The ${awaits_first_check ? "first answer" : "last check"} was incomplete.`,
         `It lacks ${formatList(missedSilos)}. A later check reports what a missed member received.`,
       ),
     renderOmissions(not_searched),

@@ -1,0 +1,187 @@
+"""A case shows what a fresh question would, and the console loses no casework."""
+
+import re
+import secrets
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.gateway.console import (
+    ONE_MATCH,
+    ask_question,
+    check_accessibility,
+    check_narrow_layout,
+    click_button,
+    expect_heading,
+    get_history_entries,
+    save_watch,
+    upload_list,
+)
+from tests.gateway.support import (
+    ACCOUNT,
+    CORPUS,
+    PHONE,
+    REVIEWED_ACCOUNT,
+    open_silo,
+    pause_nodes,
+    wait_for_all_silos,
+)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(CORPUS, replica_count=1, coordinator_count=1)
+
+
+def import_notes(admin, account, years, suffix=""):
+    admin.import_documents(
+        {
+            "id": f"{account}-{year}",
+            "text": f"In {year} we reviewed account {account}.{suffix}",
+            "created_at": f"{year}-01-10T00:00:00Z",
+        }
+        for year in years
+    )
+
+
+def check_watch(page):
+    page.get_by_role("link", name="Watches").click()
+    with page.expect_response("**/check"):
+        click_button(page, "Check now")
+
+
+def test_case_counts_as_a_fresh_question_does(page, cluster):
+    def expect_record_count(count):
+        check_watch(page)
+        page.get_by_role("link", name="Case FR-30").click()
+        expect(page.get_by_role("row", name=account)).to_contain_text(f"bank-b {count} records")
+
+    account = f"44{secrets.randbelow(10**10):010}"
+    with open_silo(cluster) as admin:
+        import_notes(admin, account, range(2020, 2025))
+        save_watch(page, f"account {account}", "FR-30")
+        import_notes(admin, account, range(2020, 2024), " It is closed.")
+        expect_record_count(5)
+        import_notes(admin, account, range(2010, 2014))
+        expect_record_count(9)
+        admin.retract_documents([f"{account}-2020"])
+        expect_record_count(8)
+        facts = page.get_by_label("Case overview").locator("h2 + p")
+        expected_facts = facts.inner_text()
+        expect_record_count(8)
+        expect(facts).to_have_text(expected_facts)  # A check without a change adds no answer.
+
+
+def test_watch_tells_an_edited_record_from_a_new_one(page, cluster):
+    account = f"44{secrets.randbelow(10**10):010}"
+    card = page.get_by_role("article", name="bank-b")
+    with open_silo(cluster) as admin:
+        import_notes(admin, account, range(2020, 2025))
+        save_watch(page, f"account {account}")
+        import_notes(admin, account, [2020], " It is closed.")  # The answer did not cite it.
+        check_watch(page)
+        expect(card.locator(".badge")).to_have_text("Edited records")
+        expect(page.get_by_role("link", name="Watches")).to_contain_text("1 updated")
+        click_button(page, "Mark as read")
+        import_notes(admin, account, [2021], " It is frozen.")
+        import_notes(admin, account, [2001])
+        check_watch(page)
+    expect(card.locator(".citation")).to_contain_text(["In 2001", "In 2021"])
+    expect(card.locator(".citation", has_text="was edited")).to_contain_text(["In 2021"])
+
+
+@pytest.mark.parametrize(
+    ("question", "button", "expected_heading"),
+    [
+        ("Lena Marchetti", PHONE, "2 other members have matching records"),
+        (f"account {REVIEWED_ACCOUNT}", "Ask for page 2", f"{ONE_MATCH} on page 2"),
+    ],
+)
+def test_fields_typed_after_an_answer_apply_to_its_follow_up(
+    page, question, button, expected_heading
+):
+    ask_question(page, question)
+    expect_heading(page, ONE_MATCH)
+    page.get_by_label("Case reference").fill("FR-31")
+    page.get_by_label("Purpose").fill("wire recall")
+    click_button(page.locator("#answer"), button)
+    expect_heading(page, expected_heading)
+    expect(page.get_by_label("Summary")).to_contain_text(re.compile("wire recall.*FR-31"))
+
+
+def test_refine_keeps_typed_fields_except_for_an_answer_of_another_case(page):
+    page.get_by_label("Case reference").fill("FR-32")
+    ask_question(page, "Lena Marchetti")
+    expect_heading(page, ONE_MATCH)
+    page.get_by_label("Case reference").fill("")
+    ask_question(page)
+    expect_heading(page)
+    page.get_by_label("Case reference").fill("FR-33")
+    page.get_by_label("Records from").fill("2026-03-01")
+    click_button(page, "Refine")
+    expect(page.get_by_label("Value")).to_have_value(ACCOUNT)
+    expect(page.get_by_label("Case reference")).to_have_value("FR-33")
+    expect(page.get_by_label("Records from")).to_have_value("2026-03-01")
+    get_history_entries(page).last.click()
+    click_button(page, "Refine")
+    expect(page.get_by_label("Case reference")).to_have_value("FR-32")
+
+
+def test_earlier_answer_is_added_to_a_case(page):
+    ask_question(page)
+    expect_heading(page)
+    page.get_by_label("Case reference").fill("FR-34")
+    click_button(page, "Add to case")
+    expect(page.get_by_label("Case", exact=True)).to_have_value("FR-34")
+    check_accessibility(page)
+    click_button(page.get_by_role("dialog"), "Save")
+    expect(page.get_by_label("Summary").get_by_role("link", name="FR-34")).to_be_visible()
+    ask_question(page, "Lena Marchetti")
+    expect_heading(page, ONE_MATCH)
+    page.reload()
+    page.get_by_role("link", name="Case FR-34").click()
+    expect(page.get_by_role("rowheader")).to_contain_text(["Lena Marchetti", ACCOUNT])
+
+
+def test_case_of_a_screening_has_all_of_its_subjects(page, tmp_path):
+    accounts = [ACCOUNT, *map(str, range(9100000000, 9100000299))]
+    (tmp_path / "list.csv").write_text("\n".join(["account", *accounts]))
+    page.get_by_role("link", name="Screening").click()
+    page.get_by_label("Case reference").fill("FR-35")
+    upload_list(page, tmp_path / "list.csv")
+    expect(page.get_by_role("button", name="Download results")).to_be_visible()
+    page.locator(".screening").get_by_role("link", name="Case FR-35").click()
+    expect(page.get_by_label("Case overview")).to_contain_text("300 subjects")
+    expect(get_history_entries(page)).to_have_count(1)
+
+
+def test_screening_counts_subjects_and_is_removed_only_after_confirmation(page, cluster, tmp_path):
+    (tmp_path / "list.csv").write_text(f"account\n483920\n483920\n{ACCOUNT}\n")
+    with pause_nodes(cluster, "bank-c"):
+        upload_list(page, tmp_path / "list.csv")
+        totals = page.locator(".totals")
+        expect(totals).to_contain_text(re.compile("Subjects2Match1.*Not searched everywhere2"))
+    wait_for_all_silos(cluster)
+    click_button(page, "Remove")
+    check_accessibility(page)
+    check_narrow_layout(page)
+    page.keyboard.press("Enter")  # The focus is on the button that keeps it.
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    page.reload()
+    click_button(page, "Remove")
+    click_button(page, "Remove screening")
+    expect(page.locator(".screening")).to_have_count(0)
+
+
+def test_member_that_a_screening_left_out_is_asked_later(page, tmp_path):
+    def exclude_member(route):
+        body = route.request.post_data_json if route.request.method == "POST" else None
+        route.continue_(post_data=body and body | {"exclude_silos": ["bank-b"]})
+
+    (tmp_path / "list.csv").write_text(f"account\n{ACCOUNT}\n")
+    page.route("**/api/v1/screenings", exclude_member)  # As after a refusal for its daily limit.
+    upload_list(page, tmp_path / "list.csv")
+    expect(page.get_by_role("main")).to_contain_text("1 subject was not sent to bank-b")
+    click_button(page, "Ask bank-b now")
+    expect(page.get_by_role("row", name="Match bank-b")).to_be_visible()
+    expect(page.locator(".totals")).to_contain_text("Not searched everywhere0")
