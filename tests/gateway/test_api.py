@@ -62,6 +62,7 @@ def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, is
         "preview_question": QUESTION,
         "ask_question": QUESTION,
         "search_history": {},
+        "set_case": {"case_reference": "FR-1"},
         "add_share": {"reader": "schema-reader"},
         "set_watch": {"answer_id": answer_id, "until": tomorrow},
         "mark_updates_read": {"sequence": 1},

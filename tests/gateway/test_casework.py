@@ -278,7 +278,7 @@ def test_lost_request_key_stops_no_question(start_gateway, tmp_path, column):
         ask_question(client, request_id="request-1")
     with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection, connection:
         value = "former" if column == "answer_id" else bytes(72)
-        connection.execute(f"UPDATE request_keys SET fingerprint = '', {column} = ?", [value])
+        connection.execute(f"UPDATE request_keys SET fingerprint = rowid, {column} = ?", [value])
     with start_gateway("key-loser") as [client]:
         assert len({ask_question(client, request_id="request-2") for _ in range(2)}) == 1
 

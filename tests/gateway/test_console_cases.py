@@ -72,24 +72,6 @@ def test_case_counts_as_a_fresh_question_does(page, cluster):
         expect(facts).to_have_text(expected_facts)  # A check without a change adds no answer.
 
 
-def test_watch_tells_an_edited_record_from_a_new_one(page, cluster):
-    account = f"44{secrets.randbelow(10**10):010}"
-    card = page.get_by_role("article", name="bank-b")
-    with open_silo(cluster) as admin:
-        import_notes(admin, account, range(2020, 2025))
-        save_watch(page, f"account {account}")
-        import_notes(admin, account, [2020], " It is closed.")  # The answer did not cite it.
-        check_watch(page)
-        expect(card.locator(".badge")).to_have_text("Edited records")
-        expect(page.get_by_role("link", name="Watches")).to_contain_text("1 updated")
-        click_button(page, "Mark as read")
-        import_notes(admin, account, [2021], " It is frozen.")
-        import_notes(admin, account, [2001])
-        check_watch(page)
-    expect(card.locator(".citation")).to_contain_text(["In 2001", "In 2021"])
-    expect(card.locator(".citation", has_text="was edited")).to_contain_text(["In 2021"])
-
-
 @pytest.mark.parametrize(
     ("question", "button", "expected_heading"),
     [

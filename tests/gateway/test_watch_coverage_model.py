@@ -71,6 +71,8 @@ async def test_each_new_finding_is_reported_or_marked_as_not_searched(client, wa
         for reference in references:
             record, subject = records[reference], random.randrange(len(SUBJECTS))
             findings |= set() if subject in record.subjects else {(reference, subject)}
+            if record.subjects and record.first_arrival_s is None:
+                record.first_arrival_s = record.arrival_s
             record.arrival_s, record.subjects = arrival_s, record.subjects | {subject}
         return findings
 
@@ -106,7 +108,11 @@ async def test_each_new_finding_is_reported_or_marked_as_not_searched(client, wa
         watch = await watches.check_watch(PERSON, first.id)
         for update in watch.updates:
             for change in update.changes:
-                for citation in (update.answer.citations[n - 1] for n in change.citations):
+                numbers = change.citations + change.edited_citations
+                for citation in (update.answer.citations[number - 1] for number in numbers):
+                    is_shown = any(reference == citation.reference for reference, _ in shown)
+                    is_edited = citation.is_edited or is_shown
+                    assert is_edited == (citation.number in change.edited_citations)
                     findings = {(citation.reference, subject) for subject in citation.subjects}
                     assert findings - shown
                     shown |= findings
@@ -174,3 +180,13 @@ async def test_unexpected_error_of_a_check_is_no_all_clear(client, watches):
     with pytest.raises(TypeError):
         await watches.check_watch(PERSON, first.id)
     assert [each.error_code for each in await watches.list_watches(PERSON)] == ["internal_error"]
+
+
+async def test_stale_member_is_listed_only_while_it_is_stale(client, watches):
+    first = await client.ask(Query(subjects=SUBJECTS))
+    await watches.set_watch(PERSON, create_request(first))
+    for stale_silos in (["slow"], []):
+        client.stale_silos = stale_silos
+        watch = await watches.check_watch(PERSON, first.id)
+        assert watch.stale_silos == [silo for each in watch.not_searched for silo in each.silos]
+        assert (watch.stale_silos, watch.updates) == (stale_silos, [])

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.answer import Answer, Audit, Citation, Match, SubjectMatch
 from fedanswer.common.protocol.query import NotSearched
+from fedanswer.member.answers.findings import RECENT_RECORDS
 
 CLOCK_OFFSETS_S = {"exact": 0, "slow": -55, "fast": 55}
 AUDIT = Audit("exact", "alice", "purpose", "", "", None, None, "", 1, "", 1, "all_replied", {})
@@ -20,6 +21,7 @@ class Record:
     arrival_s: int
     day: date
     subjects: set[int]
+    first_arrival_s: int | None = None  # Set once it is edited.
 
 
 class SimulatedClient:
@@ -28,6 +30,7 @@ class SimulatedClient:
     def __init__(self):
         self.time_s, self.measurement = 1_800_000_000.0, "first"
         self.answers, self.missed_silos, self.omissions = {}, [], {}
+        self.stale_silos = []
         self.records = {silo: {} for silo in CLOCK_OFFSETS_S}
         self.policy = SimpleNamespace(member_names=list(CLOCK_OFFSETS_S))
 
@@ -46,26 +49,36 @@ class SimulatedClient:
                 not_searched += [NotSearched(s.label, reason, silos=[silo]) for s in query.subjects]
             else:
                 matches += self._search_member(silo, query, citations)
+        if self.stale_silos:
+            not_searched.append(NotSearched(RECENT_RECORDS, "Overdue.", silos=self.stale_silos))
         answer_id, coverage = str(len(self.answers)), (silos, missed, list(exclude_silos))
         fields = matches, citations, *coverage, audit, query, not_searched
-        return self.answers.setdefault(answer_id, Answer(answer_id, "", "", *fields, page=1))
+        answer = Answer(answer_id, "", "", *fields, page=1, stale_silos=self.stale_silos)
+        return self.answers.setdefault(answer_id, answer)
 
     def _search_member(self, silo, query, citations):
         """Return the member's match, if it has one, and add its three newest to `citations`."""
         found = sorted(
-            (record.day, reference, record.subjects)
+            (record.day, reference, record)
             for reference, record in self.records[silo].items()
             if record.arrival_s >= (query.imported_since or 0)
             if (query.since or date.min) <= record.day <= (query.until or date.max)
         )
         own = [
-            Citation(len(citations) + number, silo, reference, subjects=sorted(subjects))
-            for number, (_, reference, subjects) in enumerate(found[-3:], 1)
+            Citation(
+                len(citations) + number,
+                silo,
+                reference,
+                subjects=sorted(record.subjects),
+                is_edited=record.first_arrival_s is not None
+                and record.first_arrival_s < (query.imported_since or 0),
+            )
+            for number, (_, reference, record) in enumerate(found[-3:], 1)
         ]
         citations += own
         held = []
-        for subject in sorted({index for *_, subjects in found for index in subjects}):
-            count = min(10, sum(subject in subjects for *_, subjects in found))
+        for subject in sorted({index for *_, record in found for index in record.subjects}):
+            count = min(10, sum(subject in record.subjects for *_, record in found))
             numbers = [each.number for each in own if subject in each.subjects]
             held.append(SubjectMatch(subject, "", False, [], [], [], None, count, numbers))
         numbers = [each.number for each in own]

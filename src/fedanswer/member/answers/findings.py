@@ -53,7 +53,7 @@ _FORMAT_2_OMISSION_TEXTS: dict[int, str] = {
 OUTDATED_RECORDS = "some older records"  # The text of an omission that concerns every subject.
 _OUTDATED_REASON = "After an upgrade, their files must be imported again."
 RECENT_RECORDS = "the most recent records"
-_STALE_REASON = "An import of them is overdue."
+_STALE_REASON = "An import of recent records is overdue."
 SHIFTED_RECORDS = "records that moved between pages"
 _PAGE_REASONS = {
     PageState.SHIFTED: (

@@ -19,7 +19,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
-from fedanswer.member.answers.findings import OUTDATED_RECORDS
+from fedanswer.member.answers.findings import OUTDATED_RECORDS, RECENT_RECORDS
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History, SequenceNumber, ignore_not_found
@@ -74,8 +74,8 @@ class WatchUpdate(msgspec.Struct, frozen=True):
 class Watch(msgspec.Struct, frozen=True, omit_defaults=True):
     """`updates` are the unread ones. `error_code` is set if the last attempt to check failed.
 
-    `checked_at`, `missed_silos` and `not_searched` describe the last check that succeeded. A later
-    check reports what arrived at a missed member meanwhile, unless it is one of `excluded_silos`.
+    `checked_at`, `missed_silos`, `stale_silos` and `not_searched` describe the last successful
+    check. A later one reports what arrived at a missed member, unless it is in `excluded_silos`.
     `not_searched` keeps the omissions of earlier checks that no later one makes up for. It also
     has the parts of the question that no check sends. While it `awaits_first_check`, these fields
     describe `answer`. `case_reference` is set if `answer` was put in a case after it was saved.
@@ -89,6 +89,7 @@ class Watch(msgspec.Struct, frozen=True, omit_defaults=True):
     updates: list[WatchUpdate]
     not_searched: list[NotSearched] = []
     excluded_silos: list[str] = []
+    stale_silos: list[str] = []
     awaits_first_check: bool = False
     case_reference: str | None = None
 
@@ -108,8 +109,8 @@ class _Row(NamedTuple):
 
 
 def _list_omissions(items: Iterable[NotSearched]) -> set[tuple[str, str, str]]:
-    """Return the omissions that may hide an arrival. Outdated records will arrive again."""
-    items = [item for item in items if item.text != OUTDATED_RECORDS]
+    """Return the omissions that may hide an arrival. Outdated and overdue records arrive later."""
+    items = [item for item in items if item.text not in (OUTDATED_RECORDS, RECENT_RECORDS)]
     return {(item.text, item.reason, silo) for item in items for silo in item.silos}
 
 
@@ -383,6 +384,7 @@ class Watches:
             updates=[update for update in updates if update.sequence in unread],
             not_searched=omissions + [item for item in gaps if item not in omissions],
             excluded_silos=row.list_excluded_silos(first),
+            stale_silos=last.stale_silos or [],
             awaits_first_check=last.id == first.id,
             case_reference=await self._history.find_added_case(first),
         )

@@ -21,7 +21,7 @@ import {
 } from "./components.js";
 import { renderCoverage } from "./coverage.js";
 import { renderMatch, renderReference } from "./matches.js";
-import { renderHoldings, renderNotSearched, renderPattern } from "./searched.js";
+import { renderHoldings, renderNotSearched, renderPattern, renderStaleSilos } from "./searched.js";
 
 const { a, div, h2, p, section, span } = tags;
 
@@ -77,7 +77,9 @@ function renderActions(answer) {
 }
 
 function renderSummary(answer) {
-  const { id, audit, query, not_searched = [], previous_answer_id } = answer;
+  const { id, audit, query, not_searched = [], previous_answer_id, stale_silos } = answer;
+  // One item of `not_searched` lists the stale members, and is no part of the question.
+  const unsearchedCount = not_searched.length - Boolean(stale_silos?.length);
   const renderAskButton = ({ subject }) =>
     subject && renderButton("Ask for it alone", () => askAboutSubject(answer, subject));
   const scope = {
@@ -95,12 +97,13 @@ function renderSummary(answer) {
       h2({ id: "answer-heading", tabindex: -1 }, summarizeAnswer(answer)),
       renderActions(answer),
     ),
-    not_searched.length &&
+    unsearchedCount &&
       p(
         { class: "caution small" },
-        `${formatCount(not_searched.length, "part")} of the question not searched, as listed below.`,
+        `${formatCount(unsearchedCount, "part")} of the question not searched, as listed below.`,
       ),
     renderIncompleteNotice(answer),
+    renderStaleSilos(stale_silos),
     answer.question &&
       p({ class: "question", dir: "auto", tabindex: 0 }, renderText(answer.question)),
     renderDescriptions(scope, "tabular"),

@@ -11,7 +11,7 @@ import { getPerson } from "../state.js";
 import { getDisplayName, renderButton, renderNotice, renderTruncated } from "./components.js";
 import { renderAnswerLink } from "./history.js";
 import { renderContactButton } from "./matches.js";
-import { renderHoldings, renderNotSearched } from "./searched.js";
+import { renderHoldings, renderNotSearched, renderStaleSilos } from "./searched.js";
 
 const { bdi, div, g, h2, h3, li, ol, p, path, rect, section, span, svg, text, title, ul } = tags;
 
@@ -152,6 +152,7 @@ export function renderCase({ case_reference, answers: allAnswers, subject_ids, c
           "Some answers are incomplete.",
           `They lack ${formatList(absentSilos)}.`,
         ),
+      renderStaleSilos([...new Set(answers.flatMap((answer) => answer.stale_silos ?? []))]),
       renderGraph(holdings),
       renderHoldings(holdings, audit.member),
       renderNotSearched(listUnsentParts(answers, holdings), () => null, "not searched"),

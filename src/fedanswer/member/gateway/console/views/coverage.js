@@ -15,6 +15,7 @@ const STATUSES = {
   partial: { label: "Possible match", symbol: "~" },
   unmatched: { label: "No match", symbol: "–" },
   incomplete: { label: "Partly searched", symbol: "?", isOptional: true },
+  stale: { label: "May lack recent records", symbol: "?", isOptional: true },
   exhausted: { label: "None on this page", symbol: "–", isOptional: true },
   filtered: { label: "No match in these dates", symbol: "–", isOptional: true },
   missed: { label: "Missed", symbol: "!" },
@@ -26,6 +27,7 @@ function getStatus(answer, silo) {
   if (match) return match.is_partial ? "partial" : "matched";
   if (answer.excluded.includes(silo)) return "excluded";
   if (!answer.contributed.includes(silo)) return "missed";
+  if (answer.stale_silos?.includes(silo)) return "stale";
   if (isPartlySearched(answer, silo)) return "incomplete";
   if (answer.page > 1) return "exhausted";
   return formatFilters(answer.query ?? answer.audit) ? "filtered" : "unmatched";

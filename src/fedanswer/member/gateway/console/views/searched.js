@@ -39,6 +39,14 @@ export function renderLimitedSilos(size) {
   );
 }
 
+export const renderStaleSilos = (silos = []) =>
+  silos.length &&
+  renderNotice(
+    "warning small",
+    `${formatMembers(silos)} may lack recent records.`,
+    "An import was overdue at the time of the search.",
+  );
+
 /** With a `listId`, a long list is truncated. */
 export function renderNotSearched(notices, renderAction, listId) {
   const renderList = (items) => ul({ class: "plain stack compact" }, items);
