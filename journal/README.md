@@ -67,6 +67,8 @@ In each area, entries about replaced designs come last.
 | | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |
 | | [verified-disks](verified-disks.md) | Verifying a store before it votes, and a silo's files while it runs |
 | | [archive](archive.md) | Moving answers to two archives, and listing them for auditors |
+| | [lost-answers](lost-answers.md) | Reading the archives back, and telling an auditor what is lost |
+| | [full-store-disk](full-store-disk.md) | Recovering a store while a peer's disk is full |
 | | [archive-identity](archive-identity.md) | Telling an archive from an empty mount point, and restarting its proxy |
 | Trust | [measured-launch](measured-launch.md) | Measuring and confining a Python enclave |
 | | [link-handshake](link-handshake.md) | One attested handshake for every link, with one quote per boot |

@@ -180,7 +180,8 @@ async def test_second_answer_omits_a_silo_that_was_superseded_after_the_first(ha
     first = SavedAnswer("first", encode_message(record), b"", 1)
     completion = Completion(batch.queries[0], "maximum", first)
     assert (
-        await Completer(harness, store, None, Metrics()).complete_query(batch, completion) is first
+        await Completer(harness, store, None, Metrics(), None).complete_query(batch, completion)
+        is first
     )
 
 
@@ -198,7 +199,9 @@ async def test_reply_is_rechecked_before_each_answer(harness, change):
     fences = {last.name: Boot(2, bytes(32))} if change == "superseded" else {}
     store = SimpleNamespace(writer=SimpleNamespace(fences=fences))
     received = batch.collector.get_outcomes()
-    outcomes = Completer(harness, store, None, None)._get_valid_outcomes(batch, received)[:, 0]
+    outcomes = Completer(harness, store, None, None, None)._get_valid_outcomes(batch, received)[
+        :, 0
+    ]
     assert (outcomes == Outcome.CONTRIBUTED).tolist() == [change != "top_k"] * 2 + [False]
 
 
@@ -274,7 +277,7 @@ async def test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wai
 
     store = SimpleNamespace(writer=SimpleNamespace(fences=fences), start_fence_read=read_fences)
     completer, completion = (
-        Completer(harness, store, None, Metrics()),
+        Completer(harness, store, None, Metrics(), None),
         Completion(batch.queries[0], "maximum"),
     )
     result = await completer.complete_query(batch, completion)

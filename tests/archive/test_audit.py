@@ -80,7 +80,7 @@ async def test_summaries_hide_their_members_and_cannot_be_reordered():
     records, expected_batches = [b"record"] * MAX_BATCH_QUERIES, []
     for index, member in enumerate(["a", "a-bank-with-a-long-name"] * 5):
         ids = await save_records(
-            store, KEYS[: 1 + index // 5], records, [member] * len(records), 2e9
+            store, KEYS[: 1 + index // 5], records, [member] * len(records), 2e9, lambda *_: None
         )
         expected_batches.append((2 * 10**9, ids if member == "a" else []))
     assert len(set(map(len, summaries))) == 1

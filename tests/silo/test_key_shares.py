@@ -13,7 +13,7 @@ BOOT = Boot(1, bytes(32))
 
 
 def request_share(identity, is_open=True):
-    links, link = AggregatorLinks(identity, Mock(), Mock()), Mock(is_open=is_open)
+    links, link = AggregatorLinks(identity, Mock(), Mock(), Mock()), Mock(is_open=is_open)
     links.measurements[link] = MEASUREMENT
     links.handle_message(link, FanoutKind.SHARE_REQUEST, b"")
     return links, link
@@ -53,6 +53,6 @@ def test_stored_revocation_outlasts_the_key_that_signed_it():
         for signer, investigator in (("bank-0", "alice"), ("bank-1", "bob"))
     )
     consortium.adopt_policy(signers=old_keys, updated_members=[consortium.create_member("bank-0")])
-    links = AggregatorLinks(consortium.create_member_identity(), Mock(), Mock())
+    links = AggregatorLinks(consortium.create_member_identity(), Mock(), Mock(), Mock())
     links.add_revocations([own, forged])
     assert [signed.body for signed in links.revocations.signed_revocations] == [own.body]

@@ -36,6 +36,9 @@ class FanoutKind(IntEnum):
     CLOCK = 10  # Aggregator: its Unix time, after each SiloHello.
     CHALLENGE = 16  # Aggregator: an integer that is greater than the last.
     CONFIRMATION = 17  # Silo: Confirmation.
+    SAVED_RANGES = 18  # Aggregator: list[SavedRange], to a silo with a `boot`.
+    RANGES_REQUEST = 19  # Aggregator: a request ID in the form of REPLY_HEADER.
+    KNOWN_RANGES = 20  # Silo: that request ID, then KnownRanges.
 
 
 class SiloHello(msgspec.Struct, frozen=True):

@@ -111,10 +111,14 @@ class SavedAnswer(msgspec.Struct, frozen=True, tag=True):
 
 
 class AnswerList(msgspec.Struct, frozen=True, tag=True):
-    """`batches` has each batch's `asked_at_s`, and the IDs of the reader's member's answers."""
+    """`batches` has each batch's `asked_at_s`, and the IDs of the reader's member's answers.
+
+    `lost_periods` has the first and the last `asked_at_s` of saved batches that `extents` lack.
+    """
 
     extents: list[Extent] = []
     batches: list[tuple[int, list[str]]] = []
+    lost_periods: list[tuple[int, int]] = []
 
 
 class Refusal(msgspec.Struct, frozen=True, tag=True):

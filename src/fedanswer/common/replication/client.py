@@ -83,12 +83,13 @@ class StoreClient:
         operation = self.writer.create_fence_read()
         return asyncio.create_task(self.run_operation(operation, time.monotonic() + TIMEOUT_S))
 
-    async def list_summaries(self) -> list[Extent]:
-        """Return extents that may overlap, and that include every acknowledged summary."""
+    async def list_summaries(self) -> tuple[list[Extent], list[Extent]]:
+        """Return extents that include every acknowledged summary, and the discovered ones."""
         request = messages.ListSummaries(self.writer.create_request_id())
         listing = QuorumOperation(request, self.writer.slot_count)
         await self.run_operation(listing, time.monotonic() + TIMEOUT_S)
-        return sorted({extent for each in listing.listed_extents.values() for extent in each})
+        held = {extent for each in listing.listed_extents.values() for extent in each}
+        return sorted(held), sorted(set(listing.discovered_extents))
 
     async def read_summaries(self, extent: Extent, is_valid: Callable[[list[bytes]], bool]) -> None:
         """Return once `is_valid` has accepted the payloads of a prefix of `extent`."""

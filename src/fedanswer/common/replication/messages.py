@@ -141,13 +141,15 @@ class CopyRecords(_Message, frozen=True, tag=7):
 class Acknowledgment(_Message, frozen=True, tag=8):
     """For an aggregator, `fences` has those that changed; for ReadFence, the member's own.
 
-    For ListLedger and ListSummaries, `extents` has the records.
+    For ListLedger and ListSummaries, `extents` has the records. `discovered_extents` are summaries
+    that only an archive claims to hold.
     """
 
     vector: Vector
     fences: dict[str, Boot] = {}
     head_version: int = 0
     extents: list[Extent] = []
+    discovered_extents: list[Extent] = []
 
 
 class LedgerPage(_Message, frozen=True, tag=9):

@@ -154,6 +154,7 @@ class QuorumOperation(Operation):
         self.vector: Vector = (NO_BOOT,) * slot_count
         self.voters: dict[int, Boot] = {}
         self.listed_extents: dict[int, list[Extent]] = {}  # By slot.
+        self.discovered_extents: list[Extent] = []
         self._vectors: dict[int, Vector] = {}  # Of each slot's latest vote.
         self._refusal_counts: dict[int, int] = {}  # By slot.
 
@@ -168,6 +169,7 @@ class QuorumOperation(Operation):
     def _process_reply(self, slot: int, reply: Reply) -> None:
         if isinstance(reply, messages.Acknowledgment):
             self.listed_extents[slot] = reply.extents
+            self.discovered_extents += reply.discovered_extents
             self._count_vote(slot, reply.vector)
         elif isinstance(reply, messages.Fenced):
             self.is_complete, self.error = True, FencedError(reply.fence)

@@ -3,7 +3,7 @@
 import base64
 import hmac
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -31,7 +31,7 @@ LIST_CAPACITY = 16 * MAX_LISTED_BATCHES + 82 * MAX_LISTED_IDS  # An encoded ID h
 _ID_FIELDS = struct.Struct(f">B{DIGEST_BYTES}sH{LOCATOR_SIZE}s")  # Version, digest, epoch, locator.
 
 
-class _Summary(NamedTuple):
+class Summary(NamedTuple):
     """Each entry is a member's tag and an ID's fields, so its size is constant."""
 
     asked_at_s: int
@@ -62,32 +62,36 @@ async def save_records(
     padded_records: Sequence[bytes],
     members: Sequence[str],
     asked_at_s: float,
+    record_save: Callable[[bytes, int, int], None],
 ) -> list[str]:
-    """Save the records of the askers' `members` on a majority, and return their IDs."""
+    """Save the records of the askers' `members` on a majority, and return their IDs.
+
+    `record_save` then receives the stream, the index and the time of their summary.
+    """
     epoch, writer = len(keys) - 1, store.writer
+    summary_index = writer.next_summary_index
     ciphertexts = [encrypt_record(keys[epoch], "answer", record) for record in padded_records]
     pairs = zip(
         map(compute_digest, ciphertexts), writer.get_next_locators(len(members)), strict=True
     )
     fields = [_ID_FIELDS.pack(ID_VERSION, digest, epoch, locator) for digest, locator in pairs]
     entries = list(zip(map(_compute_member_tag, members), fields, strict=True))
-    context = _get_summary_context(writer.stream, writer.next_summary_index)
+    context = _get_summary_context(writer.stream, summary_index)
     summary = encrypt_record(
-        keys[epoch], context, encode_message(_Summary(int(asked_at_s), entries))
+        keys[epoch], context, encode_message(Summary(int(asked_at_s), entries))
     )
     summary = encode_message((epoch, summary))
     checksum = compute_digest(summary)[:SUMMARY_CHECKSUM_BYTES]
     await store.append_records(ciphertexts, summary=checksum + summary)
+    record_save(writer.stream, summary_index, int(asked_at_s))
     return list(map(partial(_format_answer_id, _derive_mac_key(keys)), fields))
 
 
-async def list_answers(
-    store: StoreClient, keys: Sequence[bytes], member: str, extent: Extent | None
-) -> AnswerList:
-    """Serve a ListAnswers request. With an `extent`, the result fits LIST_CAPACITY."""
-    if extent is None:
-        return AnswerList(extents=await store.list_summaries())
-    summaries: list[_Summary] = []
+async def read_summaries(
+    store: StoreClient, keys: Sequence[bytes], extent: Extent
+) -> list[Summary]:
+    """Return the authentic summaries of a nonempty prefix of `extent`, or raise RefusalError."""
+    summaries: list[Summary] = []
 
     def decrypt_summaries(payloads: list[bytes]) -> bool:
         summaries.clear()
@@ -95,14 +99,21 @@ async def list_answers(
             for index, payload in enumerate(payloads[:MAX_LISTED_BATCHES], extent.start):
                 epoch, body = decode_message(payload[SUMMARY_CHECKSUM_BYTES:], tuple[int, bytes])
                 body = decrypt_record(keys[epoch], _get_summary_context(extent.stream, index), body)
-                summaries.append(decode_message(body, _Summary))
+                summaries.append(decode_message(body, Summary))
         return bool(summaries)
 
     end = min(extent.end, extent.start + MAX_LISTED_BATCHES)
     await store.read_summaries(extent._replace(end=max(end, extent.start + 1)), decrypt_summaries)
+    return summaries
+
+
+async def list_answers(
+    store: StoreClient, keys: Sequence[bytes], member: str, extent: Extent
+) -> AnswerList:
+    """Return the IDs of `member` in a prefix of `extent`. The result fits LIST_CAPACITY."""
     result, id_count = AnswerList(), 0
     member_tag, mac_key = _compute_member_tag(member), _derive_mac_key(keys)
-    for asked_at_s, entries in summaries:
+    for asked_at_s, entries in await read_summaries(store, keys, extent):
         ids = [_format_answer_id(mac_key, fields) for tag, fields in entries if tag == member_tag]
         if (id_count := id_count + len(ids)) > MAX_LISTED_IDS:
             break

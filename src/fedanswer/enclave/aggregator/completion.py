@@ -31,6 +31,7 @@ from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.witnesses import Witnesses
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.enclave.runtime import Enclave
 
@@ -142,13 +143,19 @@ class Completer:
     """Composes and saves answers. Those of one batch that are due together share one write."""
 
     def __init__(
-        self, enclave: Enclave, store: StoreClient, key_manager: KeyManager, metrics: Metrics
+        self,
+        enclave: Enclave,
+        store: StoreClient,
+        key_manager: KeyManager,
+        metrics: Metrics,
+        witnesses: Witnesses,
     ) -> None:
         self._save_times_s: list[float] = []  # When each unfinished save started, oldest first.
         self._enclave = enclave
         self._store = store
         self._key_manager = key_manager
         self._metrics = metrics
+        self._witnesses = witnesses
         self._groups: dict[Batch, tuple[list[Completion], asyncio.Task[None]]] = {}
 
     def get_delay_s(self) -> float:
@@ -233,7 +240,9 @@ class Completer:
         if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
             await asyncio.sleep((started_at_s - time.monotonic()) % COMPOSITION_TICK_S)
         self._metrics.count_stage("composition", (composed_at_s := time.monotonic()) - started_at_s)
-        answer_ids = await save_records(self._store, keys, padded, members, batch.timestamp_s)
+        answer_ids = await save_records(
+            self._store, keys, padded, members, batch.timestamp_s, self._witnesses.record_save
+        )
         self._metrics.count_stage("save", time.monotonic() - composed_at_s)
         self._metrics.saved_answer_count += len(padded)
         self._metrics.saved_byte_count += sum(map(len, padded))

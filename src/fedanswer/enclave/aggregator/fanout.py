@@ -32,6 +32,7 @@ from fedanswer.enclave.aggregator.key_manager import KeyManager, PeerKind
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.peers import PeerLinks
 from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.witnesses import Witnesses
 
 MAX_SESSIONS_PER_MEMBER = 4
 MAX_QUEUED_PLAN_BYTES = 2**20
@@ -65,6 +66,7 @@ class FanOut:
     ) -> None:
         self._revocations = revocations
         self._freshness = freshness
+        self.witnesses = Witnesses(key_manager)
         self._store = store
         self._metrics = metrics
         self._peers = peers
@@ -214,6 +216,8 @@ class FanOut:
             confirmation = decode_message(payload, Confirmation)
             session.monitor.heard_at_s = time.monotonic()
             self._freshness.add_confirmation(session.member, link, confirmation)
+        elif kind == FanoutKind.KNOWN_RANGES:
+            self.witnesses.handle_reply(link, payload)
         else:
             raise ProtocolError("unexpected_frame", f"kind={kind} is not a valid silo message")
 
@@ -325,7 +329,9 @@ class FanOut:
             if active.boot:
                 self.connected_members.add(member)
                 self._disconnected_at_s.pop(member, None)
-        self._freshness.set_link(member, active.link if sessions and active.boot else None)
+        link = active.link if sessions and active.boot else None
+        self._freshness.set_link(member, link)
+        self.witnesses.set_link(member, link)
 
     def _request_shares(self) -> None:
         if self._key_manager.is_key_missing:

@@ -31,7 +31,7 @@ from fedanswer.common.protocol.requests import (
     WaitForMissed,
 )
 from fedanswer.common.replication.client import StoreClient
-from fedanswer.common.tasks import start_task
+from fedanswer.common.tasks import start_supervised_task, start_task
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue
 from fedanswer.enclave.aggregator.archive import LIST_CAPACITY, fetch_record, list_answers
 from fedanswer.enclave.aggregator.authentication import Authenticator, AuthorizedResponder
@@ -47,6 +47,7 @@ from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.late_replies import LateReplies
+from fedanswer.enclave.aggregator.lost_answers import LossDetector
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.peers import PeerLinks
 from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute_cost
@@ -102,7 +103,11 @@ class Aggregator:
             self._peers,
             queue.record_duration,
         )
-        self._completer = Completer(enclave, self._store, self._key_manager, self._metrics)
+        witnesses = self._fan_out.witnesses
+        self._loss_detector = LossDetector(self._store, self._key_manager, witnesses)
+        self._completer = Completer(
+            enclave, self._store, self._key_manager, self._metrics, witnesses
+        )
         self._late_replies = LateReplies(self._completer, aggregator_count)
         self._scheduler = BatchScheduler(self._fan_out, queue, self._completer.get_delay_s)
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
@@ -129,6 +134,8 @@ class Aggregator:
                 HostKind.CREATE_STORAGE_KEY: self._key_manager.handle_create_request,
             },
         )
+        loops = self._fan_out.witnesses.broadcast_forever, self._loss_detector.review_forever
+        tasks = list(map(start_supervised_task, loops))
         async with asyncio.TaskGroup() as group:
             sender = group.create_task(self._scheduler.send_forever())
             while not enclave.stop.is_set():
@@ -144,6 +151,9 @@ class Aggregator:
             while time.monotonic() < deadline_s and (any(self._requests) or self._fan_out.batches):
                 await asyncio.sleep(TICK_INTERVAL_S)
             sender.cancel()
+        for task in tasks:
+            task.cancel()
+        self._fan_out.witnesses.broadcast_saves()
         self._store.close()
 
     def _find_missing_dependency(self) -> str:
@@ -395,6 +405,8 @@ class Aggregator:
         if credential.role != "auditor":
             raise RefusalError("forbidden", "Only an auditor can list a member's answers")
         await self._prepare_read(member := credential.member)
+        if request.extent is None:
+            return await self._loss_detector.list_extents(member), LIST_CAPACITY
         result = await list_answers(self._store, self._key_manager.keys, member, request.extent)
         return result, LIST_CAPACITY
 

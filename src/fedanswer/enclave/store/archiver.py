@@ -12,6 +12,7 @@ import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from http.client import HTTPException
 from itertools import accumulate, islice
@@ -27,7 +28,7 @@ from fedanswer.common.replication.messages import MAX_REPLY_BYTES, ReadAnswer
 from fedanswer.common.replication.streams import Extent
 from fedanswer.enclave.store.file_log import FileLog
 from fedanswer.enclave.store.inventory import Inventory
-from fedanswer.enclave.store.manifests import Manifest
+from fedanswer.enclave.store.manifests import ArchivedRange, Manifest
 from fedanswer.enclave.store.replica import Replica
 from fedanswer.enclave.store.storage import Payloads, collect_payloads
 
@@ -41,6 +42,9 @@ MAX_CAUSE_BYTES = 512
 READ_THREAD_COUNT = 16
 # A read that started later would end after its reader's timeout, and so would all behind it.
 MAX_READ_WAIT_S = 1.0
+DIGEST_BYTES = 32
+MAX_LISTING_BYTES = 256 * 2**20
+DISCOVERY_CONCURRENCY = 2  # For each archive.
 MAX_FILE_BYTES = 256 * 2**20
 
 
@@ -60,6 +64,10 @@ class Archiver:
         self._refill_due = asyncio.Event()
         self._replica, self._log, self._settings = replica, log, settings
         self._manifests = replica.storage.manifests
+        self._discovered = replica.storage.discovered
+        self._examined_digests: set[bytes] = set()
+        self._searching_indexes: set[int] = set()  # Of the archives with unexamined segments.
+        self.searched_indexes: set[int] = set()  # Of the archives whose discovery is complete.
         self._verifications: dict[bytes, bool] = {}
         self._verifications_expire_at_s = 0.0
         self._opener = OpenerDirector()  # It has no handler of proxies or redirects.
@@ -68,8 +76,7 @@ class Archiver:
         log.segment_bytes = min(settings.max_log_bytes // 16, MAX_FILE_BYTES)
 
     def has_record(self, locator: bytes) -> bool:
-        stream, index = streams.decode_locator(locator)
-        return bool(self._manifests.find_ranges(stream, index, index + 1))
+        return bool(self._find_ranges(*streams.decode_locator(locator)))
 
     async def read_payloads(self, request: ReadAnswer) -> list[bytes]:
         """Return the first requested payloads that one segment holds. Readers verify them.
@@ -85,7 +92,7 @@ class Archiver:
             return decode_message(content, list[bytes])
 
         stream, index = streams.decode_locator(request.locator)
-        for archived in self._manifests.find_ranges(stream, index, index + 1):
+        for archived in self._find_ranges(stream, index):
             ordinal = archived.first_ordinal + index - archived.start
             count = min(request.record_count, archived.end - index)
             path = f"{archived.digest.hex()}/payloads/{ordinal}/{count}/{request.digest.hex()}"
@@ -94,6 +101,10 @@ class Archiver:
                     return await asyncio.wrap_future(self._readers.submit(fetch_payloads, path))
         return []
 
+    @property
+    def is_searching(self) -> bool:
+        return bool(self._searching_indexes)
+
     def describe_wait(self) -> str:
         """Return what archiving or the repair of an archive waits for, or an empty string."""
         causes = self._check_error, self._archiving_error, *islice(self.damaged_digests.values(), 1)
@@ -101,7 +112,75 @@ class Archiver:
         return f"two working archives ({cause})" if cause else self._disk_error
 
     def list_loops(self) -> list[Callable[[], Awaitable[None]]]:
-        return [self.check_forever, self.archive_forever, self.scrub_forever, self.refill_forever]
+        loops = self.check_forever, self.archive_forever, self.scrub_forever, self.refill_forever
+        return [*loops, *(partial(self.discover_forever, index) for index in range(ARCHIVE_COUNT))]
+
+    async def discover_forever(self, archive_index: int) -> None:
+        """Search an archive at a boot, and whenever one may have been mounted or replaced."""
+        searched_state, delay_s = None, POLL_INTERVAL_S
+        while await asyncio.sleep(delay_s, True):
+            state = self._check_error, self._archive_ids
+            if state != searched_state and self._replica.is_ready:
+                try:
+                    await self.discover_segments(archive_index)
+                except ProxyError:
+                    delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+                else:
+                    searched_state, delay_s = state, POLL_INTERVAL_S
+                    self.searched_indexes.add(archive_index)
+
+    async def discover_segments(self, archive_index: int) -> None:
+        """Index the segments whose manifests the stores have lost (journal/lost-answers.md)."""
+        content = await asyncio.to_thread(
+            self._send_request,
+            "GET",
+            f"segments/{archive_index}",
+            read_response=lambda response: response.read(MAX_LISTING_BYTES),
+        )
+        starts = range(0, len(content) - DIGEST_BYTES + 1, DIGEST_BYTES)
+        digests = list({content[i : i + DIGEST_BYTES] for i in starts} - self._manifests.digests)
+        random.shuffle(digests)  # The search of the other archive then reads other segments.
+        errors = []
+        if not self._examined_digests.issuperset(digests):
+            self._searching_indexes.add(archive_index)
+
+        async def examine_segments() -> None:
+            while digests:
+                if (digest := digests.pop()) not in self._examined_digests:
+                    try:
+                        await self._examine_segment(digest)
+                    except ProxyError as error:
+                        errors.append(error)
+
+        await asyncio.gather(*(examine_segments() for _ in range(DISCOVERY_CONCURRENCY)))
+        if errors:
+            raise errors[0]
+        self._searching_indexes.discard(archive_index)
+
+    async def _examine_segment(self, digest: bytes) -> None:
+        content = await asyncio.to_thread(self._send_request, "GET", f"{digest.hex()}/extents")
+        if digest in self._examined_digests:
+            return None
+        self._examined_digests.add(digest)
+        try:
+            extents = decode_message(content, list[Extent])
+        except ProtocolError:
+            return log_event("archived_segment_invalid", digest=digest.hex())
+        is_valid = all(streams.is_answer_stream(e.stream) and e.start < e.end for e in extents)
+        if is_valid and any(map(self._replica.storage.list_missing, extents)):
+            self._discovered.add_segment(Manifest(digest, extents))
+            self._refill_due.set()
+        return None
+
+    def _find_ranges(self, stream: bytes, index: int) -> list[ArchivedRange]:
+        indexes = self._manifests, self._discovered
+        return [each for i in indexes for each in i.find_ranges(stream, index, index + 1)]
+
+    def _list_digests(self) -> list[bytes]:
+        """Shuffled, so that stores repair different segments, and restarts starve none."""
+        digests = list(self._manifests.digests | self._discovered.digests)
+        random.shuffle(digests)
+        return digests
 
     async def check_forever(self) -> None:
         """Notice a failed archive even while there is nothing to archive."""
@@ -134,10 +213,8 @@ class Archiver:
     async def scrub_forever(self) -> None:
         """Have the proxy verify and repair each segment. It sets the pace."""
         while await asyncio.sleep(1, True):
-            digests = list(self._manifests.digests)
-            random.shuffle(digests)  # Frequent restarts must not starve any segment.
             self._has_failed_check = False
-            for next_digest in digests:
+            for next_digest in self._list_digests():
                 for digest in (next_digest, *islice(self.damaged_digests, 1)):
                     while self._check_error:
                         await asyncio.sleep(POLL_INTERVAL_S)
@@ -157,9 +234,7 @@ class Archiver:
         """Find the absent copies at a boot, after a failed check and in a new archive."""
         while await self._refill_due.wait():
             self._refill_due.clear()
-            digests = list(self._manifests.digests)
-            random.shuffle(digests)  # Each store then refills other segments.
-            for digest in digests:
+            for digest in self._list_digests():
                 while self._check_error:
                     await asyncio.sleep(POLL_INTERVAL_S)
                 request = "POST", f"{digest.hex()}/refill"

@@ -31,10 +31,12 @@ class ChangeHistory(Generic[Key]):
 class Inventory:
     """A set of record keys. Each stream has a sorted list of alternating starts and ends."""
 
-    def __init__(self) -> None:
+    def __init__(self, extents: Iterable[Extent] = ()) -> None:
         self.streams: list[bytes] = []  # Sorted.
         self.history = ChangeHistory[bytes]()
         self._boundaries: dict[bytes, list[int]] = {}
+        for extent in extents:
+            self.add_extent(extent)
 
     def __contains__(self, key: RecordKey) -> bool:
         return bisect_right(self._boundaries.get(key.stream, ()), key.record_index) % 2 == 1

@@ -11,7 +11,8 @@ from typing import NamedTuple
 import msgspec
 
 from fedanswer.common.protocol.encoding import Bytes32, decode_message
-from fedanswer.common.replication.streams import Extent, Record, RecordKey
+from fedanswer.common.replication.streams import FIRST_KEY, Extent, Record, RecordKey
+from fedanswer.enclave.store.inventory import Inventory
 
 MANIFEST_PREFIX = b"M"
 
@@ -38,20 +39,24 @@ class ManifestIndex:
 
     def __init__(self) -> None:
         self.digests: set[bytes] = set()
+        self.records = Inventory()
         self.last_stream = b""  # Of the manifest that was added last.
         self._ranges: dict[bytes, list[ArchivedRange]] = defaultdict(list)
         self._max_lengths: dict[bytes, int] = defaultdict(int)
 
-    def add_manifest(self, record: Record) -> list[Extent]:
-        """Return the extents that the manifest in `record` covers."""
-        manifest, key, ordinal = decode_message(record.payload, Manifest), record.key, 0
-        self.digests.add(manifest.digest)
+    def add_manifest(self, record: Record) -> None:
+        self.add_segment(decode_message(record.payload, Manifest), record.key)
         self.last_stream = record.stream
+
+    def add_segment(self, manifest: Manifest, key: RecordKey = FIRST_KEY) -> None:
+        """`key` is that of the record that holds `manifest`, if one does."""
+        self.digests.add(manifest.digest)
+        ordinal = 0
         for stream, start, end in manifest.extents:
             insort(self._ranges[stream], ArchivedRange(start, end, ordinal, manifest.digest, key))
             self._max_lengths[stream] = max(self._max_lengths[stream], end - start)
+            self.records.add_extent(Extent(stream, start, end))
             ordinal += end - start
-        return manifest.extents
 
     def find_ranges(self, stream: bytes, start: int, end: int) -> list[ArchivedRange]:
         """Return the ranges that hold any record of an extent."""

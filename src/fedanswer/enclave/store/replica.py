@@ -23,7 +23,7 @@ from fedanswer.common.replication.messages import (
     Sender,
 )
 from fedanswer.common.replication.streams import Extent, Record, RecordKey
-from fedanswer.enclave.store.inventory import iterate_keys
+from fedanswer.enclave.store.inventory import Inventory, iterate_keys
 from fedanswer.enclave.store.manifests import MANIFEST_PREFIX, Manifest
 from fedanswer.enclave.store.storage import Storage
 from fedanswer.enclave.store.synchronizer import Synchronizer
@@ -31,6 +31,7 @@ from fedanswer.enclave.store.synchronizer import Synchronizer
 MAX_LISTED_EXTENTS = 4096
 # Each gap is one outage of a correct silo. The limit keeps a listing within one frame.
 MAX_LEDGER_EXTENTS = 65_536
+MAX_DISCOVERED_EXTENTS = 65_536  # The same, whatever an archive claims.
 MIN_REJOIN_DELAY_S = 0.25
 MAX_REJOIN_DELAY_S = 8.0
 DISK_RETRY_DELAY_S = 0.5
@@ -45,6 +46,16 @@ class BatchOutput(NamedTuple):
 
     replies: list[Reply | None]
     requests: list[tuple[int, Request]]
+
+
+def _list_summaries(*inventories: Inventory) -> list[Extent]:
+    return [
+        extent
+        for inventory in inventories
+        for stream in filter(streams.is_answer_stream, inventory.streams)
+        for extent in inventory.list_extents(stream)
+        if extent.start >= streams.FIRST_SUMMARY_INDEX
+    ]
 
 
 class Replica:
@@ -266,14 +277,14 @@ class Replica:
             case messages.ListSummaries() if self.is_repairing:  # It could omit a corrupt one.
                 return Refused(request_id, "recovering")
             case messages.ListSummaries():
-                listed = [
-                    extent
-                    for inventory in (storage.inventory, storage.archived)
-                    for stream in filter(streams.is_answer_stream, inventory.streams)
-                    for extent in inventory.list_extents(stream)
-                    if extent.start >= streams.FIRST_SUMMARY_INDEX
-                ]
-                return messages.Acknowledgment(request_id, storage.vector, extents=listed)
+                return messages.Acknowledgment(
+                    request_id,
+                    storage.vector,
+                    extents=_list_summaries(storage.inventory, storage.archived),
+                    discovered_extents=_list_summaries(storage.discovered.records)[
+                        :MAX_DISCOVERED_EXTENTS
+                    ],
+                )
             case messages.ListLedger():
                 prefix = streams.get_ledger_prefix(sender.member)
                 extents = storage.inventory.iterate_extents(prefix, streams.FIRST_KEY)

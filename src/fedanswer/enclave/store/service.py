@@ -107,7 +107,16 @@ class StoreService:
         damaged_count = len(self._archiver.damaged_digests) if self._archiver else 0
         replica_cause, archive_cause = self._causes
         members = ", ".join(self._quota.list_exceeding_members())
-        causes = replica_cause, shortage, archive_cause, members and f"{members} to write less"
+        search = (
+            "the search of its archives" if self._archiver and self._archiver.is_searching else ""
+        )
+        causes = (
+            replica_cause,
+            shortage,
+            archive_cause,
+            search,
+            members and f"{members} to write less",
+        )
         return EnclaveStatus(
             state="ready" if self._replica.is_ready and not self._lacks_archives else "recovering",
             waiting_for=" and ".join(filter(None, causes)),
@@ -116,6 +125,8 @@ class StoreService:
                 **{name: self._replica.counters[name] for name in _COUNTER_NAMES},
                 "overloaded_total": self._overloaded_count,
                 "archived_segments": len(self._replica.storage.manifests.digests),
+                "discovered_segments": len(self._replica.storage.discovered.digests),
+                "searched_archives": len(self._archiver.searched_indexes) if self._archiver else 0,
                 "damaged_segments": damaged_count,
                 "archive_failing": int(bool(archive_cause)),
                 "disk_free_bytes": disk.free,

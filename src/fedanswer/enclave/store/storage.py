@@ -115,6 +115,7 @@ class Storage:
     `committed` lists the records in `log`, and `retained` holds those that outlived their log file.
     `inventory` lists both, but omits a record whose last read failed. That failure may be
     transient, so it is never persisted. `archived` lists the answers that `manifests` cover.
+    `discovered` has the archives' other segments. It is not trusted, and only directs reads.
     """
 
     def __init__(
@@ -127,8 +128,9 @@ class Storage:
         self.vector: Vector = (NO_BOOT,) * slot_count
         self.committed = Inventory()
         self.inventory = Inventory()
-        self.archived = Inventory()
         self.manifests = ManifestIndex()
+        self.archived = self.manifests.records
+        self.discovered = ManifestIndex()
         self.retained = (
             Storage(retained_log, slot_count, snapshot_interval_bytes) if retained_log else None
         )
@@ -341,8 +343,7 @@ class Storage:
         for record in records:
             if self.retained and record.stream.startswith(MANIFEST_PREFIX):
                 with suppress(ProtocolError):  # An edited disk must not stop its peers.
-                    for extent in self.manifests.add_manifest(record):
-                        self.archived.add_extent(extent)
+                    self.manifests.add_manifest(record)
 
     def _add_extent(self, extent: Extent) -> None:
         self.committed.add_extent(extent)

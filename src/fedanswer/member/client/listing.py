@@ -24,6 +24,21 @@ class ListedAnswer(msgspec.Struct, frozen=True, order=True):
     id: str
 
 
+class IncompleteListingError(RefusalError):
+    """Saved answers of `lost_periods` are gone. `answers` are the others of the listed period."""
+
+    def __init__(
+        self, lost_periods: list[tuple[datetime, datetime]], answers: list[ListedAnswer]
+    ) -> None:
+        periods = ", and ".join(f"from {a:%FT%TZ} to {b:%FT%TZ}" for a, b in lost_periods)
+        message = (
+            f"The listing is incomplete: the stores and the archives lack answers {periods}. "
+            "Tell the operator. Other days can be listed in full"
+        )
+        super().__init__("incomplete_listing", message)
+        self.lost_periods, self.answers = lost_periods, answers
+
+
 async def collect_answers(
     send_request: SendRequest, since: date | None, until: date | None
 ) -> list[ListedAnswer]:
@@ -34,7 +49,8 @@ async def collect_answers(
         raise RefusalError("invalid_argument", f"since={since} is after until={until}")
     first_s = datetime.combine(since, time.min, UTC).timestamp() if since else -math.inf
     last_s = datetime.combine(until, time.max, UTC).timestamp() if until else math.inf
-    extents = iter(_merge_extents((await send_request(ListAnswers())).extents))
+    listing = await send_request(ListAnswers())
+    extents = iter(_merge_extents(listing.extents))
 
     async def read_extents() -> list[ListedAnswer]:
         return [
@@ -45,10 +61,18 @@ async def collect_answers(
 
     tasks = [asyncio.create_task(read_extents()) for _ in range(CONCURRENT_REQUEST_COUNT)]
     try:
-        return sorted(chain.from_iterable(await asyncio.gather(*tasks)))
+        answers = sorted(chain.from_iterable(await asyncio.gather(*tasks)))
     finally:
         for task in tasks:
             task.cancel()
+    lost_periods = [
+        (datetime.fromtimestamp(start_s, UTC), datetime.fromtimestamp(end_s, UTC))
+        for start_s, end_s in listing.lost_periods
+        if start_s - MAX_REORDERING_S <= last_s and first_s <= end_s + MAX_REORDERING_S
+    ]
+    if lost_periods:
+        raise IncompleteListingError(lost_periods, answers)
+    return answers
 
 
 def _merge_extents(extents: Iterable[Extent]) -> list[Extent]:

@@ -21,9 +21,11 @@ from fedanswer.common.protocol.fanout import (
     KnownAskers,
     SiloHello,
 )
+from fedanswer.common.protocol.saved_ranges import SavedRange
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 from fedanswer.member.silo.batches import ReceivedBatch, decode_batch
 from fedanswer.member.silo.releasing import Releaser
+from fedanswer.member.silo.saved_ranges import RangeKeeper
 
 MAX_CLOCK_DRIFT_PER_BATCH_S = 50e-6
 
@@ -32,13 +34,18 @@ class AggregatorLinks:
     """The LinkHandler of aggregators. A link opens only after its evidence is verified."""
 
     def __init__(
-        self, identity: Identity, releaser: Releaser, handle_revocations: Callable[[], None]
+        self,
+        identity: Identity,
+        releaser: Releaser,
+        range_keeper: RangeKeeper,
+        handle_revocations: Callable[[], None],
     ) -> None:
         self.measurements: dict[Link, str] = {}
         self.revocations = RevocationSet()
         self.boot: Boot | None = None
         self._identity = identity
         self._releaser = releaser
+        self._range_keeper = range_keeper
         self._handle_revocations = handle_revocations
         self._share_requesters: set[Link] = set()
         self._clock_offsets_s: dict[Link, float] = {}  # From the monotonic clock to the peer's.
@@ -98,6 +105,11 @@ class AggregatorLinks:
             version = self._identity.chain.version
             confirmation = Confirmation(decode_message(payload, int), version, time.time())
             link.send(FanoutKind.CONFIRMATION, encode_message(confirmation))
+        elif kind == FanoutKind.SAVED_RANGES:
+            self._range_keeper.add_ranges(decode_message(payload, list[SavedRange]))
+        elif kind == FanoutKind.RANGES_REQUEST:
+            known_ranges = encode_message(self._range_keeper.get_known_ranges())
+            link.send(FanoutKind.KNOWN_RANGES, bytes(payload) + known_ranges)
         elif kind == FanoutKind.SHARE_REQUEST:
             self._share_requesters.add(link)
             self._release_share(link)

@@ -35,6 +35,7 @@ from fedanswer.member.silo.release_log import read_last_records
 from fedanswer.member.silo.releasing import Releaser
 from fedanswer.member.silo.retraction_groups import RetractionGroups
 from fedanswer.member.silo.retraction_replay import RetractionReplayer
+from fedanswer.member.silo.saved_ranges import RangeKeeper
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory
 from fedanswer.member.silo.takeover import ProcessStart
@@ -95,7 +96,10 @@ class Silo:
             config.max_queued_batches,
             self._review_quota,
         )
-        self.aggregators = AggregatorLinks(identity, self.releaser, self._trust_changed.set)
+        self._range_keeper = RangeKeeper(self.trust)
+        self.aggregators = AggregatorLinks(
+            identity, self.releaser, self._range_keeper, self._trust_changed.set
+        )
         self._network = Network(identity, create_tunnel_opener(config))
         self.connections = Connections(
             config, self._network, {"store": self.store, "aggregator": self.aggregators}
@@ -119,6 +123,7 @@ class Silo:
             self._recover_and_top_up(),
             self._record_new_accounts(),
             self._store_trust_changes(),
+            self._range_keeper.store_forever(),
             # A superseded silo gets no batches, so no append would tell it to exit.
             self._repeat_task(self.ledger.maintain_copies),
             self._repeat_task(self._replayer.record_new_segments),

@@ -8,7 +8,7 @@ import copy
 import threading
 import zlib
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -18,7 +18,9 @@ from fedanswer.common.config import create_directory, read_json, write_file, wri
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, ProtocolError, VerificationError
 from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
+from fedanswer.common.protocol.saved_ranges import KnownRanges
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.streams import FIRST_KEY, RecordKey, get_ledger_boot
@@ -73,6 +75,7 @@ class TrustDirectory:
         self._mark_path = directory / "ledger-mark.json"
         self._store_loss_path = directory / "store-loss"
         self._fence_path = directory / "fence.json"
+        self._ranges_path = directory / "saved-ranges.v1"
         self._mark_lock = threading.Lock()
         self._requested_mark = FIRST_KEY
 
@@ -161,6 +164,14 @@ class TrustDirectory:
 
     def accept_store_loss(self) -> None:
         self._store_loss_path.unlink(missing_ok=True)
+
+    def read_saved_ranges(self) -> KnownRanges | None:
+        with suppress(OSError, ProtocolError):
+            return decode_message(self._ranges_path.read_bytes(), KnownRanges)
+        return None
+
+    def write_saved_ranges(self, known: KnownRanges) -> None:
+        write_file(self._ranges_path, encode_message(known))
 
     def _lock_files(self) -> AbstractContextManager[int]:
         create_directory(self._directory, 0o700)

@@ -42,6 +42,9 @@ class Backend(Protocol):
     def read_object(self, name: str, byte_range: range) -> bytes:
         """Return a part of an object. The result is short if the archive lacks any of it."""
 
+    def list_objects(self) -> list[str]:
+        """Return the names of at least those objects that have the form XX/FILE."""
+
 
 class DirectoryBackend:
     def __init__(self, directory: Path) -> None:
@@ -59,6 +62,11 @@ class DirectoryBackend:
         with suppress(FileNotFoundError), (self._directory / name).open("rb") as file:
             return os.pread(file.fileno(), len(byte_range), byte_range.start)
         return b""
+
+    def list_objects(self) -> list[str]:
+        # Other directories, such as lost+found, may be unreadable.
+        directories = (p for p in self._directory.iterdir() if len(p.name) == 2 and p.is_dir())
+        return [f"{each.name}/{path.name}" for each in directories for path in each.iterdir()]
 
 
 class S3Backend:
@@ -123,6 +131,13 @@ class S3Backend:
                     return b""
                 raise
             return bytes(response["Body"].read())
+
+    def list_objects(self) -> list[str]:
+        with self._use_client() as client:
+            paginator = client.get_paginator("list_objects_v2")
+            pages = paginator.paginate(Bucket=self._bucket, Prefix=self._prefix)
+            items = (item for page in pages for item in page.get("Contents", ()))
+            return [item["Key"].removeprefix(self._prefix) for item in items]
 
 
 def open_backend(location: str, creates_directory: bool = False) -> Backend:

@@ -1,6 +1,8 @@
 """The HTTP service through which one store reaches both archives. It sees only ciphertext.
 
 POST /check                                    Verify and return both IDs. The body samples digests.
+GET  /segments/INDEX                           The concatenated digests of one archive's segments.
+GET  /DIGEST/extents                           The encoded extents that the segment claims to hold.
 PUT  /DIGEST                                   Write the segment to both archives.
 GET  /DIGEST/copies/INDEX                      One archive's copy, which is empty if it is lost.
 GET  /DIGEST/payloads/ORDINAL/COUNT/PREFIX     Consecutive payloads, from the first intact copy.
@@ -31,6 +33,7 @@ from fedanswer.operator.archive.segments import (
 )
 
 PAYLOAD_TIMEOUT_S = 2.0
+SECOND_COPY_TIMEOUT_S = 1.0
 IDENTITY_TIMEOUT_S = 15.0
 
 
@@ -64,6 +67,8 @@ class ArchiveProxy:
         path = f"/{token}/{{digest:[0-9a-f]{{64}}}}"
         routes = [
             web.post(f"/{token}/check", self._check_archives),
+            web.get(f"/{token}/segments/{{index:[01]}}", self._list_segments),
+            web.get(path + "/extents", self._read_extents),
             web.put(path, self._write_segment),
             web.post(path, self._scrub_segment),
             web.post(path + "/refill", self._refill_segment),
@@ -105,6 +110,31 @@ class ArchiveProxy:
         if errors:
             raise ArchiveError("; ".join(sorted(errors)))
         return {self._archives[index]: each for index, each in identities.items() if each}
+
+    async def _list_segments(self, request: web.Request) -> web.Response:
+        digests = await self._archives[int(request.match_info["index"])].list_digests()
+        return web.Response(body=bytes.fromhex("".join(digests)))
+
+    async def _read_extents(self, request: web.Request) -> web.Response:
+        """Hashing a whole segment is slow, so only copies that disagree are verified."""
+        digest, copies = request.match_info["digest"], dict[Archive, bytes]()
+
+        async def read_copy(archive: Archive) -> None:
+            with suppress(ArchiveError):
+                copies[archive] = await archive.read_extents(digest)
+            if copies.get(archive) and not timeout.when():
+                timeout.reschedule(asyncio.get_running_loop().time() + SECOND_COPY_TIMEOUT_S)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None) as timeout:
+                await asyncio.gather(*map(read_copy, self._archives))
+        distinct = set(filter(None, copies.values()))
+        if not distinct and len(copies) < len(self._archives):
+            raise ArchiveError("neither archive supplied the extents")
+        for archive, extents in copies.items():
+            if extents and (len(distinct) == 1 or await archive.read_intact_segment(digest)):
+                return web.Response(body=extents)
+        return web.Response()
 
     async def _write_segment(self, request: web.Request) -> web.Response:
         digest = request.match_info["digest"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import re
 import struct
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,7 @@ MAX_SEGMENT_BYTES = 2**32
 CHUNK_BYTES = 8 * 2**20  # Copying a whole segment at once would hold the GIL, and delay fetches.
 
 _OFFSET_BYTES = 4
+_NAME_PATTERN = re.compile(r"([0-9a-f]{2})/(\1[0-9a-f]{62})\.answers\.v1")
 
 
 class ArchiveError(Exception):
@@ -79,6 +81,20 @@ class Archive:
         content = await join_chunks(self.read_chunks(digest))
         hasher = await asyncio.to_thread(hashlib.sha256, content)
         return content if hasher.hexdigest() == digest else None
+
+    async def list_digests(self) -> list[str]:
+        names = await self._run_call(self._backend.list_objects)
+        return [match[2] for match in map(_NAME_PATTERN.fullmatch, names) if match]
+
+    async def read_extents(self, digest: str) -> bytes:
+        """Return a segment's encoded extents. They are empty if it is absent or truncated."""
+        table_size = int.from_bytes(await self.read_segment(digest, range(_OFFSET_BYTES)))
+        if table_size < _OFFSET_BYTES:
+            return b""
+        last_offset = await self.read_segment(digest, range(table_size - _OFFSET_BYTES, table_size))
+        if (start := int.from_bytes(last_offset)) < table_size:
+            return b""
+        return await self.read_segment(digest, range(start, start + MAX_REPLY_BYTES))
 
     async def read_payloads(self, digest: str, ordinal: int, count: int) -> list[bytes]:
         byte_range = range(ordinal * _OFFSET_BYTES, (ordinal + count + 1) * _OFFSET_BYTES)

@@ -1,0 +1,56 @@
+"""The silo's record of which batches of answers the service has saved, for audits."""
+
+import asyncio
+import math
+import time
+from contextlib import suppress
+
+from fedanswer.common.logs import log_error
+from fedanswer.common.protocol.saved_ranges import KnownRanges, RangeSet, SavedRange
+from fedanswer.member.silo.trust import TrustDirectory
+
+WRITE_INTERVAL_S = 5.0
+
+
+class RangeKeeper:
+    """Other silos keep the same ranges, so neither a crash nor a damaged file is an error."""
+
+    def __init__(self, trust: TrustDirectory) -> None:
+        self._trust = trust
+        stored = trust.read_saved_ranges()
+        self._ranges = RangeSet(stored.ranges if stored else ())
+        self._unverified_until_s = stored.unverified_until_s if stored else None
+        self._changed = asyncio.Event()
+
+    def get_known_ranges(self) -> KnownRanges:
+        return KnownRanges(list(self._ranges), self._find_earlier_loss())
+
+    def add_ranges(self, ranges: list[SavedRange]) -> None:
+        self._find_earlier_loss()
+        if self._ranges.add_ranges(ranges):
+            self._changed.set()
+
+    async def store_forever(self) -> None:
+        try:
+            while await self._changed.wait():
+                self._changed.clear()
+                try:
+                    await asyncio.to_thread(self._trust.write_saved_ranges, self.get_known_ranges())
+                except OSError as error:
+                    log_error("trust_write_failed", error)
+                    self._changed.set()
+                await asyncio.sleep(WRITE_INTERVAL_S)
+        finally:
+            if self._changed.is_set():
+                with suppress(OSError):
+                    self._trust.write_saved_ranges(self.get_known_ranges())
+
+    def _find_earlier_loss(self) -> int:
+        """No range shows what the stores lost before the first one, as under release 0.4.0.
+
+        Aggregators address a silo only after its recovery, which is what detects such a loss.
+        """
+        if self._unverified_until_s is None:
+            self._unverified_until_s = math.ceil(time.time()) if self._trust.has_store_loss else 0
+            self._changed.set()
+        return self._unverified_until_s
