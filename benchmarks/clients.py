@@ -49,7 +49,9 @@ async def send_questions(clients: list[AsyncClient], texts: list[str], rate: flo
     async def ask_question(index: int) -> None:
         investigator = f"investigator-{index % INVESTIGATOR_COUNT}"
         try:
-            await clients[index % len(clients)].ask(texts[index], investigator=investigator)
+            await clients[index % len(clients)].ask(
+                texts[index], investigator=investigator, select="all"
+            )
             results["answered"] += 1
         except RefusalError as error:
             results[error.code] += 1

@@ -53,7 +53,7 @@ def read_silos(path: Path, get_silo: Callable[[int, Row], str]) -> dict[str, lis
 
 
 def check_probe(client: Client, probe: Probe, texts_by_silo: dict[str, list[str]]) -> bool:
-    answer = client.ask(probe.question, investigator="alice", wait_for_all=True)
+    answer = client.ask(probe.question, investigator="alice", select="all", wait_for_all=True)
     matched = {match.silo for match in answer.matches}
     expected = {
         silo

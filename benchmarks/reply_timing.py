@@ -97,7 +97,7 @@ def create_plans(consortium: Consortium, kind: QuestionKind) -> list[tuple[bool,
     while len(items) < 2 * PAIR_COUNT:
         question = create_question(consortium, kind, serial := serial + 1)
         has_match = consortium.silo_names[0] in question.expected_silos
-        plan = create_plan(create_ask(question.text).query)
+        plan = create_plan(create_ask(question.text, select=question.select).query)
         counts = (
             len(plan.terms),
             *((part.kind, len(part.value)) for each in plan.subjects for part in each.parts),

@@ -73,7 +73,7 @@ def open_silo(options: argparse.Namespace, core_count: int) -> Iterator[Collecti
 def create_batches(questions: Iterator[Question], query_count: int, batch_size: int) -> list[Batch]:
     queries = []
     for question in islice(questions, query_count):
-        plan = create_plan(parse_question(question.text))
+        plan = create_plan(parse_question(question.text, select=question.select))
         is_holder = SILO_NAME in question.expected_silos
         is_exact = question.kind in ("account", "canary")  # Other kinds have possible matches.
         queries.append(Query(plan, is_holder if is_holder or is_exact else None))

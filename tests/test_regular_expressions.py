@@ -35,7 +35,7 @@ def print_unsupported_patterns():
         if not module.name.endswith("__main__"):
             importlib.import_module(module.name)
     text = "Lena Marchetti, born 7 Feb 1984, SSN 536-22-1870, paid $400 to account 55012-88170."
-    fedanswer.parse_question(text)
+    fedanswer.parse_question(text, select="all")
     fedanswer.member.index.analysis.analyze_documents(
         [fedanswer.common.protocol.document.Document("1", text)]
     )

@@ -11,13 +11,12 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from benchmarks.quality.in_process import observe_answers, search_silos
+from benchmarks.quality.in_process import observe_answers, read_question, search_silos
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.query import Query
 from fedanswer.importers import RejectedRow, read_documents
 from fedanswer.member.disclosure import disclose_text
-from fedanswer.member.query import parse_question
 
 Fact = tuple[str, str, str]  # Its kind, its input and a detail.
 
@@ -50,7 +49,7 @@ def observe_group(cases: list[dict[str, Any]]) -> Iterator[Fact]:
             yield from observe_record(case["record"], case["secrets"])
         for question in case["questions"]:
             try:
-                query = parse_question(question)
+                query = read_question(question)
             except RefusalError as error:
                 yield "refusal", question, error.code
                 continue

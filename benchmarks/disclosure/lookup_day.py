@@ -28,7 +28,7 @@ def count_lookups(question: str, generator: random.Random) -> Counter[int]:
     """Return how many of the numbers in `question` have each class of lookup."""
     counts: Counter[int] = Counter()
     with suppress(RefusalError):
-        for subject in parse_question(question).subjects:
+        for subject in parse_question(question, select="all").subjects:
             for part in subject.list_parts():
                 digits = part.value.replace("-", "").replace(" ", "")
                 if part.kind == "phone":

@@ -46,7 +46,7 @@ def create_groups(pattern: str, random: Random) -> tuple[str, str]:
 
 def is_question_match(question: str, record: str) -> bool:
     try:
-        subjects = parse_question(question).subjects
+        subjects = parse_question(question, select="all").subjects
     except RefusalError:
         return False
     return any(

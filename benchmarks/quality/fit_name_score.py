@@ -1,4 +1,4 @@
-"""Fit the scores of names, runs and parties, and write member/query/log_odds.toml."""
+"""Fit the scores of names and runs, and write member/query/log_odds.toml."""
 
 import argparse
 import csv
@@ -10,9 +10,9 @@ import sys
 import textwrap
 import tomllib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import suppress
-from itertools import combinations, product
+from itertools import combinations
 from multiprocessing import Pool
 from pathlib import Path
 from random import Random
@@ -24,18 +24,16 @@ import numpy as np
 from benchmarks.quality import parties
 from fedanswer import RefusalError, parse_question
 from fedanswer.member.query import caseless, log_odds, scoring
-from fedanswer.member.query import parties as party_score
 from fedanswer.member.query.lexicon import get_word
-from fedanswer.member.query.spans import Reason, Role
+from fedanswer.member.query.spans import Role
 from fedanswer.member.query.tokens import Question
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_question
 
-TERM_COUNTS = {"name": 80, "run": 160, "party": 500}
+TERM_COUNTS = {"name": 80, "run": 160}
 MIN_PAIR_SUPPORT = 200  # A pair of features with less weight describes a few examples, and no kind.
 MIN_SUPPORT, STEP_COUNT, RIDGE_PENALTY = 8, 200, 2.5
 KEPT_TERM_SHARE = 0.6  # In each round of pruning.
-FOLD_COUNT, THRESHOLDS = 5, (-0.4, 0, 0.4, 0.8, 1.2)
 PENALTY = 1.5
 PAIR_DISCOUNT = 0.5  # A pair of features must gain more than a single one to be selected.
 SAMPLES_PER_TEMPLATE = 120
@@ -50,7 +48,6 @@ class Example(NamedTuple):
     parties: list[str]
     weight: float
     is_labelled: Callable[[list[str]], bool] = bool
-    other_names: Sequence[str] = ()
 
 
 Row = tuple[list[str], bool, float]  # Features, label and weight.
@@ -75,20 +72,6 @@ def list_run_examples(narratives: list[parties.Narrative]) -> Iterator[Example]:
     for text, subjects, private_values in narratives:
         if private_values:
             yield Example(text, list(filter(parties.is_name, subjects + private_values)), 1)
-
-
-def list_party_examples(narratives: list[parties.Narrative]) -> Iterator[Example]:
-    """Yield each narrative in two letter cases. A party that its request omits is still one."""
-    for narrative in narratives:
-        notices = parse_question(narrative.text).not_searched
-        names = narrative.subjects + [
-            each.text
-            for each in notices
-            if each.reason == Reason.NOT_ASKED
-            and not parties.has_mention(each.text, narrative.private_values)
-        ]
-        for text, weight in ((narrative.text, 0.7), (narrative.text.lower(), 0.3)):
-            yield Example(text, names, weight, other_names=narrative.private_values)
 
 
 def list_written_examples() -> Iterator[Example]:
@@ -164,16 +147,14 @@ def is_plain_prose(features: list[str]) -> bool:
     """Return whether a candidate of a complaint is unlikely to be the company that it names."""
     is_ordinary = {
         "one_word",
-        "heading",
-        "words_1",
         "upper_case",
         "lower_case",
         "collocation",
         "first_verb",
         "activity_head",
         "after_determiner",
-    } & {re.sub("^(?:company|person)_", "", feature) for feature in features}
-    return bool(is_ordinary) and not {"business_head", "company_business"} & set(features)
+    } & set(features)
+    return bool(is_ordinary) and "business_head" not in features
 
 
 def is_phrase(features: list[str]) -> bool:
@@ -206,7 +187,7 @@ def label_names(example: Example) -> list[Row]:
         return grade_features(span, features)
 
     with suppress(RefusalError), patch.object(scoring, "_grade_features", record_features):
-        parse_question(example.text)
+        parse_question(example.text, select="all")
     return rows
 
 
@@ -222,26 +203,6 @@ def label_runs(example: Example) -> list[Row]:
         for sentence in question.sentences
         for first, last, features in caseless.list_runs(sentence)
     ]
-
-
-def label_parties(example: Example) -> list[Row]:
-    """Return a row for each name. The earlier names have the roles that the present score gives."""
-    rows, list_candidates = [], party_score.list_candidates
-
-    def record_features(*arguments):
-        for mentions, features in list_candidates(*arguments):
-            span = mentions[0].first_mention
-            words = set(re.findall(r"\w+", span.value.lower()))
-            is_party = parties.has_mention(span.value, example.parties) and not any(
-                words == set(re.findall(r"\w+", name.lower())) for name in example.other_names
-            )
-            if features and example.is_labelled(features):
-                rows.append((sorted(features), is_party, example.weight))
-            yield mentions, features
-
-    with suppress(RefusalError), patch.object(party_score, "list_candidates", record_features):
-        parse_question(example.text)
-    return rows
 
 
 def fit_name_terms(rows: list[Row]) -> dict[str, float]:
@@ -322,7 +283,7 @@ def format_terms(terms: dict[str, float]) -> Iterator[str]:
 
 def fit_score(score: str, examples: list[Example]) -> None:
     """Replace the parser's terms of `score`, in this process."""
-    label_example = {"name": label_names, "run": label_runs, "party": label_parties}[score]
+    label_example = {"name": label_names, "run": label_runs}[score]
     with Pool(len(os.sched_getaffinity(0))) as pool:
         rows = [row for rows in pool.map(label_example, examples) for row in rows]
     terms = fit_name_terms(rows) if score == "name" else fit_largest_terms(rows, TERM_COUNTS[score])
@@ -330,46 +291,16 @@ def fit_score(score: str, examples: list[Example]) -> None:
     log_odds.list_pairs.cache_clear()
 
 
-def fit_narrative_scores(narratives: list[parties.Narrative], complaints: list[Example]) -> None:
-    """Fit the score of parties twice, since the roles of earlier names are among its features."""
-    fit_score("run", list(list_run_examples(narratives)))
-    log_odds.TERMS["party"] = {"party_2": 2, "always": -1}
-    for _ in range(2):
-        fit_score("party", [*list_party_examples(narratives), *complaints])
-
-
-def cross_validate(narratives: list[parties.Narrative], complaints: list[Example]) -> None:
-    """Print the outcomes of each file at several thresholds, from fits without that narrative."""
-    counts = defaultdict(Counter)
-    for fold in range(FOLD_COUNT):
-        tested = narratives[fold::FOLD_COUNT]
-        fit_narrative_scores([each for each in narratives if each not in tested], complaints)
-        for path, threshold in product(list_paths("*"), THRESHOLDS):
-            with patch.object(party_score, "MIN_LOG_ODDS", threshold):
-                for narrative in filter(tested.__contains__, parties.read_case_narratives(path)):
-                    outcomes = [outcome for outcome, _ in parties.list_outcomes(narrative)]
-                    counts[path.name, threshold].update(outcomes)
-                    counts["all", threshold].update(outcomes)
-    for (name, threshold), outcomes in sorted(counts.items()):
-        print(name, f"{threshold=}", parties.format_outcomes(outcomes))
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("--keep-name-score", action="store_true", help="fit only for narratives")
-    parser.add_argument("--cross-validate", action="store_true", help="print, and write nothing")
     arguments = parser.parse_args()
-    public_examples = list(list_public_examples(arguments.data_directory))
-    narratives = list(list_narratives("*"))
-    complaints = [each._replace(weight=0.1) for each in public_examples[-1000:]]
-    if arguments.cross_validate:
-        cross_validate(narratives, complaints)
-        return
-    if not arguments.keep_name_score:  # It is a feature of the score of parties.
+    if not arguments.keep_name_score:
         generated = generate_examples(arguments.data_directory, Random(0))
+        public_examples = list_public_examples(arguments.data_directory)
         fit_score("name", [*list_written_examples(), *generated, *public_examples])
-    fit_narrative_scores(narratives, complaints)
+    fit_score("run", list(list_run_examples(list(list_narratives("*")))))
     lines = [
         "# `python -m benchmarks.quality.fit_name_score` writes this file, as LOG_ODDS = TERMS."
     ]

@@ -47,7 +47,7 @@ class SearchResults(NamedTuple):
 
 def read_question(question: str | Query) -> Query:
     """Return the query that the SDK would send, or raise its refusal."""
-    query = parse_question(question) if isinstance(question, str) else question
+    query = parse_question(question, select="all") if isinstance(question, str) else question
     validate_query(query)
     return query
 
@@ -104,7 +104,7 @@ def observe_answers(results: SearchResults) -> list[Observation]:
             )
             details = decompress_details(findings)
             excerpts = dict(enumerate(details.excerpts))  # Only its first citation quotes a text.
-            cited = read_citations(findings, details)
+            cited = read_citations(findings, details, format_version=6)
             document_ids = [results.document_ids[bytes.fromhex(each)] for each in cited.references]
             texts = [excerpts.pop(index, None) for index in cited.excerpts]
             citations = list(map(CitedDocument, cited.silos, document_ids, texts))

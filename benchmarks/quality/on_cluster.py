@@ -33,7 +33,9 @@ async def _observe_answers(cluster: LocalCluster, dataset: Dataset) -> list[Obse
             investigator = f"evaluator-{index // QUESTIONS_PER_INVESTIGATOR}"
             try:
                 results.append(
-                    await client.ask(case.question, investigator=investigator, wait_for_all=True)
+                    await client.ask(
+                        case.question, investigator=investigator, select="all", wait_for_all=True
+                    )
                 )
             except (RefusalError, UsageError) as error:
                 results.append(error)

@@ -1,4 +1,4 @@
-"""The parties of a narrative that are searched: in case narratives, and in web text.
+"""The parties of a narrative that are candidates, and the questions that need a selection.
 
 `python -m benchmarks.quality.parties [FILE ...]` counts the outcomes for each file of narratives.
 """
@@ -13,8 +13,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.quality.cases import Builders, Case, Dataset, Options, Split, select_split
-from fedanswer import parse_question
+from fedanswer import RefusalError, parse_question
 from fedanswer.common.protocol.document import Document
+from fedanswer.member.query import list_candidates
+from fedanswer.member.text.words import split_words
 
 DATA_DIRECTORY = Path(__file__).parent / "data"
 TARGETS = {"case_narrative": {"searched_parties": 0.9}}
@@ -63,39 +65,57 @@ def read_web_texts(data_directory: Path, split: Split) -> Iterator[Narrative]:
         yield Narrative(row["text"], parties, [])
 
 
+def list_typed_questions() -> list[str]:
+    """Return the distinct questions of all sets of typed questions."""
+    texts = [
+        text for p in DATA_DIRECTORY.glob("questions*.txt") for text, _ in read_questions(p.name)
+    ]
+    for path in [*DATA_DIRECTORY.glob("investigator_*"), DATA_DIRECTORY / "unseen/questions.json"]:
+        texts += [item["question"] for item in json.loads(path.read_bytes())["questions"]]
+    return sorted(set(texts))
+
+
+def needs_selection(question: str) -> bool:
+    try:
+        parse_question(question)
+    except RefusalError as error:
+        return error.code == "selection_required"
+    return False
+
+
 def list_outcomes(narrative: Narrative) -> Iterator[tuple[str, str]]:
-    """Yield the outcome of each party, and of each name that is sent."""
-    query = parse_question(narrative.text)
-    sent = [subject.label for subject in query.subjects]
+    """Yield the outcome of each candidate and party, and of each own value without a selection."""
+    candidates = [each.text for each in list_candidates(narrative.text)]
+    yield from (("candidate", text) for text in candidates)
     for party in filter(is_name, narrative.subjects):
-        is_listed = has_mention(party, [notice.text for notice in query.not_searched])
-        yield (
-            "searched" if has_mention(party, sent) else "listed" if is_listed else "unlisted",
-            party,
-        )
-    for name in filter(None, (subject.name for subject in query.subjects)):
-        yield "sent", name
-        if not has_mention(name, narrative.subjects):
-            yield "sent_wrongly", name
+        yield "offered" if has_mention(party, candidates) else "not_offered", party
+    try:
+        query = parse_question(narrative.text, default_select="none")
+    except RefusalError:
+        return
+    sent = " ".join([query.pattern, *(subject.label for subject in query.subjects)])
+    for value in narrative.private_values:
+        yield "kept" if set(split_words(sent)).isdisjoint(split_words(value)) else "sent", value
 
 
 def count_outcomes(name: str | Path, show_errors: bool = False) -> Counter[str]:
     """Count the outcomes of all narratives of a file."""
     counts = Counter()
     for narrative in read_case_narratives(name):
+        counts["narrative"] += 1
         for outcome, party in list_outcomes(narrative):
             counts[outcome] += 1
-            if show_errors and outcome not in ("searched", "sent"):
+            if show_errors and outcome in ("not_offered", "sent"):
                 before, _, after = narrative.text.partition(party)
                 print(outcome, repr(f"{before[-50:]}[{party}]{after[:40]}"))
     return counts
 
 
 def format_outcomes(counts: Counter[str]) -> str:
-    party_count = counts["searched"] + counts["listed"] + counts["unlisted"]
     return (
-        f"searched={counts['searched']}/{party_count} unlisted={counts['unlisted']} "
-        f"sent_wrongly={counts['sent_wrongly']}/{counts['sent']}"
+        f"offered={counts['offered']}/{counts['offered'] + counts['not_offered']} "
+        f"own_values_with_a_sent_word={counts['sent']}/{counts['sent'] + counts['kept']} "
+        f"mean_candidates={counts['candidate'] / counts['narrative']:.1f}"
     )
 
 
@@ -134,6 +154,8 @@ def main() -> None:
     arguments = parser.parse_args()
     for path in arguments.files or sorted(DATA_DIRECTORY.glob("case_narratives*")):
         print(path.name, format_outcomes(count_outcomes(path.resolve(), arguments.show_errors)))
+    questions = list_typed_questions()
+    print(f"needs_selection={sum(map(needs_selection, questions))}/{len(questions)}")
 
 
 if __name__ == "__main__":

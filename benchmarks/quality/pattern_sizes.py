@@ -131,7 +131,7 @@ def measure_patterns(
     """Return recall and precision in percent for each grade, and the wrong members listed."""
     counts = {Grade.MATCH: np.zeros(2), Grade.POSSIBLE: np.zeros(2)}
     for pattern, findings in zip(patterns, batch.compose_findings(), strict=True):
-        columns = read_citations(findings, decompress_details(findings))
+        columns = read_citations(findings, decompress_details(findings), format_version=6)
         rows = list(zip(columns.silos, columns.references, columns.is_partial, strict=True))
         for grade, total in counts.items():
             cited = [

@@ -41,7 +41,7 @@ def generate_queries(count: int, seed: int, mix: Mapping = DEFAULT_MIX) -> list[
     """Return queries of distinct questions."""
     queries = []
     for question in islice(generate_questions(CONSORTIUM, seed, hot_share=0, mix=mix), count):
-        plan = create_plan(parse_question(question.text))
+        plan = create_plan(parse_question(question.text, select=question.select))
         is_expected = CONSORTIUM.silo_names[SILO_INDEX] in question.expected_silos
         is_known = is_expected or (
             question.is_exact and bool(plan.subjects) and (plan.is_ranking_only or not plan.terms)

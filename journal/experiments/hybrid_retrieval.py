@@ -50,7 +50,9 @@ def main():
     for is_topical in (False, True):
         dataset = build_scifact_dataset(Path(sys.argv[1]), "tuning", 120, is_topical=is_topical)
         questions, counts = [case.question for case in dataset.cases], Counter()
-        queries = [Query(create_plan(parse_question(question))) for question in questions]
+        queries = [
+            Query(create_plan(parse_question(question, select="all"))) for question in questions
+        ]
         batches, vectors = pack_batches(queries, 64, CANDIDATE_COUNT), model.encode(questions)
         for documents in filter(None, dataset.silos):
             all_cosines = vectors @ model.encode([item.text for item in documents]).T

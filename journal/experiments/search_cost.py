@@ -62,7 +62,7 @@ def is_searchable(question):
     from fedanswer import RefusalError
 
     try:
-        return bool(parse_question(question))
+        return bool(parse_question(question, select="all"))
     except RefusalError:
         return False
 

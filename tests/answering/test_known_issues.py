@@ -4,7 +4,6 @@ import pytest
 
 from fedanswer import Query, Subject
 from tests.answering.support import ask_question, get_grades, grade_record
-from tests.query.support import NARRATIVE, parse_text
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
@@ -12,12 +11,6 @@ pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_record_that_lacks_a_word_of_an_english_pattern_is_no_full_match():
     record = "A courier cashed a forged gift voucher."
     assert grade_record(record, "courier cashed forged gift voucher abroad") != "match"
-
-
-def test_name_of_english_words_in_lower_case_is_searched_or_listed():
-    query = parse_text(f"{NARRATIVE}she runs it as blessed hands circle.")
-    texts = [*(each.label for each in query.subjects), *(each.text for each in query.not_searched)]
-    assert any("blessed hands" in each for each in texts)
 
 
 def test_short_passages_do_not_hide_a_record_that_lacks_two_words():

@@ -76,7 +76,7 @@ def test_label_of_an_earlier_alternative_does_not_make_a_card():
 
 
 def test_short_code_of_a_narrative_does_not_end_the_search_for_its_pattern():
-    query = parse_text(f"{NARRATIVE}Does anyone else have such fees under code 1662b?")
+    query = parse_text(f"{NARRATIVE}Does anyone else have such fees under code 1662b?", ["1662b"])
     assert query.subjects and not query.is_ranking_only
 
 

@@ -8,6 +8,7 @@ from benchmarks.quality.in_process import search_silos
 from fedanswer import RefusalError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.plans import create_plan
+from fedanswer.member.query import list_candidates
 from tests.answering.support import ROUTINE_NOTE, compose_answers, get_grades, get_matching_silos
 from tests.query.support import NARRATIVE, parse_text
 
@@ -25,7 +26,8 @@ def ask_silos(question, silos):
         ]
         for records in [[], *silos]
     ]
-    (batch,) = search_silos(documents, [parse_text(question)]).batches
+    query = parse_text(question) if isinstance(question, str) else question
+    (batch,) = search_silos(documents, [query]).batches
     return compose_answers(batch)[0]
 
 
@@ -209,7 +211,8 @@ def test_long_suffix_is_a_possible_match_by_its_last_four_digits():
 
 @pytest.mark.parametrize("aside", ["Our case 2026-31907.", "Call me at 614-555-0907."])
 def test_askers_reference_is_neither_sent_nor_required(aside):
-    answer = ask_records(f"Has anyone seen romance scams? {aside}", ROMANCE_RECORD)
+    query = parse_text(f"Has anyone seen romance scams? {aside}", "none")
+    answer = ask_records(query, ROMANCE_RECORD)
     assert get_matching_silos(answer) == {1}
     assert create_plan(answer.query) == create_plan(parse_text("romance scams"))
     assert "Not searched" in answer.text
@@ -231,9 +234,11 @@ def test_filing_statement_is_not_sent():
     ],
 )
 def test_narrative_matches_only_the_holders_of_its_party(sentence, record):
-    assert list_grades(NARRATIVE + sentence, record, NARRATIVE) == ["match", "possible"]
+    select = [len(list_candidates(NARRATIVE + sentence))]
+    query = parse_text(NARRATIVE + sentence, select)
+    assert list_grades(query, record, NARRATIVE) == ["match", "possible"]
     question = f"Have other members seen these counterparties? {NARRATIVE}{sentence}"
-    assert list_grades(question, record, NARRATIVE) == ["match", None]
+    assert list_grades(parse_text(question, select), record, NARRATIVE) == ["match", None]
 
 
 def test_date_filters_records_or_is_refused_with_both_readings():

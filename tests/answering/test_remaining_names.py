@@ -2,7 +2,7 @@
 
 import pytest
 
-from benchmarks.quality.parties import DATA_DIRECTORY, count_outcomes
+from benchmarks.quality.parties import has_mention, is_name, read_case_narratives
 from fedanswer.member.query.parsing import prepare_query, redact_query
 from tests.answering.support import grade_record
 from tests.query.support import NARRATIVE, format_subjects, parse_text
@@ -47,8 +47,12 @@ def test_name_in_any_position_is_searched_or_listed(template, convert_case, name
 
 
 def test_every_party_of_the_unseen_narratives_is_searched_or_listed():
-    counts = count_outcomes(DATA_DIRECTORY / "unseen" / "narratives.json")
-    assert counts["searched"] + counts["listed"] == 122
+    outcomes = []
+    for narrative in read_case_narratives("unseen/narratives.json"):
+        query = parse_text(narrative.text)
+        texts = [*(each.label for each in query.subjects), *(n.text for n in query.not_searched)]
+        outcomes += [has_mention(party, texts) for party in filter(is_name, narrative.subjects)]
+    assert outcomes == [True] * 122
 
 
 def test_listed_name_can_be_selected():
@@ -79,7 +83,7 @@ def test_description_gets_no_notice(question):
 
 def test_no_notice_shows_a_word_of_a_secret_or_restricted_statement():
     text = f"{NARRATIVE}Her password is Quillfeather. We filed a SAR about Lumenpay."
-    query = redact_query(prepare_query(text))
+    query = redact_query(prepare_query(text, select="all"))
     assert "Quillfeather" not in repr(query)
     assert "Lumenpay" not in repr(query)
 

@@ -3,6 +3,7 @@
 import cProfile
 import pstats
 from contextlib import suppress
+from functools import partial
 
 import pytest
 
@@ -69,6 +70,7 @@ def test_four_times_the_lines_take_under_six_times_the_calls(line):
 @pytest.mark.parametrize("line", QUESTION_LINES)
 def test_four_times_the_lines_of_a_question_take_under_six_times_the_calls(line):
     small, large = ("Seen account 55012881704?\n" + f"{line}\n" * count for count in (100, 400))
-    count_calls(small, parse_question)
-    small_count = count_calls(small, parse_question)
-    assert small_count < count_calls(large, parse_question) < 6 * small_count
+    parse = partial(parse_question, select="all")
+    count_calls(small, parse)
+    small_count = count_calls(small, parse)
+    assert small_count < count_calls(large, parse) < 6 * small_count

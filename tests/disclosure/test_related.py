@@ -65,4 +65,4 @@ def test_value_of_a_sensitive_label_is_masked_after_another_subject(text):
 
 def test_repeated_secret_of_a_question_is_not_sent():
     question = "Her password was sunflower and he typed sunflower to pay account 61720394."
-    assert b"sunflower" not in msgspec.json.encode(create_ask(question))
+    assert b"sunflower" not in msgspec.json.encode(create_ask(question, select="all"))

@@ -1,6 +1,8 @@
 from datetime import date
 
 from fedanswer import parse_question
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.member.text.words import split_words
 
 TODAY = date(2026, 6, 30)
 NARRATIVE = (
@@ -11,15 +13,21 @@ NARRATIVE = (
 )
 
 
-def parse_text(question):
-    return parse_question(question, today=TODAY)
+def parse_text(question, select="all"):
+    return parse_question(question, today=TODAY, select=select)
 
 
-def format_subjects(question):
+def list_sent_words(query):
+    plan = create_plan(query)
+    parts = [part for each in plan.subjects for part in each.parts + each.exclusions]
+    return set(split_words(" ".join([*plan.terms, *plan.cues, *(part.value for part in parts)])))
+
+
+def format_subjects(question, select="all"):
     """Return the subjects in the notation of benchmarks/quality/data/questions.txt."""
     subjects = [
         [part.value for part in subject.list_parts()]
         + [f"NOT {part.value}" for part in subject.list_exclusions()]
-        for subject in parse_text(question).subjects
+        for subject in parse_text(question, select).subjects
     ]
     return " | ".join(map(" + ".join, subjects)) or "-"

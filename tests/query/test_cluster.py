@@ -1,6 +1,8 @@
 """What a real silo receives of a question (P8), and the commands that show it."""
 
 import json
+import os
+import pty
 import re
 import subprocess
 import sys
@@ -9,7 +11,7 @@ from datetime import date
 import msgspec
 import pytest
 
-from fedanswer import AsyncClient, Client, Query, RefusalError, Subject
+from fedanswer import AsyncClient, Client, Query, RefusalError, SelectionRequiredError, Subject
 from fedanswer.common.protocol.fanout import FanoutKind
 from fedanswer.member.silo.batches import decode_batch
 from tests.index.support import open_collection
@@ -18,17 +20,25 @@ from tests.promises.test_hostile_silo import HOSTILE, MockSilo, connect_silo
 ASKER = "bank-a"
 NOTES = [f"Account 5501288170 received mule deposit {number}." for number in range(12)]
 NARRATIVE = (
-    "Our customer {name}, SSN {ssn}, was diagnosed with {diagnosis} last year. A caller persuaded "
+    "Case summary {case}. Our customer {name}, DOB {birth}, phone {phone}, SSN {ssn}, was "
+    "diagnosed with {diagnosis} last year. She holds {balance}. A caller persuaded "
     "her to {first}, and then to {second}. She wired the rest to Thanh Nguyen, account 5501288170, "
     "before a teller could warn her. We filed a SAR that mentions {filed} on 2 May 2026."
 )
 CANARIES = {
     "name": "Ottoline Zqxvarnik",
+    "case": "FR-2291",
+    "birth": "11/23/1943",
+    "phone": "614-555-0188",
+    "balance": "$73418",
     "ssn": "219-09-9999",
     "diagnosis": "qwzxomyelitis",
     "filed": "CANARY-7f3a92bc",
 }
 OTHER_VALUES = {"name": "Mary Jones", "ssn": "536-22-8174", "diagnosis": "cancer", "filed": "gold"}
+OTHER_VALUES |= {"case": "FR-77", "birth": "1/2/1950", "phone": "212-555-0101", "balance": "$900"}
+SHORT_CASE = "Our customer June Roe paid account 5501288170."
+PAYEE = ["Thanh Nguyen", "5501288170"]
 
 
 @pytest.fixture(scope="module")
@@ -59,9 +69,13 @@ class RecordingSilo(MockSilo):
         super().handle_message(link, kind, payload)
 
 
+def create_command(profile_path, *arguments):
+    profile = ["--profile", profile_path, "--investigator", "alice"]
+    return [sys.executable, "-m", "fedanswer", "ask", *profile, *arguments]
+
+
 def run_ask(cluster, *arguments):
-    profile = ["--profile", cluster.get_profile_path(ASKER), "--investigator", "alice"]
-    command = [sys.executable, "-m", "fedanswer", "ask", *profile, *arguments]
+    command = create_command(cluster.get_profile_path(ASKER), *arguments)
     return subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
 
@@ -76,13 +90,17 @@ async def test_silo_receives_only_the_preview(cluster, tmp_path):
         ):
             with pytest.raises(RefusalError, match="purpose"):
                 await client.ask("mules", investigator="alice", purpose="SAR on Ottoline Zqxvarnik")
+            with pytest.raises(SelectionRequiredError):
+                await client.ask(question, investigator="alice", wait_for_all=True)
             for text in (question, other_question):
-                answer = await client.ask(text, investigator="alice", wait_for_all=True)
+                answer = await client.ask(
+                    text, investigator="alice", select=PAYEE, wait_for_all=True
+                )
                 assert HOSTILE in answer.contributed
                 saved = answer.to_json() + client.encode_receipt(answer)
                 for name in ("ssn", "diagnosis", "filed"):
                     assert CANARIES[name].encode() not in saved
-    batches = [decode_batch(data) for kind, data in silo.messages if kind != FanoutKind.ASKERS]
+    batches = [decode_batch(data) for kind, data in silo.messages if kind == FanoutKind.BATCH]
     plan, other_plan = [plan for _, search in batches for plan in search.plans.plans]
     # Equal plans hold no hash of a private value, and nothing of the word order.
     assert plan == other_plan
@@ -90,7 +108,8 @@ async def test_silo_receives_only_the_preview(cluster, tmp_path):
     received = b" ".join(data for _, data in silo.messages).lower()
     for word in re.findall(r"\w{4,}", " ".join(CANARIES.values()).lower()):
         assert word.encode() not in received
-    preview = json.loads(run_ask(cluster, "--dry-run", "--json", question))["members_receive"]
+    output = run_ask(cluster, "--dry-run", "--json", "--select", "5,6", question)
+    preview = json.loads(output)["members_receive"]
     assert (preview.pop("asker"), preview.pop("purpose")) == ("bank-a/alice", answer.audit.purpose)
     preview["subjects"] = [list(subject.values()) for subject in preview["subjects"]]
     assert list(preview.values()) == json.loads(msgspec.json.encode(plan))
@@ -98,10 +117,41 @@ async def test_silo_receives_only_the_preview(cluster, tmp_path):
 
 def test_dry_run_shows_what_is_withheld_apart_from_what_is_sent(cluster):
     question = "Has anyone seen romance scams since 2026-03-01? Our case 2026-88412."
-    local, _, sent = run_ask(cluster, "--dry-run", question).partition("Every member would receive")
+    output = run_ask(cluster, "--dry-run", "--select", "none", question)
+    local, _, sent = output.partition("Every member would receive")
     assert "2026-88412" in local
     assert "2026-88412" not in sent
     assert re.search(r"Terms: romance, scams\n  Typology cues: [^:]+\n  Since: 2026-03-01", sent)
+
+
+def test_program_gets_the_candidates_unless_its_profile_has_a_default(cluster, tmp_path):
+    profile_path = cluster.get_profile_path(ASKER)
+    command = create_command(profile_path, "--json", SHORT_CASE)
+    result = subprocess.run(command, capture_output=True, stdin=subprocess.DEVNULL, check=False)
+    error = json.loads(result.stdout)["error"]
+    assert (result.returncode, error["code"]) == (3, "selection_required")
+    assert error["candidates"][1] == {"number": 2, "text": "5501288170", "kind": "account"}
+    (tmp_path / "profile.toml").write_text(f'select = "all"\n{profile_path.read_text()}')
+    with Client.from_profile(tmp_path / "profile.toml") as client:
+        assert len(client.ask(SHORT_CASE, investigator="alice").query.subjects) == 2
+        assert len(client.ask(SHORT_CASE, investigator="alice", select=[2]).query.subjects) == 1
+
+
+@pytest.mark.parametrize(("replies", "expected_exit_code"), [(b"7\n2\n", 0), (b"\n", 3)])
+def test_terminal_prompts_until_the_selection_is_valid(cluster, replies, expected_exit_code):
+    controller, terminal = pty.openpty()
+    os.write(controller, replies)
+    command = create_command(cluster.get_profile_path(ASKER), SHORT_CASE)
+    result = subprocess.run(
+        command, stdin=terminal, stderr=terminal, stdout=subprocess.PIPE, check=False, timeout=60
+    )
+    prompt = os.read(controller, 4096)
+    os.close(controller)
+    os.close(terminal)
+    assert result.returncode == expected_exit_code
+    assert b"1. June Roe (name)" in prompt
+    assert (b"Subject: account 5501288170" in result.stdout) == (expected_exit_code == 0)
+    assert b"Subject: June Roe" not in result.stdout
 
 
 def test_next_page_cites_other_records(cluster):

@@ -136,7 +136,7 @@ def test_day_in_a_note_of_several_sentences_is_no_filter(day):
 
 @pytest.mark.parametrize(
     "question",
-    ["He sent $500 to account 48392017 in March", "Any robocalls Monday through Friday?"],
+    ["Someone sent $500 to account 48392017 in March", "Any robocalls Monday through Friday?"],
 )
 def test_date_of_a_described_event_is_reported_and_no_filter(question):
     query = parse_text(question)

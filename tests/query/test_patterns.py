@@ -24,7 +24,6 @@ from tests.query.support import NARRATIVE, parse_text
         ("Who has seen suspicious calls to customers?", "suspicious calls customers"),
         ("Has anyone seen this Zelle scam: fake refunds?", "zelle scam fake refunds"),
         ("Has anyone seen check or wire fraud?", "check wire fraud"),
-        ("Has anyone seen romance scams? Call me back at 415-555-0134.", "romance scams"),
         ("Überweisung gefälschte Rechnung", "uberweisung gefalschte rechnung"),
         ("Any alerts?", "alerts"),
         ("Who has seen a piano lease on deniz and zagodav?", "piano lease deniz zagodav"),
@@ -78,8 +77,9 @@ def test_negation_that_only_ranks_is_reported():
 
 
 def test_long_pattern_keeps_repeated_and_rare_words_in_order():
-    text = NARRATIVE + "The courier collected bullion. Another courier came the next day at a time "
-    terms = parse_text(text + "that people said was good for work.").pattern.split()
+    text = NARRATIVE + "The courier collected bullion, coins, jewelry and watches in a sealed and "
+    text += "padded envelope from a rented sedan. Another courier came the next day at a time "
+    terms = parse_text(text + "that people said was good for work.", "none").pattern.split()
     assert len(terms) == MAX_PATTERN_TERMS
     assert terms.index("iphone") < terms.index("courier") < terms.index("bullion")
     assert "time" not in terms

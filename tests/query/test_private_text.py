@@ -7,7 +7,7 @@ from fedanswer import Query, Subject, parse_question
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.member.client.arguments import create_ask, prepare_ask
-from tests.query.support import NARRATIVE
+from tests.query.support import NARRATIVE, parse_text
 
 SHORT_QUESTION = (
     "Our customer's SSN is 219-09-9999 and her password is hunter22. We filed a SAR on Osric "
@@ -16,8 +16,8 @@ SHORT_QUESTION = (
 QUESTIONS = [SHORT_QUESTION, f"{NARRATIVE}She typed hunter22 twice. {SHORT_QUESTION}"]
 INTERFACES = {
     "text": str,
-    "preview": parse_question,
-    "edited": lambda text: replace(parse_question(text), not_searched=[]),
+    "preview": parse_text,
+    "edited": lambda text: replace(parse_text(text), not_searched=[]),
     "pattern": lambda text: Query(pattern=text, question=text),
 }
 
@@ -26,11 +26,11 @@ INTERFACES = {
 @pytest.mark.parametrize("interface", INTERFACES)
 def test_request_holds_no_private_text(text, interface):
     question = INTERFACES[interface](text)
-    ask = create_ask(question)
+    ask = create_ask(question, select="all")
     for value in (b"219-09", b"9999", b"hunter22", b"SAR", b"Bellwether"):
         assert value not in encode_message(ask)
     assert "password is [...]. [...] Who has seen account" in ask.query.question
-    assert create_plan(ask.query) == create_plan(prepare_ask(question).query)
+    assert create_plan(ask.query) == create_plan(prepare_ask(question, select="all").query)
     assert create_ask(ask.query).query == ask.query  # A later page sends the saved query again.
 
 
@@ -55,7 +55,7 @@ def test_searched_value_stays_in_the_question():
     ],
 )
 def test_name_of_a_restricted_topic_is_not_sent_as_a_subject(question):
-    query = create_ask(question).query
+    query = create_ask(question, select="all").query
     assert [subject.label for subject in query.subjects] == ["Oren Talwick"]
     assert (query.pattern, query.question) == ("", "[...]")
 
@@ -70,7 +70,9 @@ def test_address_with_the_name_of_a_restricted_topic_is_searched(address):
 def test_victims_value_is_not_sent_in_another_layout(label, value):
     digits = value.replace("-", "")
     question = f"Victim {label} {value} (keyed as {digits}). Who has seen account 61720394?"
-    assert [subject.label for subject in create_ask(question).query.subjects] == ["61720394"]
+    ask = create_ask(question, default_select=["61720394"])
+    assert [subject.label for subject in ask.query.subjects] == ["61720394"]
+    assert digits not in ask.query.pattern
 
 
 @pytest.mark.parametrize(
@@ -87,7 +89,7 @@ def test_victims_value_is_not_sent_in_another_layout(label, value):
     ],
 )
 def test_pasted_record_is_not_sent_with_a_request_for_another_subject(question):
-    ask = create_ask(question)
+    ask = create_ask(question, default_select=["61720394"])
     assert [subject.label for subject in ask.query.subjects] == ["61720394"]
     assert "9035" not in ask.query.question
     assert "brisk" not in ask.query.pattern

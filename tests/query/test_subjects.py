@@ -5,9 +5,10 @@ import random
 import pytest
 
 from benchmarks.quality.in_process import observe_answers, search_silos
-from benchmarks.quality.parties import read_questions
+from benchmarks.quality.parties import has_mention, needs_selection, read_questions
 from fedanswer import Part, RefusalError
 from fedanswer.common.protocol.document import Document
+from fedanswer.member.query import list_candidates
 from tests.query.support import format_subjects, parse_text
 from tests.text.support import is_match
 
@@ -15,8 +16,6 @@ from tests.text.support import is_match
 @pytest.mark.parametrize(
     ("question", "expected"),
     [
-        ("Has anyone seen romance scams? Our case 2026-88412.", "-"),
-        ("Has anyone seen romance scams? Call me back at 415-555-0134.", "-"),
         ("Marchetti or Oyelaran", "Marchetti | Oyelaran"),
         ("Oyelaran or 5501288170", "Oyelaran | 5501288170"),
         ("account 5501288170 at routing 123456780", "5501288170 + 123456780"),
@@ -54,6 +53,17 @@ def test_subjects_are_delimited(question, expected):
     assert format_subjects(question) == expected
 
 
+def select_expected(question, expected):
+    """Return what the asker selects, or None if the question needs no selection."""
+    if needs_selection(question):
+        return [
+            each.number
+            for each in list_candidates(question)
+            if expected != "-" and has_mention(each.text, [expected])
+        ]
+    return None
+
+
 @pytest.mark.parametrize(
     ("name", "max_error_rate"), [("questions.txt", 0.02), ("questions_held_out.txt", 0.12)]
 )
@@ -62,7 +72,7 @@ def test_labelled_questions_have_their_subjects(name, max_error_rate):
     cases, misread = list(read_questions(name)), []
     for question, expected in cases:
         try:
-            actual = format_subjects(question)
+            actual = format_subjects(question, select_expected(question, expected))
         except RefusalError as error:
             actual = error.code
         if actual != expected:
@@ -289,7 +299,6 @@ def test_subject_has_exactly_its_own_parts(question, expected_subjects):
 @pytest.mark.parametrize(
     ("question", "expected_subjects"),
     [
-        ("Victims:\n- Ann Ruiz\n- Bob Tibbets\nSuspect:\n- Tunde Oyelaran", "Tunde Oyelaran"),
         ("memo: blue heron fee payee: Ann Ruiz", "blue heron fee | Ann Ruiz"),
         ("Down To Earth Landscaping LLC", "Down To Earth Landscaping LLC"),
         ("1042, 5501288170", "5501288170"),

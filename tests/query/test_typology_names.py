@@ -1,6 +1,6 @@
 import pytest
 
-from fedanswer import Query
+from fedanswer import Query, parse_question
 from fedanswer.member.query import prepare_query
 from tests.query.support import NARRATIVE, parse_text
 
@@ -29,7 +29,7 @@ def test_party_that_resembles_a_typology_is_a_subject(question, expected_name):
 )
 def test_withheld_name_that_is_also_a_word_is_not_sent(opening, name, mention):
     text = f"{opening}{mention.format(name)} reported that checks were stolen from the mail."
-    for query in (parse_text(text), prepare_query(Query(pattern=text))):
+    for query in (parse_question(text, default_select="none"), prepare_query(Query(pattern=text))):
         assert not query.subjects
         assert set(name.lower().split()).isdisjoint(query.pattern.split())
         assert name in [notice.text for notice in query.not_searched]
@@ -44,7 +44,7 @@ def test_withheld_name_that_is_also_a_word_is_not_sent(opening, name, mention):
     ],
 )
 def test_position_tells_a_customers_name_from_a_typology(question, is_sent):
-    assert ("ponzi" in parse_text(question).pattern.split()) == is_sent
+    assert ("ponzi" in parse_question(question, default_select="none").pattern.split()) == is_sent
 
 
 @pytest.mark.parametrize(
@@ -58,4 +58,4 @@ def test_position_tells_a_customers_name_from_a_typology(question, is_sent):
     ],
 )
 def test_description_after_a_withheld_role_is_searched(question, expected_term):
-    assert expected_term in parse_text(question).pattern.split()
+    assert expected_term in parse_text(question, "none").pattern.split()

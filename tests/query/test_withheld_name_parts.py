@@ -15,5 +15,7 @@ from fedanswer.member.query import parse_question
     ],
 )
 def test_rest_of_a_company_name_is_only_a_possible_match(question, expected):
-    [company] = [each for each in parse_question(question).subjects if "LLC" in each.label]
+    [company] = [
+        each for each in parse_question(question, select="all").subjects if "LLC" in each.label
+    ]
     assert company.is_partial is expected

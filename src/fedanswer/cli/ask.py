@@ -3,6 +3,7 @@
 import argparse
 import sys
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from datetime import date
 from functools import partial
 from typing import Any
@@ -14,9 +15,16 @@ from fedanswer.cli.request import (
     create_client,
     run_request,
 )
+from fedanswer.cli.selection import (
+    add_select_option,
+    is_interactive,
+    print_candidates,
+    prompt_selection,
+)
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import MAX_PAGE
+from fedanswer.common.selection import Selection, SelectionRequiredError
 from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
 
@@ -68,15 +76,36 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
     parser.add_argument(
         "--dry-run", action="store_true", help="Print what members would receive, and send nothing."
     )
+    add_select_option(parser, "The names and values that every member may receive.")
     options = parser.parse_args(arguments)
     question = sys.stdin.read() if options.question == "-" else options.question
     names = ("purpose", "case_reference", "since", "until", "page", "wait_for_all")
     fields = {name: getattr(options, name) for name in names}
     fields["exclude_silos"] = options.exclude_silo
+    try:
+        _run_question(options, question, fields | {"select": options.select})
+    except SelectionRequiredError as error:
+        if is_interactive() or not options.json:
+            print("Names and values in the question:", file=sys.stderr)
+            print_candidates(error.candidates)
+        if not (is_interactive() and (select := _prompt_for_question(question))):
+            raise
+        _run_question(options, question, fields | {"select": select})
+
+
+def _prompt_for_question(question: str) -> Selection | None:
+    with suppress(RefusalError):  # It may have no pattern.
+        if pattern := prepare_ask(question, select="none").query.pattern:
+            print(f"Words that are sent in any case: {pattern}", file=sys.stderr)
+    return prompt_selection(lambda select: prepare_ask(question, select=select))
+
+
+def _run_question(options: argparse.Namespace, question: str, fields: dict[str, Any]) -> None:
     if options.dry_run:
         client = create_client(options)
         asker = f"{client.member}/{options.investigator or client.credential.investigator}"
-        print_preview(prepare_ask(question, **fields), asker, is_json=options.json)
+        ask = prepare_ask(question, default_select=client.default_select, **fields)
+        print_preview(ask, asker, is_json=options.json)
     else:
         run_request(options, partial(_request_answers, options, question, fields))
 

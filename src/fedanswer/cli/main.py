@@ -5,6 +5,7 @@ import io
 import json
 import os
 import sys
+from dataclasses import asdict
 from importlib import import_module
 
 from fedanswer.common.errors import FedanswerError, UsageError
@@ -54,9 +55,9 @@ def run_command(name: str, arguments: list[str]) -> None:
     except (FedanswerError, OSError) as cause:
         error = FedanswerError("io_error", str(cause)) if isinstance(cause, OSError) else cause
         if "--json" in arguments:
-            names = ("code", "message", "silos")
+            names = ("code", "message", "silos", "candidates")
             fields = {name: value for name, value in vars(error).items() if name in names}
-            print(json.dumps({"error": fields}))
+            print(json.dumps({"error": fields}, default=asdict))
         else:
             print(f"Error ({error.code}): {error.message}", file=sys.stderr)
         sys.exit(error.exit_code)

@@ -1,17 +1,18 @@
 """The asker's choice among the names and values of a question or a list (docs/questions.md)."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Literal
-
-import msgspec
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import PartKind
 
-Selection = Literal["all", "none"] | Sequence[int]
+# An item is a candidate's number or text. In a question, other text is a name that was missed.
+Selection = Literal["all", "none"] | Sequence[int | str]
 
 
-class Candidate(msgspec.Struct, frozen=True):
+@dataclass(frozen=True)
+class Candidate:
     """A name or value that is sent only if it is selected. `number` counts from 1."""
 
     number: int
@@ -26,22 +27,26 @@ class SelectionRequiredError(RefusalError):
         super().__init__(
             "selection_required",
             "The question may name your own customer, staff or case, so nothing was sent. "
-            "Select the candidates that every member may receive: all, none, or their numbers",
+            "Set select to the candidates that members may receive: all, none, or their numbers",
         )
         self.candidates = list(candidates)
         self.args = (self.candidates,)  # For copy and pickle, which call the constructor.
 
 
-def resolve_selection(select: Selection, candidate_count: int) -> set[int]:
-    """Return the selected numbers, or raise RefusalError if one is no candidate's."""
-    numbers = range(1, candidate_count + 1)
+def resolve_selection(
+    select: Selection, candidates: Sequence[Candidate]
+) -> tuple[set[int], list[str]]:
+    """Return the selected numbers, and the selected texts that are no candidate's."""
+    numbers = {each.number for each in candidates}
     if select in ("all", "none"):
-        return set(numbers if select == "all" else ())
-    for number in [select] if isinstance(select, str) else select:
-        if type(number) is not int or number not in numbers:
-            raise RefusalError(
-                "invalid_request",
-                f'Invalid select: {number!r} is not "all", "none" or the number of one of the '
-                f"{candidate_count} candidates",
-            )
-    return {number for number in numbers if number in select}
+        return numbers if select == "all" else set(), []
+    if not isinstance(select, list | tuple):
+        message = f'Invalid select: expected "all", "none" or a list, got {select!r}'
+        raise RefusalError("invalid_request", message)
+    by_text = {each.text: each.number for each in candidates}
+    items = [by_text.get(item, item) if isinstance(item, str) else item for item in select]
+    for item in items:
+        if not (isinstance(item, str) or (type(item) is int and item in numbers)):
+            message = f"Invalid select: {item!r} numbers none of the {len(numbers)} candidates"
+            raise RefusalError("invalid_request", message)
+    return numbers.intersection(items), [item for item in items if isinstance(item, str)]

@@ -52,7 +52,10 @@ async def ask_question(
     ask = Ask(client.member, investigator, question.kind, scheduled_at or read_clock())
     async with _observe_operation(ask):
         answer = await client.ask(
-            question.text, investigator=investigator, wait_for_all=wait_for_all
+            question.text,
+            investigator=investigator,
+            select=question.select,
+            wait_for_all=wait_for_all,
         )
     if ask.error:
         return ask

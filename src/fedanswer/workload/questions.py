@@ -107,6 +107,7 @@ class Question(NamedTuple):
     expected_silos: frozenset[str] = frozenset()
     is_exact: bool = False
     subjects: tuple[str, ...] = ()
+    select: Literal["all", "none"] | tuple[str, ...] = "all"
 
 
 def create_mix(
@@ -177,7 +178,7 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
                 sentences = [_create_sentence(random) for _ in range(6)]
             statement = create_pattern(consortium.seed, ring_index).format_statement(random)
             sentences.insert(random.randrange(len(sentences)), statement)
-            return Question(kind, " ".join(sentences), members)
+            return Question(kind, " ".join(sentences), members, select="none")
         case "typology":
             template, typology = random.choice(_TYPOLOGY_QUESTIONS), random.choice(TYPOLOGIES)
             words = sample_domain_words(random, 3)
@@ -221,7 +222,8 @@ def _create_case_narrative(consortium: Consortium, random: Random) -> Question:
     holders = frozenset[str]().union(*(silos for _, silos in samples))
     accounts = first.account, second.account, third.account
     subjects = first.name, second.name, str(third.business), *accounts
-    return Question("case_narrative", text, holders, subjects=subjects)
+    select = first.name, second.name, f"{third.business} LLC", *accounts
+    return Question("case_narrative", text, holders, subjects=subjects, select=select)
 
 
 def _create_sentence(random: Random) -> str:

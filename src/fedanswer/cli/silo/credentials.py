@@ -2,7 +2,7 @@
 
 from datetime import timedelta
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 import typer
@@ -42,6 +42,9 @@ def issue_credential(
     https_proxy: Annotated[
         str | None, typer.Option(help="Default: the silo's proxy, without its user and password.")
     ] = None,
+    select: Annotated[
+        Literal["all", "none"] | None, typer.Option(help="For questions that need a selection.")
+    ] = None,
 ) -> None:
     """Write a profile for an investigator, an auditor or a gateway, and readmit its holder."""
     from fedanswer.common.crypto.keys import PrivateKeys
@@ -76,6 +79,7 @@ def issue_credential(
         https_proxy=https_proxy or remove_credentials(settings.https_proxy or "") or None,
         vetoes=controls.create_veto_list(settings.member) if controls.vetoed_measurements else None,
         not_before_s=revoked_at_s + 2 * TIME_STEP_S,
+        select=select,
     )
     record_credential(settings, credential)
     print(f"Wrote {output} with public key {credential.public_key.hex()}")

@@ -11,6 +11,7 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE, SUBJECTS_PER_COST_UNIT, Ask
+from fedanswer.common.selection import Selection
 
 T = TypeVar("T")
 
@@ -60,6 +61,8 @@ def prepare_ask(
     *,
     since: date | None = None,
     until: date | None = None,
+    select: Selection | None = None,
+    default_select: Selection | None = None,
     **options: object,
 ) -> Ask:
     """Return the request that a preview shows. `options` are the other fields of `Ask`."""
@@ -72,7 +75,7 @@ def prepare_ask(
     if since is not None or until is not None:
         since, until = validate_argument("since or until", [since, until], list[date | None])
     ask: Ask = validate_argument("ask", {"query": {}, **options}, Ask)
-    query = prepare_query(question, since, until)
+    query = prepare_query(question, since, until, select=select, default_select=default_select)
     if ask.purpose != DEFAULT_PURPOSE:
         check_purpose(ask.purpose, query)
     return msgspec.structs.replace(ask, query=query)

@@ -29,6 +29,7 @@ from fedanswer.common.protocol.requests import (
     SavedAnswer,
     WaitForMissed,
 )
+from fedanswer.common.selection import Selection
 from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.arguments import (
     create_ask,
@@ -66,6 +67,7 @@ class AsyncClient:
     def __init__(self, profile: Profile, chain: PolicyChain | None = None) -> None:
         self.credential = decode_message(profile.credential.body, Credential)
         self.member = self.credential.member
+        self.default_select = profile.select
         self._profile = profile
         self._chain = chain or PolicyChain(profile.service_id)
         self._transport: Transport | None = None
@@ -132,6 +134,7 @@ class AsyncClient:
         question: str | Query,
         *,
         investigator: str | None = None,
+        select: Selection | None = None,
         purpose: str = DEFAULT_PURPOSE,
         case_reference: str = "",
         since: date | None = None,
@@ -143,7 +146,8 @@ class AsyncClient:
     ) -> Answer:
         """Ask every silo and return the saved answer.
 
-        Text is read by `parse_question`. `investigator` defaults to the person that the profile was
+        Text is read by `parse_question`, and raises SelectionRequiredError if it needs `select`.
+        `investigator` defaults to the person that the profile was
         issued to. `since` and `until` bound the documents' dates, inclusively. A later `page` is a
         new query for the next records. `wait_for_all` waits up to 2.5 s for slow silos.
         `call_id` is 16 unguessable bytes, random by default. A prompt repeat is charged once.
@@ -152,6 +156,8 @@ class AsyncClient:
         create_operation = partial(
             create_ask,
             question,
+            select=select,
+            default_select=self.default_select,
             since=since,
             until=until,
             purpose=purpose,

@@ -59,6 +59,6 @@ def compute_details(encoded_receipt: bytes, chain: PolicyChain) -> AnswerDetails
 def _get_query(answer: Answer) -> Query:
     """An answer of format 1 has only its question."""
     try:
-        return answer.query or parse_question(answer.question)
+        return answer.query or parse_question(answer.question, select="all")
     except RefusalError:
         return Query()

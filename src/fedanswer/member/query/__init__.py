@@ -2,9 +2,10 @@
 
 from fedanswer.member.query.parsing import (
     check_purpose,
+    list_candidates,
     parse_question,
     prepare_query,
     redact_query,
 )
 
-__all__ = ["check_purpose", "parse_question", "prepare_query", "redact_query"]
+__all__ = ["check_purpose", "list_candidates", "parse_question", "prepare_query", "redact_query"]

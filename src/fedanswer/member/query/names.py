@@ -60,7 +60,7 @@ def find_names(question: Question) -> Iterator[Span]:
             continue
         for first, last, shape in list_candidates(sentence):
             span = _create_name(question, first.start, last.end, shape)
-            if _is_candidate(span, shape, has_jargon) or _is_own_name(question, span, shape):
+            if _is_candidate(span, shape, has_jargon) or _is_own_name(span, shape):
                 yield span
 
 
@@ -80,19 +80,19 @@ def _is_candidate(span: Span, shape: str, has_jargon: bool) -> bool:
     return not may_be_jargon or bool((before and before.noun) or {*shape} & {*"ghl"})
 
 
-def _is_own_name(question: Question, span: Span, shape: str) -> bool:
-    """Return whether a withheld role makes a name of any word: "our customer Ponzi reported"."""
+def _is_own_name(span: Span, shape: str) -> bool:
+    """Return whether a role makes a name of any word: "our customer Ponzi reported"."""
     before, after = span.before, span.after
     # "Our customer's Zelle", "our customer wire logs were" and "Victim: Romance Scam" name nobody.
     is_modifier = after[1:] and after[0].key.endswith("s") and after[1].key in ("are", "were")
     is_thing = is_modifier or span.tokens[-1].tags & {"scheme", "offense", "abbreviation"}
     if is_thing or (before and "'" in before[0].text):
         return False
-    word, cue = span.tokens[0].word, max(list_cues(question, span), default=NO_CUE)
+    word, cue = span.tokens[0].word, max(list_cues(span), default=NO_CUE)
     is_named = bool(cue.is_binding or word.frequencies.name or not word.is_english)
     is_surname = word.frequencies.name > 0 and word.frequencies.word < _MAX_HEAD_FREQUENCY
     is_marked = is_named if shape.isupper() else is_surname and "our" in span.list_keys_before(2)
-    return is_marked and bool(span.noun) and cue.role >= Role.BYSTANDER
+    return is_marked and bool(span.noun or cue.is_binding) and cue.role >= Role.BYSTANDER
 
 
 def _create_name(question: Question, start: int, end: int, shape: str) -> Span:

@@ -13,12 +13,19 @@ from fedanswer.common.protocol.query import (
     validate_query,
     validate_sizes,
 )
+from fedanswer.common.selection import Candidate, Selection
 from fedanswer.member.disclosure import find_redactions, normalize_text
 from fedanswer.member.glossary.cues import add_cues
+from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.patterns import list_terms
 from fedanswer.member.query.proposals import propose_spans
-from fedanswer.member.query.resolver import list_private_texts, resolve_pattern, resolve_query
+from fedanswer.member.query.resolver import (
+    list_private_texts,
+    read_question,
+    resolve_pattern,
+    resolve_query,
+)
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.typed_parts import check_typed_parts
@@ -39,15 +46,31 @@ _REQUIREMENTS = {
 }
 
 
-def parse_question(question: str, *, today: date | None = None) -> Query:
+def parse_question(
+    question: str,
+    *,
+    today: date | None = None,
+    select: Selection | None = None,
+    default_select: Selection | None = None,
+) -> Query:
     """Return the query that `question` asks. Relative dates count from `today`, in UTC by default.
 
-    Raises RefusalError if it has nothing to search, has an ambiguous date or exceeds a limit.
+    `select` chooses among the candidates. `default_select` does so only if a choice is required.
+
+    Raises:
+        SelectionRequiredError: if it needs a selection, and has neither.
+        RefusalError: if it has nothing to search, has an ambiguous date or exceeds a limit.
     """
-    query = resolve_query(Question(question), today or datetime.now(UTC).date())
+    today = today or datetime.now(UTC).date()
+    query = resolve_query(Question(question), today, select, default_select)
     query = replace(query, question=question)
     _validate_query(query)
     return add_cues(query)
+
+
+def list_candidates(question: str) -> list[Candidate]:
+    """Return the names and values that `select` numbers."""
+    return read_question(Question(question), datetime.now(UTC).date()).candidates
 
 
 def _validate_query(query: Query) -> None:
@@ -69,14 +92,24 @@ def _validate_query(query: Query) -> None:
 
 
 def prepare_query(
-    question: str | Query, since: date | None = None, until: date | None = None
+    question: str | Query,
+    since: date | None = None,
+    until: date | None = None,
+    *,
+    select: Selection | None = None,
+    default_select: Selection | None = None,
 ) -> Query:
     """Return the valid query to send for `question`, narrowed to `since` and `until`.
 
     The free-text pattern of a Query is reduced and disclosed like a question's. A second call
     changes nothing.
     """
-    query = parse_question(question) if isinstance(question, str) else _reduce_pattern(question)
+    if isinstance(question, str):
+        query = parse_question(question, select=select, default_select=default_select)
+    elif select in (None, "all", "none"):
+        query = _reduce_pattern(question)
+    else:
+        raise RefusalError("invalid_request", "Invalid select: a Query has no candidates")
     if since or until:
         typed = replace(query, since=since, until=until)
         validate_query(typed)
@@ -104,7 +137,7 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
     """
     private_texts = _list_private_notices(query)
     if query.question and not is_parsed:
-        private_texts |= _list_private_notices(resolve_query(Question(query.question)))
+        private_texts |= _list_private_notices(_resolve_unselected(query.question))
         private_texts |= _list_masked_texts(query.question)
     if not is_parsed:
         private_texts |= _list_removed_values(query)
@@ -124,6 +157,16 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
         redacted = notice if is_public else NotSearched(text, notice.reason)
         remaining[repr(redacted)] = redacted
     return replace(query, question=question, not_searched=list(remaining.values()))
+
+
+def _resolve_unselected(text: str) -> Query:
+    return resolve_query(Question(text), default_select="none")
+
+
+def _list_disclosed_terms(query: Query) -> set[str]:
+    """Return the terms that any selection leaves of `query.question`."""
+    terms = _resolve_unselected(query.question).pattern.split()
+    return {*terms, *resolve_query(Question(query.question), select="all").pattern.split()}
 
 
 def _list_private_notices(query: Query) -> set[str]:
@@ -168,11 +211,10 @@ def _reduce_pattern(query: Query) -> Query:
     validate_sizes(query)
     query = _add_negated_terms(query)
     reduced = resolve_pattern(Question(query.pattern))
-    if reduced.not_searched and query.question:
-        # Terms from separate sentences can read as a restricted statement when they are adjacent.
-        disclosed_terms = resolve_query(Question(query.question)).pattern.split()
-        if set(disclosed_terms).issuperset(query.pattern.split()):
-            reduced = Query(pattern=" ".join(dict.fromkeys(query.pattern.split())))
+    # Terms from separate sentences can read as a restricted statement when they are adjacent.
+    is_suspect = reduced.not_searched and query.question
+    if is_suspect and _list_disclosed_terms(query).issuperset(query.pattern.split()):
+        reduced = Query(pattern=" ".join(dict.fromkeys(query.pattern.split())))
     negated_terms = {*reduced.negated_terms, *query.negated_terms}
     notices = [each for each in (*query.not_searched, *reduced.not_searched) if not each.silos]
     result = replace(
@@ -192,7 +234,11 @@ def check_purpose(purpose: str, query: Query) -> None:
     """Raise RefusalError if `purpose` holds a restricted statement, or any subject."""
     names = [subject.name for subject in query.subjects if subject.name]
     names += [each.text for each in query.not_searched if each.subject and " " in each.text]
-    repeated = [name for name in names if f" {name.lower()} " in f" {purpose.lower()} "]
+    names += [each.text for each in query.not_searched if each.reason == Reason.UNSELECTED]
+    words = [word for name in names for word in name.split() if not get_word(word).is_plain]
+    names += [word for word in words if len(word) > 2 and get_word(word).is_content]
+    text = f" {' '.join(split_words(purpose))} "
+    repeated = [name for name in names if f" {' '.join(split_words(name))} " in text]
     if private_texts := list_private_texts(purpose) + repeated:
         raise RefusalError(
             "invalid_request",

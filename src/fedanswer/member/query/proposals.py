@@ -1,4 +1,4 @@
-"""Runs the recognizers on a question, and gives each span its role and confidence."""
+"""Runs the recognizers on a question, and gives each span its cues and confidence."""
 
 import re
 from datetime import date
@@ -8,12 +8,10 @@ from fedanswer.common.protocol.query import Part, PartKind
 from fedanswer.member.query.dates import find_dates
 from fedanswer.member.query.identifiers import find_identifiers
 from fedanswer.member.query.names import MAX_REFERENCE_WORDS, find_names, find_phrases
-from fedanswer.member.query.own_names import withhold_own_surnames
-from fedanswer.member.query.parties import decide_parties
 from fedanswer.member.query.qualifiers import NARROWING_KINDS
-from fedanswer.member.query.roles import assign_roles
+from fedanswer.member.query.roles import assign_cues
 from fedanswer.member.query.scoring import grade_names
-from fedanswer.member.query.spans import NO_CUE, STATED_WEIGHT, Confidence, Span
+from fedanswer.member.query.spans import NO_CUE, Confidence, Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.query.withholding import mark_redactions
@@ -49,14 +47,9 @@ def propose_spans(question: Question, today: date | None) -> list[Span]:
     names = set(find_names(question))
     phrases, quoted_names = _separate_quoted_names(question, values, names)
     spans = _remove_overlaps(question, [*values, *phrases, *names])
-    assign_roles(question, [span for span in spans if span.kind not in ("date", "amount")])
+    assign_cues(question, [span for span in spans if span.kind not in ("date", "amount")])
     grade_names(question, spans, names)
-    if question.is_narrative:
-        decide_parties(question, spans)
-    withhold_own_surnames(question, spans)
     for span in spans:
-        if span.owner and not span.is_name and span.cue.weight < STATED_WEIGHT:
-            span.cue = span.owner.cue  # An attribute has its owner's role.
         if span.confidence <= quoted_names.get(span, -1):
             span.kind, span.confidence, span.cue = "phrase", quoted_names[span], NO_CUE
     for token in question.tokens:

@@ -56,7 +56,9 @@ def is_doubtful(question: Question, host: Span, span: Span) -> bool:
 def _list_runs(question: Question, spans: list[Span], kind: str) -> list[list[Span]]:
     """Return the spans of `kind`. Those that one label lists form a run: "born 1984 or 1985"."""
     runs: list[list[Span]] = []
-    for span in (span for span in spans if span.kind == kind):
+    spans = [span for span in spans if span.kind == kind]
+    # In a narrative, the name before a part of a number is seldom its holder's.
+    for span in spans if kind in QUALIFIER_KINDS or not question.is_narrative else ():
         is_listed = runs and _LIST_GAP.fullmatch(question.text, runs[-1][-1].end, span.start)
         runs.append([*runs.pop(), span] if is_listed else [span])
     return runs

@@ -1,7 +1,7 @@
-"""Gives notice of the names that the grammar or a fitted score has missed.
+"""Finds the names that the grammar or a fitted score has missed.
 
 It tests only the form of the words that no subject or notice covers, so an error of those scores
-turns a subject into a notice, and not into a silent omission.
+turns a subject into a candidate or a notice, and not into a silent omission.
 """
 
 from collections.abc import Iterator
@@ -14,7 +14,7 @@ from fedanswer.member.query.name_grammar import has_marking_capitals
 from fedanswer.member.query.names import extend_name
 from fedanswer.member.query.patterns import is_typing_error
 from fedanswer.member.query.scoring import list_features
-from fedanswer.member.query.spans import Reason, Span
+from fedanswer.member.query.spans import Confidence, Reason, Span
 from fedanswer.member.query.tokens import Question, Token
 
 MAX_UNKNOWN_WORDS = 4  # More in lower case, in a text with capitals, are its jargon.
@@ -29,7 +29,13 @@ def report_remaining_names(question: Question, selected: list[Span]) -> None:
     """Give notice of each run of words that has a name's form, and is at most pattern terms."""
     for span in selected:
         _report_affiliation(question, span)
-    covered = {token for span in selected for token in span.tokens}.union(question.noticed_tokens)
+    for span in find_remaining_names(question, selected, question.is_narrative):
+        question.add_notice(span.start, span.end, Reason.SETTING, Subject(name=span.value))
+
+
+def find_remaining_names(question: Question, spans: list[Span], is_case: bool) -> Iterator[Span]:
+    """Yield the names outside `spans` and notices. Unless `is_case`, one word is often a brand."""
+    covered = {token for span in spans for token in span.tokens}.union(question.noticed_tokens)
     known_keys = {token.key for token in covered}
     unknown_count = sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens)
     for sentence in question.sentences:
@@ -42,11 +48,16 @@ def report_remaining_names(question: Question, selected: list[Span]) -> None:
             is_known = span.keys <= known_keys
             if covered.isdisjoint(span.after[:1]):
                 extend_name(question, span)
-            if is_known or not _is_name(question, span, is_cased):
+            if (
+                is_known
+                or "scheme" in run[-1].tags
+                or not _is_name(question, span, is_cased, is_case)
+            ):
                 continue
             if _DESCRIBING_FEATURES.isdisjoint(list_features(question, span, set())):
-                subject = Subject(name=span.value.removesuffix("'s"))
-                question.add_notice(span.start, span.end, Reason.SETTING, subject)
+                span.values = (span.value.removesuffix("'s"),)
+                span.confidence = Confidence.DESCRIPTIVE
+                yield span
 
 
 def _report_affiliation(question: Question, span: Span) -> None:
@@ -84,14 +95,14 @@ def _list_runs(sentence: list[Token], covered: set[Token], is_cased: bool) -> It
     return (list(run) for _, run in groupby(run_indexes, run_indexes.get))
 
 
-def _is_name(question: Question, span: Span, is_cased: bool) -> bool:
+def _is_name(question: Question, span: Span, is_cased: bool, is_case: bool) -> bool:
     words, key = [token.word for token in span.tokens], span.get_key_before()
     unfamiliar = [token.word for token in span.tokens if _is_unfamiliar(token)]
     is_modifier = any(token.gap == " " and token.word.is_financial for token in span.after[:1])
     is_party_position = key in _PARTY_PREPOSITIONS and not is_modifier
     is_full_name = bool(words[1:]) and words[0].is_given_name and words[-1].may_be_name
     is_full_name &= words[0].is_capitalized or not words[0].is_verb  # "drew cash"
-    if not (question.is_narrative or is_party_position or is_full_name):
+    if not (is_case or is_party_position or is_full_name):
         return False  # In a short question, it is a brand or jargon that describes the pattern.
     if is_cased and words[0].is_capitalized:
         is_label = all(word.is_financial or word.noun or not word.is_content for word in words)

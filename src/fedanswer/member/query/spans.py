@@ -30,7 +30,7 @@ class Confidence(IntEnum):
 
 
 class Role(IntEnum):
-    """Whose a name or identifier is. Of two roles with equal weights, the later one holds."""
+    """Whose a cue suggests that a name or identifier is. At equal weights, the later role holds."""
 
     UNSTATED = 0
     PARTY = 1  # A suspect or counterparty.
@@ -49,13 +49,10 @@ class Reason(StrEnum):
     SUFFIXED = f"It is searched only with its suffix. {_SELECTION_HINT}"
     IN_RESTRICTED = f"It is in a restricted statement. {_SELECTION_HINT}"
     MASKED = f"Cards, tax IDs and identity numbers in a description are not sent. {_SELECTION_HINT}"
-    CUSTOMER = f"It appears to identify your own customer. {_SELECTION_HINT}"
-    VICTIM = f"It appears to identify a victim. {_SELECTION_HINT}"
-    BYSTANDER = f"It appears to identify someone who has no part in it. {_SELECTION_HINT}"
-    STAFF = f"It appears to identify your own staff or case. {_SELECTION_HINT}"
+    UNSELECTED = "It was not selected."
     SETTING = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
-    UNSTATED = f"The text gives it no suspect's or counterparty's role. {_SELECTION_HINT}"
-    NOT_ASKED = f"The request asks about something else. {_SELECTION_HINT}"
+    COMPARISON = "Amounts and counts are not compared, so records can match outside this bound."
+    NO_REFERENT = "The question does not say who or what this is, and each one is read alone."
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
     UNREAD_DATE = "It was not read as a date, so it is no filter. Write a day, month or year."
     DISJOINT_DATES = "The dates do not form one range, so they are no filter."
@@ -80,7 +77,7 @@ class Cue(NamedTuple):
 
     @property
     def is_binding(self) -> bool:
-        return self.weight >= 7  # No score outweighs such a cue as "our customer".
+        return self.weight >= 7  # Such a cue as "the victim" makes a name of any word.
 
     def inherit(self, position: str, max_weight: int) -> Cue:
         return Cue(min(self.weight, max_weight), self.role, position)
@@ -111,7 +108,6 @@ class Span:
     cue: Cue = NO_CUE  # The heaviest.
     noun: str = ""  # What the text calls it, or its list: "payee".
     owner: Span | None = None  # The span of which this one is an attribute or an alias.
-    first_mention: Span | None = None  # Of its full name.
     location: Span | None = None  # The town or employer that follows a name.
     first_peer: Span | None = None  # Of a party's aliases, or of several accounts with one label.
 

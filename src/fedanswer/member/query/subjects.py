@@ -25,6 +25,7 @@ from fedanswer.member.query.code_bounds import (
     list_other_readings,
     report_suffixes,
 )
+from fedanswer.member.query.conditions import report_fragments
 from fedanswer.member.query.exclusions import (
     RELATING_WORDS,
     find_excluding_token,
@@ -58,10 +59,6 @@ _EITHER = re.compile(
 _TASK_WORDS = parse_words("check search run screen info information details")  # Of each of "both".
 _CLAUSE_KEYS = frozenset(["who", "which", "that", "they", "all", "both", "we", "are", "were"])
 _CONDITION = re.compile(r" \+ |[a-z\d] AND [a-z]|(?i:\b(both(?=\W*$| .+ and )|only (if|whe\w+))\b)")
-_FRAGMENT = re.compile(
-    r"\b(?i:(?:start|begin|end)(?:s|n?ing)(?: with| in)?|last (?:4|four)(?: of \w+)?|bin) "
-    r"\W?([A-Z]\w*|\w*\d\w*)"
-)
 
 
 class _Link(IntEnum):
@@ -88,7 +85,7 @@ def list_subjects(question: Question, spans: list[Span]) -> list[Subject]:
         start = (find_excluding_token(span) or span).start
         question.add_notice(start, span.end, Reason.LONE_EXCLUSION)
     subjects: dict[str, Subject] = {}
-    has_fragment = _report_fragments(question, spans) and "or" not in question.keys
+    has_fragment = report_fragments(question, spans) and "or" not in question.keys
     readings = _list_readings(question, _join_pairs(question, groups))
     readings += [each for group, _ in readings for each in _list_fallbacks(question, group)]
     for group, is_partial in readings:
@@ -109,21 +106,6 @@ def _follows_withheld_word(question: Question, span: Span) -> bool:
         return False
     tokens = question.get_tokens(span.start - 2, span.start - 1)
     return any(token.is_secret and question.text[token.start].isupper() for token in tokens)
-
-
-def _report_fragments(question: Question, spans: list[Span]) -> bool:
-    """Give notice of each asked start or end of a value that has no index, and return if any."""
-    has_fragment = False
-    for match in () if question.is_narrative else _FRAGMENT.finditer(question.text):
-        token = question.get_tokens(*match.span(1))[0]
-        is_unindexed = not token.is_consumed
-        for span in (span for span in spans if token in span.tokens):
-            is_whole = span.kind in ("identifier", "name")
-            is_unindexed = is_whole and not (span.partial_reading or span.tokens[1:])
-        if is_unindexed:
-            question.add_notice(*match.span(), Reason.FRAGMENT)
-        has_fragment |= is_unindexed or token.is_secret
-    return has_fragment
 
 
 def _join_pairs(question: Question, groups: list[list[Span]]) -> list[list[Span]]:
@@ -173,11 +155,11 @@ def _list_readings(question: Question, groups: list[list[Span]]) -> list[_Readin
     link = _find_shared_record(question, spans) if groups[1:] else _Link.LISTED
     if link is _Link.REQUIRED and _fits_subject(spans):
         groups, link = [spans], _Link.LISTED
-    is_single = len(groups) == 1 and not question.is_narrative
+    is_single = len(groups) == 1 and not question.is_case
     if is_single and (phrases := _list_conditions(question, spans)):
         # The record may say it in other words, so the subject alone is a possible match.
         return [(spans + phrases[:MAX_RELATED_SUBJECTS], False), (spans, True)]
-    links = [] if question.is_narrative else [_find_link(question, *p) for p in pairwise(groups)]
+    links = [] if question.is_case else [_find_link(question, *p) for p in pairwise(groups)]
     is_short = 0 < len(links) < MAX_RELATED_SUBJECTS
     link = min(link, _Link.JOINED) or (min(links) if is_short else _Link.LISTED)
     is_brief = len(groups) <= MAX_RELATED_SUBJECTS and not question.is_narrative

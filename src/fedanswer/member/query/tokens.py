@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, NotSearched, Subject
 from fedanswer.member.disclosure import split_sentences
-from fedanswer.member.query.asides import is_aside
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason, Span, SpanKind
@@ -103,14 +102,15 @@ class Question:
         # A long list of names or numbers is no narrative, unlike a form that names a victim.
         is_prose = len(self.keys & WORDS["grammar"]) > 3 or self.keys & _OWN_PARTIES
         self.is_narrative = bool(is_prose) and len(self.tokens) >= MIN_NARRATIVE_WORDS
+        self.is_case = self.is_narrative  # It tells of several people, and relates none of them.
         if self.is_narrative:
             self._unmark_quoted_questions()
         self.request = [token for token in self.tokens if token.is_request]
         self.request_keys = {token.key for token in self.request}
         self.asked_keys = self.request_keys if self.is_narrative else self.keys
         # A message that addresses its reader, and not the members, can be the fraudster's.
-        self.is_pasted = self.keys >= {"you", "your"} and not self.addressed_indexes
-        if self.sentences[1:] and not self.is_pasted:
+        is_pasted = self.keys >= {"you", "your"} and not self.addressed_indexes
+        if self.sentences[1:] and not is_pasted:
             self._mark_signatures()
 
     def _mark_signatures(self) -> None:
@@ -136,9 +136,7 @@ class Question:
                 is_told = 0 < index < last_index and not self.sentences[index + 1][-1].is_request
                 is_inside |= is_told and _LOOKUP_WORDS.isdisjoint(keys)
                 is_quoted = is_inside or not _COMPLAINT_WORDS.isdisjoint(keys)
-                is_addressed = index in self.addressed_indexes
-                if (is_quoted and not is_addressed) or is_aside(self.text, tokens, is_addressed):
-                    self.addressed_indexes.discard(index)
+                if is_quoted and index not in self.addressed_indexes:
                     for token in tokens:
                         token.is_request = False
 

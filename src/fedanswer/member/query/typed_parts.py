@@ -50,7 +50,6 @@ def _find_remedy(part: Part) -> str | None:
 
 def _list_parsed_parts(text: str) -> list[Part]:
     with suppress(RefusalError):
-        return [
-            part for each in resolve_query(Question(text)).subjects for part in each.list_parts()
-        ]
+        subjects = resolve_query(Question(text), select="all").subjects
+        return [part for each in subjects for part in each.list_parts()]
     return []

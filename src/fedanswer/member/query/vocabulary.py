@@ -10,7 +10,6 @@ from fedanswer.member.text.words import stem_word
 
 WEEKDAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
 OFFENDERS = frozenset(["fraudster", "scammer", "caller", "impostor", "imposter"])
-GENDERS = {"he": "he", "him": "he", "his": "he", "she": "she", "her": "she"}
 
 _TABLES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text(encoding="utf-8"))
 
@@ -28,7 +27,6 @@ CUES = {
     for weight, entries in weights.items()
     for entry in entries.split()
 }
-REFERENTS = {word: kind for kind, words in _TABLES["referents"].items() for word in words.split()}
 
 WORDS: dict[str, set[str]] = {tag: set(words.split()) for tag, words in _TABLES["tags"].items()}
 _LABEL_KINDS = ("account", "routing_number", "phone", "birth_date", "identifier", "address")

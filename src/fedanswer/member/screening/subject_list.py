@@ -292,7 +292,7 @@ def _is_subject(cell: str) -> bool:
     """Return whether `cell`, asked as a question, is one name or identifier and nothing else."""
     is_amount = re.fullmatch(r"-?[\d,]{1,9}\.\d\d", cell)
     try:
-        subjects = parse_question(cell[:MAX_PART_LENGTH]).subjects
+        subjects = parse_question(cell[:MAX_PART_LENGTH], select="all").subjects
     except RefusalError:
         return False
     parts = [part for subject in subjects for part in subject.list_parts()]

@@ -1,0 +1,66 @@
+"""Finds the wording that suggests the asker's own customer, staff, case or secret."""
+
+from fedanswer.member.query.spans import STATED_WEIGHT, Role, Span
+from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.vocabulary import WORDS, get_cue
+
+MAX_SECRET_LENGTH = 8
+MAX_LABEL_WORDS = 4
+
+_INDEFINITE_WORDS = frozenset(["a", "an", "any", "your", "other", "another", "which", "what"])
+
+
+class OwnCues:
+    """A false cue costs the asker a selection, and a missed one sends the span."""
+
+    def __init__(self, question: Question) -> None:
+        self._question = question
+        self.nouns = [t for t in question.tokens if t.word.noun and self._is_own_noun(t)]
+        tokens = [*self.nouns, *(token for token in question.tokens if "own" in token.tags)]
+        tokens.sort(key=lambda token: -token.start)
+        self._starts = {token.sentence_index: token.start for token in tokens}
+        told_starts = (token.start for token in tokens if not token.is_request)
+        self._told_start = min(told_starts, default=len(question.text))
+        self._secret_indexes = {t.sentence_index for t in question.tokens if "secret" in t.tags}
+
+    def has_cue(self, span: Span) -> bool:
+        first = span.tokens[0]
+        min_role = Role.CUSTOMER if first.is_request else Role.BYSTANDER
+        is_stated = span.cue.role >= min_role and span.cue.weight >= STATED_WEIGHT
+        if first.is_signature or (is_stated and not _is_indefinite(span.before[:3])):
+            return True
+        if not first.is_request and self._told_start < span.start:  # Such as a form's heading.
+            return True
+        start = self._starts.get(first.sentence_index)
+        if span.is_name or span.kind in ("phrase", "amount", "birth_date"):
+            return start is not None
+        return (start is not None and start < span.start) or self._has_own_label(span)
+
+    def _has_own_label(self, span: Span) -> bool:
+        """Return whether a value is like those of "her account", "case FR-2291" or "PIN 7316"."""
+        first, labels = span.tokens[0], span.before[:MAX_LABEL_WORDS]
+        keys = [token.key for token in labels]
+        is_short = span.value.isdigit() and len(span.value) <= MAX_SECRET_LENGTH
+        is_secret = is_short and first.sentence_index in self._secret_indexes
+        is_case = any("case" in t.tags and (t.gap != " " or t.index == 1) for t in labels)
+        is_case &= len(self._question.tokens) > len(span.tokens) + len(labels)
+        is_case &= not any("request" in token.tags for token in labels[-1:])
+        is_owned = "me" in keys[:2] or not WORDS["personal"].isdisjoint(keys)
+        is_listed = first.is_request and not {"or", "and"}.isdisjoint(keys)  # "X or his phone"
+        return is_secret or is_case or (is_owned and not is_listed)
+
+    def _is_own_noun(self, token: Token) -> bool:
+        """Return whether `token` is like "victim", unlike in "any member" or "a customer named"."""
+        before = self._question.get_sentence(token)[max(0, token.index - 2) : token.index]
+        cue = get_cue("noun", token.word.noun)
+        # In a request, a plural means the members or their customers.
+        is_request = token.is_request or len(self._question.sentences) == 1
+        is_general = is_request and token.key != token.word.noun
+        is_general &= not any("own" in each.tags for each in before)
+        is_own = cue.role >= Role.CUSTOMER and cue.weight > STATED_WEIGHT
+        return is_own and not (is_general or _is_indefinite(before))
+
+
+def _is_indefinite(before: list[Token]) -> bool:
+    """Return whether the words `before` a noun of the request make it another member's."""
+    return any(token.is_request and token.key in _INDEFINITE_WORDS for token in before)

@@ -1,0 +1,76 @@
+"""A condition that is not applied is in `not_searched`."""
+
+import pytest
+
+from tests.query.support import parse_text
+from tests.support import expect_error
+
+
+def list_notices(question):
+    return [notice.text for notice in parse_text(question).not_searched]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        *["over $20,000", "of more than 20k", "under 9500", "of at least $9,512.44", "> $20,000"],
+        *["between $5,000 and $20,000", "of $20,000 or more", "of $20k+", "of $5,000-$20,000"],
+        "exceeding USD 20,000",
+    ],
+)
+def test_bound_on_an_amount_is_reported_and_is_no_subject(condition):
+    question = f"Show me wires {condition} to Brightwell Logistics"
+    assert [subject.label for subject in parse_text(question).subjects] == ["Brightwell Logistics"]
+    assert list_notices(question) == [condition.removeprefix("of ")]
+
+
+@pytest.mark.parametrize(
+    "question",
+    ["Anything about 48392017?", "Anything about 77310?", "booked under 55012-88170", "$9,512.44"],
+)
+def test_value_after_a_preposition_is_no_bound(question):
+    assert parse_text(question).subjects
+    assert not list_notices(question)
+
+
+@pytest.mark.parametrize(
+    ("question", "fragment"),
+    [
+        ("Emails ending in 91@protonmail.com", "91@protonmail.com"),
+        ("any email like *91@protonmail.com", "91@protonmail.com"),
+        ("addresses that end with ike@protonmail.com", "ike@protonmail.com"),
+        ("...naike91@protonmail.com", "naike91@protonmail.com"),
+        ("emails like odunaike*@protonmail.com", "odunaike"),
+        ("emails containing odunaike91", "odunaike91"),
+        ("domains ending in refunds.example", "refunds.example"),
+    ],
+)
+def test_part_of_a_value_is_reported(question, fragment):
+    assert any(fragment in text for text in list_notices(question))
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        *["What other accounts are linked to him?", "Does she have loans?", "Anything on them?"],
+        *["Has anyone seen this account?", "Who else banks that company?", "What is his address?"],
+    ],
+)
+def test_question_about_only_a_missing_referent_is_refused(question):
+    with expect_error("invalid_question"):
+        parse_text(question)
+
+
+@pytest.mark.parametrize(
+    ("question", "expected"),
+    [
+        ("Did he send money to account 5501288170?", ["he"]),
+        ("Did he pay Kestrel Motors LLC?", ["he"]),
+        ("Has she bought gold bars?", ["she"]),
+        ("Has anyone seen a caller who says he is a deputy?", []),
+        ("Has anyone seen him? Devon Pike", []),
+        ("Has anyone seen this scam with gold bars?", []),
+    ],
+)
+def test_pronoun_without_a_referent_is_reported(question, expected):
+    assert list_notices(question) == expected

@@ -1,0 +1,213 @@
+"""Nothing of a case is sent before the asker selects, and no word of what is not selected."""
+
+import copy
+from functools import partial
+
+import pytest
+
+from benchmarks.quality import parties
+from fedanswer import Candidate, Query, RefusalError, SelectionRequiredError, parse_question
+from fedanswer.member.client.arguments import create_ask
+from fedanswer.member.query import list_candidates, prepare_query
+from fedanswer.member.text.words import split_words
+from tests.disclosure.test_linear_time import count_calls
+from tests.query.support import NARRATIVE, format_subjects, list_sent_words, parse_text
+from tests.support import expect_error
+
+CASE = (
+    "Our customer June Halvorsen was scammed. {} The funds were wired to Devon Pike, account "
+    "5501288170, on March 3 and were withdrawn in cash the same day. A recall was sent and the "
+    "receiving bank has not yet answered. Has anyone seen this?"
+)
+PAYEE = ["Devon Pike", "5501288170"]
+
+
+def expect_candidates(question):
+    with pytest.raises(SelectionRequiredError) as error:
+        parse_question(question)
+    return [each.text for each in error.value.candidates]
+
+
+def test_refusal_numbers_each_distinct_candidate():
+    question = CASE.format("Mrs. Halvorsen met Devon Pike.")
+    with pytest.raises(RefusalError) as raised:
+        create_ask(question)
+    error = copy.copy(raised.value)
+    assert error.code == "selection_required"
+    assert error.candidates == list_candidates(question)
+    assert error.candidates == [
+        Candidate(1, "June Halvorsen", "name"),
+        Candidate(2, "Devon Pike", "name"),
+        Candidate(3, "5501288170", "account"),
+    ]
+    assert "Halvorsen" not in error.message
+
+
+@pytest.mark.parametrize(
+    ("select", "expected"),
+    [
+        ("all", "June Halvorsen | Devon Pike | 5501288170"),
+        ("none", "-"),
+        ([], "-"),
+        ([3, 2], "Devon Pike | 5501288170"),
+        (["Devon Pike"], "Devon Pike"),
+    ],
+)
+def test_exactly_the_selection_is_sent(select, expected):
+    assert format_subjects(CASE.format(""), select) == expected
+
+
+@pytest.mark.parametrize("select", [[0], [4], [True], [1.0], "1,2", 2, ["Ann Lee"], ["3"], [""]])
+def test_invalid_selection_is_refused(select):
+    with expect_error("invalid_request"):
+        create_ask(CASE.format(""), select=select)
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Who has seen account 7731-0045-9921?",
+        "Has any member seen Lena Marchetti, DOB 02/17/1984, or phone 415-555-0134?",
+        "Do you have a customer named Lena Marchetti?",
+        "Have any of your customers paid Kestrel Motors LLC?",
+        "Has anyone seen Lena Marchetti or her phone 415-555-0134?",
+        "Has anyone seen Lena Marchetti, SSN 219-09-9999, or account 5501288170?",
+        "Who has seen case FR-2291?",
+        "Who has seen account 5501288170? Our customer paid it.",
+        "Devon Pike cashed forged checks. Has anyone seen him?",
+        "Name: Lena Marchetti\nDOB: 1984-02-17\nPhone: 415-555-0134",
+        "5501288170\n7731004599\nLena Marchetti",
+        "Our customer was told to buy gift cards. Has anyone seen this?",
+    ],
+)
+def test_direct_question_needs_no_selection(question):
+    query = parse_question(question)
+    assert query == parse_question(question, select="all")
+    assert query == parse_question(question, default_select="none")
+    assert not query.not_searched
+
+
+def test_direct_question_accepts_a_selection():
+    query = parse_text("Lena Marchetti or account 5501288170", [2])
+    assert [subject.label for subject in query.subjects] == ["5501288170"]
+    assert [notice.subject.name for notice in query.not_searched] == ["Lena Marchetti"]
+    with expect_error("invalid_question"):
+        parse_text("Lena Marchetti", "none")
+
+
+@pytest.mark.parametrize(
+    ("question", "value"),
+    [
+        ("Our customer June Roe has been mailing gift cards. Has anyone seen her?", "June Roe"),
+        ("Our customer Robert Pike is kiting checks. Any hits?", "Robert Pike"),
+        ("Has anyone seen the scam that hit our customer June Roe?", "June Roe"),
+        ("Tunde Oyelaran, 82, withdrew his savings. It was a courier scam.", "Tunde Oyelaran"),
+        ("Ada Moss wired $9,000 to account 5501288170. Who has seen this account?", "Ada Moss"),
+        ("The scammer emailed her at jh1944@aol.com", "jh1944@aol.com"),
+        ("Any romance scams? Call me at 415-555-0134.", "415-555-0134"),
+        ("Anyone seen Devon Pike? Thanks, Karen Miller", "Karen Miller"),
+        ("Dana from Alder Bank here. Anyone seen Devon Pike?", "Dana"),
+        ("Victims:\n- Ann Ruiz\n- Bob Tibbets\nSuspect:\n- Tunde Oyelaran", "Bob Tibbets"),
+        ("Victim information\nName: Edith Marsh\nAccount: 90417723\nAny hits?", "Edith Marsh"),
+        ("Case summary FR-2291: has anyone seen Devon Pike?", "FR-2291"),
+        (f"Case summary FR-2291\n{NARRATIVE}", "FR-2291"),
+        ("Our customers Sellers, Kite and Ponzi reported stolen checks", "Ponzi"),
+        ("our customer driver reported a gift card scam", "driver"),
+        (CASE.format("Kite was scammed."), "Kite"),
+        (CASE.format("Our customer Born reported it."), "Born"),
+        (CASE.format("She got a call from Derek."), "Derek"),
+    ],
+)
+def test_value_that_may_be_the_askers_own_is_only_a_candidate(question, value):
+    candidates = expect_candidates(question)
+    others = [number for number, text in enumerate(candidates, 1) if text != value]
+    assert len(others) == len(candidates) - 1
+    assert value in format_subjects(question, [value]).split(" | ")
+    query = parse_text(question, others) if others else Query()
+    assert list_sent_words(query).isdisjoint(split_words(value))
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "Three ACH debits hit account 7731004599.",
+        "The scammer used her account 7731004599.",
+        "We closed account 7731004599.",
+        "We closed account 7731004599, which received the funds.",
+        "The receiving account 7731004599 was emptied the same day.",
+        "We refunded $900 sent to account 7731004599.",
+        "Phone on file is 7731004599. The fraudster changed the password from a new IP address.",
+        "She called 7731004599 and reached a fake help desk.",
+        "The caller asked her to Zelle her at 7731004599.",
+    ],
+)
+def test_value_of_either_a_victim_or_an_offender_is_sent_only_if_selected(statement):
+    question = CASE.format(statement)
+    assert "7731004599" in expect_candidates(question)
+    assert "7731004599" not in list_sent_words(parse_text(question, PAYEE))
+    assert format_subjects(question, ["7731004599"]) == "7731004599"
+
+
+def test_details_of_an_unselected_person_are_in_no_part_of_the_plan():
+    details = "Halvorsen, born 02/17/1944, of 22 Oak St, paid $18,412 with her card ending in 4417."
+    query = parse_text(CASE.format(details), PAYEE)
+    private_words = ["halvorsen", "june", "1944", "22", "oak", "18412", "4417"]
+    assert list_sent_words(query).isdisjoint(private_words)
+    assert (query.since, query.until) == (None, None)
+    assert "$18,412" in [notice.text for notice in query.not_searched]
+
+
+@pytest.mark.parametrize("purpose", ["claim of halvorsen", "review of kite", "dispute FR 2291"])
+def test_purpose_holds_no_unselected_candidate(purpose):
+    question = CASE.format("Kite was scammed too, in case FR-2291.")
+    with pytest.raises(RefusalError, match="Every member records the purpose"):
+        create_ask(question, select=PAYEE, purpose=purpose)
+
+
+def test_name_of_english_words_in_lower_case_can_be_selected_by_its_text():
+    question = f"{NARRATIVE}she runs it as blessed hands circle."
+    assert "Mary Jones" in expect_candidates(question)
+    query = parse_text(question, ["blessed hands circle"])
+    assert [(each.name, each.is_partial) for each in query.subjects] == [
+        ("blessed hands circle", False)
+    ]
+    assert "blessed" not in query.pattern
+
+
+@pytest.mark.parametrize("text", ["Osric Bellwether", "hunter22", "219-09-9999"])
+def test_no_selection_sends_a_restricted_statement_a_secret_or_a_tax_id(text):
+    private = (
+        "Her SSN is 219-09-9999. Her password is hunter22. We filed a SAR on Osric Bellwether."
+    )
+    question = CASE.format(private)
+    assert list_sent_words(parse_text(question, "all")).isdisjoint(split_words(text))
+    with expect_error("invalid_request"):
+        parse_text(question, [text])
+
+
+def test_typed_query_needs_no_selection_and_its_pattern_sends_no_candidate():
+    query = prepare_query(Query(pattern=CASE.format("")), select="all")
+    assert "wired" in query.pattern
+    assert list_sent_words(query).isdisjoint(["halvorsen", "pike", "5501288170"])
+
+
+def test_few_typed_questions_need_a_selection():
+    questions = parties.list_typed_questions()
+    assert sum(map(parties.needs_selection, questions)) <= 0.2 * len(questions)
+
+
+def test_parties_of_narratives_that_no_fit_uses_are_candidates():
+    counts = parties.count_outcomes("case_narratives_held_out.txt")
+    assert counts["not_offered"] <= 0.02 * counts["offered"]
+    assert counts["sent"] <= 0.02 * counts["kept"]
+    assert counts["candidate"] <= 8 * counts["narrative"]
+
+
+@pytest.mark.parametrize(
+    "line", ["Phone on file is 212-555-0199.", "Our customer Ann Lee met him.", "Ann Lee, Bo Ray,"]
+)
+def test_four_times_the_values_take_under_six_times_the_calls(line):
+    small, large = (CASE.format(f"{line} " * count) for count in (100, 400))
+    parse = partial(parse_question, select=PAYEE)
+    count_calls(small, parse)
+    assert count_calls(large, parse) < 6 * count_calls(small, parse)
