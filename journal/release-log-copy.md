@@ -25,6 +25,9 @@ file at each start, and could not notice a damaged copy. The reconciler shares t
 Restoring every file that the disk lacks would undo a member's archiving. Archiving removes the oldest files and a loss the newest, so a start restores only
 from the oldest local file on. Readers use the copy for the rest, and check whichever content they use against the ledger's anchors.
 
+A first version left only 256 MiB free. With the default on the data volume, an upgrade would have filled that volume with years of old logs. A copy now leaves as
+much free as it takes, up to a tenth of the volume.
+
 A network mount can block for minutes, so no release, status or stop touches it. A release waits at most 0.1 s for another thread, and after one timeout none waits.
 
 ## Cost

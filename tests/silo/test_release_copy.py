@@ -4,6 +4,7 @@ import math
 import shutil
 import threading
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -109,6 +110,25 @@ def test_failed_copy_is_reported_and_catches_up(open_log, copy, monkeypatch, fau
         log.append_records([encode_record(1)])
     log.append_records([encode_record(2)])
     wait_until(lambda: count_copied(copy) == 3 and not log.describe_copy_problem())
+
+
+@pytest.mark.parametrize(("total_mib", "expected_count"), [(100, 5), (10, 9)])
+def test_catch_up_leaves_free_space(
+    tmp_path, open_log, copy, monkeypatch, total_mib, expected_count
+):
+    """Of 9.5 MiB that are free, a copy takes half, or leaves a tenth of the volume."""
+
+    def get_disk_usage(_):
+        free_mib = 9.5 - len(copy.list_parts())
+        return SimpleNamespace(total=total_mib * 2**20, free=free_mib * 2**20)
+
+    monkeypatch.setattr(copy_directory, "MIN_FREE_BYTES", 0)
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    for timestamp_s in range(12):
+        write_log(tmp_path / "log", [timestamp_s], "x" * 3 * 2**18)  # With its zeros, 1 MiB.
+    log = open_log()
+    wait_until(lambda: "MiB are free" in log.describe_copy_problem())
+    assert count_copied(copy) == expected_count
 
 
 def test_earlier_files_are_copied_and_a_damaged_part_is_replaced(tmp_path, open_log, copy):

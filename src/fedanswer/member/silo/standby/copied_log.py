@@ -126,8 +126,8 @@ class CopiedLog(ChainedLog):
             self._writer.copy_records(records)
         except Exception as error:
             self._needs_new_part = True
+            self._record_error("send", error)  # First, because the reconciler's step clears it.
             self._reconciler.mark_uncopied(name)
-            self._record_error("send", error)
         return None
 
     def _close_writer(self) -> None:
@@ -147,7 +147,7 @@ class CopiedLog(ChainedLog):
             except Exception as error:
                 self._record_error("reconcile", error)
             try:
-                check_free_space(self.copy.directory)
+                check_free_space(self.copy.directory, self._reconciler.copy_bytes)
                 self._errors.pop("space", None)
             except OSError as error:
                 self._record_error("space", error)

@@ -28,11 +28,15 @@ PART_SUFFIX = ".copy"
 _SEPARATOR = "+"
 # The volume may also hold trust_directory or data_directory, whose writes must not fail.
 MIN_FREE_BYTES = 256 * 2**20
+MAX_RESERVED_SHARE = 0.1
 
 
-def check_free_space(directory: Path) -> None:
-    if shutil.disk_usage(directory).free < MIN_FREE_BYTES:
-        raise OSError(errno.ENOSPC, f"Less than {MIN_FREE_BYTES >> 20} MiB are free")
+def check_free_space(directory: Path, copy_bytes: int) -> None:
+    """A copy leaves as much free as it takes, up to MAX_RESERVED_SHARE of the file system."""
+    disk = shutil.disk_usage(directory)
+    reserved_bytes = max(MIN_FREE_BYTES, min(copy_bytes, int(MAX_RESERVED_SHARE * disk.total)))
+    if disk.free < reserved_bytes:
+        raise OSError(errno.ENOSPC, f"Less than {reserved_bytes >> 20:,} MiB are free")
 
 
 class PartWriter(RecordLog):

@@ -45,6 +45,7 @@ class Reconciler:
         self._lock = threading.Lock()
         self._scrub_names: list[str] = []
         self._scrub_at_s = -math.inf
+        self.copy_bytes = 0  # When a part was last created or deleted.
         self._parts: dict[str, list[Path]] = {}
         self._directory_stamp: tuple[int, ...] = ()
 
@@ -94,10 +95,11 @@ class Reconciler:
             names |= {name for name in parts.keys() - local_names if name >= self._first_name}
         for name in names:
             self.mark_uncopied(name)
+        self.copy_bytes = sum(path.stat().st_size for paths in parts.values() for path in paths)
         self._first_name, self._parts, self._directory_stamp = None, parts, stamp
 
     def _reconcile_file(self, name: str) -> None:
-        path, parts = self._log.directory / name, self._copy.list_parts().get(name, [])
+        path, parts = self._log.directory / name, self._parts.get(name, [])
         is_open = name == self._log.file_name
         copied = list(self._pace_records(self._copy.read_records(name, parts)))
         content = path.read_bytes() if path.exists() else b""
@@ -108,10 +110,10 @@ class Reconciler:
         if uncopied := [record for record in local.items() if record[0] not in copied_offsets]:
             with closing(self._copy.create_writer(name)) as writer:
                 for group in split_by_size(uncopied, lambda record: len(record[1])):
-                    check_free_space(self._copy.directory)
+                    check_free_space(self._copy.directory, self.copy_bytes)
                     writer.copy_records(list(group))
         if not is_open and (restored_count := len(copied_offsets - local.keys())):
-            check_free_space(self._log.directory)
+            check_free_space(self._log.directory, self.copy_bytes)
             write_file(path, merge_copies([content, render_records(copied)]), PRIVATE_MODE)
             self._log.add_earlier_file(path)
             log_event("release_log_restored", file=name, record_count=restored_count)
