@@ -154,4 +154,4 @@ def _measure_excerpts(dataset: Dataset, observations: Sequence[Observation]) -> 
 def is_source_text(excerpt: str, source: Document) -> bool:
     """Return whether each part of `excerpt` is a span of the disclosed text of `source`."""
     text = disclose_document(source, DEFAULT_RULES).text
-    return all(part in text for part in excerpt.split(" \u2026 "))
+    return all(part.strip() in text for part in excerpt.split("\u2026"))

@@ -208,8 +208,8 @@ def test_any_work_limit_finds_the_holder_or_sets_an_omission(
 @pytest.mark.parametrize(
     ("filler", "counts", "phrase"),
     [
-        ("the branch reviewed the routine paperwork ", range(65, 80), "gift for the kids"),
-        ("the branch reviewed the routine paperwork ", range(65, 80), "refund of the deposit for"),
+        ("the branch reviewed the routine paperwork, ", range(65, 80), "gift for the kids"),
+        ("the branch reviewed the routine paperwork, ", range(65, 80), "refund of the deposit for"),
         (FILLER, range(225, 255, 5), "Refund is ready. Call today."),
     ],
     ids=["cut sentence", "cut before a stop word", "two passages"],

@@ -1,4 +1,4 @@
-"""A legend, or a footer that claims privilege outright, withholds a mail's attachments."""
+"""A legend withholds a mail's attachments, and a stock claim of privilege leaves them unquoted."""
 
 from email.message import EmailMessage
 
@@ -6,6 +6,7 @@ import pytest
 
 from fedanswer.importers import read_documents
 from fedanswer.member.disclosure import disclose_document, disclose_text
+from tests.disclosure.support import get_quotable_text
 from tests.disclosure.test_disclaimers import (
     ADVICE,
     CLAIM,
@@ -46,9 +47,9 @@ def import_mail(tmp_path):
         ("See attached.\n\nPat Lee\nPartner\nHarlow & Finch, P.C.", "Pike", ""),
     ],
 )
-def test_restricted_attachment_after_a_footer_is_withheld(import_mail, body, subject, heading):
+def test_restricted_attachment_after_a_footer_is_never_quoted(import_mail, body, subject, heading):
     document = import_mail(f"{body}\n\n{FOOTERS[0]}", heading + ADVICE, subject=subject)
-    assert "5501288170" not in disclose_document(document).text
+    assert "5501288170" not in get_quotable_text(disclose_document(document))
 
 
 @pytest.mark.parametrize("attachment", [NOTE, NOTE.lower()])
@@ -60,9 +61,9 @@ def test_mail_with_a_disclaimer_equals_the_mail_without_it(import_mail, warning,
     assert present == absent
 
 
-def test_attachment_in_lower_case_leaves_no_trace_of_a_claim(import_mail):
+def test_attachment_that_continues_the_footers_sentence_is_unquoted(import_mail):
     document = import_mail(f"{BODY}\n\n{CLAIM} {WARNING[:-1]}", NOTE.lower())
-    assert disclose_document(document).text == disclose_document(import_mail(BODY)).text
+    assert get_quotable_text(disclose_document(document)) == f"Wires From: ann@bank.example {BODY}"
 
 
 @pytest.mark.parametrize(
@@ -80,13 +81,13 @@ def test_attachment_in_lower_case_leaves_no_trace_of_a_claim(import_mail):
         *[(f"{BODY}\n\n{legend}", [ADVICE]) for legend in LEGAL_LEGENDS],
     ],
 )
-def test_legend_withholds_the_attachment(import_mail, body, attachments):
-    assert "5501288170" not in disclose_document(import_mail(body, *attachments)).text
+def test_attachment_after_a_claim_is_never_quoted(import_mail, body, attachments):
+    assert "5501288170" not in get_quotable_text(disclose_document(import_mail(body, *attachments)))
 
 
-def test_footer_of_a_law_firm_withholds_the_attachment(import_mail):
+def test_attachment_of_a_law_firm_is_never_quoted(import_mail):
     document = import_mail(f"{BODY}\n\n{FOOTERS[0]}", ADVICE, sender="pat@harlowlaw.example")
-    assert "5501288170" not in disclose_document(document).text
+    assert "5501288170" not in get_quotable_text(disclose_document(document))
 
 
 @pytest.mark.parametrize(
@@ -114,7 +115,9 @@ def test_blank_line_separates_a_stored_body_from_its_attachment(import_mail, foo
 def test_footer_does_not_cancel_the_legend_before_it(import_mail, legend, footer):
     body = f"{legend}\n\n{footer}"
     for document in import_mail(body, ADVICE), import_mail(f"{body}\n{EARLIER_MESSAGE}{ADVICE}"):
-        assert "5501288170" not in disclose_document(document).text
+        disclosed = disclose_document(document)
+        is_legend = "memo is" in legend or "below" in legend
+        assert "5501288170" not in (disclosed.text if is_legend else get_quotable_text(disclosed))
 
 
 @pytest.mark.parametrize(
@@ -125,10 +128,10 @@ def test_footer_does_not_cancel_the_legend_before_it(import_mail, legend, footer
         "Counsel to the Board",
     ],
 )
-def test_footer_of_a_lawyer_withholds_later_text(import_mail, signature):
+def test_text_after_the_footer_of_a_lawyer_is_never_quoted(import_mail, signature):
     body = f"{BODY}\n\nRegards,\nPat Lee\n{signature}\n\n{FOOTERS[0]}"
     for document in import_mail(body, ADVICE), import_mail(f"{body}\n{EARLIER_MESSAGE}{ADVICE}"):
-        assert "5501288170" not in disclose_document(document).text
+        assert "5501288170" not in get_quotable_text(disclose_document(document))
 
 
 @pytest.mark.parametrize("ending", ["", "\n\nRegards,\nAnn Ruiz"])
@@ -140,10 +143,10 @@ def test_footer_of_a_lawyer_withholds_later_text(import_mail, signature):
         "Our outside counsel advised us as attached.",
     ],
 )
-def test_footer_after_a_statement_on_legal_advice_is_a_legend(import_mail, statement, ending):
+def test_text_after_legal_advice_and_a_footer_is_never_quoted(import_mail, statement, ending):
     body = f"{statement}{ending}\n\n{FOOTERS[0]}"
     for document in import_mail(body, ADVICE), import_mail(f"{body}\n{EARLIER_MESSAGE}{ADVICE}"):
-        assert "5501288170" not in disclose_document(document).text
+        assert "5501288170" not in get_quotable_text(disclose_document(document))
 
 
 @pytest.mark.parametrize("footer", FOOTERS)

@@ -1,10 +1,17 @@
-"""A mail's footer withholds only itself. A legend in the same words withholds what follows."""
+"""The text under a stock claim of privilege is unquoted. A legend withholds what follows."""
 
 import textwrap
 
 import pytest
 
-from fedanswer.member.disclosure import disclose_text
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.disclosure import (
+    DisclosureRules,
+    disclose_document,
+    disclose_text,
+    find_redactions,
+)
+from tests.disclosure.support import get_quotable_text
 from tests.disclosure.test_linear_time import count_calls
 
 NOTE = "The mule account 5501288170 received three wires."
@@ -82,8 +89,8 @@ def test_footer_withholds_no_later_text(footer, body, separator):
         f"We spoke.\n{CLAIM} The wire did not reach the intended recipient.\n{ADVICE}",
     ],
 )
-def test_legend_withholds_later_text(text):
-    assert "5501288170" not in disclose_text(text).text
+def test_text_after_a_claim_is_never_quoted(text):
+    assert "5501288170" not in get_quotable_text(disclose_text(text))
 
 
 @pytest.mark.parametrize(
@@ -96,8 +103,9 @@ def test_legend_withholds_later_text(text):
 )
 @pytest.mark.parametrize("legend", [f"{CLAIM} {WARNING}", *LEGAL_LEGENDS])
 @pytest.mark.parametrize("body", [ADVICE, "We misled the sender, Devon Pike."])
-def test_legend_after_an_opening_line_withholds_the_body(opening, legend, body):
-    assert body not in disclose_text(f"{opening}\n\n{legend}\n\n{body}").text
+def test_body_after_an_opening_line_and_a_claim_is_never_quoted(opening, legend, body):
+    disclosed = disclose_text(f"{opening}\n\n{legend}\n\n{body}")
+    assert body not in (disclosed.text if legend in LEGAL_LEGENDS else get_quotable_text(disclosed))
 
 
 @pytest.mark.parametrize("legend", LEGAL_LEGENDS)
@@ -106,8 +114,8 @@ def test_claim_of_legal_privilege_withholds_the_forwarded_message(legend):
 
 
 @pytest.mark.parametrize("footer", FOOTERS)
-def test_footer_at_the_end_withholds_no_earlier_text(footer):
-    assert NOTE in disclose_text(f"{NOTE}\n\n{footer}").text
+def test_footer_at_the_end_leaves_the_earlier_text_quotable(footer):
+    assert NOTE in get_quotable_text(disclose_text(f"{NOTE}\n\n{footer}"))
 
 
 def test_repeated_footers_take_linear_time():
@@ -135,58 +143,80 @@ def test_repeated_footers_take_linear_time():
         "I agree.\n\nPat Lee\nGeneral Counsel\n\n{footer}\n{header}{advice}",
     ],
 )
-def test_footer_withholds_the_thread_of_a_lawyer(footer, template):
+def test_thread_of_a_lawyer_below_a_footer_is_never_quoted(footer, template):
     text = template.format(footer=footer, header=EARLIER_MESSAGE, advice=ADVICE)
-    assert "5501288170" not in disclose_text(text).text
+    assert "5501288170" not in get_quotable_text(disclose_text(text))
 
 
 @pytest.mark.parametrize(
-    "line",
+    "footer",
     [
-        *["Subject: Fake attorney scam", "From: Bo Law <bo@lawson.example>", "Power of Attorney"],
-        *["Bo Ek\nLaw Enforcement Liaison", "Bo Ek\nFinancial Counselor", "Legal Name: Devon Pike"],
-        *["Payee: Harlow & Finch LLP", "The caller posed as an attorney.", "Legal Notice"],
-        *["From: Bo Ek, Assistant District Attorney", "Cc: Office of the Attorney General"],
-        *["J.D. Smith", "Wire to Harlow & Finch LLP", "Call the lawyer", "Ann van Law"],
-        *["To: bo@delaware.example", "Her son hired a law firm", "From: Al <al@shawlaws.example>"],
+        *FOOTERS[:-1],
+        f"Contains privileged and confidential information. {WARNING}",
+        f"Attachments and this email are privileged and confidential. {WARNING}",
+        "This correspondence is confidential and legally privileged.",
+        "The contents are protected by legal privilege and intended solely for the addressee.",
     ],
 )
-def test_footer_withholds_no_thread_without_a_lawyer(line):
-    assert NOTE in disclose_text(f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{line}\n\n{NOTE}").text
-
-
-def test_footer_withholds_no_earlier_text_of_a_lawyer():
-    text = f"{NOTE}\n\nPat Lee\nParalegal"
-    assert disclose_text(f"{text}\n\n{CLAIM} Any other use is prohibited.").text.startswith(NOTE)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "See the attached notes.\n\n{footer}\n\n{note}",
+        "See the attached notes.\nThanks,\nAnn Ruiz\nAnalyst\n\n{footer}\n\n{note}",
+        "See below.\n{footer}\n{header}{note} The payee follows.\n\nHarlow & Finch LLP",
+        "See below.\n{footer}\n{header}{note}\n\nPat Lee | Legal | First Bank",
+    ],
+)
+@pytest.mark.parametrize("note", [NOTE, "In my view the bank is exposed on account 5501288170."])
+def test_text_below_a_stock_claim_is_kept_and_unquoted(footer, template, note):
+    disclosed = disclose_text(template.format(footer=footer, header=EARLIER_MESSAGE, note=note))
+    assert NOTE in disclosed.text or note != NOTE
+    assert get_quotable_text(disclosed).startswith("See ")
+    assert "5501288170" not in get_quotable_text(disclosed)
 
 
 @pytest.mark.parametrize(
-    "subject",
+    "sentence",
     [
-        "This correspondence is",
-        "This transmittal and any attachments are",
-        "The preceding email is",
+        FOOTERS[-1],
+        f"This email may contain confidential and privileged information. {WARNING}",
+        "This message is privileged access to the wire system, which is prohibited.",
+        "The caller said that his instructions were confidential. The wire was sent in error.",
     ],
 )
-def test_claim_with_a_stock_subject_is_a_footer_only_before_a_warning(subject):
-    claim = f"FYI.\n{subject} privileged and confidential."
-    warning = "If you received this message in error, delete it."
-    assert NOTE in disclose_text(f"{claim} {warning}\n{EARLIER_MESSAGE}{NOTE}").text
-    assert NOTE not in disclose_text(f"{claim}\n{EARLIER_MESSAGE}{NOTE}").text
-    assert NOTE not in disclose_text(f"{claim} {warning}\n\n{NOTE}").text
+def test_text_below_no_outright_claim_is_quoted(sentence):
+    disclosed = disclose_text(f"FYI.\n{sentence}\n{EARLIER_MESSAGE}{NOTE}")
+    assert NOTE in get_quotable_text(disclosed)
 
 
 @pytest.mark.parametrize(
-    ("line", "is_shown"),
+    ("claim", "rules"),
     [
-        ("Privacy | Security | Legal | Contact Us", True),
-        ("Member FDIC | Legal", True),
-        ("Legal | Terms", True),
-        ("Pat Lee | Legal | First Bank", False),
-        ("Pat Lee | Privacy Counsel | Legal", False),
-        ("Pat Lee | Legal Department | Member FDIC", False),
+        (CLAIM, DisclosureRules(withhold_phrases=("any attachments",))),
+        ("This email is privileged, since we filed a SAR.", DisclosureRules()),
+        ("This email is privileged advice from our outside counsel.", DisclosureRules()),
     ],
 )
-def test_link_named_legal_is_no_signature(line, is_shown):
-    text = f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{NOTE}\n\n{line}"
-    assert (NOTE in disclose_text(text).text) == is_shown
+def test_withheld_claim_withholds_the_text_below_it(claim, rules):
+    assert disclose_text(f"Hello Bo.\n{claim}\n{NOTE}", rules).text == "Hello Bo."
+
+
+@pytest.mark.parametrize(
+    ("footer", "identity", "is_quoted"),
+    [
+        ("The information in this fax is confidential and/or privileged.", "path", False),
+        (f"This communication is privileged and confidential. {WARNING}", "path", False),
+        (f"This communication is privileged and confidential. {WARNING}", "message_id", True),
+        (FOOTERS[0], "path", True),
+    ],
+)
+def test_footer_of_a_file_covers_all_its_text(footer, identity, is_quoted):
+    disclosed = disclose_document(Document("1", f"{NOTE}\n\n{footer}", identity=identity))
+    assert NOTE in disclosed.text
+    assert (NOTE in get_quotable_text(disclosed)) == is_quoted
+
+
+def test_question_withholds_the_text_below_a_claim():
+    text = f"Who has seen this?\n{FOOTERS[0]}\n{NOTE}"
+    withheld = [text[span.start : span.end] for span in find_redactions(text) if span.is_withheld]
+    assert withheld == [CLAIM, WARNING, NOTE]

@@ -6,8 +6,9 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import Document
-from fedanswer.member.disclosure import pipeline, withholding
+from fedanswer.common.protocol.document import Document, Field
+from fedanswer.common.protocol.grades import PassageKind
+from fedanswer.member.disclosure import pipeline, unquoted, withholding
 from fedanswer.member.index import analysis
 from tests.index.support import create_plan, open_collection, search_plans
 
@@ -58,13 +59,23 @@ LAYOUTS = {
 }
 
 
-def generate_corpora(seed, write_text=None):
+FOOTER = "This email is privileged and confidential. If you received it in error, delete it."
+RUN_ON = (
+    "The victim gave account {} and said that the money had left on monday and that nobody "
+    "had called her back and she had been to the branch twice and the teller there could not "
+    "find the wire and sent her home."
+)
+# Neither statements nor facts. The sentences after a footer, and a run-on one, are unquoted.
+UNQUOTED = [FOOTER, *map(RUN_ON.format, ACCOUNTS[:3])]
+
+
+def generate_corpora(seed, write_text=None, other_facts=(), has_fields=False):
     """Return a corpus, and the same corpus without its restricted statements."""
     generator, complete, reduced = random.Random(seed), [], []
     for index in range(60):
         sentences = [
             (
-                template in FACTS,
+                template not in STATEMENTS,
                 template.format(
                     account=generator.choice(ACCOUNTS),
                     name=generator.choice(NAMES),
@@ -72,15 +83,18 @@ def generate_corpora(seed, write_text=None):
                 ),
             )
             for template in generator.choices(
-                FACTS * 2 + STATEMENTS, k=generator.choice([1, 4, 90])
+                [*FACTS * 2, *STATEMENTS, *other_facts], k=generator.choice([1, 4, 90])
             )
         ]
         separator, title = generator.choice([" ", "\n", "\n\n"]), generator.choice([None, "SAR 12"])
         join_sentences = write_text or separator.join
         text = join_sentences([sentence for _, sentence in sentences])
-        complete.append(Document(str(index), text, title=title))
+        fields = (Field("Account", ACCOUNTS[index % 30]), Field("Payee", NAMES[index % 4], True))
+        fields *= has_fields
+        restricted_fields = (Field("Status", "SAR filed"),) * has_fields
+        complete.append(Document(str(index), text, title=title, fields=restricted_fields + fields))
         if facts := [sentence for is_fact, sentence in sentences if is_fact]:
-            reduced.append(Document(str(index), join_sentences(facts)))
+            reduced.append(Document(str(index), join_sentences(facts), fields=fields))
         complete.append(replace(complete[-1], id=f"restricted-{index}", is_restricted=True))
     return complete, reduced
 
@@ -95,6 +109,7 @@ def assert_same_replies(directory, *corpora, **options):
     names = replies[0].dtype.names
     differing = [name for name in names if (replies[0][name] != replies[1][name]).any()]
     assert not differing, "the replies differ"
+    return replies[0]
 
 
 def change_types(documents, seed):
@@ -110,6 +125,25 @@ def test_deleting_withheld_text_changes_no_reply(tmp_path, seed):
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_deleting_a_withheld_item_row_or_field_changes_no_reply(tmp_path, layout):
     assert_same_replies(tmp_path, *generate_corpora(layout, LAYOUTS[layout]))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_deleting_withheld_text_changes_no_reply_about_unquoted_text_or_fields(tmp_path, seed):
+    corpora = generate_corpora(seed, other_facts=UNQUOTED, has_fields=seed % 2 > 0)
+    kinds = set(assert_same_replies(tmp_path, *corpora)["kinds"].flat)
+    assert {PassageKind.EXCERPT, PassageKind.MATCH_ONLY} <= kinds
+
+
+def test_comparison_detects_unquoted_text_that_depends_on_a_statement(tmp_path, monkeypatch):
+    def disclose_with_suspicion(documents, rules):
+        for each in pipeline.disclose_documents(documents, rules):
+            spans = [unquoted.UnquotedSpan(*span, "run_on") for span in each.sentence_spans[:1]]
+            is_suspect = any(redaction.is_withheld for redaction in each.redactions)
+            yield each._replace(unquoted_spans=[*spans * is_suspect, *each.unquoted_spans])
+
+    monkeypatch.setattr(analysis, "disclose_documents", disclose_with_suspicion)
+    with pytest.raises(AssertionError, match="the replies differ"):
+        assert_same_replies(tmp_path, *generate_corpora(0, other_facts=UNQUOTED))
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -4,16 +4,9 @@ import pytest
 
 from fedanswer.member.disclosure import disclose_text
 from fedanswer.member.text.lookups import NO_LOOKUP
-from tests.disclosure.test_disclaimers import EARLIER_MESSAGE, FOOTERS, NOTE
-from tests.disclosure.test_unpunctuated import insert_statement
 from tests.text.support import is_match
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
-
-
-def test_weak_statement_amid_an_unpunctuated_complaint_is_withheld():
-    text = insert_statement("please don't hint to the member that 64400130 was reported")
-    assert "64400130" not in disclose_text(text).text
 
 
 def test_long_part_of_an_unlabelled_card_needs_a_charged_lookup():
@@ -49,16 +42,6 @@ def test_lone_name_after_a_request_for_a_password_is_shown():
     assert "Chase" in disclose_text("Text: Please verify your password. Chase").text
 
 
-@pytest.mark.parametrize("ending", ["", "\nBest regards,\nAnn", "\nThanks,\nAnn Ruiz\nAnalyst"])
-def test_attachment_after_a_footer_that_claims_privilege_is_kept(ending):
-    assert NOTE in disclose_text(f"See the attached notes.{ending}\n\n{FOOTERS[0]}\n\n{NOTE}").text
-
-
-def test_forwarded_advice_of_a_lawyer_without_a_title_is_withheld():
-    advice = "In my view the bank is exposed on account 5501288170."
-    assert advice not in disclose_text(f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{advice}").text
-
-
 def test_amount_in_place_of_a_requested_pin_is_shown():
     assert "4500" in disclose_text("Agent: Your PIN, please?\nCaller: I sent 4500 to him.").text
 
@@ -76,23 +59,6 @@ def test_company_with_a_health_term_in_its_name_is_shown(name):
 def test_account_in_place_of_a_requested_pin_is_found():
     text = "Agent: Your PIN, please?\nCaller: I think it's 5501288172."
     assert is_match("account", "5501288172", text)
-
-
-@pytest.mark.parametrize(
-    "claim",
-    [
-        "Contains privileged and confidential information.",
-        "Attachments and this email are privileged and confidential.",
-    ],
-)
-def test_footer_with_an_unknown_subject_withholds_no_thread(claim):
-    footer = f"{claim} If you received this message in error, delete it."
-    assert NOTE in disclose_text(f"FYI.\n{footer}\n{EARLIER_MESSAGE}{NOTE}").text
-
-
-def test_party_that_resembles_a_lawyers_signature_withholds_no_thread():
-    text = f"FYI.\n{FOOTERS[0]}\n{EARLIER_MESSAGE}{NOTE} The payee follows.\n\nHarlow & Finch LLP"
-    assert NOTE in disclose_text(text).text
 
 
 @pytest.mark.parametrize(

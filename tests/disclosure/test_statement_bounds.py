@@ -3,6 +3,7 @@
 import pytest
 
 from fedanswer.member.disclosure import DisclosureRules, disclose_text
+from tests.disclosure.support import get_quotable_text
 
 OPENING = (
     "thank you for calling i sent a wire to account 55012881704 on monday and now i think that it "
@@ -56,10 +57,10 @@ def test_phrase_of_a_member_is_withheld_in_a_script_without_spaces(sentence):
 def test_footer_does_not_withhold_the_earlier_message():
     footer = "This e-mail is privileged and confidential."
     message = "-----Original Message-----\nFrom: Payments\nWe hold a wire to account 55012881704."
-    assert disclose_text(f"FYI.\n{footer}\n{message}").text == f"FYI.\n{message}"
-    assert (
-        disclose_text(f"{footer}\nSettle the claim of account 55012881704.\n{message}").text == ""
-    )
+    for text in f"{footer}\n{message}", f"{footer}\nSettle account 55012881704.\n{message}":
+        disclosed = disclose_text(f"FYI.\n{text}")
+        assert disclosed.text.endswith(message)
+        assert get_quotable_text(disclosed) == "FYI."
 
 
 @pytest.mark.parametrize(

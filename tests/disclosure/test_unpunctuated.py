@@ -3,6 +3,7 @@
 import pytest
 
 from fedanswer.member.disclosure import disclose_text
+from tests.disclosure.support import get_quotable_text
 
 OPENING = (
     "i sent a wire to account 55012881704 on monday i called my bank because my card was declined "
@@ -34,6 +35,19 @@ def test_statement_amid_a_complaint_is_withheld(statement):
     assert "64400139" not in remainder
     assert "55012881704" in remainder
     assert disclose_text(remainder).text == remainder
+
+
+def test_weak_statement_amid_a_complaint_is_never_quoted():
+    text = insert_statement("please don't hint to the member that 64400130 was reported")
+    assert get_quotable_text(disclose_text(f"Call of Monday.\n{text}")) == "Call of Monday."
+
+
+@pytest.mark.parametrize(
+    ("text", "is_quoted"),
+    [("yes " * 39, True), ("yes " * 40, False), ("yes " * 38 + "and, " + "yes " * 39, True)],
+)
+def test_forty_words_without_punctuation_are_unquoted(text, is_quoted):
+    assert bool(get_quotable_text(disclose_text(text))) == is_quoted
 
 
 def test_statement_amid_a_short_complaint_is_withheld():

@@ -64,7 +64,7 @@ def test_long_document_yields_one_passage_with_the_matching_sentence(collection,
     for plan in create_plan("courier gold"), create_plan("", ["gold bars"]):
         reply = search_plans(collection, [plan])
         assert get_document_ids(collection, reply) == ["long"]
-        assert get_text(reply).replace(filler.strip(), "").strip() == sentence
+        assert get_text(reply).replace(filler.strip(), "").split() == f"… {sentence} …".split()
 
 
 def test_excerpt_keeps_a_following_denial_wherever_the_passage_ends(collection):

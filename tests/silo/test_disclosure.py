@@ -110,6 +110,21 @@ def test_preview_shows_what_an_answer_quotes(cluster, client, tmp_path):
     assert not client.ask("account 71100004", investigator="alice").matches
 
 
+def test_preview_and_answer_agree_on_unquoted_text(cluster, client, tmp_path):
+    footer, note = "This email is privileged and confidential.", "Account 64400130 is a mule."
+    path, config = tmp_path / "mail.jsonl", cluster.get_silo_config_path("bank-a")
+    path.write_text(json.dumps({"id": "mail", "text": f"See below.\n{footer}\n{note}"}))
+    assert run_command("silo", "preview", "--config", config, path).stdout.splitlines()[1:] == [
+        *("  | See below.", f"  ~ {footer}", f"  ~ {note}", "  unquoted: privilege_claim")
+    ]
+    assert run_command("silo", "import", "--config", config, path).returncode == 0
+    answer = client.ask("account 64400130", investigator="alice")
+    assert [(each.excerpt, each.no_excerpt_reason) for each in answer.citations] == [
+        (None, "match_only")
+    ]
+    assert not answer.matches[0].is_partial
+
+
 def test_new_rule_applies_to_stored_documents_before_the_silo_answers(cluster, client):
     assert client.ask("account 55012881", investigator="alice").matches
     path = cluster.get_silo_config_path("bank-a")

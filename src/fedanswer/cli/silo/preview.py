@@ -3,7 +3,8 @@
 import json
 import sys
 from functools import partial
-from typing import Annotated, NamedTuple
+from itertools import groupby
+from typing import TYPE_CHECKING, Annotated, NamedTuple
 
 import typer
 
@@ -26,6 +27,11 @@ from fedanswer.importers import (
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.spreadsheets import escape_for_terminal
 
+if TYPE_CHECKING:
+    from fedanswer.member.disclosure import Disclosed
+
+_QUOTED, _UNQUOTED, _IF_MATCHED = "|~?"
+_Line = tuple[str, str]  # One of those prefixes, and the text.
 _HEADINGS = {
     "excerpt": "searchable and quotable",
     "match_only": "searchable, never quoted",
@@ -37,6 +43,7 @@ class _Preview(NamedTuple):
     id: str
     mode: str
     text: str
+    unquoted_text: str
     rules: list[dict[str, str]]
 
 
@@ -57,6 +64,7 @@ def preview_files(
 ) -> None:
     """Print each document as other members could see it, and each rule that applied.
 
+    A line after `~` is never quoted, and a column after `?` is quoted only if it matched.
     Nothing is imported, and the silo need not run. The exit code is 1 if a row is rejected.
     """
     from fedanswer.member.disclosure import disclose_document
@@ -64,16 +72,21 @@ def preview_files(
     settings = read_config(config, SiloConfig).disclosure
     mode, rules, excluded_types = settings.mode, settings.rules, settings.excluded_types
 
-    def create_preview(document: Document) -> _Preview:
+    def create_preview(document: Document) -> tuple[_Preview, list[_Line]]:
         if document.type in excluded_types:
-            return _Preview(document.id, "exclude", "", [])
+            return _Preview(document.id, "exclude", "", "", []), []
         disclosed = disclose_document(document, rules)
         applied = [
             {"action": "withheld" if each.is_withheld else "masked", "rule": each.rule}
             | ({"removed": each.text} if show_removed else {})
             for each in disclosed.redactions
         ]
-        return _Preview(document.id, mode, disclosed.text, applied)
+        unquoted_rules = dict.fromkeys(span.rule for span in disclosed.unquoted_spans)
+        applied += [{"action": "unquoted", "rule": rule} for rule in unquoted_rules]
+        lines = _list_lines(disclosed)
+        text = "\n".join(line for prefix, line in lines if prefix != _UNQUOTED)
+        unquoted_text = "\n".join(line for prefix, line in lines if prefix == _UNQUOTED)
+        return _Preview(document.id, mode, text, unquoted_text, applied), lines
 
     options = create_import_options(file_format, column, default_type, date_order, encoding)
     exit_code = 0
@@ -82,15 +95,25 @@ def preview_files(
             print(f"Rejected {row}", file=sys.stderr)
             exit_code = 1
         elif as_json:
-            print(json.dumps(create_preview(row)._asdict()))
+            print(json.dumps(create_preview(row)[0]._asdict()))
         else:
-            print(_format_preview(create_preview(row)))
+            print(_format_preview(*create_preview(row)))
     raise typer.Exit(exit_code)
 
 
-def _format_preview(preview: _Preview) -> str:
-    is_empty = not preview.text and preview.mode != "exclude"
+def _list_lines(disclosed: "Disclosed") -> list[_Line]:
+    prefixes = {each.start: _IF_MATCHED for each in disclosed.field_spans if not each.is_quotable}
+    prefixes |= {each.start: _UNQUOTED for each in disclosed.unquoted_spans}
+    lines = []
+    for prefix, run in groupby(disclosed.sentence_spans, lambda s: prefixes.get(s[0], _QUOTED)):
+        spans = list(run)
+        lines += [(prefix, line) for line in disclosed.text[spans[0][0] : spans[-1][1]].split("\n")]
+    return lines
+
+
+def _format_preview(preview: _Preview, text_lines: list[_Line]) -> str:
+    is_empty = not text_lines and preview.mode != "exclude"
     lines = [f"{preview.id}: {'nothing is searchable' if is_empty else _HEADINGS[preview.mode]}"]
-    lines += [f"  | {line}" for line in preview.text.splitlines()]
+    lines += [f"  {prefix} {line}" for prefix, line in text_lines]
     lines += [f"  {': '.join(rule.values())}" for rule in preview.rules]
     return "\n".join(map(escape_for_terminal, lines))

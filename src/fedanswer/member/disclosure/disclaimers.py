@@ -1,161 +1,106 @@
-"""Tells a mail's stock footer from a privilege legend, which withholds everything after it."""
+"""Recognizes a stock footer by its wording. The text under a claim of privilege is unquoted."""
 
 import re
-from functools import partial
-from itertools import takewhile
+from bisect import bisect_right
+from collections.abc import Iterator
 
-from fedanswer.member.disclosure.concepts import choose_topic, encode_concepts
+from fedanswer.member.disclosure.concepts import encode_concepts
 from fedanswer.member.disclosure.topics import ScoredSentence
 
-MAX_FOOTER_SENTENCES = 12  # On each side of the one that claims privilege.
-MAX_SIGNATURE_LINES = 20
+FOOTER_RADIUS = 300  # Characters on each side of the word that claims privilege.
 
 _DISCLAIMER = encode_concepts("disclaimer")
 _OTHER_TOPICS = encode_concepts("suspicious_activity_report legal_process")
-
-_CLAIM = re.compile(r"(?i)privileg|confidential|work product")
-# A stock footer only says that the mail "may" be such a communication.
-_LEGAL_CLAIM = re.compile(
-    r"(?is)(?:(?!\b(?:may|might)\b(?! not)).)*?(?:attorney.client|work product)"
+_PRIVILEGE = re.compile(r"(?i)privileg|work product")
+_WAIVER = re.compile(r"(?i)\b(?:not?|without)\b.{0,40}\bwaive")
+_HEDGE = re.compile(r"(?i)\b(?:may|might|could|can)\b(?! not)")
+_LEGAL_TERM = re.compile(r"(?i)attorney.client|work product")
+_GAP = r"[^\w.!?\n]+"
+_CLAIM = re.compile(
+    rf"(?i)\bprivileged{_GAP}(?:(?:and|or|proprietary|\w+ly|private){_GAP}){{0,4}}confidential"
+    rf"|\bconfidential{_GAP}(?:\w+{_GAP}){{0,3}}?privileged\b"
+    r"|\b(?:is|are|contains?) (?:\w+ly )?privileged\b(?! (?:access|accounts?|users?)\b)"
+    r"|\b(?:protected by|subject to|covered by) (?:(?:legal|professional) ){0,2}privilege\b"
 )
 _OWN_MESSAGE = re.compile(
-    r"(?i)\bthis (?:\w+ ){0,2}(?:e-?mail|mail|message|communication|transmission)\b"
-    r"(?! thread| chain)|\binformation (?:transmitted|(?:contained )?herein)"
+    r"(?i)\bthis (?:\w+ ){0,2}(?:e-?mail|mail|message|communication|correspondence|transmission"
+    r"|transmittal|fax|facsimile|document)\b|\binformation (?:transmitted|(?:contained )?herein)"
 )
-# A heading, or a claim whose subject a later sentence of the footer identifies.
-_STOCK_SUBJECT = re.compile(
-    r"(?i)(?:\W|(?:and|confidential(?:ity)?|privileged?|strictly|notice|disclaimer)\b)+\Z"
-    r"|(?:[\w ]{1,32}: )?(?:the|this) (?:information|contents?) (?:is|are|may) "
-    r"|(?:this (?:correspondence|transmittal)|the preceding (?:e-?mail|message))"
-    r"(?: and (?:any|its) attachments)? (?:is|are) "
-)
-_OTHER_SUBJECT = re.compile(r"(?i)(?:the |please (?:find|see) (?:the )?)?(?:attach|enclos)")
+_OTHER_DOCUMENT = re.compile(r"(?i)\b(?:memo|advice|opinion|counsel|attached|enclosed|below)")
+_ADVICE = re.compile(r"(?i)\b(?:counsel|lawyer|attorney|advi[cs]e|liable|settle)")
 _WARNING = re.compile(
-    r"(?i)\b(?:(?:not|by|for|of|than) (?:the|an|its) (?:intended|named|designated) recipient"
-    r"|intended (?:solely|only|exclusively|for the (?:sole )?use)|addressee"
-    r"|(?:it|this) \w+ misdirected"
-    r"|(?:received?|got) (?:this|it)\b.{0,40}\b(?:in error|by mistake)"
-    r"|(?:use|disclosure|distribution|copying|review|access)\b.{0,120} "
-    r"(?:prohibited|forbidden|(?:and|are|be|is) unlawful))"
+    r"(?i)\b(?:(?:intended|named|designated) recipient|addressee|misdirected|in error|by mistake"
+    r"|intended (?:solely|only|exclusively|for)|prohibited|forbidden|notify the sender)"
 )
-_FOOTER_OPENING = re.compile(rf"{_WARNING.pattern}|privileg|confidential|work product")
-_FOOTER_CLOSING = re.compile(
-    rf"{_FOOTER_OPENING.pattern}|\A[\W_]+\Z|\Athank you\.\Z|\b(?:this (?:e-?mail|message)|sender"
-    r"|by e-?mail|virus|no liability|fdic|ncua|equal housing|nmls|unsubscribe|not intended for)"
-)
-_CASE_DETAIL = re.compile(r"\$\d|(?<![#\d])\d{6}")
-_EARLIER_MESSAGE = re.compile(
-    r"(?i)\s[-_\s]{0,200}(?:(?:original|(?:begin )?forwarded) message|from: |on .{9,99}\swrote:)"
-)
-_SENDER_FIELD = re.compile(r"(?i)\s+from: ")
-_MAIL_SENDER_FIELD = re.compile(r"(?i)\s+from: .{0,200}(?:@|\s+sent: |\s+date: .{0,60}\d:\d\d)")
-_HEADER = re.compile(r"(?i)(?:from|to|b?cc|sent|date|subject|re|fwd?): |on .{9,99} wrote:\Z")
-# "Thanks, Bob" may also open a reply.
-_SIGN_OFF = re.compile(
-    r"(?i:(?:\w+ )?regards|sincerely),?(?: [A-Z][\w'.-]*){0,6}"
-    r"|(?i:(?:many )?thanks|thank you|best|cheers),(?:(?: [A-Z][\w'.-]*){2,6})?"
-)
-_PROSE = re.compile(r" [a-z]{2}.{0,200}[.!?:]\Z")
-# A header that names a correspondent, or a field of a signature: no label and no word of prose.
-_CORRESPONDENT = re.compile(
-    r"(?m)^(?i:from|to|b?cc|author): .{1,2000}|\bOn .{9,200}? wrote:|(?:^|(?<=\| ))"
-    r"(?:(?:[^\sa-z:|][^\s:|]*|[a-z][^\s@]*@\S+"
-    r"|at|of|and|the|for|(?<=Counsel )to|d[aeiu]|de[lr]|la|le|v[ao]n"
-    r"|regards,?|you,|(?<!the )(?:counsel|attorney|lawyer))(?: |$)){1,16}"
-    r"(?=\||$|\w+: \S*[\d@])"
-)
-# In a template's row of links, "Legal" is no department.
-_LINK_LINE = re.compile(r"(?m)^(?=.*\b(?:Privacy|Terms|FDIC)\b).*")
-_LEGAL_LINK = re.compile(r"(?:^|(?<=\| ))Legal(?= \||$)")
-_LAWYER = re.compile(
-    r"(?i)\b(?:counsel|esq|esquire|l\.?l\.?p|paralegal|solicitors?|barristers?|lawyers?"
-    r"|(?<=, )j\.?d|law(?: firm| group| offices?|,? (?:p?llc|p\.?[ac]))"
-    r"|(?<!power of )(?<!district )attorneys?(?! general|'s|.client| work)"
-    r"|legal(?= (?:affairs|dep(?:artmen)?t|division|team)| ?[<>)@;,]|\W*\Z))\b"
-    r"|@[\w.-]{0,64}(?:law|lawfirm|lawgroup|legal|llp)\."
-)
+_MAIL = re.compile(r"(?i)\b(?:e-?mail|message)")
+_SENTENCE_END = re.compile(r"[.!?] |\n")
 
 
-def find_disclaimers(text: str, sentences: list[ScoredSentence]) -> set[int]:
-    """Return the indexes of the `sentences` that are in a mail's footer, to which nothing refers.
+def find_claims(text: str) -> Iterator[int]:
+    """Yield the offset of each outright claim of privilege in a stock footer of `text`.
 
-    If a lawyer is a correspondent, or an earlier sentence is about legal advice, a footer's claim
-    of privilege is a legend for all later text.
+    It speaks of its own message or is near a warning to other readers. One that names the
+    attorney-client privilege or work product is a legend instead.
     """
-    indexes = {index for index, each in enumerate(sentences) if each.concepts & _DISCLAIMER}
-    footers = {
-        index: _find_footer_indexes(text, sentences, index)
+    for match in _CLAIM.finditer(text) if "privileg" in text.lower() else ():
+        before, after = _get_surroundings(text, match.start())
+        opening = _SENTENCE_END.split(before)[-1]
+        sentence = opening + _SENTENCE_END.split(after)[0]
+        is_stock = _OWN_MESSAGE.search(sentence) or (
+            _WARNING.search(before + after) and not _OTHER_DOCUMENT.search(sentence)
+        )
+        hedge = _HEDGE.search(opening + match[0])
+        if is_stock and not hedge and not _is_legal_claim(sentence):
+            yield match.start()
+
+
+def is_mail_footer(text: str, offset: int) -> bool:
+    """Return whether the footer at `offset` speaks of a mail, and not of its whole file."""
+    before, after = _get_surroundings(text, offset)
+    return bool(_MAIL.search(before.rpartition("\n")[2] + after))
+
+
+def classify_footers(text: str, sentences: list[ScoredSentence]) -> tuple[set[int], set[int]]:
+    """Return the indexes of the `sentences` with a stock claim, and those of other disclaimers.
+
+    A disclaimer warns other readers, or says that its mail may be privileged. It withholds no
+    other sentence.
+    """
+    starts = [sentence.start for sentence in sentences]
+    claims = {bisect_right(starts, offset) - 1 for offset in find_claims(text)}
+    disclaimers = {
+        index
         for index, each in enumerate(sentences)
-        if index not in indexes and _CLAIM.search(text, each.start, each.end)
+        if each.concepts & _DISCLAIMER or _is_notice(text, each)
     }
-    is_legal = bool(footers) and _has_lawyer(text)
-    footer_stop = 0
-    for index, sentence in enumerate(sentences):
-        run = footers.get(index)
-        may_be_footer = run and (not is_legal or run.stop == len(sentences))
-        if run and may_be_footer and _is_footer(text, sentences, index, run):
-            indexes.add(index)
-            footer_stop = run.stop
-        elif index >= footer_stop and index not in indexes and sentence.score + sentence.prior >= 0:
-            is_legal |= choose_topic(sentence.concepts) == "legal_privilege"
-    return indexes
+    return claims, disclaimers - claims
 
 
-def _has_lawyer(text: str) -> bool:
-    text = _LINK_LINE.sub(lambda line: _LEGAL_LINK.sub("", line[0]), text)
-    return any(map(_LAWYER.search, _CORRESPONDENT.findall(text)))
+def is_only_claim(text: str, sentence: ScoredSentence) -> bool:
+    """Return whether a `sentence` with a claim says nothing else that may need withholding."""
+    has_advice = _ADVICE.search(text, sentence.start, sentence.end)
+    return not (has_advice or sentence.concepts & _OTHER_TOPICS)
 
 
-def _is_footer(text: str, sentences: list[ScoredSentence], index: int, run: range) -> bool:
-    """Return whether the sentences of `run`, in which `index` claims privilege, are a footer.
+def _get_surroundings(text: str, offset: int) -> tuple[str, str]:
+    return text[max(0, offset - FOOTER_RADIUS) : offset], text[offset : offset + FOOTER_RADIUS]
 
-    A footer speaks of its own mail, and ends it. A legend with the same words precedes the body.
-    """
-    sentence = sentences[index]
-    if sentence.concepts & _OTHER_TOPICS or _LEGAL_CLAIM.match(text, sentence.start, sentence.end):
-        return False
-    if run.stop < len(sentences) and _OTHER_SUBJECT.match(text, sentence.start, sentence.end):
-        return False
-    bounds = sentences[run.start].start, sentences[run[-1]].end
-    if _SENDER_FIELD.match(text, bounds[1]) and not (
-        _MAIL_SENDER_FIELD.match(text, bounds[1]) and _follows_message(text, sentences, run.start)
+
+def _is_legal_claim(sentence: str) -> bool:
+    term = _LEGAL_TERM.search(sentence)
+    return bool(term and not _HEDGE.search(sentence, 0, term.start()))
+
+
+def _is_notice(text: str, sentence: ScoredSentence) -> bool:
+    """Return whether `sentence` is a warning, a hedge or a denial of waiver in a legal footer."""
+    words, footer = (
+        text[sentence.start : sentence.end],
+        "".join(_get_surroundings(text, sentence.start)),
+    )
+    if sentence.concepts & _OTHER_TOPICS or not (
+        _PRIVILEGE.search(footer) and _WARNING.search(footer)
     ):
-        return False  # It heads a memo, whose own header follows.
-    if not _WARNING.search(text, *bounds):
-        is_own = _OWN_MESSAGE.search(text, sentence.start, sentence.end)
-        return bool(is_own and _EARLIER_MESSAGE.match(text, sentence.end))
-    is_at_end = _EARLIER_MESSAGE.match(text, bounds[1]) or (
-        run.stop == len(sentences)
-        and all(_WARNING.search(text, each.start, each.end) for each in sentences[index + 1 :])
-    )
-    if run.stop == len(sentences) or _STOCK_SUBJECT.match(text, sentence.start, sentence.end):
-        return bool(is_at_end and _OWN_MESSAGE.search(text, *bounds))
-    # "The memo is privileged" does not become a footer because a footer follows it.
-    return bool(is_at_end and _OWN_MESSAGE.search(text, bounds[0], sentence.end))
-
-
-def _find_footer_indexes(text: str, sentences: list[ScoredSentence], index: int) -> range:
-    """Return the sentences around `index` that say how to handle a mail."""
-
-    def is_boilerplate(pattern: re.Pattern[str], sentence: ScoredSentence) -> bool:
-        words = text[sentence.start : sentence.end]
-        is_boundary = _HEADER.match(words) or _EARLIER_MESSAGE.match(f" {words}")
-        return bool(pattern.search(words)) and not (is_boundary or _CASE_DETAIL.search(words))
-
-    before = reversed(sentences[max(0, index - MAX_FOOTER_SENTENCES) : index])
-    after = sentences[index + 1 : index + 1 + MAX_FOOTER_SENTENCES]
-    opening = list(takewhile(partial(is_boilerplate, _FOOTER_OPENING), before))
-    closing = list(takewhile(partial(is_boilerplate, _FOOTER_CLOSING), after))
-    return range(index - len(opening), index + len(closing) + 1)
-
-
-def _follows_message(text: str, sentences: list[ScoredSentence], index: int) -> bool:
-    """Return whether a header, prose or a closing phrase precedes `sentences[index]`."""
-    earlier = sentences[max(0, index - MAX_SIGNATURE_LINES) : index]
-    return any(
-        _HEADER.match(words)
-        or _PROSE.search(words)
-        or _SIGN_OFF.fullmatch(words)
-        or words.startswith("FYI")
-        for words in (text[each.start : each.end] for each in earlier)
-    )
+        return False
+    if privilege := _PRIVILEGE.search(words):
+        return bool(_HEDGE.search(words, 0, privilege.start()) or _WAIVER.search(words))
+    return bool(_WARNING.search(words))

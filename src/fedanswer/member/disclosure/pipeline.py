@@ -1,13 +1,15 @@
 """Normalizes, withholds and masks, in that order.
 
 Masking sees only the text that withholding leaves, so no mask depends on a withheld sentence (P7).
+The same holds for the unquoted spans.
 """
 
 import re
-from collections.abc import Iterator, Sequence
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal, NamedTuple, cast
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Document, Field
 from fedanswer.member.disclosure.masking import find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
@@ -15,6 +17,11 @@ from fedanswer.member.disclosure.sentences import Spans, list_spans, split_sente
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.split_names import list_name_insertions
 from fedanswer.member.disclosure.topics import score_text
+from fedanswer.member.disclosure.unquoted import (
+    UnquotedSpan,
+    list_unquoted_spans,
+    locate_privileged_text,
+)
 from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.disclosure.withholding import withhold_sentences
 from fedanswer.member.text.scanning import Scan, scan_text
@@ -64,23 +71,47 @@ class Span(NamedTuple):
     is_searchable: bool = False  # It is a secret's mask that may hide an ordinary value.
 
 
+class FieldSpan(NamedTuple):
+    """The line `Label: value` of one of a document's fields, which is one sentence."""
+
+    start: int
+    value_start: int
+    end: int
+    is_quotable: bool
+
+
 class Disclosed(NamedTuple):
-    """`text` is what other members may see, and may be empty. The rest stays with the member."""
+    """`text` is what is indexed, and may be empty. The rest stays with the member.
+
+    Other members may see all of it but `unquoted_spans`. It ends with the lines of `field_spans`.
+    """
 
     text: str
     masked_values: list[MaskedValue]
     redactions: list[Redaction]
     sentence_spans: Spans
     scan: Scan | None = None  # Of `text`, unless masking changed it.
+    unquoted_spans: Sequence[UnquotedSpan] = ()
+    field_spans: Sequence[FieldSpan] = ()
+
+
+class _Remainder(NamedTuple):
+    """What withholding leaves. A footer's claim covers the offsets `privileged`."""
+
+    text: str
+    redactions: list[Redaction]
+    sentence_spans: Spans | None  # If they are known.
+    privileged: range
+    field_spans: list[FieldSpan]
 
 
 def disclose_text(text: str, rules: DisclosureRules = DEFAULT_RULES) -> Disclosed:
     """Apply the built-in rules and `rules` to `text`."""
-    return _disclose_normalized([normalize_text(text)], rules)[0]
+    return disclose_document(Document("", text), rules)
 
 
 def disclose_document(document: Document, rules: DisclosureRules = DEFAULT_RULES) -> Disclosed:
-    """Disclose the title as a first line, and the text. The document's type has no effect."""
+    """Disclose the title as a first line, the text and the fields. The type has no effect."""
     return next(disclose_documents([document], rules))
 
 
@@ -90,10 +121,12 @@ def disclose_documents(
     """Yield the `disclose_document` of each of `documents`, in less time."""
     for start in range(0, len(documents), _BATCH_SIZE):
         batch = documents[start : start + _BATCH_SIZE]
-        texts = [_normalize_document(each) for each in batch if not each.is_restricted]
-        results = iter(_disclose_normalized(texts, rules))
-        for document in batch:
-            yield _withhold_document(document) if document.is_restricted else next(results)
+        # Each pass runs over the whole batch before the next, so that its tables stay in cache.
+        texts = list(map(_normalize_document, batch))
+        remainders = [_withhold_document(*each, rules) for each in zip(batch, texts, strict=True)]
+        scans = [scan_text(remainder.text) for remainder in remainders]
+        masks = [find_masks(scan, rules) for scan in scans]
+        yield from map(_mask_remainder, remainders, scans, masks)
 
 
 def find_redactions(
@@ -106,6 +139,14 @@ def find_redactions(
     """
     _, withheld = withhold_sentences(score_text(text, max_prior), rules, max_prior)
     spans = [Span(*span, True) for span in withheld]
+    if (offset := locate_privileged_text(text, is_file=False)) is not None:
+        starts = {span.start for span in spans}
+        spans += [  # Nothing is sent that a silo would not quote.
+            Span(each.start, each.end, "legal_privilege", True)
+            for each in score_text(text).list_sentences()
+            if each.end > offset and each.start not in starts
+        ]
+        spans.sort()
     masks = find_masks(scan or scan_text(text), rules)
     return spans + [Span(m.start, m.end, m.rule, False, _may_be_sent(text, m)) for m in masks]
 
@@ -117,53 +158,104 @@ def _may_be_sent(text: str, mask: Mask) -> bool:
 
 
 def _normalize_document(document: Document) -> str:
-    lines = [document.text, *(f"{field.label}: {field.value}" for field in document.fields)]
-    text = normalize_text("\n".join(lines))
+    text = normalize_text(document.text)
     return f"{normalize_text(document.title)}\n{text}".strip() if document.title else text
 
 
-def _withhold_document(document: Document) -> Disclosed:
-    redaction = Redaction("restricted_record", _normalize_document(document), True)
-    return Disclosed("", [], [redaction], [])
+def _normalize_field(field: Field) -> str:
+    return normalize_text(f"{field.label}: {field.value}").replace("\n", " ")
 
 
-def _disclose_normalized(texts: list[str], rules: DisclosureRules) -> list[Disclosed]:
-    """Run each pass over all `texts` before the next, so that its tables stay in cache."""
-    originals = list(map(score_text, texts))
-    remainders = [withhold_sentences(original, rules) for original in originals]
-    scans = [scan_text(text) for text, _ in remainders]
-    masks = [find_masks(scan, rules) for scan in scans]
-    results = []
-    for original, (text, withheld), scan, own_masks in zip(
-        originals, remainders, scans, masks, strict=True
-    ):
-        redactions = [
-            Redaction(rule, original.text[start:end], True) for start, end, rule in withheld
+def _withhold_text(text: str, rules: DisclosureRules) -> tuple[str, list[Redaction], Spans | None]:
+    """Return what remains of `text`, its redactions, and its sentences if it is unchanged."""
+    original = score_text(text)
+    remainder, withheld = withhold_sentences(original, rules)
+    redactions = [Redaction(rule, text[start:end], True) for start, end, rule in withheld]
+    return remainder, redactions, list_spans(original.fields) if remainder is text else None
+
+
+def _withhold_document(document: Document, text: str, rules: DisclosureRules) -> _Remainder:
+    """Withhold from the normalized `text` of `document`, and from each field by itself.
+
+    A field continues no sentence. But fields without any text would show that it was withheld.
+    """
+    lines = list(map(_normalize_field, document.fields))
+    if document.is_restricted:
+        redaction = Redaction("restricted_record", "\n".join([text, *lines]), True)
+        return _Remainder("", [redaction], [], range(0), [])
+    text, redactions, sentence_spans = _withhold_text(text, rules)
+    if redactions and not text:
+        redactions += [Redaction("back_reference", line, True) for line in lines]
+        return _Remainder("", redactions, [], range(0), [])
+    offset = locate_privileged_text(text, is_file=document.identity == "path")
+    privileged = range(0) if offset is None else range(offset, len(text))
+    pieces, field_spans, length = [text] if text else [], [], len(text) + bool(text)
+    for field, original in zip(document.fields, lines, strict=True):
+        line, field_redactions, _ = _withhold_text(original, rules)
+        if field_redactions:
+            redactions.append(field_redactions[0]._replace(text=original))
+        elif line:
+            label = f"{normalize_text(field.label)}: "
+            value_start = length + (len(label) if line.startswith(label) else 0)
+            field_spans.append(
+                FieldSpan(length, value_start, length + len(line), field.is_quotable)
+            )
+            pieces.append(line)
+            length += len(line) + 1
+    if field_spans:
+        text, sentence_spans = "\n".join(pieces), None
+    return _Remainder(text, redactions, sentence_spans, privileged, field_spans)
+
+
+def _mask_remainder(remainder: _Remainder, scan: Scan, masks: list[Mask]) -> Disclosed:
+    text, redactions, sentences, privileged, fields = remainder
+    values: list[MaskedValue] = []
+    changes: list[Mask | Edit] = [*list_name_insertions(text, masks), *masks]
+    if changes:
+        changes.sort(key=lambda change: change.start)
+        text, values, convert = _apply_changes(text, changes, redactions)
+        sentences = None
+        privileged = range(convert(privileged.start), convert(privileged.stop))
+        fields = [
+            FieldSpan(convert(start), convert(value_start), convert(end), is_quotable)
+            for start, value_start, end, is_quotable in fields
         ]
-        insertions = list(list_name_insertions(text, own_masks))
-        if own_masks or insertions:
-            results.append(_apply_masks(text, own_masks, insertions, redactions))
-        else:
-            spans = list_spans(original.fields) if text is original.text else split_sentences(text)
-            results.append(Disclosed(text, [], redactions, spans, scan))
-    return results
+        fields = [each for each in fields if each.start < each.end]
+    if sentences is None:
+        sentences = [
+            *split_sentences(text[: fields[0].start] if fields else text),
+            *((each.start, each.end) for each in fields),
+        ]
+    unquoted = list_unquoted_spans(text, sentences, privileged)
+    return Disclosed(
+        text, values, redactions, sentences, None if changes else scan, unquoted, fields
+    )
 
 
-def _apply_masks(
-    text: str, masks: list[Mask], insertions: list[Edit], redactions: list[Redaction]
-) -> Disclosed:
-    """Mask `text`, which is what remains of a text after `redactions`."""
+def _apply_changes(
+    text: str, changes: list[Mask | Edit], redactions: list[Redaction]
+) -> tuple[str, list[MaskedValue], Callable[[int], int]]:
+    """Return `text` with the ordered `changes`, its masked values, and a converter of offsets.
+
+    Append each mask to `redactions`. An offset inside a mask moves to its end.
+    """
     pieces, values, end, length = [], [], 0, 0
-    changes: list[Mask | Edit] = [*insertions, *masks]
-    for mask in sorted(changes, key=lambda change: change.start):
+    old_starts, ends = [], [(0, 0)]
+    for mask in changes:
         pieces += [text[end : mask.start], mask.replacement]
         start = length + mask.start - end
         end, length = mask.end, start + len(mask.replacement)
+        old_starts.append(min(mask.start + 1, end))
+        ends.append((end, length))
         if isinstance(mask, Edit):
             continue
         redactions.append(Redaction(mask.rule, text[mask.start : end], False))
         if mask.value or mask.codes or mask.terms:
             kind = cast(MaskedKind, mask.rule)
             values.append(MaskedValue(start, length, kind, mask.value, mask.codes, mask.terms))
-    text = "".join([*pieces, text[end:]])
-    return Disclosed(text, values, redactions, split_sentences(text))
+
+    def convert_offset(offset: int) -> int:
+        old_end, new_end = ends[bisect_right(old_starts, offset)]
+        return new_end + max(offset - old_end, 0)
+
+    return "".join([*pieces, text[end:]]), values, convert_offset

@@ -45,11 +45,15 @@ _COMPLETE_END = re.compile(r"""[.!?]["')\]]*\Z""")
 
 
 def add_references(
-    text: str, sentences: list[ScoredSentence], verdicts: dict[int, str], footers: set[int]
+    text: str,
+    sentences: list[ScoredSentence],
+    verdicts: dict[int, str],
+    disclaimers: set[int],
+    claims: set[int],
 ) -> None:
     """Add to `verdicts`, by their index, the `sentences` of `text` that depend on those in it.
 
-    No sentence whose index is in `footers` is a legend.
+    None of `disclaimers` is a legend, and only a legend withholds one of the stock `claims`.
     """
     texts = [text[sentence.start : sentence.end] for sentence in sentences]
     for first, last in _find_interruptions(texts, sentences):
@@ -72,15 +76,18 @@ def add_references(
                 follows_withheld
                 and _is_dependent(texts[index], sentence, has_speaker, verdicts[index - 1])
             )
-            if (
-                is_under_legend
-                or is_under_heading
-                or (follows_withheld and texts[index - 1].endswith(_PROMPT_ENDINGS))
-                or sentence.score + sentence.prior >= min_score
-                or (is_reference and not _introduces_event(texts[index], concepts))
+            if is_under_legend or (
+                index not in claims
+                and (
+                    is_under_heading
+                    or (follows_withheld and texts[index - 1].endswith(_PROMPT_ENDINGS))
+                    or sentence.score + sentence.prior >= min_score
+                    or (is_reference and not _introduces_event(texts[index], concepts))
+                )
             ):
                 verdicts[index] = "back_reference"
-        is_under_legend |= concepts & _LEGEND != 0 and index in verdicts and index not in footers
+        is_legend = concepts & _LEGEND != 0 and index not in disclaimers
+        is_under_legend |= is_legend and index in verdicts
         has_speaker = index in verdicts and (has_speaker or bool(concepts & _OFFICIAL))
 
 

@@ -6,7 +6,7 @@ from bisect import bisect_right
 from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
 from fedanswer.member.disclosure.clauses import add_margins, divide_sentences
 from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS, choose_topic, encode_concepts
-from fedanswer.member.disclosure.disclaimers import find_disclaimers
+from fedanswer.member.disclosure.disclaimers import classify_footers, is_only_claim
 from fedanswer.member.disclosure.form_numbers import find_form_numbers
 from fedanswer.member.disclosure.homonyms import PLACEHOLDER, replace_homonyms
 from fedanswer.member.disclosure.references import add_references, add_replies
@@ -109,26 +109,32 @@ def _list_restricted_spans(
         verdicts |= dict.fromkeys(indexes, rule)
     is_certain = bool(verdicts)
     is_staff_text = min([each.prior for each in sentences], default=0) >= MIN_UNMARKED_LINE_PRIOR
-    footers, disclaimers = find_disclaimers(text, sentences), {}
+    claims, disclaimers = classify_footers(text, sentences)
+    stock_claims = {index for index in claims if is_only_claim(text, sentences[index])}
+    withheld_disclaimers = {}
     for index, sentence in enumerate(sentences):
         score = sentence.score + sentence.prior
         if score >= 0:
             score = _score_without_names(text[sentence.start : sentence.end], sentence)
-        if score >= 0 and index in footers:
-            disclaimers[index] = choose_topic(sentence.concepts)
-        elif score >= 0:
+        if score < 0 or index in stock_claims:
+            continue
+        if index in disclaimers:
+            withheld_disclaimers[index] = choose_topic(sentence.concepts)
+        else:
             verdicts.setdefault(index, choose_topic(sentence.concepts))
             is_certain |= score >= CERTAIN_SCORE and (
                 is_staff_text or bool(sentence.concepts & TOPICS)
             )
     if is_certain:
-        add_references(text, sentences, verdicts, footers)
+        add_references(text, sentences, verdicts, disclaimers, stock_claims)
     add_replies(text, sentences, verdicts)
     if verdicts and scored.text != text:
         add_margins(text, scored, verdicts)
-    return [
-        (sentences[i].start, sentences[i].end, rule) for i, rule in (verdicts | disclaimers).items()
-    ]
+    # Without its claim, the text below a footer would be quoted.
+    for index in range(min(claims & verdicts.keys(), default=len(sentences)), len(sentences)):
+        verdicts.setdefault(index, "back_reference")
+    verdicts |= withheld_disclaimers
+    return [(sentences[i].start, sentences[i].end, rule) for i, rule in verdicts.items()]
 
 
 def _score_without_names(text: str, sentence: ScoredSentence) -> int:

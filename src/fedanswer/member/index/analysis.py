@@ -22,6 +22,7 @@ from fedanswer.member.index.kernels.names.mentions import Mentions
 from fedanswer.member.index.kernels.negations import mark_negations
 from fedanswer.member.index.mentions import analyze_mentions
 from fedanswer.member.index.sentence_cuts import list_cut_terms
+from fedanswer.member.index.sentence_flags import SentenceFlags
 from fedanswer.member.index.value_table import ValueTable
 from fedanswer.member.index.withheld_parties import has_only_withheld_parties
 from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL
@@ -63,6 +64,7 @@ class AnalyzedBatch:
     text: bytes
     sentence_text_offsets: Array
     sentence_negations: Array
+    sentence_flags: Array
     terms: Array
     sentence_term_offsets: Array
     values: Array
@@ -75,7 +77,7 @@ class _BatchText:
     """The concatenated text of a batch, and the values at its character offsets."""
 
     def __init__(self, documents: Iterable[Disclosed]) -> None:
-        self.values = ValueTable()
+        self.values, self.flags = ValueTable(), SentenceFlags()
         self.has_withheld_text: list[bool] = []
         self.has_withheld_parties: list[bool] = []
         disclosed, searchable, sentence_starts, sentence_counts, offset = [], [], [], [], 0
@@ -90,6 +92,7 @@ class _BatchText:
             if spans:
                 sentence_starts += [offset, *[offset + start for start, _ in spans[1:]]]
                 disclosed.append(document.text)
+                self.flags.add_document(offset, document)
                 searchable.append(self._remove_masks(document, offset))
                 self.values.add_scan(offset, document.scan or scan_text(searchable[-1]))
                 offset += len(document.text) + 1
@@ -139,7 +142,8 @@ def analyze_documents(
     searchable = text.searchable.encode()
     chunks, *entry_columns = _CHUNK_TABLE.analyze_chunks(searchable, offsets)
     document_offsets = offsets[text.document_sentence_offsets]
-    _add_compound_keys(text, chunks)
+    word_modes = text.flags.list_word_modes(chunks.starts[:-1], text.convert_to_bytes)
+    _add_compound_keys(text, chunks, word_modes)
     values, value_terms, key_offsets = text.values.collect_columns()
     values[:, 1:3] = text.convert_to_bytes(values[:, 1:3])
     kernels.mark_values(chunks, values[:, 1].copy(), values[:, 2].copy())
@@ -161,6 +165,7 @@ def analyze_documents(
     sources = kernels.TermSources(
         entries=chunks.entries,
         is_negated=is_negated,
+        word_modes=word_modes,
         entry_offsets=entry_columns[0],
         entry_terms=entry_columns[1],
         value_offsets=np.searchsorted(key_offsets[order], text_offsets),
@@ -175,6 +180,7 @@ def analyze_documents(
         text=text.disclosed,
         sentence_text_offsets=text_offsets,
         sentence_negations=negations,
+        sentence_flags=text.flags.list_flags(text_offsets[:-1], text.convert_to_bytes),
         terms=terms,
         sentence_term_offsets=term_offsets,
         values=values,
@@ -184,10 +190,11 @@ def analyze_documents(
     )
 
 
-def _add_compound_keys(text: _BatchText, chunks: kernels.Chunks) -> None:
+def _add_compound_keys(text: _BatchText, chunks: kernels.Chunks, word_modes: Array) -> None:
     """Add the key of "moneygram" for each "money gram"."""
     heads = np.flatnonzero(chunks.flags[:-1] & COMPOUND_HEAD)
     heads = heads[chunks.flags[heads + 1] & COMPOUND_TAIL != 0]
+    heads = heads[word_modes[heads] == kernels.SEARCHED_WORDS]
     starts = text.list_character_offsets(chunks.starts[heads])
     for start, end in zip(starts, text.list_character_offsets(chunks.ends[heads + 1]), strict=True):
         pair = text.searchable[start:end]

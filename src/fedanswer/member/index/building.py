@@ -205,6 +205,7 @@ def _convert_batch(
         sentence_offsets=offsets,
         sentence_sizes=np.diff(batch.sentence_text_offsets).astype(np.int32),
         sentence_negations=batch.sentence_negations,
+        sentence_flags=batch.sentence_flags,
         token_offsets=batch.sentence_term_offsets,
         tokens=tokens,
     )
@@ -251,6 +252,7 @@ def _concatenate_passages(parts: Sequence[tuple[Array, Passages]]) -> tuple[Arra
         ),
         sentence_sizes=np.concatenate([group.sentence_sizes for group in groups]),
         sentence_negations=np.concatenate([group.sentence_negations for group in groups]),
+        sentence_flags=np.concatenate([group.sentence_flags for group in groups]),
         token_offsets=compute_offsets(
             np.concatenate([np.diff(group.token_offsets) for group in groups]), np.int32
         ),

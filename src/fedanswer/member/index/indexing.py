@@ -50,6 +50,7 @@ def decode_passages(snapshot: Snapshot) -> tuple[Array, Passages]:
         sentence_offsets=np.zeros(snapshot.passage_count + 1, np.int64),
         sentence_sizes=np.empty(sentence_count, np.int32),
         sentence_negations=np.empty(sentence_count, np.int64),
+        sentence_flags=np.empty(sentence_count, np.uint8),
         token_offsets=np.zeros(sentence_count + 1, np.int32),
         tokens=np.empty(snapshot.total_length, np.int32),
     )
@@ -77,7 +78,7 @@ def build_index(
     columns = _invert_passages(vocabulary, passages, order, word_count=len(days) // 64)
 
     token_count, sentence_count = lengths.sum(), np.diff(passages.sentence_offsets)[rows].sum()
-    value_count = token_count + 2 * sentence_count + 2 * len(order)
+    value_count = token_count + 3 * sentence_count + 2 * len(order)
     forward = np.zeros(_MAX_VARINT_BYTES * value_count + FORWARD_PADDING_BYTES, np.uint8)
     forward_offsets = np.zeros(len(order) + 1, np.int32)
     encode_passages(passages, order, forward_offsets, forward)

@@ -2,13 +2,17 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot
-from fedanswer.member.index.kernels.layout import ABSENT, MAX_PASSAGE_TOKENS, Array
+from fedanswer.member.index.kernels.layout import ABSENT, LABEL_TERM_MASK, MAX_PASSAGE_TOKENS, Array
 from fedanswer.member.index.kernels.negations import NEGATION_SCOPE_CHUNKS
 from fedanswer.member.text import chunks as flag
 
 MAX_SENTENCE_BYTES = 500
+# How the words of a chunk are indexed.
+SEARCHED_WORDS, LABEL_WORDS, OMITTED_WORDS = range(3)
 _MAX_CHUNK_BYTES = 400
 
 
@@ -144,6 +148,7 @@ class TermSources(NamedTuple):
 
     entries: Array
     is_negated: Array
+    word_modes: Array  # See SEARCHED_WORDS.
     entry_offsets: Array  # Entry i has word terms from element 2i, and auxiliary ones from 2i + 1.
     entry_terms: Array
     value_offsets: Array
@@ -169,11 +174,14 @@ def write_terms(
         start = count
         for group in range(2):
             for index in range(sentence_offsets[sentence], sentence_offsets[sentence + 1]):
-                row = 2 * sources.entries[index] + group
+                row, mode = 2 * sources.entries[index] + group, sources.word_modes[index]
+                if mode == OMITTED_WORDS:
+                    continue
                 for source in range(sources.entry_offsets[row], sources.entry_offsets[row + 1]):
                     if group == 0 and sources.is_negated[index] and count - start < 63:
                         negations[sentence] |= 1 << count - start
                     terms[count] = sources.entry_terms[source]
+                    terms[count] ^= np.uint64(LABEL_TERM_MASK * (mode == LABEL_WORDS))
                     count += 1
         chunk_end = count
         for source in range(sources.value_offsets[sentence], sources.value_offsets[sentence + 1]):

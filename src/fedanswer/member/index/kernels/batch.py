@@ -31,8 +31,8 @@ PARAMETER_NAMES = (
     "population",
     "is_quoting",
 )
-# An excerpt joins byte ranges of a record: an optional earlier one, the main one, and a later one.
-EXCERPT_RANGE_COUNT = 3
+# The byte ranges of a record in which its subjects were found, the main one first.
+EXCERPT_RANGE_COUNT = 16
 COMPILED_LOOKUP_SIZE = 37  # A header, and two values for each of 16 words or terms.
 
 # Name, element type and axes of each field. An `_offsets` field has one more element than its axis.

@@ -32,6 +32,7 @@ class Passages(NamedTuple):
     sentence_offsets: Array
     sentence_sizes: Array  # int32, in bytes.
     sentence_negations: Array  # int64. Bit i is set if the sentence's token i is negated.
+    sentence_flags: Array  # uint8. See `layout.UNQUOTED`.
     token_offsets: Array  # int32, for each sentence.
     tokens: Array  # int32 indexes into a vocabulary.
 
@@ -62,8 +63,8 @@ def _read_varint(data: Array, offset: int) -> tuple[int, int]:
 def encode_passages(passages: Passages, order: Array, offsets: Array, forward: Array) -> None:
     """Write the passages of `order` to `forward` as LEB128 integers.
 
-    A passage is its text offset and sentence count, then each sentence's token count, size and
-    negations, then its tokens.
+    A passage is its text offset and sentence count, then each sentence's token count, size,
+    negations and flags, then its tokens.
     """
     offset = 0
     for index, source in enumerate(order):
@@ -75,6 +76,7 @@ def encode_passages(passages: Passages, order: Array, offsets: Array, forward: A
             offset = _write_varint(forward, offset, token_count)
             offset = _write_varint(forward, offset, passages.sentence_sizes[sentence])
             offset = _write_varint(forward, offset, passages.sentence_negations[sentence])
+            offset = _write_varint(forward, offset, passages.sentence_flags[sentence])
         for position in range(passages.token_offsets[first], passages.token_offsets[last]):
             offset = _write_varint(forward, offset, passages.tokens[position])
         offsets[index + 1] = offset
@@ -90,6 +92,13 @@ def prefetch_passage(segment: Struct, index: int) -> None:
 
 
 @subroutine
+def get_text_offset(segment: Struct, index: int) -> int:
+    """Return the offset of the text of passage `index` in its document's record."""
+    columns = get_columns(segment)
+    return _read_varint(columns.forward, columns.forward_offsets[index])[0]
+
+
+@subroutine
 def decode_sentences(passage: Struct, segment: Struct, index: int) -> Array:
     """Read all of passage `index` but its tokens into `passage`, and return a pointer to those."""
     columns = get_columns(segment)
@@ -100,6 +109,7 @@ def decode_sentences(passage: Struct, segment: Struct, index: int) -> Array:
         token_count, offset = _read_varint(data, offset)
         byte_count, offset = _read_varint(data, offset)
         passage.negations[sentence], offset = _read_varint(data, offset)
+        passage.flags[sentence], offset = _read_varint(data, offset)
         passage.token_offsets[sentence + 1] = passage.token_offsets[sentence] + token_count
         passage.text_offsets[sentence + 1] = passage.text_offsets[sentence] + byte_count
     tokens: Array = get_pointer(data, offset)
@@ -148,6 +158,7 @@ def decode_segment(
             byte_count = passage.text_offsets[end] - passage.text_offsets[end - 1]
             passages.sentence_sizes[first_sentence + end - 1] = byte_count
             passages.sentence_negations[first_sentence + end - 1] = passage.negations[end - 1]
+            passages.sentence_flags[first_sentence + end - 1] = passage.flags[end - 1]
             passages.token_offsets[first_sentence + end] = first_token + passage.token_offsets[end]
         for position in range(count_tokens(passage)):
             passages.tokens[first_token + position] = term_map[passage.tokens[position]]

@@ -6,6 +6,7 @@ import numpy as np
 import zstandard
 
 from fedanswer.common.protocol.query import MAX_PAGE, MAX_PATTERN_TERMS, MAX_TERM_LENGTH
+from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.names.layout import ALIGNER_DTYPE
 from fedanswer.member.index.kernels.structs import Array as Array
 from fedanswer.member.index.kernels.structs import Struct as Struct
@@ -26,6 +27,15 @@ MAX_TERM_WORDS = 1 << 16
 # A pattern is ranked by its rarest terms. Each block of that ranking is then ordered by all terms.
 MAX_RANKING_TERMS = 16
 RESCORING_BLOCK = 16
+
+# The flags of a sentence. Each depends only on the form of the disclosed text (P7).
+UNQUOTED = 1 << 0
+BESIDE_UNQUOTED = 1 << 1  # Its document has an unquoted sentence.
+FIELD = 1 << 2
+QUOTED_IF_MATCHED = 1 << 3  # It is a field that is not declared as quotable.
+# A word of a field's label is indexed under its term XOR this value, which no search asks for.
+LABEL_TERM_MASK = 0x2545F4914F6CDD1D
+EXCERPT_RADIUS = 32  # The passages on each side in which a question's other words are looked for.
 
 MIN_DAY, MAX_DAY = -(2**31), 2**31 - 1  # Days since 1970. MIN_DAY means undated.
 
@@ -126,6 +136,7 @@ SEGMENT_DTYPE = define_struct(
 )
 
 _SEGMENT_WORDS = MAX_SEGMENT_PASSAGES // 64
+_EXCERPT_PASSAGES = 2 * EXCERPT_RADIUS + 3 + EXCERPT_RANGE_COUNT  # With the first and the last.
 _QUERY_BITMAPS = MAX_PATTERN_TERMS * MAX_TERM_BITMAPS
 
 WORKSPACE_DTYPE = define_struct(
@@ -148,7 +159,19 @@ WORKSPACE_DTYPE = define_struct(
         token_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
         text_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
         negations=("i8", MAX_PASSAGE_SENTENCES),  # Bit i: token i of the sentence is negated.
+        flags=("u1", MAX_PASSAGE_SENTENCES),
         tokens=("i4", MAX_PASSAGE_TOKENS),
+    ),
+    excerpt=define_struct(
+        size="i8",
+        count="i8",
+        term_count="i8",
+        term_indexes=("i4", MAX_PATTERN_TERMS),  # In the record's segment, or ABSENT.
+        label_indexes=("i4", MAX_PATTERN_TERMS),
+        sentences=(  # In the order of the text. `terms` is a bitmap over the query's.
+            define_struct(start="i4", stop="i4", terms="i8", flags="u1", is_chosen="u1"),
+            _EXCERPT_PASSAGES * MAX_PASSAGE_SENTENCES,
+        ),
     ),
     pattern=define_struct(
         term_count="i8",
@@ -231,7 +254,6 @@ WORKSPACE_DTYPE = define_struct(
     whole_mentions=("i8", _SEGMENT_WORDS),  # Those in which the dictionary has its whole name.
     # The bits of the subject's parts that each token names, and so that own a later birth date.
     owner_parts=("u1", MAX_PASSAGE_TOKENS),
-    sentence_bounds=("i4", 2 * MAX_PASSAGE_SENTENCES + 1),  # Of an excerpt's passage and the next.
     stemmer="i8",
     word=("u1", MAX_TERM_LENGTH),  # The stemmer's input.
     block=("u1", 1 << 25),  # Decompressed records.

@@ -2,9 +2,8 @@
 
 from fedanswer.common.protocol.grades import REFERENCE_BYTES, PassageKind
 from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES
-from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.excerpts import choose_ranges, copy_ranges
+from fedanswer.member.index.kernels.excerpts import CORRUPT_RECORD, UNQUOTED_RECORD, write_excerpt
 from fedanswer.member.index.kernels.forward import prefetch_passage
 from fedanswer.member.index.kernels.intrinsics import (
     copy_bytes,
@@ -14,7 +13,6 @@ from fedanswer.member.index.kernels.intrinsics import (
     prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MIN_DAY, Array, Struct
-from fedanswer.member.index.kernels.texts import is_masked_text, load_record
 
 _EXCERPT, _MATCH_ONLY = PassageKind.EXCERPT.value, PassageKind.MATCH_ONLY.value
 _DAYS_FROM_MARCH_OF_YEAR_0 = 719_468  # To 1970.
@@ -81,13 +79,11 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
             # Subjects' records share the slot equally. A pattern's record takes what is left.
             budget = min((capacity - text_size) // max(subject_count, 1), MAX_EXCERPT_BYTES)
             subject_count -= 1
-            ranges = get_pointer(fields.excerpt_ranges, row * 2 * EXCERPT_RANGE_COUNT)
-            sentence = max(fields.best_sentences[row], 0)
-            if choose_ranges(workspace, segment, (index, sentence), ranges, budget):
-                record, is_readable = load_record(workspace, segment, document)
-                if not (is_readable and is_masked_text(record, segment, document, ranges)):
-                    return False
-                target = get_pointer(fields.texts, text_start + text_size)
-                text_size += copy_ranges(target, record, ranges)
+            target = get_pointer(fields.texts, text_start + text_size)
+            size = write_excerpt(workspace, batch, row, segment, target, budget)
+            if size == CORRUPT_RECORD:
+                return False
+            fields.kinds[row] = _MATCH_ONLY if size == UNQUOTED_RECORD else _EXCERPT
+            text_size += max(size, 0)
         fields.text_ends[row] = text_size
     return True

@@ -1,6 +1,5 @@
 """Reads a segment's records without the GIL."""
 
-from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     create_zstd_context,
@@ -62,17 +61,3 @@ def locate_masked_text(record: Array, segment: Struct, document: int) -> tuple[i
     offsets = get_columns(segment).record_offsets
     start = 4 + (record[0] | record[1] << 8 | record[2] << 16 | record[3] << 24)
     return int(start), int(offsets[document + 1] - offsets[document])
-
-
-@subroutine
-def is_masked_text(record: Array, segment: Struct, document: int, ranges: Array) -> bool:
-    """Return whether `ranges` lie in the masked text.
-
-    A mapped index can decay after its verification, and must not then select unmasked bytes.
-    """
-    text_start, text_stop = locate_masked_text(record, segment, document)
-    for position in range(EXCERPT_RANGE_COUNT):
-        start, stop = ranges[2 * position], ranges[2 * position + 1]
-        if stop and (start < text_start or stop > text_stop):
-            return False
-    return True

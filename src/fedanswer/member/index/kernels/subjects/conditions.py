@@ -46,6 +46,7 @@ from fedanswer.member.index.kernels.subjects.terms import (
     HEADER_SIZE,
     TERM_COUNT,
 )
+from fedanswer.member.index.kernels.subjects.unquoted import has_stop_word
 from fedanswer.member.names import flags as flag
 from fedanswer.member.text.checks import TextCheck
 from fedanswer.member.text.lookups import OPTIONAL_LOOKUP
@@ -74,6 +75,7 @@ _LAST_FOUR_KINDS, _PARTIAL_KINDS, _ACCOUNT_KINDS, _QUOTING_KINDS = (
         ("phrase", "prefix", "ip_range", "address"),
     )
 )
+_FREE_TEXT_KINDS = sum(1 << PART_KINDS.index(kind) for kind in ("phrase", "prefix", "ip_range"))
 _MIN_SPLIT_LETTERS = 3
 _MASKED_VALUES = Omission.MASKED_VALUES.value
 _PARTIAL_IDENTIFIER = Reason.PARTIAL_IDENTIFIER.value
@@ -149,6 +151,7 @@ def _load_name(workspace: Struct, condition: Struct, kind: int, word_terms: Arra
         condition.word_count += not word.flags & flag.HONORIFIC
     parse_name(name, aligner.text)
     create_probes(aligner, name)
+    condition.is_free_text = has_stop_word(name)
     if subject.is_quoting:
         _add_name_phrases(condition, aligner.text.table, word_terms)
     for index in range(0 if subject.is_quoting else name.count):
@@ -213,6 +216,7 @@ def _load_condition(workspace: Struct, condition: Struct, batch: Array, part: in
     terms, term_count = get_pointer(lookup, HEADER_SIZE), lookup[TERM_COUNT]
     argument = cast_address(fields.lookup_addresses[part] + lookup[ARGUMENT_OFFSET], np.uint8)
     condition.check, condition.number, condition.term_count = lookup[CHECK], ABSENT, 0
+    condition.is_free_text = _FREE_TEXT_KINDS >> kind & 1
     if condition.check == NAME_CHECK:
         read_words(text, argument, 0, lookup[ARGUMENT_SIZE])
         is_letter = text.count == 1 == text.words[0].length  # Nearly every record may have it.

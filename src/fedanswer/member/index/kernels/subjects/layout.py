@@ -28,6 +28,7 @@ HIT_DTYPE = define_struct(start="i4", stop="i4", score="i8", passage="i8")
 CONDITION_DTYPE = define_struct(
     role="i8",
     check="i8",  # A `TextCheck`.
+    is_free_text="i8",  # No unquoted sentence confirms it.
     part_bit="i8",  # In a reply.
     number="i8",  # The last nine digits of a qualifier or an account, or ABSENT.
     qualifier_role="i8",  # BIRTH_DATE or ROUTING_NUMBER, even if it is excluded, or else REQUIRED.

@@ -2,10 +2,9 @@
 
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, PassageKind
 from fedanswer.common.protocol.query import MAX_PAGE
-from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES, SPELLING_BYTES
+from fedanswer.common.protocol.replies import SPELLING_BYTES
 from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.excerpts import OMISSION_MARK
 from fedanswer.member.index.kernels.intrinsics import (
     copy_bytes,
     count_bits,
@@ -27,7 +26,6 @@ from fedanswer.member.index.kernels.subjects.grades import (
 from fedanswer.member.index.kernels.subjects.heap import sort_heap
 
 _EXCERPT, _COMMON_NAME = PassageKind.EXCERPT.value, PassageKind.COMMON_NAME.value
-_MARKS_SIZE = 2 * len(OMISSION_MARK)
 _BY_COVERAGE, _BY_PRIORITY, _BY_KEY = range(3)
 
 
@@ -79,35 +77,33 @@ def _select_document(documents: Array, start: int, stop: int, order: int, uncove
 
 
 @subroutine
-def _choose_excerpt(workspace: Struct, document: Struct, ranges: Array, budget: int) -> int:
-    """Fill the three `ranges` that hold the most hits in `budget`, and return the main passage."""
+def _list_hits(workspace: Struct, document: Struct, ranges: Array) -> int:
+    """Write the distinct hits to `ranges`, the best record's first, and return its passage."""
     records, main = workspace.results.records, workspace.heap[document.start].value
     for position in range(document.start, document.stop):
         row = workspace.heap[position].value
         main = row if records[row].key >> RANK_SHIFT > records[main].key >> RANK_SHIFT else main
-    ranges[2], ranges[3] = records[main].hits[0], records[main].hits[1]
+    count = 0
     for position in range(document.start - 1, document.stop):
         record = records[main if position < document.start else workspace.heap[position].value]
         for hit in range(record.hit_count):
             start, stop = record.hits[2 * hit], record.hits[2 * hit + 1]
-            if ranges[2] <= start < ranges[3]:
-                continue
-            side = 0 if start < ranges[2] else 4
-            start, stop = min(ranges[side] or start, start), max(ranges[side + 1], stop)
-            size = stop - start + ranges[3] - ranges[2] + ranges[5 - side] - ranges[4 - side]
-            if size + _MARKS_SIZE <= budget:
-                ranges[side], ranges[side + 1] = start, stop
+            is_new = count < EXCERPT_RANGE_COUNT
+            for index in range(count):
+                is_new &= start < ranges[2 * index] or stop > ranges[2 * index + 1]
+            if is_new:
+                ranges[2 * count], ranges[2 * count + 1], count = start, stop, count + 1
     return int(records[main].passage)
 
 
 @subroutine
 def _write_slot(
-    workspace: Struct, batch: Array, query_index: int, slot: int, document: Struct, budget: int
+    workspace: Struct, batch: Array, query_index: int, slot: int, document: Struct
 ) -> None:
     fields, results = get_fields(batch), workspace.results
     cell, first_column = query_index * fields.top_k + slot, fields.subject_offsets[query_index]
     ranges = get_pointer(fields.excerpt_ranges, cell * 2 * EXCERPT_RANGE_COUNT)
-    fields.passages[cell] = _choose_excerpt(workspace, document, ranges, budget)
+    fields.passages[cell] = _list_hits(workspace, document, ranges)
     fields.kinds[cell] = _EXCERPT if document.key & IS_QUOTED else _COMMON_NAME
     for position in range(document.start, document.stop):
         row = workspace.heap[position].value
@@ -200,11 +196,9 @@ def write_page(workspace: Struct, batch: Array, query_index: int, segments: Arra
         if not _select_document(results.documents, index, count, _BY_COVERAGE, uncovered):
             _select_document(results.documents, index, count, _BY_PRIORITY, 0)
         uncovered &= ~results.documents[index].coverage
-    text_size = fields.text_offsets[query_index + 1] - fields.text_offsets[query_index]
     for index in range(start, stop):
         _select_document(results.documents, index, stop, _BY_KEY, 0)
-        budget = min(text_size // (stop - start), MAX_EXCERPT_BYTES)
-        _write_slot(workspace, batch, query_index, index - start, results.documents[index], budget)
+        _write_slot(workspace, batch, query_index, index - start, results.documents[index])
     for index in range(fields.subject_counts[query_index]):
         if results.cells[index] != ABSENT:
             column = fields.subject_offsets[query_index] + index

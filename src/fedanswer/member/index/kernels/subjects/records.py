@@ -12,7 +12,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_address,
     get_columns,
 )
-from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK
+from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, UNQUOTED
 from fedanswer.member.index.kernels.names.layout import NO_MATCH, UNCONFIRMED
 from fedanswer.member.index.kernels.names.people import has_person
 from fedanswer.member.index.kernels.names.words import split_words
@@ -44,6 +44,11 @@ from fedanswer.member.index.kernels.subjects.qualifiers import (
     find_own_accounts,
     get_role,
 )
+from fedanswer.member.index.kernels.subjects.unquoted import (
+    has_spelled_chunk,
+    has_unquoted_sentence,
+    limit_phrase_range,
+)
 from fedanswer.member.index.kernels.texts import load_record, locate_masked_text
 from fedanswer.member.text.checks import (
     ADDRESS_FIELD_COUNT,
@@ -60,6 +65,7 @@ _DOUBTFUL, _PARTIAL = Reason.DOUBTFUL_QUALIFIER.value, Reason.PARTIAL_IDENTIFIER
 _NEAR_DATE = Reason.NEAR_BIRTH_DATE.value
 _PASSAGE_WORK, _TOKEN_WORK, _DECOMPRESSION_WORK, _SENTENCE_WORK = 500, 3, 20_000, 1500
 _BYTE_WORK = 5
+_UNQUOTED_SCORE = -(1 << 32)  # Below that of any quotable sentence.
 _MIN_PHRASE_MARGIN = 64  # Bytes beside a sentence, besides two for each letter of the phrase.
 
 
@@ -76,6 +82,8 @@ def _count_pattern_terms(workspace: Struct, start: int, stop: int) -> int:
 def _score_sentence(workspace: Struct, condition: Struct, sentence: int) -> int:
     """The first part's best hit has the most pattern terms. Another part's is nearest to that."""
     passage, first = workspace.passage, workspace.subject.conditions[0]
+    if passage.flags[sentence] & UNQUOTED:
+        return _UNQUOTED_SCORE
     if condition.part_bit > 1 and first.cost < NO_MATCH:
         return int(-abs(passage.text_offset + passage.text_offsets[sentence] - first.hit.start))
     offsets = passage.token_offsets
@@ -123,7 +131,10 @@ def _offer_mention(workspace: Struct, condition: Struct, source: Array, sentence
         )
         _set_hit(workspace, condition, first_sentence, sentence + last.sentence, score)
         if condition.part_bit == subject.spelled_part:
-            _copy_spelling(subject.record, source, first.start, last.end)
+            is_unquoted = has_unquoted_sentence(
+                workspace.passage, first_sentence, sentence + last.sentence
+            )
+            _copy_spelling(subject.record, source, first.start, 0 if is_unquoted else last.end)
     return condition.role == REQUIRED and not has_person(text, mention.stop, text.count)
 
 
@@ -194,6 +205,8 @@ def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sente
     if condition.check == NAME_CHECK:
         is_match = match_text(workspace, condition.name, source, start, stop)
         return is_match and _offer_mention(workspace, condition, source, sentence)
+    if passage.flags[sentence] & UNQUOTED:
+        return has_spelled_chunk(condition, text, source, start, stop)
     split_words(text, source, start, stop)
     if condition.check == PREFIX_CHECK:
         return has_prefix(condition, text)
@@ -203,7 +216,8 @@ def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sente
         return False
     margin = 2 * condition.letter_count + _MIN_PHRASE_MARGIN
     offset = passage.text_offset
-    _split_text(workspace, segment, offset + start - margin, offset + stop + margin)
+    bounds = limit_phrase_range(passage, sentence, offset + start - margin, offset + stop + margin)
+    _split_text(workspace, segment, bounds[0], bounds[1])
     return has_spelling(condition, text)
 
 
@@ -245,6 +259,8 @@ def _offer_phrase(
     workspace: Struct, segment: Struct, condition: Struct, sentence: int, position: int
 ) -> None:
     """Keep the phrase at token `position` if it passes its check and is the condition's best."""
+    if condition.is_free_text and workspace.passage.flags[sentence] & UNQUOTED:
+        return
     if condition.check == NAME_CHECK:
         is_open = not condition.is_whole and condition.cost
         if is_open and _check_sentence(workspace, segment, condition, sentence):

@@ -1,0 +1,50 @@
+"""Finds the sentences that are searched and never quoted.
+
+The rules read only the form of the text that withholding leaves. If they read a topic's score, a
+citation without an excerpt would suggest that topic (P7).
+"""
+
+import re
+from typing import Literal, NamedTuple
+
+from fedanswer.member.disclosure.disclaimers import find_claims, is_mail_footer
+from fedanswer.member.disclosure.sentences import Spans
+
+# The topic model misses a statement whose bounds it does not know.
+RUN_ON_WORDS = 40
+
+_PAUSE = re.compile(r"[,;:.!?] ")
+
+
+class UnquotedSpan(NamedTuple):
+    """Whole sentences. No word of a "privilege_claim" is indexed, apart from names and values."""
+
+    start: int
+    end: int
+    rule: Literal["run_on", "privilege_claim"]
+
+
+def locate_privileged_text(text: str, is_file: bool) -> int | None:
+    """Return an offset in the first sentence of `text` that a stock footer covers, if any.
+
+    A mail's footer covers the earlier messages and attachments below it, and a file's all its text.
+    """
+    offsets = list(find_claims(text))
+    if is_file and not all(is_mail_footer(text, offset) for offset in offsets):
+        return 0
+    return offsets[0] if offsets else None
+
+
+def list_unquoted_spans(text: str, sentences: Spans, privileged: range) -> list[UnquotedSpan]:
+    """Return the unquoted `sentences` of `text`. A footer covers the offsets `privileged`."""
+    spans = []
+    for start, end in sentences:
+        if privileged and start < privileged.stop and privileged.start < end:
+            spans.append(UnquotedSpan(start, end, "privilege_claim"))
+        elif text.count(" ", start, end) + 1 >= RUN_ON_WORDS and _is_run_on(text[start:end]):
+            spans.append(UnquotedSpan(start, end, "run_on"))
+    return spans
+
+
+def _is_run_on(sentence: str) -> bool:
+    return any(run.count(" ") + 1 >= RUN_ON_WORDS for run in _PAUSE.split(sentence))

@@ -1,0 +1,5 @@
+def get_quotable_text(disclosed):
+    """Return the sentences of `disclosed` that are in none of its unquoted spans."""
+    unquoted = {span[:2] for span in disclosed.unquoted_spans}
+    spans = [span for span in disclosed.sentence_spans if span not in unquoted]
+    return " ".join(disclosed.text[start:end] for start, end in spans)
