@@ -61,9 +61,9 @@ LAYOUTS = {
 
 FOOTER = "This email is privileged and confidential. If you received it in error, delete it."
 RUN_ON = (
-    "The victim gave account {} and said that the money had left on monday and that nobody "
-    "had called her back and she had been to the branch twice and the teller there could not "
-    "find the wire and sent her home."
+    "The victim wired cash from account {} on monday and bought gift cards on tuesday and paid "
+    "the fake invoice on wednesday and withdrew more cash at the mall on friday and mailed two "
+    "checks to the scammer on saturday before the bank opened again."
 )
 # Neither statements nor facts. The sentences after a footer, and a run-on one, are unquoted.
 UNQUOTED = [FOOTER, *map(RUN_ON.format, ACCOUNTS[:3])]
