@@ -123,7 +123,9 @@ def test_run_on_text_has_its_pattern_and_its_names_of_ordinary_words(search):
 def test_words_under_a_claim_change_no_reply(search):
     other = MAIL.replace("courier", "cashier").replace("collect", "deliver")
     for subjects in [], [SUBJECT]:
-        replies = [search(text, "courier collect gold moneygram", subjects) for text in (MAIL, other)]
+        replies = [
+            search(text, "courier collect gold moneygram", subjects) for text in (MAIL, other)
+        ]
         assert replies[0].tobytes() == replies[1].tobytes()
         assert not replies[0]["passage_frequencies"].any()
 
