@@ -15,8 +15,9 @@ PERSON = Subject(name=NAME, name_kind="person", birth_date=date(1954, 2, 17))
 ACCOUNT = Subject(identifiers=[Part("account", "0055012")])
 
 
-def read_content(content, date_order=None):
-    return read_subject_list(ListFile(Path("list.csv"), content.encode(), MAX_ROWS), date_order)
+def read_content(content, date_order=None, select=None):
+    file = ListFile(Path("list.csv"), content.encode(), MAX_ROWS)
+    return read_subject_list(file, date_order, select)
 
 
 def list_values(subject_list):

@@ -9,6 +9,12 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from fedanswer.cli.request import check_output_path, create_asker_parser, create_client
+from fedanswer.cli.selection import (
+    add_select_option,
+    is_interactive,
+    print_candidates,
+    prompt_selection,
+)
 from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
 from fedanswer.common.errors import RefusalError, UsageError
 from fedanswer.common.protocol.answer import Answer
@@ -117,6 +123,7 @@ def _parse_options(arguments: list[str], prog_name: str) -> argparse.Namespace:
     add("--date-order", choices=("mdy", "dmy"), help="For dates like 03/04/1984.")
     add("--search-masked-values", action="store_true", help="Spend lookups on masked numbers.")
     add("--repeat-missed", action="store_true", help="Add to --output what members missed.")
+    add_select_option(parser, "The cells to send although they may be notes or passwords.")
     options = parser.parse_args(arguments)
     if not (options.output or options.dry_run):
         parser.error("--output is required without --dry-run")
@@ -185,10 +192,22 @@ def _write_table(path: Path, rows: list[ScreeningRow], saved_times: list[str]) -
     _print_summary(rows)
 
 
+def _read_list(options: argparse.Namespace) -> SubjectList:
+    """The list is read once, because it may be standard input."""
+    select = options.select or create_client(options).default_select
+    subject_list = create_subject_list(options.list, options.date_order, "all")
+    if select is None and (candidates := subject_list.list_candidates()):
+        _print_diagnostic("These may be notes or passwords, and are sent only with --select:")
+        print_candidates(candidates)
+        if is_interactive():
+            select = prompt_selection(subject_list.apply_selection)
+    return subject_list.apply_selection(select)
+
+
 def screen_list(arguments: list[str], prog_name: str) -> None:
     """Ask all members about every row of a list. To resume after a failure, repeat the command."""
     options = _parse_options(arguments, prog_name)
-    subject_list = create_subject_list(options.list, options.date_order)
+    subject_list = _read_list(options)
     _print_preview(subject_list.create_preview(), options.search_masked_values)
     _print_notices(notices := list_rows(subject_list, {}))
     if options.dry_run:

@@ -203,13 +203,18 @@ class AsyncClient:
         return await self._incomplete_calls.complete_answer(answer, operation, name)
 
     async def preview_screening(
-        self, path: str | os.PathLike[str], *, date_order: Literal["mdy", "dmy"] | None = None
+        self,
+        path: str | os.PathLike[str],
+        *,
+        date_order: Literal["mdy", "dmy"] | None = None,
+        select: Selection | None = None,
     ) -> "ListPreview":
         """Return how `screen` reads each column of a list. Nothing is sent."""
         # `ask` starts faster without this import.
         from fedanswer.member.screening.subject_list import create_subject_list
 
-        subject_list = await asyncio.to_thread(create_subject_list, path, date_order)
+        select = self.default_select if select is None else select
+        subject_list = await asyncio.to_thread(create_subject_list, path, date_order, select)
         return await asyncio.to_thread(subject_list.create_preview)
 
     async def screen(
@@ -217,13 +222,15 @@ class AsyncClient:
         subjects: "str | os.PathLike[str] | Iterable[Subject]",
         *,
         date_order: Literal["mdy", "dmy"] | None = None,
+        select: Selection | None = None,
         **options: Any,
     ) -> "list[ScreeningRow]":
         """Screen a list's file or subjects. `options` are the fields of `Screening`."""
         from fedanswer.member.screening.screening import Screening
         from fedanswer.member.screening.subject_list import create_subject_list
 
-        subject_list = await asyncio.to_thread(create_subject_list, subjects, date_order)
+        select = self.default_select if select is None else select
+        subject_list = await asyncio.to_thread(create_subject_list, subjects, date_order, select)
         return await Screening(self, **options).screen_subjects(subject_list)
 
     async def fetch_policy(self) -> Policy:

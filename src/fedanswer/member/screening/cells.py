@@ -9,14 +9,20 @@ from typing import cast
 
 from stdnum.us import rtn
 
-from fedanswer.common.protocol.query import MASKED_KINDS, MAX_PART_LENGTH, Part, PartKind
+from fedanswer.common.protocol.query import (
+    MASKED_KINDS,
+    MAX_PART_LENGTH,
+    QUALIFIER_KINDS,
+    Part,
+    PartKind,
+)
 from fedanswer.importers import DateOrder
 from fedanswer.importers.dates import parse_timestamp
 from fedanswer.importers.numbers import ROUNDED_NUMBER
 from fedanswer.importers.source import InputError
 from fedanswer.labels.grids import CellKind, classify_cell, has_heading_words
 from fedanswer.member.disclosure import find_redactions, normalize_text
-from fedanswer.member.screening.columns import NAME_PART_ROLES, NAME_ROLES, Role
+from fedanswer.member.screening.columns import NAME_PART_ROLES, NAME_ROLES, SPREADSHEET_ERROR, Role
 from fedanswer.member.screening.identifiers import (
     MIN_IDENTIFIER_LENGTH,
     Reading,
@@ -69,6 +75,8 @@ def read_cell(cell: str, role: Role, date_order: DateOrder | None) -> Reading:
     """Return the reading of a `cell` that is not empty. A part of a name is returned unsplit."""
     if len(cell) > MAX_PART_LENGTH:
         return [], Notice("rejected", f"The cell has more than {MAX_PART_LENGTH} characters")
+    if SPREADSHEET_ERROR.fullmatch(cell) and role not in QUALIFIER_KINDS:
+        return [], Notice("rejected", f"The cell has the spreadsheet's error {cell}, and no value")
     if is_placeholder(cell) and not (role in (*NAME_ROLES, "subject") and "??" in cell):
         return [], Notice("ignored", f'"{cell}" is read as an empty cell')
     if _JAVA_DOUBLE.fullmatch(cell) and (number := Decimal(cell)) == int(number):

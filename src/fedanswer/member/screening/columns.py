@@ -34,6 +34,8 @@ Row = Sequence[str]
 
 NAME_PART_ROLES: tuple[Role, ...] = ("given_name", "middle_name", "surname")
 NAME_ROLES: tuple[Role, ...] = ("name", "organization", *NAME_PART_ROLES)
+# A failed formula in any language, or a column that is too narrow for its number.
+SPREADSHEET_ERROR = re.compile(r"#(?:N/?[ADV]|GETTING_DATA|\S{3,12}[!?]|#{2,})|Err:\d{3}")
 
 _COMPARED_ROW_COUNT = 8
 _SUBJECT_HEADING = re.compile(r"\W*subjects?[\W\d]*", re.IGNORECASE)
@@ -56,7 +58,7 @@ def find_role(heading: str) -> Role | None:
     """Return how the cells under `heading` are searched, or None if they are not."""
     if _SUBJECT_HEADING.fullmatch(heading):
         return "subject"
-    if _is_restricted_key(heading):
+    if _is_restricted_key(heading) or SPREADSHEET_ERROR.fullmatch(heading):
         return None
     role = _find_last_role(heading)
     for match in _PREPOSITION.finditer(heading) if role else ():

@@ -4,7 +4,7 @@ import os
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import date
 from itertools import pairwise
 from pathlib import Path
@@ -15,6 +15,7 @@ import msgspec
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import MAX_PART_LENGTH, Part, Query, Subject
+from fedanswer.common.selection import Candidate, Selection, resolve_selection
 from fedanswer.importers import DateOrder
 from fedanswer.importers.lists import ListFile, Table, clean_cell
 from fedanswer.importers.numbers import FormattedNumber
@@ -32,6 +33,7 @@ from fedanswer.member.screening.columns import (
     is_unknown_header,
     may_hide_subject,
 )
+from fedanswer.member.screening.held import list_doubtful_parts
 from fedanswer.member.screening.identifiers import TAX_ID_DIGITS, Reading
 from fedanswer.member.screening.names import PARTY_SEPARATOR, read_names
 from fedanswer.member.screening.parties import Field, list_fields
@@ -71,18 +73,42 @@ class Column(msgspec.Struct):
 
 
 class ListPreview(msgspec.Struct, frozen=True):
-    """Each silo charges `lookup_count` lookups, and `optional_lookup_count` for masked values."""
+    """Each silo charges `lookup_count` lookups, and `optional_lookup_count` for masked values.
+
+    `candidates` may be notes or passwords, and are sent only if they are selected.
+    """
 
     columns: list[Column]
     subject_count: int
     lookup_count: int
     optional_lookup_count: int
+    candidates: list[Candidate]
 
 
 @dataclass
 class SubjectList:
     items: list[ListedItem] = field(default_factory=list)
     columns: list[Column] = field(default_factory=list)
+    doubtful_parts: dict[int, Part] = field(default_factory=dict)  # By the index of their item.
+
+    def list_candidates(self) -> list[Candidate]:
+        kinds = {part.value: part.kind for part in self.doubtful_parts.values()}
+        return [Candidate(number, *item) for number, item in enumerate(kinds.items(), 1)]
+
+    def apply_selection(self, select: Selection | None) -> "SubjectList":
+        """Return the list with a notice in place of each candidate that is not selected."""
+        candidates = self.list_candidates()
+        numbers, texts = resolve_selection("none" if select is None else select, candidates)
+        if texts:
+            raise RefusalError("invalid_request", f"Invalid select: {texts[0]!r} is no candidate")
+        unselected = {each.text: each.number for each in candidates if each.number not in numbers}
+        items = self.items.copy()
+        for index, part in self.doubtful_parts.items():
+            if number := unselected.get(part.value):
+                reason = f"Candidate {number} may be a note or a password. Select it to search it"
+                notice = Notice("rejected" if select is None else "ignored", reason)
+                items[index] = items[index]._replace(content=notice)
+        return replace(self, items=items)
 
     def index_subjects(self) -> dict[bytes, Subject]:
         """Return the distinct subjects in the list's order, by their encoding."""
@@ -93,19 +119,24 @@ class SubjectList:
         subjects = self.index_subjects().values()
         counts = Counter(classify_lookup(part) for each in subjects for part in each.list_parts())
         columns = [column for column in self.columns if column.cell_count]
-        return ListPreview(columns, len(subjects), counts[REQUIRED_LOOKUP], counts[OPTIONAL_LOOKUP])
+        lookup_counts = counts[REQUIRED_LOOKUP], counts[OPTIONAL_LOOKUP]
+        return ListPreview(columns, len(subjects), *lookup_counts, self.list_candidates())
 
 
 def create_subject_list(
-    source: str | os.PathLike[str] | Iterable[Subject], date_order: DateOrder | None = None
+    source: str | os.PathLike[str] | Iterable[Subject],
+    date_order: DateOrder | None = None,
+    select: Selection | None = None,
 ) -> SubjectList:
     """Return the list in the file `source`, or one with a row for each of its subjects."""
     if isinstance(source, str | os.PathLike):
-        return read_subject_list(ListFile.read(Path(source), MAX_ROWS), date_order)
+        return read_subject_list(ListFile.read(Path(source), MAX_ROWS), date_order, select)
     return SubjectList([ListedItem(*item) for item in enumerate(map(_check_subject, source), 1)])
 
 
-def read_subject_list(file: ListFile, date_order: DateOrder | None = None) -> SubjectList:
+def read_subject_list(
+    file: ListFile, date_order: DateOrder | None = None, select: Selection | None = None
+) -> SubjectList:
     """Return each of a row's names with its birth date, and each of its identifiers, as a subject.
 
     Raises:
@@ -121,7 +152,7 @@ def read_subject_list(file: ListFile, date_order: DateOrder | None = None) -> Su
         raise InputError("missing_column", _MISSING_HEADER)
     if not result.items:
         raise InputError("invalid_argument", "The list has no subject")
-    return result
+    return result.apply_selection(select)
 
 
 class _TableReader:
@@ -214,12 +245,15 @@ class _TableReader:
             return
         cells = [*cells, *[""] * len(self._columns)]
         parts, notices = [], []
+        doubtful: dict[str, Part] = {}
         for column, cell in zip(self._columns, cells, strict=False):
             column.cell_count += bool(cell)
             found, notice = (
                 _read_column_cell(column, cell, self._date_order) if cell else ([], None)
             )
             parts.append(found)
+            if found and column.role not in NAME_PART_ROLES:
+                doubtful |= {part.value: part for part in list_doubtful_parts(cell, found)}
             if notice:
                 column.unread_count += 1
                 notices.append(Notice(notice.status, f"{column.label}: {notice.reason}"))
@@ -231,6 +265,9 @@ class _TableReader:
             is_ignored = is_note and not any(map(_is_subject, filter(None, cells)))
             contents.append(Notice("ignored" if is_ignored else "rejected", message))
         for content in contents:
+            value = content.list_parts()[0].value if isinstance(content, Subject) else ""
+            if value in doubtful:
+                self._result.doubtful_parts[len(self._result.items)] = doubtful[value]
             self._add_item(number, content)
 
     def _create_subjects(self, cells: Row, parts: list[list[Part]]) -> Iterator[Subject | Notice]:
