@@ -37,6 +37,6 @@ def _may_be_note(name: str) -> bool:
         return any(word.tags & _CASEWORK_TAGS or word.noun for word in words[2:])
     if not all(word.is_english and word.is_plain for word in words):
         return False
-    is_action = words[0].key.endswith(("ed", "ing")) and not words[0].may_be_name
+    is_action = words[0].key[2:].endswith(("ed", "ing")) and not words[0].may_be_name
     is_action |= all(word.is_verb for word in words) and not words[-1].may_be_name
     return is_action or any(word.tags & _NOTE_TAGS or word.noun for word in words)
