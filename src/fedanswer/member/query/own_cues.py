@@ -27,7 +27,9 @@ class OwnCues:
         first = span.tokens[0]
         min_role = Role.CUSTOMER if first.is_request else Role.BYSTANDER
         is_stated = span.cue.role >= min_role and span.cue.weight >= STATED_WEIGHT
-        if first.is_signature or (is_stated and not _is_indefinite(span.before[:3])):
+        if first.is_signature or (
+            is_stated and not _is_indefinite(span.before[: MAX_LABEL_WORDS + 1])
+        ):
             return True
         if not first.is_request and self._told_start < span.start:  # Such as a form's heading.
             return True
@@ -40,12 +42,17 @@ class OwnCues:
         """Return whether a value is like those of "her account", "case FR-2291" or "PIN 7316"."""
         first, labels = span.tokens[0], span.before[:MAX_LABEL_WORDS]
         keys = [token.key for token in labels]
-        is_short = span.value.isdigit() and len(span.value) <= MAX_SECRET_LENGTH
+        is_short = (
+            span.kind == "identifier"
+            and span.value.isdigit()
+            and len(span.value) <= MAX_SECRET_LENGTH
+        )
         is_secret = is_short and first.sentence_index in self._secret_indexes
         is_case = any("case" in t.tags and (t.gap != " " or t.index == 1) for t in labels)
         is_case &= len(self._question.tokens) > len(span.tokens) + len(labels)
         is_case &= not any("request" in token.tags for token in labels[-1:])
-        is_owned = "me" in keys[:2] or not WORDS["personal"].isdisjoint(keys)
+        is_contact = "me" in keys[1:3] and keys[0] in ("at", "on")
+        is_owned = is_contact or not WORDS["personal"].isdisjoint(keys)
         is_listed = first.is_request and not {"or", "and"}.isdisjoint(keys)  # "X or his phone"
         return is_secret or is_case or (is_owned and not is_listed)
 

@@ -129,9 +129,10 @@ def _apply_selection(question: Question, reading: Reading, select: Selection) ->
         is_aside = question.request and not (span.is_name or span.tokens[0].is_request)
         if is_aside and len(sentence) <= len(span.tokens) + MAX_ASIDE_WORDS:
             question.consume_range(sentence[0].start, span.start)
-    # An amount or an unrecognized code can identify an unselected person too.
+    # An amount, an unrecognized code or a lone first name can identify an unselected person too.
     for token in question.tokens if unselected else ():
-        if token.word.word_class == "number":
+        is_given_name = token.word.is_given_name and not token.word.is_english
+        if is_given_name or token.word.word_class in ("number", "name"):
             question.private_terms.update(token.word.terms)
         token.is_consumed |= not question.private_terms.isdisjoint(token.word.terms)
     return sorted(selected, key=lambda span: span.start)

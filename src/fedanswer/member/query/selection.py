@@ -14,7 +14,7 @@ from fedanswer.member.query.qualifiers import NARROWING_KINDS
 from fedanswer.member.query.remaining_names import find_remaining_names
 from fedanswer.member.query.spans import Confidence, Reason, Role, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import get_cue
+from fedanswer.member.query.vocabulary import WORDS, get_cue
 from fedanswer.member.text.words import compact_text
 
 Mentions = list[Span]  # Of one candidate. The first is its fullest.
@@ -110,6 +110,8 @@ def is_selection_required(
     question: Question, cues: OwnCues, subjects: list[Span], doubtful: list[Span]
 ) -> bool:
     """Return whether the text may mention someone whom it does not ask about."""
+    if len(subjects + doubtful) == 1 and _is_lookup(question, subjects):
+        return False
     if question.is_narrative or any(map(cues.has_cue, subjects + doubtful)):
         return bool(subjects or doubtful)
     told = [span for span in subjects if not span.tokens[0].is_request]
@@ -132,6 +134,15 @@ def is_selection_required(
     is_for_pattern = any(token.is_request for token in list_content_tokens(question.sentences))
     is_for_pattern &= len(told) == len(subjects) and not is_subject_requested(question)
     return is_for_pattern or (is_prose and (len(heads) > 1 or not question.request))
+
+
+def _is_lookup(question: Question, subjects: list[Span]) -> bool:
+    """Return whether the text only asks for `subjects`: "Who has seen customer ID 88213377?"."""
+    covered = {token for span in subjects for token in span.tokens}
+    content = [t for t in list_content_tokens(question.sentences) if not t.word.noun]
+    is_request = bool(subjects) and all(token.is_request for token in question.tokens)
+    is_request &= question.keys.isdisjoint(WORDS["own"] | WORDS["scheme"])  # "cases like X's"
+    return is_request and covered.issuperset(content)
 
 
 def group_mentions(spans: list[Span]) -> list[Mentions]:
