@@ -4,6 +4,7 @@ import pytest
 
 from fedanswer.operator.archive.backends import open_backend
 from fedanswer.operator.archive.identity import initialize_archives
+from fedanswer.operator.archive.segments import Archive, get_object_name
 from tests.support import expect_error
 
 
@@ -21,3 +22,12 @@ def test_bucket_verifies_checksums_and_its_alias_is_refused(bucket):
     )
     with pytest.raises(OSError, match="Digest"):
         backend.write_object("object", b"content")
+
+
+async def test_bucket_lists_only_the_segments_of_its_prefix(bucket):
+    bucket_url, _ = bucket
+    backend, digest = open_backend(f"{bucket_url}/prefix"), "ab" * 32
+    for name in (get_object_name(digest), "identity.json", "ab/stray.answers.v1"):
+        backend.write_object(name, b"content")
+    open_backend(f"{bucket_url}/prefix-2").write_object(get_object_name("cd" * 32), b"content")
+    assert await Archive(0, bucket_url, backend).list_digests() == [digest]

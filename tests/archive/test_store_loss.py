@@ -1,5 +1,6 @@
 """All stores lose their disks. The guide's steps read the archives back, and name the loss."""
 
+import base64
 import os
 import re
 import shutil
@@ -97,7 +98,11 @@ def test_guide_restores_what_old_partial_and_forged_archives_hold(start_cluster,
             auditor.fetch(answers[2].id)
         error = list_incomplete_answers(auditor)
     [(start, end)] = error.lost_periods
-    assert expected_listing[1].asked_at <= start <= end == expected_listing[2].asked_at
+    assert end == expected_listing[2].asked_at
+    # The period starts at the last remaining answer of the same aggregator, if it has one.
+    streams = [base64.b32decode(each.id, casefold=True)[19:32] for each in expected_listing]
+    earlier_indexes = [index for index in (0, 1) if streams[index] == streams[2]]
+    assert start == expected_listing[max(earlier_indexes, default=2)].asked_at
     assert error.answers == expected_listing[:2]
     log_file = Path(cluster.get_node("replica-0").log_file)
     wait_until(lambda: f'{start:%FT%TZ}/{end:%FT%TZ}"' in log_file.read_text())

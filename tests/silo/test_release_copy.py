@@ -112,6 +112,19 @@ def test_failed_copy_is_reported_and_catches_up(open_log, copy, monkeypatch, fau
     wait_until(lambda: count_copied(copy) == 3 and not log.describe_copy_problem())
 
 
+def test_part_that_is_deleted_between_two_polls_is_copied_again(tmp_path, copy):
+    with closing(log := CopiedLog(tmp_path / "log", copy)):
+        log._reconciler.run_step()
+        threading.Thread(target=log._send_forever).start()
+        log.append_records([encode_record(0)])
+        wait_until(lambda: count_copied(copy) == 1)
+        next(copy.directory.iterdir()).unlink()
+        log.append_records([encode_record(1)])
+        wait_until(lambda: not log._reconciler.is_caught_up)
+        log._reconciler.run_step()
+        assert count_copied(copy) == 2
+
+
 @pytest.mark.parametrize(("total_mib", "expected_count"), [(100, 5), (10, 9)])
 def test_catch_up_leaves_free_space(
     tmp_path, open_log, copy, monkeypatch, total_mib, expected_count

@@ -47,6 +47,7 @@ class CopiedLog(ChainedLog):
         self._stop = threading.Event()
         self._reconciler = Reconciler(self, copy, self._stop, self._request_new_part)
         self._writer: PartWriter | None = None
+        self._last_part: tuple[str, Path] | None = None  # With the name of its log file.
 
     def start_copying(self) -> None:
         for target in (self._send_forever, self._reconcile_forever):
@@ -124,11 +125,18 @@ class CopiedLog(ChainedLog):
                 self._close_writer()
             self._writer = self._writer or self.copy.create_writer(name)
             self._writer.copy_records(records)
+            self._review_last_part(name, self._writer.directory / self._writer.file_name)
         except Exception as error:
             self._needs_new_part = True
             self._record_error("send", error)  # First, because the reconciler's step clears it.
             self._reconciler.mark_uncopied(name)
         return None
+
+    def _review_last_part(self, name: str, path: Path) -> None:
+        """The reconciler never sees a part that is created and deleted between two of its polls."""
+        if self._last_part and self._last_part[1] != path and not self._last_part[1].exists():
+            self._reconciler.mark_uncopied(self._last_part[0])
+        self._last_part = name, path
 
     def _close_writer(self) -> None:
         writer, self._writer = self._writer, None
