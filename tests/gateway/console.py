@@ -52,6 +52,10 @@ def save_watch(page, question, case_reference=""):
     page.get_by_role("link", name="Watches").click()
 
 
+def select_candidate(page, text):
+    page.locator("#selection").get_by_role("checkbox", name=text).check()
+
+
 def lose_next_answer(page):
     page.evaluate(
         """() => {

@@ -17,10 +17,12 @@ import httpx2
 import pytest
 import trustme
 from jsonschema import validate as validate_instance
+from msgspec.structs import replace
 from openapi_spec_validator import validate as validate_openapi
 
 from fedanswer.cluster.ports import reserve_addresses
-from fedanswer.common.config import parse_address, read_config
+from fedanswer.common.config import PRIVATE_MODE, parse_address, read_config, write_config
+from fedanswer.member.client.profile import Profile
 from fedanswer.member.gateway import server
 from fedanswer.member.gateway.config import GatewayConfig, write_local_config
 from tests.gateway.provider import (
@@ -98,8 +100,18 @@ def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, is
 
 def test_preview_sends_nothing_and_its_corrected_query_is_asked(client, issuer, cluster):
     client.headers = create_bearer_header(issuer, "preview")
-    preview = client.post("/api/v1/preview", json={"question": NARRATIVE}).json()
-    assert preview["needs_confirmation"]
+    for path in ("/api/v1/preview", ANSWERS):
+        response = client.post(path, json={"question": NARRATIVE})
+        assert get_error(response) == (400, "selection_required")
+        assert [
+            (each["number"], each["text"]) for each in response.json()["error"]["candidates"]
+        ] == [
+            (1, "Odalys Brennerman"),
+            (2, "Thaddeus Oyelaran"),
+        ]
+        response = client.post(path, json={"question": NARRATIVE, "select": [3]})
+        assert get_error(response) == (400, "invalid_request")
+    preview = client.post("/api/v1/preview", json={"question": NARRATIVE, "select": [2]}).json()
     assert "brennerman" not in str(preview["members_receive"]).lower()
     [subject] = preview["members_receive"]["subjects"]
     assert [part["value"] for part in subject["parts"]] == ["Thaddeus Oyelaran"]
@@ -110,6 +122,35 @@ def test_preview_sends_nothing_and_its_corrected_query_is_asked(client, issuer, 
     holdings = {match["silo"]: match["identifiers"] for match in answer["matches"]}
     assert holdings == {"bank-b": ["Odalys Brennerman"], "bank-c": ["Thaddeus Oyelaran"]}
     assert answer["not_searched"] == []
+
+
+@pytest.mark.parametrize(
+    ("select", "expected_names"),
+    [
+        ("all", ["Odalys Brennerman", "Thaddeus Oyelaran"]),
+        ([2], ["Thaddeus Oyelaran"]),
+        ("none", []),
+    ],
+)
+def test_only_selected_candidates_are_asked(client, issuer, investigator, select, expected_names):
+    client.headers = create_bearer_header(issuer, investigator)
+    answer = ask_question(client, question=NARRATIVE, select=select)
+    assert [subject["name"] for subject in answer["query"]["subjects"]] == expected_names
+
+
+def test_null_selection_ignores_the_default_of_the_profile(tmp_path, cluster, issuer):
+    profile = read_config(cluster.get_profile_path("bank-a"), Profile)
+    write_config(tmp_path / "profile.toml", replace(profile, select="all"), PRIVATE_MODE)
+    headers = create_bearer_header(issuer, "default-selector")
+    with (
+        run_gateway(tmp_path, tmp_path / "profile.toml", issuer) as gateway,
+        httpx2.Client(base_url=gateway.url, headers=headers, timeout=60) as client,
+    ):
+        for path in ("/api/v1/preview", ANSWERS):
+            body = {"question": NARRATIVE, "wait_for_all": True}
+            assert len(client.post(path, json=body).json()["query"]["subjects"]) == 2
+            response = client.post(path, json=body | {"select": None})
+            assert get_error(response) == (400, "selection_required")
 
 
 def test_repeated_request_id_is_answered_and_charged_once(client, issuer, cluster):

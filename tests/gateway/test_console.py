@@ -21,6 +21,7 @@ from tests.gateway.console import (
     click_button,
     expect_heading,
     get_history_entries,
+    select_candidate,
     sign_in,
 )
 from tests.gateway.provider import create_bearer_header
@@ -98,7 +99,7 @@ def test_preview_shows_the_reading_and_the_editor_corrects_it(page):
     ids=["conjunction", "exclusion", "negation", "narrative"],
 )
 def test_unedited_draft_equals_its_query(signed_out_page, question):
-    query = parse_question(question)
+    query = parse_question(question, select="all")
     result = signed_out_page.evaluate(
         """async (query) => {
           const { createDraft, createQuery } = await import("/console/query.js");
@@ -109,8 +110,32 @@ def test_unedited_draft_equals_its_query(signed_out_page, question):
     assert msgspec.json.decode(result, type=Query) == replace(query, cues=msgspec.UNSET)
 
 
-def test_narrative_is_sent_only_after_its_parties_are_confirmed(page, investigator, cluster):
+def test_narrative_is_sent_only_with_the_selected_candidates(page, investigator, cluster):
     ask_question(page, NARRATIVE)
+    selection = page.locator("#selection")
+    expect(selection).to_be_focused()
+    expect(selection.locator("li")).to_contain_text(
+        ["1. Odalys Brennerman", "2. Thaddeus Oyelaran"]
+    )
+    expect(selection.get_by_role("checkbox", checked=True)).to_have_count(0)
+    select_candidate(page, "Thaddeus Oyelaran")
+    expect(page.locator("#members-receive")).to_contain_text("Thaddeus Oyelaran")
+    check_accessibility(page)
+    check_narrow_layout(page)
+    page.get_by_label("Question").fill(f"Ann Lee called. {NARRATIVE}")  # The numbers change.
+    click_button(page, "Ask all members")
+    expect(selection.get_by_role("checkbox", checked=False)).to_have_count(3)
+    assert f"bank-a/{investigator}" not in get_usage(cluster, "bank-c")
+    select_candidate(page, "Thaddeus Oyelaran")
+    click_button(page, "Ask all members")
+    expect(page.get_by_role("rowheader")).to_have_text(["Thaddeus Oyelaran"])
+    expect(page.get_by_label("Summary").locator(".not-searched")).to_contain_text("Brennerman")
+
+
+def test_editor_starts_from_the_selection(page, investigator, cluster):
+    ask_question(page, NARRATIVE)
+    select_candidate(page, "Thaddeus Oyelaran")
+    click_button(page, "Edit search")
     expect(page.get_by_label("Value")).to_have_value("Thaddeus Oyelaran")
     received = page.locator("#members-receive")
     expect(received).to_contain_text("Thaddeus Oyelaran")
@@ -301,7 +326,8 @@ def test_identifier_in_an_excerpt_is_asked_in_the_same_case(page):
 
 def test_printed_answer_has_the_whole_question_and_no_error(page):
     ask_question(page, NARRATIVE.replace(". ", ".\n\n\n\n"))
-    click_button(page, "Confirm and ask")
+    click_button(page, "Search only the pattern")
+    click_button(page, "Ask all members")
     page.route("**/receipt", lambda route: route.abort())
     click_button(page, "Export with receipt")
     expect(page.get_by_role("alert")).to_be_visible()

@@ -2,6 +2,7 @@
 
 import re
 import secrets
+from base64 import b64encode
 
 import pytest
 from playwright.sync_api import expect
@@ -15,13 +16,16 @@ from tests.gateway.console import (
     expect_heading,
     get_history_entries,
     save_watch,
+    select_candidate,
     upload_list,
 )
+from tests.gateway.provider import create_bearer_header
 from tests.gateway.support import (
     ACCOUNT,
     CORPUS,
     PHONE,
     REVIEWED_ACCOUNT,
+    import_text,
     open_silo,
     pause_nodes,
     wait_for_all_silos,
@@ -155,15 +159,28 @@ def test_screening_counts_subjects_and_is_removed_only_after_confirmation(page, 
     expect(page.locator(".screening")).to_have_count(0)
 
 
-def test_member_that_a_screening_left_out_is_asked_later(page, tmp_path):
-    def exclude_member(route):
-        body = route.request.post_data_json if route.request.method == "POST" else None
-        route.continue_(post_data=body and body | {"exclude_silos": ["bank-b"]})
-
-    (tmp_path / "list.csv").write_text(f"account\n{ACCOUNT}\n")
-    page.route("**/api/v1/screenings", exclude_member)  # As after a refusal for its daily limit.
-    upload_list(page, tmp_path / "list.csv")
-    expect(page.get_by_role("main")).to_contain_text("1 subject was not sent to bank-b")
+def test_member_that_a_screening_left_out_is_asked_later(page, client, issuer, investigator):
+    content = b64encode(f"account\n{ACCOUNT}\n".encode()).decode()
+    body = {"file_name": "list.csv", "content": content, "exclude_silos": ["bank-b"]}
+    client.post("/api/v1/screenings", json=body, headers=create_bearer_header(issuer, investigator))
+    page.get_by_role("link", name="Screening").click()
+    expect(page.get_by_role("main")).to_contain_text("1 subject was not searched at bank-b")
     click_button(page, "Ask bank-b now")
     expect(page.get_by_role("row", name="Match bank-b")).to_be_visible()
     expect(page.locator(".totals")).to_contain_text("Not searched everywhere0")
+
+
+def test_doubtful_cell_is_sent_only_if_it_is_selected(page, cluster, tmp_path):
+    import_text(cluster, "bank-b", "The payee Cash Express received two wires.")
+    (tmp_path / "list.csv").write_text("name\nLena Marchetti\nBranch Visit\nCash Express\n")
+    page.get_by_role("link", name="Screening").click()
+    page.get_by_label("List, as CSV or xlsx").set_input_files(tmp_path / "list.csv")
+    expect(page.locator("#selection").get_by_role("checkbox", checked=False)).to_have_count(2)
+    expect(page.get_by_role("main")).to_contain_text("would receive 1 subject,")
+    select_candidate(page, "Cash Express")
+    expect(page.get_by_role("main")).to_contain_text("would receive 2 subjects")
+    check_accessibility(page)
+    check_narrow_layout(page)
+    click_button(page, "Screen the list")
+    expect(page.get_by_role("row", name="Cash Express")).to_contain_text("bank-b")
+    expect(page.locator(".totals")).to_contain_text(re.compile("Subjects2.*Ignored cell1"))

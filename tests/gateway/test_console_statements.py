@@ -16,6 +16,7 @@ from tests.gateway.console import (
     expect_heading,
     get_history_entries,
     lose_next_answer,
+    select_candidate,
 )
 from tests.gateway.provider import create_bearer_header
 from tests.gateway.support import (
@@ -229,6 +230,8 @@ def test_restored_narrative_still_needs_confirmation(page):
     ask_question(page, "Lena Marchetti")
     expect_heading(page, ONE_MATCH)
     ask_question(page, NARRATIVE)
+    select_candidate(page, "Thaddeus Oyelaran")
+    click_button(page, "Edit search")
     expect(page.get_by_label("Value")).to_have_value("Thaddeus Oyelaran")
     page.evaluate("history.back()")
     click_button(page.get_by_role("article", name="bank-b"), PHONE)
@@ -241,7 +244,7 @@ def test_review_of_a_new_question_does_not_say_that_it_was_sent(page):
     page.route(ANSWERS, lambda route: route.fulfill(status=503, json=BUSY))
     ask_question(page)
     expect(page.get_by_role("alert")).to_contain_text("busy")
-    ask_question(page, NARRATIVE)
+    open_editor(page, NARRATIVE)
     expect(page.get_by_label("Check the search")).to_contain_text("sent only when you confirm")
 
 
@@ -289,7 +292,8 @@ def test_removed_tax_id_is_not_saved(page):
 
 
 def test_card_of_a_narrative_that_is_selected_and_removed_is_not_saved(page, download_file):
-    ask_question(page, f"{NARRATIVE} Our customer's card 4539148803436467 was used.")
+    open_editor(page, f"{NARRATIVE} Our customer's card 4539148803436467 was used.")
+    click_button(page, "Search it too: Thaddeus Oyelaran")
     click_button(page, re.compile("Search it too: .*6467"))
     expect(page.get_by_label("Value")).to_have_count(2)
     page.get_by_role("button", name="Remove subject").last.click()

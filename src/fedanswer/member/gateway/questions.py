@@ -7,6 +7,7 @@ from typing import Annotated, Any
 from weakref import WeakValueDictionary
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Answer
@@ -14,6 +15,7 @@ from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import MAX_PAGE, Part, Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.common.selection import Selection
 from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.lookups import list_lookups
@@ -21,13 +23,15 @@ from fedanswer.member.gateway.history import History
 from fedanswer.member.gateway.request_keys import RequestKeys
 from fedanswer.member.gateway.responses import LimitError, attribute_errors
 from fedanswer.member.gateway.sessions import Person
-from fedanswer.member.query.tokens import Question
 
 _LIMIT_CODES = ("release_limit_exceeded", "lookup_limit_exceeded")
 
 
 class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A question, as text or as a typed query. Silos learn `purpose` but not `case_reference`.
+
+    `select` chooses among the candidates of a text: "all", "none", or numbers or texts. If it is
+    absent, the default of the gateway's profile applies, and if it is null, none does.
 
     Repeating a request that has a `request_id` returns the first one's answer, without a charge.
     """
@@ -41,6 +45,8 @@ class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     wait_for_all: bool = False
     exclude_silos: frozenset[str] = frozenset()
     request_id: Annotated[str, msgspec.Meta(max_length=128)] = ""
+    # A later field defaults to UNSET, which leaves the digests of stored requests unchanged.
+    select: Selection | UnsetType | None = UNSET
 
 
 class ReceivedSubject(msgspec.Struct, frozen=True):
@@ -67,21 +73,20 @@ class ReceivedQuery(msgspec.Struct, frozen=True):
 class Preview(msgspec.Struct, frozen=True):
     """Send `query`, corrected or not, as the `question` of a request for an answer.
 
-    If `needs_confirmation`, the parser chose among the parties of a narrative. `lookups` are the
-    values that count toward the lookup limit, and `optional_lookups` those that do so while half
-    of it remains.
+    `lookups` are the values that count toward the lookup limit, and `optional_lookups` those that
+    do so while half of it remains.
     """
 
     query: Query
     members_receive: ReceivedQuery
-    needs_confirmation: bool
     lookups: list[str]
     optional_lookups: list[str]
 
 
-def _create_preview(ask: Ask, asker: str) -> Preview:
+def _create_preview(ask: Ask, asker: str, default_select: Selection | None) -> Preview:
+    select, default_select = (None, default_select) if ask.select is UNSET else (ask.select, None)
     with attribute_errors("question"):
-        query = prepare_ask(ask.question).query
+        query = prepare_ask(ask.question, select=select, default_select=default_select).query
     with attribute_errors("since" if ask.since else "until"):
         query = prepare_ask(query, since=ask.since, until=ask.until).query
     with attribute_errors("purpose"):
@@ -89,16 +94,8 @@ def _create_preview(ask: Ask, asker: str) -> Preview:
     plan = create_plan(query, ask.page)
     fields: dict[str, Any] = msgspec.structs.asdict(plan)
     fields["subjects"] = [ReceivedSubject(each.parts, each.exclusions) for each in plan.subjects]
-    needs_confirmation = isinstance(ask.question, str) and _has_inferred_parties(query)
     received = ReceivedQuery(asker, ask.purpose, **fields)
-    return Preview(query, received, needs_confirmation, *list_lookups(query))
-
-
-def _has_inferred_parties(query: Query) -> bool:
-    has_withheld_party = any(notice.subject for notice in query.not_searched)
-    if Question(query.question).is_narrative:
-        return bool(query.subjects) or has_withheld_party
-    return bool(query.subjects) and has_withheld_party
+    return Preview(query, received, *list_lookups(query))
 
 
 def explain_limit(
@@ -122,7 +119,7 @@ class Questions:
     async def preview_question(self, person: Person, ask: Ask) -> Preview:
         """Return how a question is read and what members would receive. Nothing is sent."""
         asker = f"{self._client.member}/{person.investigator}"
-        return await asyncio.to_thread(_create_preview, ask, asker)
+        return await asyncio.to_thread(_create_preview, ask, asker, self._client.default_select)
 
     async def ask_question(self, person: Person, ask: Ask) -> Answer:
         """Ask all members and return the saved answer."""
@@ -148,6 +145,10 @@ class Questions:
     async def _send_question(self, person: Person, ask: Ask, request_digest: str | None) -> Answer:
         fields = msgspec.structs.asdict(ask)
         del fields["request_id"]
+        if ask.select is UNSET:
+            del fields["select"]
+        elif ask.select is None and self._client.default_select:
+            await self.preview_question(person, ask)  # It raises if the default would apply.
         if request_digest:  # If this process dies before it has stored the answer, silos remember.
             fields["call_id"] = bytes.fromhex(request_digest)[:CALL_ID_BYTES]
         try:

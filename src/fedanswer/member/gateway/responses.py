@@ -9,6 +9,7 @@ from aiohttp import web
 
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error
+from fedanswer.common.selection import Candidate, SelectionRequiredError
 
 SECURITY_HEADERS = {
     # With Trusted Types required and no policy allowed, assigning to innerHTML throws.
@@ -26,7 +27,7 @@ SECURITY_HEADERS = {
 }
 
 _CODES_BY_STATUS = {
-    400: "invalid_request invalid_question too_many_identifiers unknown_silo",
+    400: "invalid_request invalid_question selection_required too_many_identifiers unknown_silo",
     401: "unauthenticated",
     403: "forbidden credential_expired credential_revoked invalid_credential member_inactive",
     404: "not_found",
@@ -62,6 +63,8 @@ class LimitError(RefusalError):
 def attribute_errors(field: str) -> Iterator[None]:
     try:
         yield
+    except SelectionRequiredError:
+        raise
     except FedanswerError as error:
         raise FieldError(field, error.message, error.code) from None
 
@@ -70,6 +73,7 @@ class Error(msgspec.Struct, omit_defaults=True):
     """`code` is stable. `silos` names the silos that caused a refusal, and `field` the input.
 
     A daily limit ends at `resets_at`. If `can_exclude`, the roster has a quorum without `silos`.
+    With the code "selection_required", pass numbers of the `candidates` as `select`.
     """
 
     code: str
@@ -78,6 +82,7 @@ class Error(msgspec.Struct, omit_defaults=True):
     field: str | None = None
     resets_at: datetime | None = None
     can_exclude: bool | None = None
+    candidates: list[Candidate] | None = None
 
 
 class ErrorResponse(msgspec.Struct, frozen=True):
@@ -100,6 +105,8 @@ def describe_error(exception: Exception) -> Error:
         error.field = exception.field
     elif isinstance(exception, LimitError):
         error.resets_at, error.can_exclude = exception.resets_at, exception.can_exclude
+    elif isinstance(exception, SelectionRequiredError):
+        error.candidates = exception.candidates
     return error
 
 

@@ -23,6 +23,7 @@ from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.common.selection import Selection
 from fedanswer.common.tasks import start_task
 from fedanswer.importers import DateOrder
 from fedanswer.importers.lists import ListFile
@@ -61,10 +62,14 @@ class ScreeningOptions(msgspec.Struct, frozen=True, kw_only=True):
     case_reference: Annotated[str, msgspec.Meta(max_length=256)] = ""
     exclude_silos: list[str] = []
     searches_masked_values: bool = False
+    select: Selection | None = None
 
 
 class ScreeningRequest(ScreeningOptions, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A list, in base64. The suffix of `file_name` selects its format.
+
+    A doubtful cell is sent only if `select` is "all", or has its number among the preview's
+    `candidates`.
 
     With `screening_id`, that screening of the same list resumes with its own options. Only further
     `exclude_silos` are added to them.
@@ -158,7 +163,7 @@ class _Job:
 def _read_list(content: bytes, options: ScreeningOptions) -> tuple[SubjectList, ScreeningPreview]:
     try:
         file = ListFile(PurePath(options.file_name), content, MAX_ROWS)
-        subject_list = read_subject_list(file, options.date_order)
+        subject_list = read_subject_list(file, options.date_order, options.select)
     except FedanswerError as error:
         raise FieldError("content", error.message) from None
     with attribute_errors("purpose"):

@@ -10,6 +10,8 @@ export const EMPTY_FORM = {
   // The dates that the person typed. They replace those of the text.
   since: "",
   until: "",
+  // The choice among the names and values of `question`: { candidates, select }, as in the API.
+  selection: null,
   // The editable query that replaces the reading of `question`; see createDraft in query.js.
   draft: null,
 };
@@ -31,6 +33,7 @@ const INITIAL_STATE = {
     purpose: DEFAULT_PURPOSE,
     case_reference: "",
     searches_masked_values: false,
+    select: null,
   },
   dialog: null, // { type, ...arguments }
   expandedLists: [],

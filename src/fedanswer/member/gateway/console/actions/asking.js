@@ -22,7 +22,6 @@ import {
   replaceForm,
   restoreUnsentForm,
   schedulePreview,
-  startReview,
 } from "./form.js";
 import { getQuestionSize, listLimitedSilos } from "./limits.js";
 import { fetchDetails, showAnswer, showCompletedAnswer, showForm } from "./navigation.js";
@@ -54,7 +53,7 @@ async function sendQuestion({ body, requestId }, preview) {
   const { query, lookups } = preview;
   const size = getQuestionSize(preview);
   const exclude_silos = [...(body.exclude_silos ?? []), ...listLimitedSilos(size)];
-  const request = { ...body, question: query, exclude_silos, request_id: requestId };
+  const request = { ...body, question: query, select: null, exclude_silos, request_id: requestId };
   updateState({ unansweredQuestion: query.question });
   const answer = await sendRequest("POST", getPath("answers"), request).catch((error) => {
     throw Object.assign(error, { lookups, size, failedAt: Date.now() });
@@ -69,7 +68,7 @@ function reportLateRefusal(error) {
   setRequest(hasForm ? "ask" : "command", { error });
 }
 
-/** Asks what the form shows, or opens the review if its parties need confirmation. */
+/** Asks what the form shows, or turns to its candidates if they need a selection. */
 export async function submitForm(options = {}, maxRetryDelayMs = MAX_RESUBMIT_DELAY_MS) {
   const { form } = state;
   const body = { ...createBody(form), ...options };
@@ -84,7 +83,7 @@ export async function submitForm(options = {}, maxRetryDelayMs = MAX_RESUBMIT_DE
   showForm();
   const outcome = await runRequest("ask", async () => {
     const preview = await fetchPreview(form);
-    if (preview.needs_confirmation || state.submission !== submission) return { preview };
+    if (state.submission !== submission) return { preview };
     const answer = await sendQuestion(submission, preview).catch((refusal) => {
       const hasLeft = state.submission === submission && !getRequest("ask").isPending;
       if (hasLeft) reportLateRefusal(refusal);
@@ -99,12 +98,18 @@ export async function submitForm(options = {}, maxRetryDelayMs = MAX_RESUBMIT_DE
   // The form stays, and its preview may be of earlier text. A refusal's remedy may be its editor.
   if (!isSuccess(outcome) && state.form === form) schedulePreview();
   if (!outcome) return;
+  if (outcome.error?.candidates) {
+    if (state.form === form) setRequest("preview", { error: outcome.error });
+    clearRequests("ask");
+    updateState({ submission: null });
+    return focusElement("#selection");
+  }
   if (outcome.error) return focusElement("#ask [aria-invalid], #ask-error");
   const { preview, answer } = outcome.value;
   const isFormUnchanged = state.form === form;
-  if (answer) showAnswer(answer);
+  if (!answer) return;
+  showAnswer(answer);
   if (!isFormUnchanged) return;
-  if (!answer) return startReview(preview);
   updateState({ isReviewing: false, isFormEdited: false });
   if (state.unsentForms.length) restoreUnsentForm();
   else setRequest("preview", { value: form.draft && preview });

@@ -22,21 +22,24 @@ import {
 } from "../state.js";
 import { debounce } from "./commands.js";
 
-export function createBody({ question, purpose, case_reference, since, until, draft }) {
+export function createBody({ question, purpose, case_reference, since, until, selection, draft }) {
   if (draft) return { question: createQuery(draft, question), purpose, case_reference };
-  return { question, purpose, case_reference, since: since || null, until: until || null };
+  // With null, the default selection that the gateway may have for programs does not apply.
+  const select = selection?.select ?? null;
+  return { question, purpose, case_reference, since: since || null, until: until || null, select };
 }
 
 export async function fetchPreview(form) {
   if (form.draft) validateDraft(form.draft);
   const body = createBody(form);
-  const preview = await sendRequest("POST", getPath("preview"), body);
+  const preview = await sendRequest("POST", getPath("preview"), body).catch((error) => {
+    throw Object.assign(error, { question: form.question });
+  });
   // The gateway narrows the text's dates to the fields', so a wider field needs a second request.
   const [since, until] = ["since", "until"].map((name) => body[name] ?? preview.query[name]);
   if (since === preview.query.since && until === preview.query.until) return preview;
-  const widerBody = { ...body, question: { ...preview.query, since, until } };
-  const widerPreview = await sendRequest("POST", getPath("preview"), widerBody);
-  return { ...widerPreview, needs_confirmation: preview.needs_confirmation };
+  const widerBody = { ...body, question: { ...preview.query, since, until }, select: null };
+  return sendRequest("POST", getPath("preview"), widerBody);
 }
 
 export const schedulePreview = debounce(() => {
@@ -53,12 +56,13 @@ function updateForm(changes) {
 
 const joinWords = (text) => text.trim().replace(/\s+/g, " ");
 
-/** Other words discard the corrections of the previous question. Typed dates stay. */
+/** Other words discard the previous question's corrections, and any edit its selection. */
 function setQuestion(question) {
   const { form } = state;
-  if (joinWords(question) === joinWords(form.question)) return updateForm({ question });
+  if (joinWords(question) === joinWords(form.question))
+    return updateForm({ question, selection: null });
   updateState({ isReviewing: false, isFormEdited: true });
-  updateForm({ question, draft: null });
+  updateForm({ question, selection: null, draft: null });
 }
 
 export function setField(name, value) {
@@ -69,13 +73,19 @@ export function setField(name, value) {
   updateForm({ [name]: value, draft: isDraftField ? { ...draft, [name]: value } : draft });
 }
 
+/** `select` has numbers of `candidates`, and is null until the person has decided. */
+export function setSelection(candidates, select) {
+  updateState({ isFormEdited: true });
+  updateForm({ selection: { candidates, select } });
+}
+
 export function updateDraft(changes) {
   updateState({ isFormEdited: true });
   updateForm({ draft: { ...state.form.draft, ...changes } });
 }
 
 /** The editor has no control for a watch's `imported_since`, so that filter is dropped. */
-export function startReview(preview) {
+function startReview(preview) {
   const { imported_since, ...query } = preview.query;
   setRequest("preview", { value: preview });
   updateState({ form: { ...state.form, draft: createDraft(query) }, isReviewing: true });
@@ -87,7 +97,11 @@ export function startReview(preview) {
 export async function openEditor() {
   schedulePreview.cancel();
   const { form } = state;
-  const outcome = await runRead("preview", () => fetchPreview(form));
+  const fetchUnselected = (error) => {
+    if (!error.candidates) throw error;
+    return fetchPreview({ ...form, selection: { select: "none" } });
+  };
+  const outcome = await runRead("preview", () => fetchPreview(form).catch(fetchUnselected));
   if (!outcome || state.form !== form) return;
   if (isSuccess(outcome)) return startReview(outcome.value);
   // Only a question that has no reading starts from an empty search.
@@ -152,7 +166,8 @@ export function replaceForm(fields, unsentForms = state.unsentForms) {
 export function clearAnsweredForm() {
   const { form, isFormEdited, isReviewing, submission } = state;
   if (isFormEdited || isReviewing || submission) return;
-  if (form.question || form.draft) replaceForm({ ...form, question: "", draft: null });
+  if (form.question || form.draft)
+    replaceForm({ ...form, question: "", selection: null, draft: null });
 }
 
 export function restoreUnsentForm() {

@@ -12,7 +12,7 @@ import {
   updateState,
 } from "../state.js";
 import { loadHistory } from "./casework.js";
-import { runCommand } from "./commands.js";
+import { debounce, runCommand } from "./commands.js";
 import { getListSize, listLimitedSilos } from "./limits.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -55,23 +55,37 @@ function sendList(segment, { date_order, ...fields }) {
 /** Shows how the chosen file is read. Only the bytes that were previewed are ever screened. */
 export async function previewList() {
   const [file] = document.getElementById("content").files;
-  const { date_order, screening_id } = state.screeningForm;
+  scheduleListPreview.cancel();
   clearRequests("listPreview", "upload");
+  updateScreeningForm({ select: null });
   if (!file) return;
-  await runRequest("listPreview", async () => {
-    const list = { file_name: file.name, content: await readBase64(file) };
-    return {
-      list,
-      ...(await sendList("screening-preview", { ...list, date_order, screening_id })),
-    };
-  });
+  await runRequest("listPreview", async () =>
+    fetchListPreview({ file_name: file.name, content: await readBase64(file) }),
+  );
+}
+
+async function fetchListPreview(list) {
+  const { date_order, screening_id, select } = state.screeningForm;
+  const body = { ...list, date_order, screening_id, select };
+  return { list, ...(await sendList("screening-preview", body)) };
+}
+
+const scheduleListPreview = debounce(() => {
+  const list = getRequest("listPreview").value?.list;
+  if (list) runRequest("listPreview", () => fetchListPreview(list));
+});
+
+/** Selects among the doubtful cells of the previewed list. */
+export function selectCells(select) {
+  updateScreeningForm({ select });
+  scheduleListPreview();
 }
 
 export function selectScreening(screening_id) {
   const fileInput = document.getElementById("content");
   if (fileInput) fileInput.value = "";
   clearRequests("listPreview");
-  updateScreeningForm({ screening_id });
+  updateScreeningForm({ screening_id, select: null });
 }
 
 export async function startScreening() {

@@ -7,7 +7,7 @@ import { tags } from "../dom.js";
 import { listHoldings } from "../holdings.js";
 import { formatCount, formatList } from "../messages.js";
 import { describeSubject } from "../query.js";
-import { getPerson } from "../state.js";
+import { getPerson, getRequest, state } from "../state.js";
 import { getDisplayName, renderButton, renderNotice, renderTruncated } from "./components.js";
 import { renderAnswerLink } from "./history.js";
 import { renderContactButton } from "./matches.js";
@@ -102,7 +102,7 @@ function listUnsentParts(answers, holdings) {
   return [...new Map(notices.map((notice) => [notice.text + notice.reason, notice])).values()];
 }
 
-export function renderCase({ case_reference, answers: allAnswers, subject_ids, coverage }) {
+function renderOverview({ case_reference, answers: allAnswers, subject_ids, coverage }) {
   const answers = omitSuperseded(allAnswers).map((answer) => ({
     ...answer,
     case_reference,
@@ -176,4 +176,14 @@ export function renderCase({ case_reference, answers: allAnswers, subject_ids, c
       ),
     ),
   ];
+}
+
+const renderedCases = new WeakMap(); // By overview. A screening's case has thousands of subjects.
+
+export function renderCase(overview) {
+  const inputs = [state.expandedLists, getRequest("colleagues").value];
+  if (!renderedCases.get(overview)?.inputs.every((input, index) => input === inputs[index])) {
+    renderedCases.set(overview, { inputs, nodes: renderOverview(overview) });
+  }
+  return renderedCases.get(overview).nodes;
 }

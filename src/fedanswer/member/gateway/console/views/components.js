@@ -13,6 +13,7 @@ const DIRECTION_MARKS = /[\u061c\u200e\u200f]/g;
 const DIGIT_GROUPS = /((?:\+|\((?=\p{Nd}+\)))?[\p{Nd}*](?:[\p{Zs}\p{Pd}()./]{0,3}[\p{Nd}*])+)/u;
 
 const MAX_UNBROKEN_LENGTH = 24;
+const MAX_HIDDEN_ITEMS = 1000; // Every change of the state patches them.
 
 const renderNumber = (text) =>
   span({ class: text.length > MAX_UNBROKEN_LENGTH ? "number" : "number unbroken" }, text);
@@ -104,13 +105,16 @@ export const renderDisclosure = (title, ...children) => details(summary(title), 
 /** Renders `items` in a `container`. Past `visibleCount`, they show on request and in print. */
 export function renderTruncated(listId, container, items, visibleCount) {
   if (items.length <= visibleCount + 1 || state.expandedLists.includes(listId)) {
-    return [container(items), null];
+    return [container(items), null, null];
   }
-  for (const item of items.slice(visibleCount)) item.attributes["data-truncated"] = true;
+  const renderedItems = items.slice(0, visibleCount + MAX_HIDDEN_ITEMS);
+  for (const item of renderedItems.slice(visibleCount)) item.attributes["data-truncated"] = true;
+  const omittedCount = items.length - renderedItems.length;
   const expandList = () => expandLists(listId);
   return [
-    container(items),
+    container(renderedItems),
     renderButton(`Show all ${items.length}`, expandList, { class: "link" }),
+    omittedCount && p({ class: "print-only" }, `${omittedCount} more are printed after Show all.`),
   ];
 }
 

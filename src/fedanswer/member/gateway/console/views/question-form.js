@@ -1,7 +1,13 @@
 // The question form, its preview, and the progress or refusal of a question.
 
 import { retryForm, submitForm } from "../actions/asking.js";
-import { openEditor, restoreUnsentForm, selectParty, setField } from "../actions/form.js";
+import {
+  openEditor,
+  restoreUnsentForm,
+  selectParty,
+  setField,
+  setSelection,
+} from "../actions/form.js";
 import { excludeLimitedSilos, getQuestionSize } from "../actions/limits.js";
 import { focusElement, tags } from "../dom.js";
 import {
@@ -27,6 +33,7 @@ import {
 } from "./components.js";
 import { renderQueryEditor } from "./query-editor.js";
 import { renderLimitedSilos, renderNotSearched, renderPattern } from "./searched.js";
+import { renderSelection } from "./selection.js";
 
 const { button, div, form, h2, h3, input, li, p, section, span, textarea, ul } = tags;
 
@@ -44,8 +51,15 @@ const EXAMPLES = {
   ],
   "A pattern or a narrative": [
     "students recruited as mules through fake job adverts",
-    "Or paste a case summary. You confirm its parties before it is sent.",
+    "Or paste a case summary. You select the names and values that are sent.",
   ],
+};
+
+const SELECTION_TEXTS = {
+  heading: "Select what every member may receive",
+  explanation:
+    "Nothing is sent until you choose. Leave out your own customer, staff and case numbers.",
+  none: "Search only the pattern",
 };
 
 function describeMaskedSearch({ members_receive, lookups, optional_lookups }) {
@@ -100,8 +114,30 @@ function renderPreviewError(error) {
   const { title, text } = describeError(error);
   return (
     !getRequest("ask").error &&
+    !error.candidates &&
     p({ class: "muted small" }, title, " ", text, error.isTransient && " Retrying…")
   );
+}
+
+/** The numbers of another text's candidates would select other names in this one. */
+function renderCandidates(error) {
+  const { question, selection, draft } = state.form;
+  const candidates = selection?.candidates ?? (error?.question === question && error.candidates);
+  const setSelect = (select) => setSelection(candidates, select);
+  return (
+    candidates &&
+    !draft &&
+    renderSelection(candidates, selection?.select, setSelect, SELECTION_TEXTS)
+  );
+}
+
+/** The empty checkboxes already show the candidates that are not sent. */
+function omitUnselected(notices) {
+  const { selection, draft } = state.form;
+  if (draft || !selection?.select || selection.select === "all") return notices;
+  const numbers = selection.select === "none" ? [] : selection.select;
+  const unselected = selection.candidates.filter(({ number }) => !numbers.includes(number));
+  return notices.filter((notice) => !unselected.some(({ text }) => text === notice.text));
 }
 
 function renderPreview() {
@@ -125,12 +161,13 @@ function renderPreview() {
     );
   return section(
     { class: "preview stack compact", "aria-label": "Preview" },
+    renderCandidates(error),
     div(
       { class: "row spread top" },
       error ? div(renderPreviewError(error)) : renderSearch(),
       renderButton("Edit search", openEditor),
     ),
-    !error && renderNotSearched(query.not_searched, renderPartyButton, "not sent"),
+    !error && renderNotSearched(omitUnselected(query.not_searched), renderPartyButton, "not sent"),
     !error && renderDisclosure("What members would receive", renderReceived(preview)),
   );
 }

@@ -9,6 +9,7 @@ import {
   previewList,
   repeatMissed,
   resumeScreening,
+  selectCells,
   selectScreening,
   startScreening,
   updateScreeningForm,
@@ -36,12 +37,19 @@ import {
 } from "./components.js";
 import { renderColumns, renderResultRows, renderUnreadCells } from "./screening-tables.js";
 import { renderLimitedSilos } from "./searched.js";
+import { renderSelection } from "./selection.js";
 
 const { a, bdi, button, div, form, h2, h3, input, label, li, option, p, progress } = tags;
 const { section, select, ul } = tags;
 
 const VISIBLE_SCREENING_COUNT = 10;
 const DATE_ORDERS = { "": "Year only", mdy: "Month first", dmy: "Day first" };
+
+const SELECTION_TEXTS = {
+  heading: "Select the doubtful cells that members may receive",
+  explanation: "Each may be a note or a password. The result lists those that are not sent.",
+  none: "Send none of these",
+};
 
 function renderMaskedValueToggle(count) {
   const checked = state.screeningForm.searches_masked_values;
@@ -58,6 +66,9 @@ function renderListPreview(preview, hasOptions) {
   return section(
     { class: "stack", "aria-label": "How the list is read" },
     renderColumns(columns),
+    hasOptions &&
+      preview.candidates.length &&
+      renderSelection(preview.candidates, state.screeningForm.select, selectCells, SELECTION_TEXTS),
     renderUnreadCells(first_rows),
     hasOptions && optional_lookup_count && renderMaskedValueToggle(optional_lookup_count),
     p(
@@ -102,7 +113,7 @@ function renderUploadForm() {
         "information small",
         "Choose the same file to resume.",
         [
-          !hasOptions && "It keeps its purpose, case and date order. ",
+          !hasOptions && "It keeps its purpose, case, date order and selection. ",
           "Rows that were already asked are not charged again.",
         ],
         renderButton("Cancel", () => selectScreening(null)),
@@ -161,7 +172,7 @@ function renderResult(screening) {
       screening.state === "finished" &&
       renderNotice(
         "warning small",
-        `${formatCount(unasked_count, "subject was", "subjects were")} not sent to ${formatMembers(unasked_silos)}.`,
+        `${formatCount(unasked_count, "subject was", "subjects were")} not searched at ${formatMembers(unasked_silos)}.`,
         "Daily limits reset at 00:00 UTC. Asking again counts toward your limits at every member.",
         renderButton(`Ask ${formatMembers(unasked_silos)} now`, () => askExcludedSilos(screening)),
       ),
