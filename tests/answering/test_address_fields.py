@@ -59,7 +59,22 @@ def test_direction_can_touch_its_house_number(record, question, expected):
     assert grade_record(record, question) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_other_city_in_pasted_json_is_no_full_match():
-    record = 'The log has {"street": "7 Elm St", "city": "Dayton", "state": "OH"}.'
-    assert grade_record(record, ADDRESS) != "match"
+@pytest.mark.parametrize(
+    "template",
+    [
+        '{"street": "7 Elm St", "city": "CITY", "state": "STATE"}',
+        '{"city":"CITY","state":"STATE","street":"7 Elm St"}',
+        "{'address1': '7 Elm St', 'address2': null, 'city': 'CITY'}",
+        '{\n  "addressLine1": "7 Elm St",\n  "country": "US",\n  "postalCode": ZIP\n}',
+        r'"{\"street\": \"7 Elm St\", \"city\": \"CITY\"}"',
+        '{"billing_street": "7 Elm St", "billing_city": "CITY", "bank_city": "Reno"}',
+        '[{"city": "Reno"}, {"street": "7 Elm St", "city": "CITY"}, {"city": "Reno"}]',
+    ],
+)
+def test_fields_of_pasted_json_belong_to_its_address(template):
+    for city, state, code, expected in (
+        ("Tampa", "FL", "33602", "match"),
+        ("dayton", "OH", "45402", None),
+    ):
+        text = template.replace("CITY", city).replace("STATE", state).replace("ZIP", code)
+        assert grade_record(f"The log has {text}.", ADDRESS) == expected

@@ -127,6 +127,27 @@ def test_short_passages_do_not_hide_a_record_that_lacks_one_word(
     assert get_grades(ask_question([texts + ["Open."] * background_count], question))
 
 
+@pytest.mark.parametrize("decoy", ["Washing.", "Washing, washing, washing.", "Online mobile app."])
+@pytest.mark.parametrize("decoy_count", [3, 40])
+def test_short_passages_do_not_hide_a_record_that_lacks_two_words(decoy, decoy_count):
+    texts = [HOLDER, *["The check was paid.", "A mobile deposit.", "It is online."] * 100]
+    assert get_grades(ask_question([texts + [decoy] * decoy_count], "online mobile check washing"))
+
+
+@pytest.mark.parametrize("short_count", [0, 3])
+@pytest.mark.parametrize("scattered_count", [300, 3000])
+def test_many_scattered_passages_do_not_hide_a_record_that_lacks_one_word(
+    tmp_path, short_count, scattered_count
+):
+    texts = [HOLDER, *["Washing."] * short_count]
+    texts += [f"Washing machine bought. {FILLER * 15}Paid by check."] * scattered_count
+    texts += ["The check was paid.", "A mobile deposit.", "Open."] * (scattered_count // 3)
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(create_documents(texts))
+        assert "1-0" in find_ids(collection, "mobile check washing", top_k=3)
+    assert get_grades(ask_question([texts], "mobile check washing"))
+
+
 def test_short_passages_do_not_hide_three_words_in_separate_sentences():
     texts = [f"{FILLER * 20}A mobile deposit. It was a check. Washing was seen.", *["Washing."] * 3]
     texts += ["The check was paid.", "A mobile deposit.", "Open."] * 100
@@ -150,7 +171,6 @@ def test_scattered_words_do_not_displace_a_sentence_that_lacks_one_word():
     assert grade_beside_scattered_words()[1] == "match"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_scattered_words_do_not_displace_a_third_passage_that_lacks_two_words():
     assert grade_beside_scattered_words()[0] == "match"
 

@@ -9,6 +9,7 @@ from fedanswer.member.index.kernels.collector import (
     start_query,
     write_page,
 )
+from fedanswer.member.index.kernels.forward import decode_passage
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MAX_RANKING_TERMS
 from fedanswer.member.index.kernels.promotion import MAX_COMPLETE_PASSAGES
@@ -17,6 +18,7 @@ from fedanswer.member.index.kernels.scoring import (
     rescore_results,
     score_passage,
 )
+from fedanswer.member.index.kernels.sentences import weigh_best_sentence
 
 
 @numba.njit(_nrt=False)
@@ -46,9 +48,9 @@ def is_complete(segments, saturations, workspace, passage, is_partial):
 
 
 @numba.njit(_nrt=False)
-def find_best_complete_passage(segments, saturations, workspace, skipped_count, omitted_terms):
+def find_best_complete_passage(segments, saturations, workspace, skipped_count):
     query, results = workspace.query, workspace.collector.results
-    best_key, best_passage, best_document, count = (False, 0), ABSENT, ABSENT, 0
+    best_key, best_passage, count = (False, 0), ABSENT, 0
     for segment in segments:
         bind_query(query, segment)
         for index in range(segment.passage_count):
@@ -59,36 +61,81 @@ def find_best_complete_passage(segments, saturations, workspace, skipped_count, 
             if not is_candidate or count == MAX_COMPLETE_PASSAGES:
                 continue
             score = score_passage(workspace, segment, index, query.weights, saturations)
-            if find_missing_terms(workspace, 0, workspace.passage.sentence_count) & ~omitted_terms:
+            if find_missing_terms(workspace, 0, workspace.passage.sentence_count):
                 continue
             count += 1
             is_together = query.term_count > MAX_RANKING_TERMS
             for sentence in range(workspace.passage.sentence_count):
-                is_together |= has_terms(workspace, sentence, sentence + 1, omitted_terms != 0)
+                is_together |= has_terms(workspace, sentence, sentence + 1, False)
             if (is_together, score) > best_key:
-                best_key, best_document = (is_together, score), document
-                best_passage = segment.location | index
-    is_found = best_key[0] or (count == MAX_COMPLETE_PASSAGES and not omitted_terms)
-    return best_passage, best_document, best_key[1], is_found
+                best_key, best_passage = (is_together, score), segment.location | index
+    return best_passage, best_key[0] or count == MAX_COMPLETE_PASSAGES
 
 
 @numba.njit(_nrt=False)
-def find_best_partial_passage(segments, saturations, workspace, top_k):
-    best, term_count = (ABSENT, ABSENT, 0, False), workspace.query.term_count
+def weigh_passage(segments, workspace, passage):
+    if passage == ABSENT:
+        return 0, 0
+    bind_query(workspace.query, segments[passage >> 32])
+    decode_passage(workspace.passage, segments[passage >> 32], passage & INDEX_MASK)
+    return weigh_best_sentence(workspace)
+
+
+@numba.njit(_nrt=False)
+def weigh_results(segments, workspace, stop):
+    max_weight = max_count = 0
+    for rank in range(stop):
+        weight, count = weigh_passage(
+            segments, workspace, workspace.collector.results[rank].passage
+        )
+        max_weight, max_count = max(max_weight, weight), max(max_count, count)
+    return max_weight, max_count
+
+
+@numba.njit(_nrt=False)
+def insert_passage(segments, collector, passage, max_rank):
+    segment = segments[passage >> 32]
+    document = segment.location | get_columns(segment).passage_documents[passage & INDEX_MASK]
+    inserted_document = document
+    for rank in range(collector.capacity):
+        result = collector.results[rank]
+        is_replaced = result.document == inserted_document
+        if is_replaced or rank >= max_rank:
+            result.passage, passage = passage, result.passage
+            result.document, document = document, result.document
+        if is_replaced:
+            break
+
+
+@numba.njit(_nrt=False)
+def add_to_page(segments, workspace, passage, top_k):
+    collector, others = workspace.collector, weigh_results(segments, workspace, top_k - 1)
+    is_last_best = top_k > 2 and weigh_results(segments, workspace, top_k) != others
+    for rank in range(top_k - is_last_best, top_k):
+        if collector.results[rank].passage != ABSENT:
+            insert_passage(segments, collector, collector.results[rank].passage, rank - 1)
+    insert_passage(segments, collector, passage, top_k - 1)
+
+
+@numba.njit(_nrt=False)
+def promote_partial_passages(segments, saturations, workspace, top_k, scattered_passage):
+    query, collector, best_passage = workspace.query, workspace.collector, ABSENT
+    best_weight, count = weigh_results(segments, workspace, top_k)
+    if not 3 <= query.term_count <= MAX_RANKING_TERMS or count >= query.term_count - 1:
+        return
+    for segment in segments:
+        for index in range(segment.passage_count):
+            if find_eligible_passages(query, segment, index >> 6) >> (index & 63) & 1:
+                weight, _ = weigh_passage(segments, workspace, segment.location | index)
+                if weight > best_weight:
+                    best_weight, best_passage = weight, segment.location | index
+    if best_passage != ABSENT:
+        add_to_page(segments, workspace, best_passage, top_k)
     for rank in range(top_k):
-        passage = workspace.collector.results[rank].passage
-        if is_complete(segments, saturations, workspace, passage, True):
-            return best
-    if not 3 <= term_count <= MAX_RANKING_TERMS:
-        return best
-    for column in range(term_count):
-        found = find_best_complete_passage(segments, saturations, workspace, 0, 1 << column)
-        if found[3] and found[2] > best[2]:
-            best = found
-    if best[3]:
-        return best
-    passage, document, score, _ = find_best_complete_passage(segments, saturations, workspace, 0, 0)
-    return passage, document, score, passage != ABSENT
+        if is_complete(segments, saturations, workspace, collector.results[rank].passage, True):
+            return
+    if scattered_passage != ABSENT:
+        add_to_page(segments, workspace, scattered_passage, top_k)
 
 
 @numba.njit(_nrt=False)
@@ -101,23 +148,12 @@ def promote_passages(segments, saturations, workspace, top_k, page):
             has_complete |= is_complete(segments, saturations, workspace, passage, False)
         if has_complete:
             continue
-        best = find_best_complete_passage(segments, saturations, workspace, first, 0)
-        is_last = not best[3]
-        if is_last and last < top_k:
-            best = find_best_partial_passage(segments, saturations, workspace, top_k)
-        passage, document, _, is_found = best
+        passage, is_found = find_best_complete_passage(segments, saturations, workspace, first)
         if not is_found:
+            if last < top_k:
+                promote_partial_passages(segments, saturations, workspace, top_k, passage)
             return
-        for rank in range(workspace.collector.capacity):
-            result = results[rank]
-            is_replaced = result.document == best[1]
-            if is_replaced or rank >= last:
-                result.passage, passage = passage, result.passage
-                result.document, document = document, result.document
-            if is_replaced:
-                break
-        if is_last:
-            return
+        insert_passage(segments, workspace.collector, passage, last)
 
 
 @numba.njit(_nrt=False)

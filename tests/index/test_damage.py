@@ -202,7 +202,7 @@ def decay_column(path, name, index, value):
 
 @pytest.mark.parametrize("is_mapped", [True], indirect=True)
 def test_decayed_text_offset_quotes_no_unmasked_byte(tmp_path, is_mapped, monkeypatch):
-    monkeypatch.setattr(memory, "_list_limits", lambda: [(8 << 30, 1 << 30)])
+    monkeypatch.setattr(Segment, "load_index", lambda segment: None)  # The column stays mapped.
     with open_collection(tmp_path) as collection:
         collection.add_documents([Document("1", "The mule has card 4111 1111 1111 1111.")])
         for text_offset in range(4, 30):
@@ -218,13 +218,27 @@ def test_decayed_term_never_hides_its_holder(tmp_path, is_mapped, monkeypatch, s
     assert_holder_survives_decay(tmp_path, step)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the hourly pass finds decay")
 @pytest.mark.parametrize("is_mapped", [True], indirect=True)
-def test_decayed_term_hides_no_holder_of_an_index_that_exceeds_memory(
-    tmp_path, is_mapped, monkeypatch
-):
+def test_decayed_term_hides_no_holder_when_little_memory_is_spare(tmp_path, is_mapped, monkeypatch):
     monkeypatch.setattr(memory, "_list_limits", lambda: [(8 << 30, 1 << 30)])
     assert_holder_survives_decay(tmp_path, "import")
+
+
+@pytest.mark.parametrize("is_mapped", [True], indirect=True)
+def test_index_that_exceeds_memory_is_refused_and_nothing_is_lost(tmp_path, is_mapped, monkeypatch):
+    with monkeypatch.context() as patch:
+        with open_collection(tmp_path) as collection:
+            fill_collection(collection)
+            patch.setattr(memory, "_list_limits", lambda: [(8 << 30, 256 << 20)])
+            with expect_error("insufficient_memory"):
+                collection.add_documents([Document("D0", "Mule.")])
+            with expect_error("insufficient_memory"):
+                collection.compact()
+            assert_expected_results(collection)
+            assert len(list(tmp_path.glob("segments/*"))) == len(IMPORTS)
+        with expect_error("insufficient_memory"):
+            open_collection(tmp_path)
+    assert reopen_collection(tmp_path) == "intact"
 
 
 def assert_holder_survives_decay(directory, step):
@@ -250,4 +264,6 @@ def test_limit_of_a_control_group_bounds_private_memory(tmp_path, monkeypatch):
         (directory / "memory.stat").write_text(f"anon {30 << 20}\ntotal_rss {30 << 20}\n")
     monkeypatch.setattr(memory, "_CGROUP_ROOT", tmp_path)
     assert (100 << 20, 70 << 20) in memory._list_limits()
-    assert not memory.has_spare_memory(21 << 20)
+    memory.check_spare_memory(60 << 20)
+    with expect_error("insufficient_memory"):
+        memory.check_spare_memory(65 << 20)

@@ -142,6 +142,7 @@ def test_ranking_is_within_quantization_error_of_bm25(tmp_path):
         collection.compact()
         for _ in range(30):
             words = choose_words(generator, 5)
-            scores = [compute_score(name, words) for name in find_ids(collection, words)]
+            document_ids = find_ids(collection, words, top_k=12)[:10]  # Two can be promoted.
+            scores = [compute_score(name, words) for name in document_ids]
             expected = sorted((compute_score(name, words) for name in counts), reverse=True)[:10]
             assert scores == pytest.approx(expected, rel=0.06)

@@ -26,7 +26,7 @@ from fedanswer.common.config import PRIVATE_MODE, sync_directory
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.logs import log_event
 from fedanswer.member.index.kernels.layout import COLUMN_DTYPES, Array, Columns
-from fedanswer.member.index.memory import has_spare_memory
+from fedanswer.member.index.memory import check_spare_memory
 
 SEGMENT_SUFFIX = ".segment"
 STORE_COLUMNS = Columns._fields[: Columns._fields.index("reference_slots")]
@@ -140,14 +140,15 @@ class Segment:
         return [column.ctypes.data for column in self.columns]
 
     def load_index(self) -> None:
-        """Call this before any view exists. A disk can return a mapped page altered."""
+        """Call this before any view exists. It raises if the index does not fit in memory.
+
+        A disk can return a mapped page altered, so no search may read an index through its file.
+        """
         if not self.is_compressed or self.fingerprint is None:
             return
         columns = {n: c for n, c in self.columns._asdict().items() if n != "records" and len(c)}
         size = sum(column.nbytes + _ALIGNMENT for column in columns.values())
-        if not has_spare_memory(size):
-            log_event("index_not_in_memory", file=self.path.name)
-            return
+        check_spare_memory(size)
         memory, start = mmap.mmap(-1, size, mmap.MAP_PRIVATE), 0
         with suppress(OSError):  # The kernel may lack huge pages.
             memory.madvise(mmap.MADV_HUGEPAGE)

@@ -146,9 +146,12 @@ def _list_term_words(segment: Segment) -> Array:
 
 
 def _compute_saturations(mean_length: float) -> Array:
-    """Return BM25's factor for each length class and frequency, as a fraction of MAX_SCORE."""
+    """Return BM25's factor for each length class and frequency, as a fraction of MAX_SCORE.
+
+    A second table of that shape follows, which counts any frequency in full (`kernels.sentences`).
+    """
     lengths = (LENGTH_CLASS_LIMITS[:-1, None] + LENGTH_CLASS_LIMITS[1:, None]) / 2
     norms = BM25_K1 * (1 - BM25_B + BM25_B * lengths / max(mean_length, 1))
     frequencies = np.arange(MAX_FREQUENCY + 1)
-    saturations: Array = np.ceil(MAX_SCORE * frequencies / (frequencies + norms)).astype(np.int32)
-    return saturations
+    saturations = np.ceil(MAX_SCORE * frequencies / (frequencies + norms))
+    return np.concatenate([saturations, MAX_SCORE * np.sign(saturations)]).astype(np.int32)

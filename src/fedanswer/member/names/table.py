@@ -51,7 +51,7 @@ _SEPARATORS = {
 _ROW_DTYPE = np.dtype([("hash", "<i8"), ("term", "<i8"), ("shares", "<f4", 3), ("flags", "<u4")])
 
 
-def _hash_letters(key: str) -> int:
+def hash_key_letters(key: str) -> int:
     """Return what the compiled `hash_letters` does."""
     state = 0
     for letter in key.encode():
@@ -122,7 +122,7 @@ def _build_rows(synonym_keys: list[str]) -> bytes:
             word_flags[key] = word_flags.get(key, 0) | flag
     rows = {}
     for key, value in word_flags.items():
-        slot = (digest := _hash_letters(key)) >> flags.ROW_SHIFT
+        slot = (digest := hash_key_letters(key)) >> flags.ROW_SHIFT
         while slot in rows:
             slot = (slot + 1) % flags.ROW_COUNT
         shares, terms = frequencies.get(key, Frequencies())[:3], list_word_terms(key)

@@ -6,6 +6,7 @@ from functools import cache
 from typing import NamedTuple
 
 from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.text.address_objects import format_object_fields
 from fedanswer.member.text.checks import CITY_LETTER_BITS, EMPTY_ADDRESS_FIELD, MAX_CITY_LETTERS
 from fedanswer.member.text.lexicon import (
     DIRECTIONS,
@@ -279,6 +280,11 @@ def _find_doubtful_start(match: re.Match[str], fields: dict[str, str]) -> int:
 
 def _parse_address(match: re.Match[str]) -> Address:
     fields, end = _read_fields(match)
+    doubtful_start = _find_doubtful_start(match, fields)
+    is_bare = not (fields["city"] or fields["postal_code"])
+    suffix = format_object_fields(match.string, match.start()) if is_bare else ""
+    if suffix and (whole := _compile_pattern().match(match.string[match.start() : end] + suffix)):
+        fields, _ = _read_fields(whole)
     fields["number"] = re.sub(r"-(?=\D)", "", fields["number"])
     street = f"{fields['number']} {fields['street']}"
     street_type, has_type = street.rpartition(" ")[2], not fields["untyped"]
@@ -300,5 +306,5 @@ def _parse_address(match: re.Match[str]) -> Address:
         city=_normalize_spelling(fields["city"]),
         postal_code="" if fields["postal_code"] in _PLACEHOLDER_CODES else fields["postal_code"],
         street_start=number + name_words[0] if name_words else "",
-        doubtful_start=_find_doubtful_start(match, fields),
+        doubtful_start=doubtful_start,
     )

@@ -24,6 +24,7 @@ from fedanswer.member.index.kernels.layout import (
     Array,
     Struct,
 )
+from fedanswer.member.index.kernels.sentences import offer_sentences
 
 _SEARCH_COST = 32  # Of finding a posting, in postings that a scan could read instead.
 
@@ -148,5 +149,8 @@ def offer_candidates(workspace: Struct, segment: Struct, saturations: Array) -> 
             score >= threshold
             and live_words[candidate.passage >> 6] >> (candidate.passage & 63) & 1
         ):
-            offer_passage(collector, segment, candidate.passage, score)
+            if collector.sentence_weight:
+                offer_sentences(workspace, segment, candidate.passage, score)
+            else:
+                offer_passage(collector, segment, candidate.passage, score)
     scorer.candidate_count = 0

@@ -53,7 +53,7 @@ def _reset_results(workspace: Struct, kept_count: int, count: int) -> None:
 @subroutine
 def get_threshold(collector: Struct) -> int:
     """Return the score that a passage must exceed."""
-    return int(collector.results[collector.capacity - 1].score)
+    return int(collector.sentence_weight or collector.results[collector.capacity - 1].score)
 
 
 @subroutine

@@ -194,7 +194,10 @@ WORKSPACE_DTYPE = define_struct(
         complete_score="i8",
         complete_passage="i8",
         fixed_count="i8",  # Of the first results, whose documents it ignores.
-        omitted_column="i8",  # The term that those passages can lack, or ABSENT.
+        # During the search of `sentences`, its threshold and result. Otherwise the weight is 0.
+        sentence_weight="i8",
+        sentence_passage="i8",
+        remaining_work="i8",
         results=(
             define_struct(score="i8", passage="i8", document="i8"),
             MAX_PAGE * MAX_TOP_K + RESCORING_BLOCK,

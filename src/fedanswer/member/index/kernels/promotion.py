@@ -3,7 +3,7 @@
 Short passages that repeat the rarest word can outscore a long one with the exact phrase, whose
 member would then not be listed, or whose page not announced. Only the enclave knows the order of
 the words. A pattern of over MAX_RANKING_TERMS is a narrative's, so it needs no single sentence.
-Otherwise the first page gets one with all terms but one in a sentence, or else all in several.
+Without such a passage, the first page gets the best sentence, and all terms in several sentences.
 """
 
 from fedanswer.member.index.kernels.candidates import (
@@ -12,7 +12,7 @@ from fedanswer.member.index.kernels.candidates import (
     find_posting,
 )
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.forward import count_term
+from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
 from fedanswer.member.index.kernels.intrinsics import find_lowest_bit, get_columns, get_fields
 from fedanswer.member.index.kernels.layout import (
     ABSENT,
@@ -24,13 +24,18 @@ from fedanswer.member.index.kernels.layout import (
     Array,
     Struct,
 )
-from fedanswer.member.index.kernels.query import bind_query, load_query
+from fedanswer.member.index.kernels.query import bind_query, count_terms, load_query
+from fedanswer.member.index.kernels.scanning import search_segment, start_scan
 from fedanswer.member.index.kernels.scoring import score_passage
+from fedanswer.member.index.kernels.sentences import (
+    MIN_SENTENCE_TERMS,
+    weigh_best_sentence,
+    weigh_terms,
+)
 
 # Past this many passages with all terms, the best is promoted even if no sentence has them all.
 MAX_COMPLETE_PASSAGES = 256
 _SENTENCE_BONUS = 1 << 32
-_MIN_PARTIAL_TERMS = 2
 
 
 @subroutine
@@ -47,16 +52,15 @@ def _has_terms(workspace: Struct, first: int, stop: int, max_missing: int) -> bo
 
 @subroutine
 def _select_complete_passages(workspace: Struct, segment: Struct, word: int, bits: int) -> int:
-    """Return the eligible passages `bits` of `word` that have every term but `omitted_column`."""
+    """Return the eligible passages `bits` of `word` that have every term."""
     query, columns = workspace.query, get_columns(segment)
-    omitted_column = workspace.collector.omitted_column
     for column in range(query.term_count):
         term = query.term_indexes[column]
-        if bits and column != omitted_column and term < segment.frequent_term_count:
+        if bits and term < segment.frequent_term_count:
             bits &= columns.bitmaps[columns.bitmap_offsets[term] * segment.word_count + word]
     for column in range(query.term_count):
         term = query.term_indexes[column]
-        if bits and column != omitted_column and term >= segment.frequent_term_count:
+        if bits and term >= segment.frequent_term_count:
             # Here `bits` is one passage.
             passage, offsets = 64 * word + find_lowest_bit(bits), columns.posting_offsets
             position = find_posting(columns.postings, offsets[term], offsets[term + 1], passage)
@@ -71,8 +75,7 @@ def _find_first_class(workspace: Struct, saturations: Array, max_score: int) -> 
     for length_class in range(LENGTH_CLASS_COUNT):
         score = 0
         for column in range(query.term_count):
-            if column != workspace.collector.omitted_column:
-                score += compute_impact(query.weights[column], saturations[length_class, 1])
+            score += compute_impact(query.weights[column], saturations[length_class, 1])
         if score <= max_score:
             return length_class
     return LENGTH_CLASS_COUNT
@@ -92,7 +95,6 @@ def _offer_passages(
     workspace: Struct, segment: Struct, saturations: Array, word: int, bits: int
 ) -> None:
     collector = workspace.collector
-    max_missing = int(collector.omitted_column != ABSENT)
     while bits and collector.complete_count < MAX_COMPLETE_PASSAGES:
         index, bits = 64 * word + find_lowest_bit(bits), bits & bits - 1
         document = segment.location | get_columns(segment).passage_documents[index]
@@ -101,7 +103,7 @@ def _offer_passages(
         score = score_passage(workspace, segment, index, workspace.query.weights, saturations)
         score |= _SENTENCE_BONUS * (workspace.query.term_count > MAX_RANKING_TERMS)
         for sentence in range(workspace.passage.sentence_count):
-            score |= _SENTENCE_BONUS * _has_terms(workspace, sentence, sentence + 1, max_missing)
+            score |= _SENTENCE_BONUS * _has_terms(workspace, sentence, sentence + 1, 0)
         collector.complete_count += 1
         if score > collector.complete_score:
             collector.complete_score, collector.complete_passage = score, segment.location | index
@@ -109,12 +111,10 @@ def _offer_passages(
 
 @subroutine
 def _search_segment(workspace: Struct, segment: Struct, saturations: Array, first: int) -> None:
-    """Offer the passages from `first` on that have every term but `omitted_column`."""
+    """Offer the passages from `first` on that have every term."""
     query, columns, rarest = workspace.query, get_columns(segment), 0
     bind_query(query, segment)
     for column in range(query.term_count):  # Terms are numbered by descending frequency.
-        if column == workspace.collector.omitted_column:
-            continue
         if query.term_indexes[column] == ABSENT:
             return
         rarest = max(rarest, query.term_indexes[column])
@@ -132,9 +132,9 @@ def _search_segment(workspace: Struct, segment: Struct, saturations: Array, firs
 
 
 @subroutine
-def _insert_result(collector: Struct, segment: Struct, max_rank: int) -> None:
-    """Give `complete_passage` the rank of its document, or `max_rank` if that is less."""
-    results, passage = collector.results, collector.complete_passage
+def _insert_result(collector: Struct, segments: Array, passage: int, max_rank: int) -> None:
+    """Give `passage` the rank of its document, or `max_rank` if that is less."""
+    results, segment = collector.results, segments[passage >> 32]
     document = segment.location | get_columns(segment).passage_documents[passage & INDEX_MASK]
     rank = _find_rank(collector, document, collector.capacity - 1)
     while rank > max_rank:
@@ -144,44 +144,109 @@ def _insert_result(collector: Struct, segment: Struct, max_rank: int) -> None:
 
 
 @subroutine
-def _search_segments(
-    workspace: Struct, segments: Array, saturations: Array, max_score: int, omitted_column: int
-) -> None:
-    workspace.collector.omitted_column, workspace.collector.complete_count = omitted_column, 0
-    length_class = _find_first_class(workspace, saturations, max_score)
-    for segment in segments[: len(segments) * (length_class < LENGTH_CLASS_COUNT)]:
-        first = get_columns(segment).class_offsets[length_class]
-        _search_segment(workspace, segment, saturations, first)
-
-
-@subroutine
-def _promote_partial_passage(
-    workspace: Struct, segments: Array, saturations: Array, max_score: int, rank: int
-) -> None:
-    """Give `rank` to the best sentence with all terms but one, or else to `complete_passage`."""
-    collector, term_count = workspace.collector, workspace.query.term_count
-    if not _MIN_PARTIAL_TERMS < term_count <= MAX_RANKING_TERMS:
-        return
-    scattered_passage = collector.complete_passage if collector.complete_score else ABSENT
-    collector.complete_score = 0
-    for column in range(term_count):
-        _search_segments(workspace, segments, saturations, max_score, column)
-    if not collector.complete_score & _SENTENCE_BONUS:
-        collector.complete_passage = scattered_passage
-    if collector.complete_passage != ABSENT:
-        _insert_result(collector, segments[collector.complete_passage >> 32], rank)
-
-
-@subroutine
 def _find_complete_passage(
     workspace: Struct, segments: Array, saturations: Array, max_score: int
 ) -> bool:
     """Set `complete_passage`, or return False if the documents after `fixed_count` have none."""
     collector = workspace.collector
-    collector.complete_score = 0
-    _search_segments(workspace, segments, saturations, max_score, ABSENT)
+    collector.complete_score = collector.complete_count = 0
+    length_class = _find_first_class(workspace, saturations, max_score)
+    for segment in segments[: len(segments) * (length_class < LENGTH_CLASS_COUNT)]:
+        first = get_columns(segment).class_offsets[length_class]
+        _search_segment(workspace, segment, saturations, first)
     is_limited = collector.complete_count >= MAX_COMPLETE_PASSAGES
     return bool(collector.complete_score & _SENTENCE_BONUS or is_limited)
+
+
+@subroutine
+def _load_passage(workspace: Struct, segments: Array, passage: int) -> None:
+    bind_query(workspace.query, segments[passage >> 32])
+    decode_passage(workspace.passage, segments[passage >> 32], passage & INDEX_MASK)
+
+
+@subroutine
+def _weigh_page(workspace: Struct, segments: Array, top_k: int) -> tuple[int, int, bool, bool]:
+    """Return the greatest weight and term count of the best sentences of the first page.
+
+    Then whether only its last passage has one of those, and whether any lacks at most one term.
+    """
+    max_weight, max_count, is_last_best, has_partial = 0, 0, False, False
+    for rank in range(top_k):
+        passage = workspace.collector.results[rank].passage
+        if passage != ABSENT:
+            _load_passage(workspace, segments, passage)
+            has_partial |= _has_terms(workspace, 0, workspace.passage.sentence_count, 1)
+            weight, count = weigh_best_sentence(workspace)
+            is_last_best = rank == top_k - 1 and (weight > max_weight or count > max_count)
+            max_weight, max_count = max(max_weight, weight), max(max_count, count)
+    return max_weight, max_count, is_last_best, has_partial
+
+
+@subroutine
+def _add_to_page(
+    collector: Struct, segments: Array, passage: int, top_k: int, displaced_rank: int
+) -> None:
+    """End the first page with `passage`, and start the second with the result `displaced_rank`."""
+    for rank in range(displaced_rank + 1, top_k):
+        if collector.results[rank].passage != ABSENT:
+            _insert_result(collector, segments, collector.results[rank].passage, rank - 1)
+    _insert_result(collector, segments, passage, top_k - 1)
+
+
+@subroutine
+def _find_better_sentence(
+    batch: Array, workspace: Struct, segments: Array, saturations: Array, weight: int
+) -> int:
+    """Return the passage with the best sentence, or ABSENT if that does not exceed `weight`."""
+    collector = workspace.collector
+    collector.sentence_weight, collector.sentence_passage = max(weight, 1), ABSENT
+    collector.remaining_work = get_fields(batch).work_limit
+    start_scan(workspace)
+    for segment in segments:
+        is_recent = segment.last_arrival_time >= workspace.query.imported_since
+        if is_recent and collector.remaining_work >= 0:
+            search_segment(workspace, segment, saturations[LENGTH_CLASS_COUNT:])
+    collector.sentence_weight = 0
+    return int(collector.sentence_passage)
+
+
+@subroutine
+def _choose_rank_among_cues(workspace: Struct, segments: Array, passage: int, rank: int) -> int:
+    """Return the rank that the best sentence's `passage` displaces, or ABSENT.
+
+    That is 0 if the sentence outweighs that whole result, and `rank` if it lacks only one term.
+    """
+    _load_passage(workspace, segments, passage)
+    weight, count = weigh_best_sentence(workspace)
+    _load_passage(workspace, segments, workspace.collector.results[0].passage)
+    if weight >= weigh_terms(workspace, 0, count_tokens(workspace.passage))[0]:
+        return 0
+    return rank if count == workspace.query.term_count - 1 else ABSENT
+
+
+@subroutine
+def _promote_partial_passages(
+    batch: Array, workspace: Struct, segments: Array, saturations: Array
+) -> None:
+    """Give the first page the best sentence, and `complete_passage` unless it has nearly all."""
+    collector, top_k = workspace.collector, get_fields(batch).top_k
+    if not MIN_SENTENCE_TERMS < workspace.query.term_count <= MAX_RANKING_TERMS:
+        return
+    weight, count, is_last_best, has_partial = _weigh_page(workspace, segments, top_k)
+    if count >= workspace.query.term_count - 1:
+        return
+    passage = _find_better_sentence(batch, workspace, segments, saturations, weight)
+    if passage != ABSENT:
+        rank = top_k - 1 - (is_last_best and top_k > 2)
+        # With cues, the later results are ranked by those, and are often the only holders.
+        if count_terms(batch, collector.query_index) > workspace.query.term_count:
+            rank = _choose_rank_among_cues(workspace, segments, passage, rank)
+        if rank != ABSENT:
+            _add_to_page(collector, segments, passage, top_k, rank)
+        _, _, is_last_best, has_partial = _weigh_page(workspace, segments, top_k)
+    if collector.complete_score and not has_partial:
+        rank = top_k - 1 - (is_last_best and top_k > 2)
+        _add_to_page(collector, segments, collector.complete_passage, top_k, rank)
 
 
 @subroutine
@@ -194,7 +259,7 @@ def promote_complete_passages(
         return
     load_query(query, batch, collector.query_index)
     # Only a rescored ranking can have passed over a higher score than its own.
-    max_score, has_complete, has_partial = MAX_SCORE * query.is_rescored, False, False
+    max_score, has_complete = MAX_SCORE * query.is_rescored, False
     for rank in range(get_fields(batch).pages[collector.query_index] * top_k):
         passage = collector.results[rank].passage
         if passage != ABSENT:
@@ -205,14 +270,13 @@ def promote_complete_passages(
             )
             max_score = max(max_score, score)
             has_complete |= _has_terms(workspace, 0, workspace.passage.sentence_count, 0)
-            has_partial |= _has_terms(workspace, 0, workspace.passage.sentence_count, 1)
         if rank < top_k - 1:
             continue
         if not has_complete:
             collector.fixed_count = rank * (rank >= top_k)
             if not _find_complete_passage(workspace, segments, saturations, max_score):
-                if rank < top_k and not has_partial:
-                    _promote_partial_passage(workspace, segments, saturations, max_score, rank)
+                if rank < top_k:
+                    _promote_partial_passages(batch, workspace, segments, saturations)
                 return
-            _insert_result(collector, segments[collector.complete_passage >> 32], rank)
+            _insert_result(collector, segments, collector.complete_passage, rank)
         has_complete = False

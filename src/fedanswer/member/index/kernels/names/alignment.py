@@ -13,6 +13,7 @@ from fedanswer.member.index.kernels.names.people import (
     IGNORED,
     compare_personal_word,
     evaluate_person,
+    get_synonym_cost,
     is_transliteration,
 )
 from fedanswer.member.index.kernels.names.spellings import compare_spellings, measure_plain_distance
@@ -30,15 +31,6 @@ _MIN_RESPELLED_JOIN_LENGTH = 6
 
 
 @subroutine
-def _get_synonym_cost(name: Struct, index: int, found: Struct) -> int:
-    for number in range(name.synonym_count):
-        synonym = name.synonyms[number]
-        if synonym.hash == found.hash and synonym.index == index:
-            return int(synonym.cost)
-    return NO_MATCH
-
-
-@subroutine
 def _compare_word(name: Struct, index: int, found: Struct) -> int:
     if name.words[index].hash == found.hash:
         return EXACT
@@ -48,7 +40,7 @@ def _compare_word(name: Struct, index: int, found: Struct) -> int:
         cost = compare_personal_word(name, index, found)
     else:
         cost = compare_organization_word(name, index, found)
-    return min(cost, _get_synonym_cost(name, index, found))
+    return min(cost, get_synonym_cost(name, index, found))
 
 
 @subroutine
@@ -125,7 +117,7 @@ def _limit_typing_errors(aligner: Struct, name: Struct) -> None:
         is_lone = name.core == 1 << link.index and link.stop - link.start == 1
         if link.cost and is_lone and _is_in_english_text(found) and not has_legal_form:
             edit_count += 0 if is_transliteration(asked, found) else 2
-        if link.cost < CLOSE or _get_synonym_cost(name, link.index, found) == link.cost:
+        if link.cost < CLOSE or get_synonym_cost(name, link.index, found) == link.cost:
             continue
         if count_bits(link.asked) + link.stop - link.start > 2:
             edit_count += 2

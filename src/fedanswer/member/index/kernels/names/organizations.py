@@ -17,6 +17,7 @@ from fedanswer.member.index.kernels.names.words import (
     get_flags,
     get_length,
     have_same_letters,
+    is_probable_name,
 )
 from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.names import flags as flag
@@ -86,16 +87,21 @@ def is_distinctive(name: Struct, words: int) -> bool:
 
 
 @subroutine
-def _has_leading_word(text: Struct, start: int, is_partial: bool) -> bool:
-    """An English word before a whole name is usually its role, such as "Beneficiary"."""
+def _has_leading_word(text: Struct, name: Struct, start: int, linked: int) -> bool:
+    """Return whether the word before `start` may belong to the name. A capital is no evidence.
+
+    It does if it replaces the name's first word, or is a given name. Any other name counts only
+    before English words, as in "Dravenport Freight" for "Freight".
+    """
     flags = get_flags(text, start - 1)
     if not start or get_flags(text, start) & _DIVIDES_WORDS or flags & flag.HAS_DIGIT:
         return False
-    if is_partial:
+    if not linked >> name.first & 1:
         return not flags & flag.LOWER_CASE
-    is_unlisted = not cast_address(text.words[start - 1].row, np.float32)[flag.WORD_SHARE]
-    is_name = is_unlisted or flags & (flag.CENSUS_NAME | flag.ORDINARY) == flag.CENSUS_NAME
-    return is_name and flags & flag.TITLE_CASE != 0
+    is_ambiguous = (name.words[name.first].flags & flag.ENGLISH | flags & flag.GIVEN_NAME) != 0
+    is_listed = cast_address(text.words[start - 1].row, np.float32)[flag.WORD_SHARE] > 0
+    is_ambiguous &= flags & flag.CENSUS_NAME != 0 or not is_listed  # Unlike "Orig".
+    return is_ambiguous and flags & flag.TITLE_CASE != 0 and is_probable_name(text, start - 1)
 
 
 @subroutine
@@ -167,12 +173,14 @@ def evaluate_organization(aligner: Struct, name: Struct) -> bool:
     is_altered = missing_count + inner > 0 or is_reordered
     if is_altered and has_prose:
         return False
-    before = _has_leading_word(text, first.start, missing_count > 0)
+    before = _has_leading_word(text, name, first.start, linked)
     after, legal_count = _count_trailing_words(text, last.stop)
     if name.has_legal_form and after == 1 and legal_count and _is_affiliate(text, last.stop):
         return False
     extra_count = before + inner + after
-    is_continued = extra_count > 0 or (not legal_count and _is_continued(text, last.stop))
+    is_replaced = before and not linked >> name.first & 1  # Another leading word is only a doubt.
+    is_continued = is_replaced or inner + after > 0
+    is_continued |= not legal_count and _is_continued(text, last.stop)
     if missing_count and is_continued and linked_count < MIN_SUFFICIENT_WORDS + missing_count:
         return False
     # A name with another word in place of one, or with only its two ends, is another name.

@@ -20,6 +20,7 @@ from fedanswer.member.index.kernels.names.words import (
     get_row_flags,
     hash_letters,
     have_same_letters,
+    is_probable_name,
 )
 from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.names import flags as flag
@@ -43,6 +44,36 @@ def is_transliteration(asked: Struct, found: Struct) -> bool:
 
 
 @subroutine
+def get_synonym_cost(name: Struct, index: int, found: Struct) -> int:
+    """Return the cost of `found` as a listed variant of word `index`, or NO_MATCH."""
+    for number in range(name.synonym_count):
+        synonym = name.synonyms[number]
+        if synonym.hash == found.hash and synonym.index == index:
+            return int(synonym.cost)
+    return NO_MATCH
+
+
+@subroutine
+def is_known_variant(name: Struct, text: Struct, link: Struct) -> bool:
+    """Return whether `link` is a nickname or differs only in silent and equivalent letters."""
+    asked, found = name.words[link.index], text.words[link.start]
+    is_listed = get_synonym_cost(name, link.index, found) < NO_MATCH
+    return is_listed or not measure_plain_distance(asked, found)
+
+
+@subroutine
+def _differs_in_gender(asked: Struct, found: Struct) -> bool:
+    """Return whether only one of two given names ends in "a", as "Casimira" does."""
+    left, right = cast_address(asked.address, np.uint8), cast_address(found.address, np.uint8)
+    if right[found.length - 1] == ord("a"):
+        left, right, asked, found = right, left, found, asked
+    ending = right[found.length - 1]
+    if left[asked.length - 1] != ord("a") or ending == ord("a") or ending == ord("h"):
+        return False
+    return bool(found.length + (ending != ord("o")) == asked.length)
+
+
+@subroutine
 def compare_personal_word(name: Struct, index: int, found: Struct) -> int:
     """Return the cost of the different word `found` in the role of word `index`."""
     asked = name.words[index]
@@ -58,6 +89,8 @@ def compare_personal_word(name: Struct, index: int, found: Struct) -> int:
     if name.count > 1 and count_bits(name.core & ~name.initials) < 2:
         return NO_MATCH
     cost = compare_spellings(asked, found)
+    if cost == CLOSE and index == name.first < name.last and _differs_in_gender(asked, found):
+        return LOOSE
     return cost if name.count > 1 or cost == CLOSE else NO_MATCH
 
 
@@ -288,6 +321,8 @@ def _get_context_cost(
     is_complete = not (is_uncertain and (missing or initials or (after and not precedes_given)))
     if before and is_complete and not _is_given_or_initial(text, first.start - before):
         before = 0
+    if before == 1 and not missing and not is_probable_name(text, first.start - 1):
+        before = 0  # "Remitter L. Marchetti"
     mention.start, mention.stop = first.start - before, last.stop + after
     mention.reasons |= _INCOMPLETE if missing | initials | before | inner | after else 0
     if name.count == 1:
@@ -323,10 +358,11 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
     text, mention, links = aligner.text, aligner.mention, aligner.links
     first, last = links[0], links[aligner.link_count - 1]
     linked = initials = variants = inner = cost = order_cost = mention.reasons = 0
-    has_loose_spelling = False
+    has_loose_spelling = has_exact_word = False
     for number in range(aligner.link_count):
         link = links[number]
         linked, cost = linked | link.asked & name.core, cost + link.cost
+        has_exact_word |= link.cost < CLOSE or is_known_variant(name, text, link)
         is_single = link.stop - link.start == count_bits(link.asked) == 1
         if is_single and (name.initials & link.asked or get_length(text, link.start) == 1):
             initials |= link.asked
@@ -341,6 +377,8 @@ def evaluate_person(aligner: Struct, name: Struct) -> bool:
     if count_bits(linked) < min(name.count, 2) or not linked & name.anchors:
         return False
     if max(inner, cost) >= NO_MATCH or _is_prose(aligner, first, last):
+        return False
+    if inner and not has_exact_word:  # Two misspellings around another word meet by chance.
         return False
     context_cost = _get_context_cost(aligner, name, name.core & ~linked, initials, inner)
     has_other_names = inner > 0 or mention.stop - mention.start > last.stop - first.start

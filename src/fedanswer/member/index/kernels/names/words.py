@@ -40,6 +40,10 @@ _CLASS_NUMBERS = np.array(
 )
 _MAX_LEGAL_FORM_WORDS = 6
 _SHOWN_CARD_DIGITS = 4
+_MIN_STEM_LENGTH = 3
+_AGENT_ENDINGS = tuple(int.from_bytes(ending) for ending in (b"er", b"or", b"ee"))
+# A surname's share of people over its share of text: typically 100, and 5 for "Merchant".
+_MIN_NAME_RATIO = 10
 
 
 @subroutine
@@ -269,6 +273,34 @@ def combine_flags(text: Struct, start: int, stop: int) -> int:
     for index in range(start, stop):
         flags |= get_flags(text, index)
     return flags
+
+
+@subroutine
+def _is_agent_noun(text: Struct, word: Struct) -> bool:
+    """Return whether `word` is an English word with the ending of "Remitter" or "Drawee"."""
+    letters, size = cast_address(word.address, np.uint8), word.length - 2
+    if size < _MIN_STEM_LENGTH:
+        return False
+    ending = letters[size] << 8 | letters[size + 1]
+    is_found = False
+    for length in range(size - (letters[size - 1] == letters[size - 2]), size + 2):
+        row = find_row(text.table, hash_letters(word.address, length))
+        is_found |= get_row_flags(row) & flag.ENGLISH != 0
+    return is_found and ending in _AGENT_ENDINGS
+
+
+@subroutine
+def is_probable_name(text: Struct, index: int) -> bool:
+    """Return whether word `index` suggests a name by its spelling, whatever its capitals."""
+    word = text.words[index]
+    shares = cast_address(word.row, np.float32)
+    if word.flags & flag.ORDINARY or shares[flag.GIVEN_NAME_SHARE]:
+        return not word.flags & flag.ORDINARY
+    if not word.flags & flag.FREQUENT_NAME and (
+        word.flags & flag.ENGLISH or _is_agent_noun(text, word)
+    ):
+        return False
+    return not 0 < shares[flag.SURNAME_SHARE] < _MIN_NAME_RATIO * shares[flag.WORD_SHARE]
 
 
 @subroutine

@@ -39,6 +39,7 @@ from fedanswer.member.index.kernels.subjects.qualifiers import (
     ROUTING_NUMBER_SHARE,
     read_digits,
 )
+from fedanswer.member.index.kernels.subjects.short_numbers import is_short_number
 from fedanswer.member.index.kernels.subjects.terms import (
     ARGUMENT_OFFSET,
     ARGUMENT_SIZE,
@@ -212,11 +213,13 @@ def _load_condition(workspace: Struct, condition: Struct, batch: Array, part: in
     """Fill `condition`, whose role is set. Return the `Omission` that prevents its search, or 0."""
     fields, subject, text = get_fields(batch), workspace.subject, workspace.aligner.text
     kind, value = fields.part_kinds[part], get_pointer(fields.plan_bytes, fields.part_starts[part])
+    size = fields.part_stops[part] - fields.part_starts[part]
     lookup = cast_address(fields.lookup_addresses[part], np.int64)
     terms, term_count = get_pointer(lookup, HEADER_SIZE), lookup[TERM_COUNT]
     argument = cast_address(fields.lookup_addresses[part] + lookup[ARGUMENT_OFFSET], np.uint8)
     condition.check, condition.number, condition.term_count = lookup[CHECK], ABSENT, 0
     condition.is_free_text = _FREE_TEXT_KINDS >> kind & 1
+    condition.is_short_number = condition.role == REQUIRED and is_short_number(kind, value, size)
     if condition.check == NAME_CHECK:
         read_words(text, argument, 0, lookup[ARGUMENT_SIZE])
         is_letter = text.count == 1 == text.words[0].length  # Nearly every record may have it.
@@ -237,7 +240,7 @@ def _load_condition(workspace: Struct, condition: Struct, batch: Array, part: in
     elif condition.check != NO_CHECK:
         split_words(text, argument, 0, lookup[ARGUMENT_SIZE])
         copy_letters(condition, text)
-    _load_value(subject, condition, kind, value, fields.part_stops[part] - fields.part_starts[part])
+    _load_value(subject, condition, kind, value, size)
     return 0
 
 

@@ -35,6 +35,7 @@ CONDITION_DTYPE = define_struct(
     owner_parts="i8",  # The bits of the parts that it qualifies, or ANY_OWNER.
     word_count="i8",
     word_hashes=("i8", MAX_NAME_WORDS),  # Of a name as it was typed, without titles.
+    is_short_number="i8",  # See `short_numbers`.
     term_count="i8",
     letter_count="i8",
     possessive_count="i8",  # Of the further `letters`, which repeat them with each possessive "s".

@@ -44,6 +44,7 @@ from fedanswer.member.index.kernels.subjects.qualifiers import (
     find_own_accounts,
     get_role,
 )
+from fedanswer.member.index.kernels.subjects.short_numbers import has_labelled_number
 from fedanswer.member.index.kernels.subjects.unquoted import (
     has_spelled_chunk,
     has_unquoted_sentence,
@@ -186,9 +187,9 @@ def _split_text(workspace: Struct, segment: Struct, start: int, stop: int) -> No
 
 
 @subroutine
-def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sentence: int) -> bool:
-    """Return whether the text of `sentence` passes the check of `condition`."""
-    subject, passage, text = workspace.subject, workspace.passage, workspace.aligner.text
+def _load_text(workspace: Struct, segment: Struct) -> bool:
+    """Set `subject.loaded_address` to the current record, or return False if that is corrupt."""
+    subject = workspace.subject
     if subject.loaded_document != subject.record.document:
         source, is_readable = load_record(workspace, segment, subject.record.document & INDEX_MASK)
         if not is_readable:
@@ -199,6 +200,15 @@ def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sente
             get_address(source, 0),
         )
         subject.remaining_work -= _DECOMPRESSION_WORK * segment.is_compressed
+    return True
+
+
+@subroutine
+def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sentence: int) -> bool:
+    """Return whether the text of `sentence` passes the check of `condition`."""
+    subject, passage, text = workspace.subject, workspace.passage, workspace.aligner.text
+    if not _load_text(workspace, segment):
+        return False
     subject.remaining_work -= _SENTENCE_WORK
     source = cast_address(subject.loaded_address + passage.text_offset, np.uint8)
     start, stop = passage.text_offsets[sentence], passage.text_offsets[sentence + 1]
@@ -255,6 +265,22 @@ def _has_field_term(
 
 
 @subroutine
+def _is_bare_number(
+    workspace: Struct, segment: Struct, condition: Struct, sentence: int, position: int
+) -> bool:
+    """The first of a number's terms is its own. Any other is that of an amount."""
+    passage, text = workspace.passage, workspace.aligner.text
+    if not condition.is_short_number or passage.tokens[position] != condition.terms[0].index:
+        return False
+    if not _load_text(workspace, segment):
+        return True
+    source = cast_address(workspace.subject.loaded_address + passage.text_offset, np.uint8)
+    split_words(text, source, passage.text_offsets[sentence], passage.text_offsets[sentence + 1])
+    workspace.subject.remaining_work -= _SENTENCE_WORK
+    return not has_labelled_number(text, condition.number)
+
+
+@subroutine
 def _offer_phrase(
     workspace: Struct, segment: Struct, condition: Struct, sentence: int, position: int
 ) -> None:
@@ -270,7 +296,8 @@ def _offer_phrase(
     is_untyped = condition.check == ADDRESS_CHECK and _has_field_term(
         workspace, segment, condition, STREET_START_FIELD, position, position + 1
     )
-    cost = UNCONFIRMED if is_untyped else 0
+    is_bare = _is_bare_number(workspace, segment, condition, sentence, position)
+    cost = UNCONFIRMED if is_untyped or is_bare else 0
     if cost > condition.cost or (cost == condition.cost and score <= condition.hit.score):
         return
     if is_untyped:  # If the words start a parsed address, its fields decide.
@@ -287,7 +314,7 @@ def _offer_phrase(
             workspace, segment, condition, sentence
         )
     if is_match:
-        condition.cost, condition.reasons = cost, _PARTIAL if is_untyped else 0
+        condition.cost, condition.reasons = cost, _PARTIAL if cost else 0
         _set_hit(workspace, condition, sentence, sentence, score)
 
 
