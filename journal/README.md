@@ -20,6 +20,7 @@ In each area, entries about replaced designs come last.
 | | [identifier-matching](identifier-matching.md) | Matching identifiers and names across formats (replaced) |
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from (replaced) |
 | Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: the models, their first-run leak rates, and scammers' claims |
+| | [unquoted-text](unquoted-text.md) | Sentences that are found and never quoted, a row's columns, and the choice of an excerpt's sentences |
 | | [masked-values](masked-values.md) | Masking on the digit stream, a label's scope, false all-clears and the lookup budget |
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
 | | [document-store](document-store.md) | Storing documents in the index's segments |
@@ -254,7 +255,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [flowed-mail-splits-values](bug-flowed-mail-splits-values.md) | Flowed mail split its values |
 | [footer-releases-forwarded-advice](bug-footer-releases-forwarded-advice.md) | Counsel's forwarded mail was quoted below a stock footer |
 | [footer-with-other-subject-hides-thread](bug-footer-with-other-subject-hides-thread.md) | A footer that does not say `this email` withheld the earlier messages |
-| [footer-withholds-attachment](bug-footer-withholds-attachment.md) | A mail's footer withholds its attachments (open) |
+| [footer-withholds-attachment](bug-footer-withholds-attachment.md) | A mail's footer withheld its attachments |
 | [footnote-after-punctuation-hides-holder](bug-footnote-after-punctuation-hides-holder.md) | A footnote after a period hid an account |
 | [form-field-and-long-legend-lose-marking](bug-form-field-and-long-legend-lose-marking.md) | A form's field or check box marked nothing |
 | [formatted-cell-crashes-import](bug-formatted-cell-crashes-import.md) | One formatted cell crashed the import |

@@ -1,4 +1,4 @@
-# A mail's footer withholds its attachments (open)
+# A mail's footer withheld its attachments
 
 **Found by:** an independent, model-written test of the importers and questions.
 
@@ -11,4 +11,6 @@ accounts were "no match".
 importer wrote after the body [released an attached SAR](bug-sar-attachment-after-footer-is-quoted.md),
 [outdated stored mails](bug-attachment-separator-outdates-stored-mail.md) and [showed a withheld claim](bug-attachment-boundary-shows-withheld-claim.md). Both are undone.
 
-**Test:** `test_attachment_after_a_footer_that_claims_privilege_is_kept` in `tests/disclosure/test_known_issues.py` (expected to fail).
+**Fix:** [Unquoted text](unquoted-text.md).
+
+**Test:** `test_text_below_a_stock_claim_is_kept_and_unquoted` in `tests/disclosure/test_disclaimers.py`.

@@ -47,11 +47,16 @@ def main() -> None:
         _report_rate(f"{path.name}, texts passed", passed, len(remainders), is_verbose)
     for path in arguments.ordinary:
         texts, start_s = read_texts(path), time.process_time()
-        redactions = [each for text in texts for each in disclose_text(text).redactions]
+        results = list(map(disclose_text, texts))
         duration_us = (time.process_time() - start_s) * 1e6
-        withheld = [each.text for each in redactions if each.is_withheld]
+        withheld = [each.text for item in results for each in item.redactions if each.is_withheld]
         sentence_count = sum(len(split_sentences(normalize_text(text))) for text in texts)
         _report_rate(f"{path.name}, sentences withheld", withheld, sentence_count, is_verbose)
+        unquoted = [
+            item.text[span.start : span.end] for item in results for span in item.unquoted_spans
+        ]
+        total_count = sum(len(item.text.split()) for item in results)
+        _report_rate(f"{path.name}, words unquoted", " ".join(unquoted).split(), total_count, False)
         word_count = sum(len(text.split()) for text in texts)
         print(f"{path.name}, CPU time per 100 words: {100 * duration_us / word_count:.0f} us")
 
