@@ -44,7 +44,12 @@ def test_weak_statement_amid_a_complaint_is_never_quoted():
 
 @pytest.mark.parametrize(
     ("text", "is_quoted"),
-    [("yes " * 39, True), ("yes " * 40, False), ("yes " * 38 + "and, " + "yes " * 39, True)],
+    [
+        ("yes " * 39, True),
+        ("yes " * 40, False),
+        ("yes " * 38 + "and, " + "yes " * 39, True),
+        ("yes " * 30 + "(twice) " + "yes " * 30, True),
+    ],
 )
 def test_forty_words_without_punctuation_are_unquoted(text, is_quoted):
     assert bool(get_quotable_text(disclose_text(text))) == is_quoted

@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 
 from fedanswer.member.disclosure.concepts import encode_concepts
+from fedanswer.member.disclosure.sentences import split_sentences
 from fedanswer.member.disclosure.topics import ScoredSentence
 
 FOOTER_RADIUS = 300  # Characters on each side of the word that claims privilege.
@@ -33,7 +34,6 @@ _WARNING = re.compile(
     r"|intended (?:solely|only|exclusively|for)|prohibited|forbidden|notify the sender)"
 )
 _MAIL = re.compile(r"(?i)\b(?:e-?mail|message)")
-_SENTENCE_END = re.compile(r"[.!?] |\n")
 
 
 def find_claims(text: str) -> Iterator[int]:
@@ -42,10 +42,12 @@ def find_claims(text: str) -> Iterator[int]:
     It speaks of its own message or is near a warning to other readers. One that names the
     attorney-client privilege or work product is a legend instead.
     """
-    for match in _CLAIM.finditer(text) if "privileg" in text.lower() else ():
+    spans = split_sentences(text) if "privileg" in text.lower() else []
+    for match in _CLAIM.finditer(text) if spans else ():
         before, after = _get_surroundings(text, match.start())
-        opening = _SENTENCE_END.split(before)[-1]
-        sentence = opening + _SENTENCE_END.split(after)[0]
+        start, end = spans[bisect_right(spans, (match.start() + 1,)) - 1]
+        opening = text[max(start, match.start() - FOOTER_RADIUS) : match.start()]
+        sentence = opening + after[: end - match.start()]
         is_stock = _OWN_MESSAGE.search(sentence) or (
             _WARNING.search(before + after) and not _OTHER_DOCUMENT.search(sentence)
         )

@@ -31,7 +31,7 @@ _OWN_MATTER = _ACTORS | encode_concepts(
 # The classifier has already decided a topic's name, with the claim that may precede it.
 _EXCLUDED = TOPICS | encode_concepts("consumer consumer_credit threat")
 _SCAM_CALL = encode_concepts("threat second_person")
-_WORD = re.compile(r"\S+")
+_CHUNK = re.compile(r"\S+")
 _OPENER = re.compile(r"(?i)the|an?|this|that|per|some|law|do|don't|\d{6,}")
 _OBJECT = re.compile(r"(?i)us|bank")
 _ACCOUNT = re.compile(r"\d{6}")
@@ -44,7 +44,7 @@ def find_restricted_fragments(text: str, sentence: ScoredSentence) -> Iterator[F
     """Yield the restricted runs of words of `sentence`, with offsets in `text`."""
     for match in find_form_numbers(text[sentence.start : sentence.end]):
         yield MAX_SCORE, sentence.start + match.start(), sentence.start + match.end()
-    matches = list(_WORD.finditer(text, sentence.start, sentence.end))
+    matches = list(_CHUNK.finditer(text, sentence.start, sentence.end))
     words = [match[0].rstrip(".!?") for match in matches]
     min_score = MIN_NARRATIVE_SCORE if sentence.prior < 0 else MIN_NOTE_SCORE
     firsts = [index for index, word in enumerate(words) if _may_start_statement(word)]

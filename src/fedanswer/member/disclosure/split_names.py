@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.text.boundaries import LETTER_WORD
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_words
 from fedanswer.member.text.qualifiers import list_party_words
 
@@ -34,7 +35,7 @@ _LABEL = re.compile(
     r"(?:\\*[\"']? ?[:=>] ?\\*[\"']?|(?:,? please)?\?\s(?:[\w ]{1,24}: )?"
     r"(?i:(?:sure|yes|yeah|ok|okay|um|uh|it's|it is)[,.]? )*)"
 )
-_WORD = r"[^\W\d_]+(?:['-][^\W\d_]+)*"
+_WORD = LETTER_WORD.pattern
 # Further words count only up to a delimiter, since they may otherwise be the next field's label.
 _VALUE = re.compile(
     rf"(?:{_WORD}(?: {_WORD}){{0,3}}(?=[.,;|<\"'\\\n]| \[|\s*\Z)|{_WORD})(?![\w:=/@]|[.'-]\w)"

@@ -13,7 +13,7 @@ from fedanswer.member.disclosure.sentences import Spans
 # The topic model misses a statement whose bounds it does not know.
 RUN_ON_WORDS = 40
 
-_PAUSE = re.compile(r"[,;:.!?] ")
+_PUNCTUATION = re.compile(r"""[,;:.!?)"] | [("]""")
 
 
 class UnquotedSpan(NamedTuple):
@@ -47,4 +47,4 @@ def list_unquoted_spans(text: str, sentences: Spans, privileged: range) -> list[
 
 
 def _is_run_on(sentence: str) -> bool:
-    return any(run.count(" ") + 1 >= RUN_ON_WORDS for run in _PAUSE.split(sentence))
+    return any(run.count(" ") + 1 >= RUN_ON_WORDS for run in _PUNCTUATION.split(sentence))

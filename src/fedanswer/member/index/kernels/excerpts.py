@@ -8,6 +8,7 @@ from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import (
     count_term,
+    count_tokens,
     decode_passage,
     decode_sentences,
     get_text_offset,
@@ -62,24 +63,35 @@ def _overlaps_hit(hits: Array, start: int, stop: int) -> bool:
 
 
 @subroutine
-def _append_passage(excerpt: Struct, passage: Struct) -> None:
-    """Append the sentences of the decoded `passage`. A field has the terms of its label too."""
+def _mark_term(excerpt: Struct, passage: Struct, term: int, column: int) -> None:
+    """Set bit `column` in those sentences of the decoded `passage` that have `term`."""
+    if term != ABSENT and count_term(passage, term, 0, count_tokens(passage)):
+        for index in range(passage.sentence_count):
+            start, stop = passage.token_offsets[index], passage.token_offsets[index + 1]
+            has_term = count_term(passage, term, start, stop) > 0
+            excerpt.sentences[excerpt.count + index].terms |= has_term << column
+
+
+@subroutine
+def _append_passage(excerpt: Struct, passage: Struct, segment: Struct, terms: Array) -> None:
+    """Append the sentences of the decoded `passage`. A field also has its label's `terms`."""
     for index in range(passage.sentence_count):
         sentence = excerpt.sentences[excerpt.count + index]
         sentence.start = passage.text_offset + passage.text_offsets[index]
         sentence.stop = passage.text_offset + passage.text_offsets[index + 1]
         sentence.flags, sentence.is_chosen, sentence.terms = passage.flags[index], False, 0
-        start, stop = passage.token_offsets[index], passage.token_offsets[index + 1]
-        for column in range(excerpt.term_count):
-            count = count_term(passage, excerpt.term_indexes[column], start, stop)
-            if sentence.flags & (FIELD | QUOTED_IF_MATCHED) == FIELD:
-                count += count_term(passage, excerpt.label_indexes[column], start, stop)
-            sentence.terms |= (count > 0) << column
+    for column in range(excerpt.term_count):
+        _mark_term(excerpt, passage, find_term(segment, terms[column]), column)
+        if passage.flags[passage.sentence_count - 1] & FIELD:
+            label_term = find_term(segment, int(terms[column]) ^ LABEL_TERM_MASK)
+            _mark_term(excerpt, passage, label_term, column)
     excerpt.count += passage.sentence_count
 
 
 @subroutine
-def _list_sentences(workspace: Struct, segment: Struct, index: int, hits: Array) -> int:
+def _list_sentences(
+    workspace: Struct, segment: Struct, index: int, hits: Array, terms: Array
+) -> int:
     """List the passages near `index`, those with `hits`, and the document's first and last.
 
     Return the position of the first sentence of passage `index`.
@@ -97,7 +109,7 @@ def _list_sentences(workspace: Struct, segment: Struct, index: int, hits: Array)
         if is_listed or _overlaps_hit(hits, passage.text_offset, stop):
             if excerpt.term_count:
                 decode_passage(passage, segment, current)
-            _append_passage(excerpt, passage)
+            _append_passage(excerpt, passage, segment, terms)
         current, distance = following[current], distance - 1
     return position
 
@@ -266,16 +278,6 @@ def _copy_sentences(excerpt: Struct, target: Array, record: Array, bounds: tuple
 
 
 @subroutine
-def _bind_terms(excerpt: Struct, batch: Array, query_index: int, segment: Struct) -> None:
-    fields = get_fields(batch)
-    terms = get_pointer(fields.terms, fields.term_offsets[query_index])
-    excerpt.term_count = count_terms(batch, query_index)
-    for column in range(excerpt.term_count):
-        excerpt.term_indexes[column] = find_term(segment, terms[column])
-        excerpt.label_indexes[column] = find_term(segment, int(terms[column]) ^ LABEL_TERM_MASK)
-
-
-@subroutine
 def write_excerpt(
     workspace: Struct, batch: Array, row: int, segment: Struct, target: Array, budget: int
 ) -> int:
@@ -287,8 +289,12 @@ def write_excerpt(
     fields, excerpt = get_fields(batch), workspace.excerpt
     query_index, index = row // fields.top_k, fields.passages[row] & INDEX_MASK
     hits = get_pointer(fields.excerpt_ranges, row * 2 * EXCERPT_RANGE_COUNT)
-    _bind_terms(excerpt, batch, query_index, segment)
-    main = _list_sentences(workspace, segment, index, hits) + max(fields.best_sentences[row], 0)
+    first_column, excerpt.term_count = (
+        fields.term_offsets[query_index],
+        count_terms(batch, query_index),
+    )
+    main = _list_sentences(workspace, segment, index, hits, get_pointer(fields.terms, first_column))
+    main += max(fields.best_sentences[row], 0)
     terms = (1 << count_words(batch, query_index)) - 1
     if hits[1]:
         main = _find_main_sentence(excerpt, hits)
@@ -308,7 +314,7 @@ def write_excerpt(
     _add_hits(excerpt, hits, budget)
     if following != ABSENT:
         _add_sentence(excerpt, following, (excerpt.size + budget) // 2)
-    rarities = get_pointer(fields.term_rarities, fields.term_offsets[query_index])
+    rarities = get_pointer(fields.term_rarities, first_column)
     _add_relevant_sentences(excerpt, main, terms, rarities, budget)
     _add_context(excerpt, main, budget)
     document = get_columns(segment).passage_documents[index]

@@ -166,8 +166,6 @@ WORKSPACE_DTYPE = define_struct(
         size="i8",
         count="i8",
         term_count="i8",
-        term_indexes=("i4", MAX_PATTERN_TERMS),  # In the record's segment, or ABSENT.
-        label_indexes=("i4", MAX_PATTERN_TERMS),
         sentences=(  # In the order of the text. `terms` is a bitmap over the query's.
             define_struct(start="i4", stop="i4", terms="i8", flags="u1", is_chosen="u1"),
             _EXCERPT_PASSAGES * MAX_PASSAGE_SENTENCES,
