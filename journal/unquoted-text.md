@@ -1,0 +1,59 @@
+# Unquoted text, columns and the choice of an excerpt
+
+## Problem
+
+A sentence was either withheld or quoted, and two kinds of text fit neither.
+
+- **Text below a footer.** `This email is privileged and confidential` precedes both counsel's forwarded advice and an ordinary attachment. 161 lines of rules about
+  signatures, headers and a footer's subject told them apart. Each of their fixes reopened the opposite bug, and four stayed open.
+- **Run-on text.** The topic model misses a weak statement whose bounds it does not know. A lower threshold would withhold ordinary calls.
+
+An excerpt had its own faults. In a model-written trial, 7 of 7 questions such as `What is the remaining balance on account ...?` cited the record and omitted the fact, without a mark.
+And columns beside a row's text, which are now searched, must not be quoted merely because they are adjacent.
+
+## Decision
+
+Each sentence has flags in the forward index, and one kernel chooses an excerpt's sentences from a table of them.
+
+| Rule | Why |
+|---|---|
+| The flags read only the form of what withholding leaves | If they read a score, "found, no excerpt" would suggest a SAR. So a stock claim now survives withholding. |
+| A claim that is withheld all the same, as by a member's rule, withholds all later text | The text would otherwise lose its flag |
+| Words below a claim are omitted from the index | A check at search time would have left their frequencies, features and ranking |
+| Phrases, prefixes and ranges skip an unquoted sentence, and a phrase does not continue into one. A code word must lie between two spaces. | Repeated guesses would spell the sentence out. Exclusions use the same check. |
+| Run-on text confirms a name of ordinary words, unless it has a stop word | A transcript has no capitals, so `blue harbor trading` would be a silent miss. A clause that is asked as a name still fails. |
+| A footer covers a whole file, but only the text below it in a mail | A file's footer is stored last. Covering the text above in mails would unquote all mail of a bank with such a footer. |
+| Each column is withheld by itself, and masked together with the text | After `We filed a SAR.`, the line `Account: ...` would count as a continuation, and its holder be lost. A PIN that a column repeats needs the text. |
+| A row without remaining text loses its columns | An excerpt of columns alone would show that text was withheld |
+| A label's words have terms of their own | They match no pattern, and a question's words can still choose a declared column |
+| An omitted column has no mark | Every row would seem cut |
+
+## Figures
+
+The notes and statements are model-written.
+
+| Input | 0.4.0 | Now |
+|---|---|---|
+| 64 restricted statements, each planted 3 times in complaints without punctuation | Not run | A marker word of 19 of 192 survives withholding, and none is quoted |
+| Unquoted words: 1,747 notes; 857 robocalls; 6,000 complaints | | 0%; 3.9%; 8.6% |
+| XQuAD, 12 silos, no word vectors: the answer is in the first excerpt | 85.7% | 86.0% |
+| Listed recall on the seven sets of investigators' questions | 91.0 to 98.9% | No set is lower |
+
+The share of mail below an outright claim was not measured, for lack of a bank's mail.
+
+## What failed
+
+- At first only `,;:.!?` counted as punctuation. That unquoted 10.9% of the complaints' words and edited prose with a parenthesis, and XQuAD fell to 84.9%. Brackets and quotation marks now count.
+- The first expression for a claim matched across two footers (`confidential.` and `This transmission is privileged`), so the second became a legend.
+- The topic model takes `Any unauthorized review, use or disclosure is prohibited` for a SAR's notice, and its back references then removed the thread. A footer's warning now withholds only itself.
+
+## Rejected without a trial
+
+- **Blanking unquoted text in the stored record.** It would stop every text check at once, and so also those of names in lower case and of handles.
+- **A notice on every phrase.** Nearly every silo has some unquoted text, so it would say nothing.
+- **A legend after any earlier statement on legal advice.** The thread's presence would depend on a withheld sentence.
+
+## Tests that changed
+
+Tests that expected text below a stock claim to be withheld now expect it never to be quoted. A guessed name or account in it is confirmed, even in a lawyer's thread or an attached SAR narrative.
+A bare legend, and a claim of attorney-client privilege or work product, still withhold it.
