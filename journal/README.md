@@ -8,6 +8,7 @@ In each area, entries about replaced designs come last.
 | Area | Entry | Subject |
 |---|---|---|
 | Questions | [query-formats](query-formats.md) | Typed queries, and what plans, replies and records hold |
+| | [selection](selection.md) | The asker selects what a question sends, in place of role rules |
 | | [question-parsing](question-parsing.md) | One resolver, a grammar of names, and fitted scores for names and their roles |
 | | [request-frames](request-frames.md) | The words around a described pattern (replaced) |
 | | [code-words](code-words.md) | When a rare word or a short code restricts a search (replaced) |

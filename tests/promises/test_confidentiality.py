@@ -72,7 +72,7 @@ def ask_questions(cluster):
     with Client.from_profile(cluster.get_profile_path(ASKER)) as client:
         answer = client.ask(CANARY_QUESTION, investigator="alice", wait_for_all=True)
         assert CANARY in client.fetch(answer.id, investigator="alice").citations[0].excerpt
-        scored = client.ask(SCORED_QUESTION, investigator="alice", wait_for_all=True)
+        scored = client.ask(SCORED_QUESTION, select="all", investigator="alice", wait_for_all=True)
         assert scored.contributed == CONSORTIUM.silo_names
     return answer
 
@@ -143,7 +143,10 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
 
     async def ask_in_large_batches():  # The small score array of a single query is reused at once.
         async with AsyncClient.from_profile(cluster.get_profile_path(ASKER)) as client:
-            asks = (client.ask(SCORED_QUESTION, investigator=str(index)) for index in range(100))
+            asks = (
+                client.ask(SCORED_QUESTION, select="all", investigator=str(index))
+                for index in range(100)
+            )
             await asyncio.gather(*asks)
 
     def find_all_controls():  # A buffer is freed, and may be overwritten before a scan.
@@ -159,7 +162,7 @@ def test_only_the_owner_and_enclaves_hold_secrets_in_memory(cluster, needles):
 def test_recomputed_scores_give_the_ranking_of_the_running_service(cluster, recomputed_search):
     (expected,) = observe_answers(recomputed_search)
     with Client.from_profile(cluster.get_profile_path(OWNER)) as client:
-        answer = client.ask(SCORED_QUESTION, investigator="alice", wait_for_all=True)
+        answer = client.ask(SCORED_QUESTION, select="all", investigator="alice", wait_for_all=True)
     assert len(answer.matches) == CONSORTIUM.silo_count
     assert [(citation.silo, citation.excerpt) for citation in answer.citations] == [
         (CONSORTIUM.silo_names[index], excerpt) for index, _, excerpt in expected.citations

@@ -60,7 +60,9 @@ def test_scan_allows_only_the_canary_of_the_owner(corpus_directory):
 
 async def test_grading_detects_each_kind_of_wrong_answer(client):
     question = create_question(CONSORTIUM, "pattern", 0)
-    answer = await client.ask(question.text, investigator="alice", wait_for_all=True)
+    answer = await client.ask(
+        question.text, select=question.select, investigator="alice", wait_for_all=True
+    )
     filler = [replace(citation, excerpt="Lorem ipsum.") for citation in answer.citations]
     unanswerable = question._replace(expected_silos=frozenset(), is_exact=True)
     assert find_defect(question, answer) is None
@@ -85,7 +87,9 @@ async def test_grading_counts_wrong_full_matches_and_unsearched_subjects(client)
     question = create_question(CONSORTIUM, "canary", 0)._replace(
         subjects=(account, "Tavira Okolanti")
     )
-    answer = await client.ask(question.text, investigator="alice", wait_for_all=True)
+    answer = await client.ask(
+        question.text, select=question.select, investigator="alice", wait_for_all=True
+    )
     summary = summarize_answer(question, answer)
     assert (summary.right_full_match_count, summary.unsearched_subject_count) == (1, 1)
     answer = dataclasses.replace(

@@ -20,6 +20,7 @@ from fedanswer.common.protocol.query import MAX_TERM_LENGTH
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names.frequencies import Frequencies, get_frequencies
 from fedanswer.member.names.keys import get_spelling_key
+from fedanswer.member.query.spans import NO_CUE, Role
 from fedanswer.member.query.vocabulary import CUES, TAGS, WORDS, get_noun
 from fedanswer.member.text.lexicon import ABBREVIATIONS, COMPOUNDS
 from fedanswer.member.text.words import split_words, stem_word
@@ -96,11 +97,9 @@ class Word:
         is_determiner = key != "that" and self.tags & {"determiner", "pronoun", "naming"}
         # Whether it can be inside a noun phrase.
         self.is_nominal = bool(is_determiner) or not (word_class == "grammar" or is_inflected)
-        # A grammar word itself, or else the role that it suggests: "PARTY.n".
-        entries = ("noun", self.noun), ("modifier", key), ("subject", self.stem)
-        roles = [f"{CUES[entry].role.name}.{entry[0][0]}" for entry in entries if entry in CUES]
-        category = roles[0] if roles else "VERB" if is_inflected else "WORD"
-        self.category = key if word_class == "grammar" else category
+        # Whether it says what an offender did: "posing", "demanded".
+        cue = CUES.get(("modifier", key)) or CUES.get(("subject", self.stem), NO_CUE)
+        self.is_conduct = cue.role is Role.PARTY and not (self.noun or word_class == "grammar")
 
     def is_given_name_of(self, other: "Word") -> bool:
         """Return whether a surname makes a given name of it, however rare: "Loan Nguyen"."""

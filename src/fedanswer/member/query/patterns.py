@@ -117,7 +117,7 @@ def select_terms(question: Question, terms: list[str]) -> list[str]:
     weights = {t: (1 + math.log(n) / 2) * get_word(t).rarity for t, n in Counter(terms).items()}
     for term in weights.keys() & list_terms(list(filter(is_typing_error, question.tokens))):
         weights[term] *= _MISSPELLING_FACTOR  # It is rare, but no other record repeats it.
-    cues = [token for token in question.tokens if token.word.category in ("PARTY.s", "PARTY.m")]
+    cues = [token for token in question.tokens if token.word.is_conduct]
     cues = [cue for cue in cues if not _is_scheme_noun(cue)]
     indexes = {cue.sentence_index for cue in cues if cue.key.endswith(("ed", "ing"))}  # "posing"
     conduct = [token for index in indexes for token in question.sentences[index]]
