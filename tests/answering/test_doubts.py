@@ -1,4 +1,4 @@
-"""A doubt about a name or a short number lowers the grade, and removes no holder."""
+"""A doubt about a name, a short number or a pattern lowers the grade, and removes no holder."""
 
 import pytest
 
@@ -82,3 +82,19 @@ def test_inserted_word_requires_one_word_without_a_typing_error(record, is_liste
 def test_short_number_is_a_full_match_only_after_a_label(kind, record, expected):
     query = Query(subjects=[Subject(identifiers=[Part(kind, "12")])])
     assert grade_record(record, query) == expected
+
+
+@pytest.mark.parametrize(
+    ("record", "question"),
+    [
+        ("A courier cashed a forged gift voucher.", "courier cashed forged gift voucher abroad"),
+        ("A courier cashed a forged gift voucher.", "foreign courier cashed forged gift voucher"),
+        ("A courier cashed a forged gift voucher.", "courier cashed forged hotel gift voucher"),
+        (
+            "On Monday a courier cashed a forged voucher downtown.",
+            "courier cashed forged voucher abroad",
+        ),
+    ],
+)
+def test_record_that_lacks_a_word_of_a_short_pattern_is_a_possible_match(record, question):
+    assert grade_record(record, question) == "possible"

@@ -2,14 +2,9 @@
 
 import pytest
 
-from tests.answering.support import ask_question, grade_record
+from tests.answering.support import ask_question
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
-
-
-def test_record_that_lacks_a_word_of_an_english_pattern_is_no_full_match():
-    record = "A courier cashed a forged gift voucher."
-    assert grade_record(record, "courier cashed forged gift voucher abroad") != "match"
 
 
 def test_unlabelled_last_four_digits_find_a_card_or_have_a_notice():

@@ -212,6 +212,14 @@ class PassageGroup:
         phrases: Floats = np.minimum(closeness[:, 1:], closeness[:, :-1]) * is_near
         return phrases
 
+    def test_adjacency(self, is_equal: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Return whether all consecutive terms that a passage holds are close together in it."""
+        is_apart = self._find_phrases(is_equal.astype(np.float32)) == 0
+        is_adjacent: NDArray[np.bool_] = ~(is_apart & is_equal[:, 1:] & is_equal[:, :-1]).any(
+            axis=1
+        )
+        return is_adjacent
+
     def _weigh_missing_phrases(self, closeness: Floats) -> Floats:
         """A paraphrase lacks scattered words. Another scheme lacks a phrase that occurs elsewhere.
 

@@ -38,6 +38,8 @@ MIN_TYPOLOGY_SENTENCE_COVERAGE = 0.2
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
 LABEL_HEADS = frozenset(["fraud", "frauds", "scam", "scams", "abuse", "theft", "thefts"])
 MAX_LABEL_TERMS = 4
+# A sentence that a pattern covers to this share has no other word in place of a missing one.
+MIN_LITERAL_SENTENCE_COVERAGE = 0.75
 
 _POSSIBLE, _MATCH = np.uint8(Grade.POSSIBLE), np.uint8(Grade.MATCH)
 
@@ -134,6 +136,8 @@ def _grade_group(
     else:  # Two names have so much weight that the model ignores a missing English word.
         lacks_word = (is_term & ~is_held & ~is_name[..., None]).any(axis=1)
         is_match &= ~lacks_word | has_cue | ((is_equal & is_name[..., None]).sum(axis=1) < 2)
+    if is_equal.shape[1] == GROUP_WIDTH_STEP and not group.has_cues:
+        is_match &= ~_omits_condition(group, features.sentence_coverage, is_equal, is_held)
     is_listed &= (features.coverage > 0) | has_cue
     grades = is_listed * _POSSIBLE
     queries, passages = cells = (is_match & is_listed).nonzero()
@@ -146,6 +150,20 @@ def _grade_group(
     )
     grades[cells] = np.where(is_contradicted, _POSSIBLE, _MATCH)
     return grades, missing_terms
+
+
+def _omits_condition(
+    group: PassageGroup, coverages: Floats, is_equal: NDArray[np.bool_], is_held: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return whether each [query, passage] is the exact phrase but for one term that it lacks.
+
+    That term must be the last, or have no substitute. Otherwise the passage may be a paraphrase.
+    """
+    counts = np.count_nonzero(group.term_bits, axis=1)
+    lacks_one = (is_equal.sum(axis=1) == counts[:, None] - 1) & (is_held == is_equal).all(axis=1)
+    lacks_last = ~is_equal[np.arange(len(counts)), counts - 1]
+    is_omitted: NDArray[np.bool_] = lacks_last | (coverages >= MIN_LITERAL_SENTENCE_COVERAGE)
+    return is_omitted & lacks_one & group.test_adjacency(is_equal)
 
 
 def _has_distinctive_run(
