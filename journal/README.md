@@ -30,6 +30,9 @@ In each area, entries about replaced designs come last.
 | | [stable-pages](stable-pages.md) | Detecting records that move between two pages |
 | | [stored-formats](stored-formats.md) | What documents, sources and writes store from 0.5.0 on |
 | | [name-dictionary](name-dictionary.md) | Looking names up without reading records, and when a typing error is another name |
+| | [best-sentence](best-sentence.md) | Finding a record that short or scattered passages outrank |
+| | [index-in-memory](index-in-memory.md) | Why no search reads an index through its file |
+| | [doubt-lowers-a-grade](doubt-lowers-a-grade.md) | Leading words, short numbers, forms, and a pattern's missing word |
 | | [search-limits](search-limits.md) | The limits of a search, and what each can lose |
 | | [complaints-full-matches](complaints-full-matches.md) | Two full matches that became possible ones |
 | | [ranking-stages](ranking-stages.md) | Scanning a few bitmaps and probing the others, and why scores keep 16 bits |
@@ -159,7 +162,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [changed-reading-undoes-retraction](bug-changed-reading-undoes-retraction.md) | A corrected reader undid retractions of 0.3.0 |
 | [chat-export-reply-not-masked](bug-chat-export-reply-not-masked.md) | A reply's secret was quoted in captions and chat exports |
 | [check-box-and-meta-marking-ignored](bug-check-box-and-meta-marking-ignored.md) | A Word check box and a page's meta element marked nothing |
-| [checked-item-before-trailing-box-is-possible-match](bug-checked-item-before-trailing-box-is-possible-match.md) | A checked item before a trailing box is only a possible match (open) |
+| [checked-item-before-trailing-box-is-possible-match](bug-checked-item-before-trailing-box-is-possible-match.md) | A checked item before a trailing box is only a possible match (replaced) |
 | [checklist-reply-negates-presupposed-pattern](bug-checklist-reply-negates-presupposed-pattern.md) | A reply of No denied a pattern that its question presupposed |
 | [citation-omits-held-subject](bug-citation-omits-held-subject.md) | A citation omitted a subject of its record |
 | [city-of-english-words-matches-other-state](bug-city-of-english-words-matches-other-state.md) | A city of English words matched another state |
@@ -200,7 +203,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [customer-as-payee-or-check-writer-is-not-searched](bug-customer-as-payee-or-check-writer-is-not-searched.md) | A customer who was the payee or wrote a bad check was withheld |
 | [daily-export-replaces-distinct-labelled-rows](bug-daily-export-replaces-distinct-labelled-rows.md) | An overwritten file replaced many distinct rows |
 | [date-phrase-read-as-other-range](bug-date-phrase-read-as-other-range.md) | A date phrase was read as another range |
-| [decayed-index-column](bug-decayed-index-column.md) | A decayed index column can change answers (partly open) |
+| [decayed-index-column](bug-decayed-index-column.md) | A decayed index column can change answers (replaced) |
 | [deceived-customers-source-account-is-sent](bug-deceived-customers-source-account-is-sent.md) | A deceived customer's source account was sent |
 | [deception-cue-sends-relatives-values](bug-deception-cue-sends-relatives-values.md) | A relative's values were sent as the offender's |
 | [decorated-marking-column-ignored](bug-decorated-marking-column-ignored.md) | A marking column with a prefix or suffix marked nothing |
@@ -397,7 +400,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [option-object-loses-marking](bug-option-object-loses-marking.md) | A pick list's option lost its marking |
 | [ordinary-flag-column-marks-row](bug-ordinary-flag-column-marks-row.md) | A product's flag restricted its row |
 | [ordinary-number-near-card-or-pin-lost](bug-ordinary-number-near-card-or-pin-lost.md) | A price and an account were masked and not found |
-| [other-city-in-json-is-full-match](bug-other-city-in-json-is-full-match.md) | An address in pasted JSON matches another city (open) |
+| [other-city-in-json-is-full-match](bug-other-city-in-json-is-full-match.md) | An address in pasted JSON matches another city (replaced) |
 | [other-party-qualifier-removes-holder](bug-other-party-qualifier-removes-holder.md) | Another party's birth date or routing number removed the holder |
 | [outage-reports-stale-quorum-refusal](bug-outage-reports-stale-quorum-refusal.md) | An outage was reported with an old `quorum_not_met` |
 | [overload-on-10-cpus](bug-overload-on-10-cpus.md) | The overload scenarios fail on 10 CPUs |
@@ -541,7 +544,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [sar-heading-below-sentence-loses-marking](bug-sar-heading-below-sentence-loses-marking.md) | A SAR whose heading followed a sentence was quoted |
 | [sar-status-sets-no-type](bug-sar-status-sets-no-type.md) | `SAR File Date` and `SAR Status` set no type |
 | [scam-subpoena-hides-holder](bug-scam-subpoena-hides-holder.md) | A scammer's subpoena hid a holder |
-| [scattered-passage-displaces-full-match](bug-scattered-passage-displaces-full-match.md) | Scattered words displaced a full match (partly open) |
+| [scattered-passage-displaces-full-match](bug-scattered-passage-displaces-full-match.md) | Scattered words displaced a full match (replaced) |
 | [scattered-words-hide-exact-phrase](bug-scattered-words-hide-exact-phrase.md) | Passages with scattered words hid the exact phrase |
 | [scheme-noun-displaces-pattern-words](bug-scheme-noun-displaces-pattern-words.md) | The noun `kiting` displaced a narrative's pattern words |
 | [screening-asks-excluded-silo](bug-screening-asks-excluded-silo.md) | A screening asked an excluded member |
@@ -580,7 +583,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [shipment-word-discloses-sealed-case](bug-shipment-word-discloses-sealed-case.md) | A shipment disclosed a sealed case |
 | [short-checklist-reply-negates-pattern](bug-short-checklist-reply-negates-pattern.md) | A reply of No denied a short question's pattern |
 | [short-passages-hide-exact-phrase](bug-short-passages-hide-exact-phrase.md) | Short passages hid a record with the exact phrase |
-| [short-passages-hide-partial-record](bug-short-passages-hide-partial-record.md) | Short passages hide a record that lacks a word of the pattern (partly open) |
+| [short-passages-hide-partial-record](bug-short-passages-hide-partial-record.md) | Short passages hide a record that lacks a word of the pattern (replaced) |
 | [short-question-sends-stated-victim](bug-short-question-sends-stated-victim.md) | A short question sent its stated victim as the only subject |
 | [short-quorum-query-stalls-others](bug-short-quorum-query-stalls-others.md) | One asker without a quorum turned a paused silo into an outage |
 | [short-quotation-drops-identifier](bug-short-quotation-drops-identifier.md) | A short quotation's telephone or account was not searched |

@@ -1,4 +1,6 @@
-# A checked item before a trailing box is only a possible match (open)
+# A checked item before a trailing box is only a possible match (replaced)
+
+[A later design](doubt-lowers-a-grade.md) replaces this entry.
 
 **Found by:** an independent, model-written comparison with commit 98b0bd9.
 

@@ -1,4 +1,6 @@
-# A decayed index column can change answers (partly open)
+# A decayed index column can change answers (replaced)
+
+[A later design](index-in-memory.md) replaces this entry.
 
 **Found by:** reading the limits that the documentation stated.
 

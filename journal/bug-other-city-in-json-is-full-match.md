@@ -1,4 +1,6 @@
-# An address in pasted JSON matches another city (open)
+# An address in pasted JSON matches another city (replaced)
+
+[A later design](doubt-lowers-a-grade.md) replaces this entry.
 
 **Found by:** model-written variants of known wrong matches.
 

@@ -1,4 +1,6 @@
-# Scattered words displaced a full match (partly open)
+# Scattered words displaced a full match (replaced)
+
+[A later design](best-sentence.md) replaces this entry.
 
 **Found by:** an independent, model-written test of the fixes of questions and the search.
 

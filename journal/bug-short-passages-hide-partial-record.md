@@ -1,4 +1,6 @@
-# Short passages hide a record that lacks a word of the pattern (partly open)
+# Short passages hide a record that lacks a word of the pattern (replaced)
+
+[A later design](best-sentence.md) replaces this entry.
 
 **Found by:** a review of the limits in a silo's search.
 

@@ -162,8 +162,9 @@ def _omits_condition(
     counts = np.count_nonzero(group.term_bits, axis=1)
     lacks_one = (is_equal.sum(axis=1) == counts[:, None] - 1) & (is_held == is_equal).all(axis=1)
     lacks_last = ~is_equal[np.arange(len(counts)), counts - 1]
-    is_omitted: NDArray[np.bool_] = lacks_last | (coverages >= MIN_LITERAL_SENTENCE_COVERAGE)
-    return is_omitted & lacks_one & group.test_adjacency(is_equal)
+    is_omitted: NDArray[np.bool_] = lacks_one & group.test_adjacency(is_equal)
+    is_omitted &= lacks_last | (coverages >= MIN_LITERAL_SENTENCE_COVERAGE)
+    return is_omitted
 
 
 def _has_distinctive_run(

@@ -1,0 +1,53 @@
+# Doubt lowers a grade, and removes no holder
+
+## Problem
+
+Several rules took weak evidence for certain, in both directions. Any capitalized word before a company was a part of its name, so `Payee Dravenport Freight` was no
+match for `Dravenport Freight Solutions LLC`. `Check washing: N/A`, `Kasimira` for `Casimir`, `visit 12` for the account `12`, and another city in pasted JSON were full matches.
+
+Figures are recall / precision of full matches in percent, from `benchmarks.quality --in-process`, against 0.4.0. No set suggested a rule, except where stated.
+
+## Names and numbers
+
+| Rule | Result |
+|---|---|
+| A leading word removes a company only if it replaces the name's first word. It lowers the grade only if it is a given name, or a probable name before English words. | Public spellings of companies: matches 48.8 / 84.2 to 50.0 / 84.5, and listed 59.1 / 74.0 to 60.4 / 72.8. The asked spelling: 97.6 to 98.2. |
+| A given name that differs by a final `a` is a possible match | Public spellings of people did not change |
+| A word inside a person's name requires one word without a typing error | The same |
+| An account of up to four digits needs its label in the record | No set has such a question |
+| A JSON object's fields are rewritten as `City: ...`, and read by the existing pattern | The same |
+
+The last four close their bugs at no measured cost, and with no measured gain.
+
+- A list of role words was rejected, since any word can lead. Ignoring every leading word makes `Dravenport Freight Solutions` a full match for `Freight Solutions`.
+  `Remitter` and `Drawee` are in no word list, so their endings tell them from names.
+- Treating every listed word outside the census as jargon made `Paolo L. Marchetti` an `L. Marchetti`.
+- The label of a short number was first read from the index's terms, which omit stop words, so `the account had 12 deposits` matched. It is now read from the text.
+
+## Forms
+
+Five routines for boxes, dashes, colons and denied questions became one rule: a label is negated unless its value affirms it. The code is no shorter, because it
+must still find the label. No pattern set lost a holder.
+
+"Only `Yes` or a marked box affirms" was rejected unmeasured: `Romance scam: member wired ...` is how notes begin. So two words affirm too.
+An empty box after a pattern stays a possible match. White space is normalized before analysis, so nothing shows whose box it is.
+
+## A missing word
+
+A record with five of a pattern's six words was a full match. The plan was to cap the grade at any missing word, for patterns without cues. That was a wrong guess:
+in `variants`, true records say `posing as` for `fake`, and the rule demoted most of them.
+
+| Cap, without cues | `complaints` | `variants` | `robocalls` | `composites` |
+|---|---|---|---|---|
+| None | 92 / 97 | 99 / 93 | 75 / 88 | 96 / 100 |
+| Any missing word, up to 16 words | 74 / 97 | | | 50 / 100 |
+| The same, up to 6 words | 88 / 97 | 19 / 100 | 56 / 86 | 96 / 100 |
+| A missing word that no silo holds | 92 / 97 | 51 / 93 | 75 / 88 | 54 / 99 |
+| One missing word of up to 8 | 86 / 97 | 83 / 95 | 66 / 87 | |
+| That, if the others are a phrase | 90 / 97 | 83 / 95 | 75 / 88 | |
+| That, if the missing word is the last | 92 / 97 | 99 / 94 | 75 / 88 | |
+| That, if instead the sentence has no other word | 91 / 97 | 99 / 93 | 75 / 88 | |
+
+The last two rows were chosen together, on these sets, so their figures are not held out. The first of them removes 15% of the wrong matches in `variants`, and one in
+the investigators' questions. The second has no measured gain. It is kept because such a record cannot be a paraphrase, and its member stays listed.
+Any other record that lacks a word can still be a full match, and `missing_terms` names the word.
