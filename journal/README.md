@@ -84,6 +84,7 @@ In each area, entries about replaced designs come last.
 | | [untrusted-requests](untrusted-requests.md) | Listener bounds, addresses from a coordinator, and long policy chains |
 | Operation | [governance](governance.md) | Votes through the coordinators, retirement dates, and WebSocket links |
 | | [gateway](gateway.md) | The web server, sign-in, history, watches, highlights and the console's state |
+| | [casework](casework.md) | A case's counts, unlisted answers, moving an answer to a case, readmission, and the gateway's identities of 0.3.0 |
 | | [screening-and-watches](screening-and-watches.md) | Screening in one round, reading a list, pacing, and watches across skewed clocks |
 | | [local-cluster](local-cluster.md) | Starting and reopening 130 processes with one command |
 | | [deployment](deployment.md) | Running the operator guide as a test |
@@ -234,7 +235,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [either-question-becomes-conjunction](bug-either-question-becomes-conjunction.md) | A question for either subject needed both |
 | [empty-table-heads-following-form](bug-empty-table-heads-following-form.md) | An empty table's header labelled a form |
 | [encoding-option-undoes-retraction](bug-encoding-option-undoes-retraction.md) | `--encoding` spoiled the first column of a Unicode file |
-| [entra-revocation-misses-api-id-of-0-3-0](bug-entra-revocation-misses-api-id-of-0-3-0.md) | Revoking an Entra ID user's API ID of 0.3.0 left their console access (open for tokens without a name) |
+| [entra-revocation-misses-api-id-of-0-3-0](bug-entra-revocation-misses-api-id-of-0-3-0.md) | Revoking an Entra ID user's API ID of 0.3.0 left their console access |
 | [entra-sign-in-escapes-revocation](bug-entra-sign-in-escapes-revocation.md) | A sign-in ended an Entra ID user's revocation |
 | [entra-sign-in-loses-saved-answers](bug-entra-sign-in-loses-saved-answers.md) | A first sign-in took an Entra ID user's answers and watches |
 | [equals-line-decodes-key-values](bug-equals-line-decodes-key-values.md) | An underline of equals signs corrupted every `key=value` |
@@ -527,7 +528,6 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [retraction-of-merged-id-misses-messages](bug-retraction-of-merged-id-misses-messages.md) | Retracting merged messages' ID left all but the first |
 | [reversed-two-item-reply-unmasks-secret](bug-reversed-two-item-reply-unmasks-secret.md) | A secret that came first in a two-item reply was quoted |
 | [revocation-ignored-after-clock-skew](bug-revocation-ignored-after-clock-skew.md) | A revocation had no effect on a profile from a faster clock |
-| [revoked-person-cannot-be-readmitted-at-gateway](bug-revoked-person-cannot-be-readmitted-at-gateway.md) | A revoked person cannot be readmitted at the gateway (open) |
 | [revoked-person-reads-screening-hits](bug-revoked-person-reads-screening-hits.md) | A revoked person read a screening's hits |
 | [rolling-coordinator-restart-refuses-websocket-questions](bug-rolling-coordinator-restart-refuses-websocket-questions.md) | A rolling restart of the coordinators refused questions if silos use WebSockets |
 | [rotate-key-as-root-stops-silo](bug-rotate-key-as-root-stops-silo.md) | `rotate-key` by root made the silo exit |

@@ -6,7 +6,5 @@
 - **Fix:** That release did store the token's `name`. An ID without a directory ID now shares revocations with the directory users of its display name.
   The name grants no access, since people can edit it.
 - **Cost:** One more query per request. A namesake of a revoked, unlinked ID is blocked until their display names differ.
-- **Still open:** If the tokens had no `name`, or a new profile has made it unreadable, the ID's row holds nothing else. The stored data and the ID token are then
-  the same whether or not one person has both IDs, so the only safe rule would block everyone's sign-in. The administrator revokes both IDs.
-- **Tests:** In `tests/gateway/test_providers.py`, `test_revoked_api_id_of_release_0_3_0_blocks_the_sign_in_of_its_name`, and
-  `test_entra_api_id_of_release_0_3_0_is_linked_at_sign_in`, which has no name and is expected to fail
+- **Without a name:** The ID's row holds nothing else, so [a sign-in links it by an access token](casework.md#entra-ids-api-identity-of-030).
+- **Test:** `tests/gateway/test_providers.py::test_revoked_api_id_of_release_0_3_0_blocks_the_sign_in_of_its_name`
