@@ -27,7 +27,7 @@ It was compared with 0.4.0 on the 2,326 inputs of that release's parser tests, o
 - A form whose heading names a victim several lines above the field.
 - A pasted record beside a request, in one line without punctuation.
 
-Now none of the 708 sends such a value without a selection. 186 of 1,669 typed questions (11%) need one. Both sets guided the triggers.
+Now none of the 708 sends such a value without a selection. 185 of 1,669 typed questions (11%) need one. Both sets guided the triggers.
 
 | On 777 investigators' questions with 1,145 holders | 0.4.0 | `select="all"` |
 |---|---|---|

@@ -16,7 +16,9 @@ class OwnCues:
     def __init__(self, question: Question) -> None:
         self._question = question
         self.nouns = [t for t in question.tokens if t.word.noun and self._is_own_noun(t)]
-        tokens = [*self.nouns, *(token for token in question.tokens if "own" in token.tags)]
+        # In a request, a noun counts only as the cue of its own name: "any customer complaints".
+        tokens = [token for token in self.nouns if not token.is_request]
+        tokens += [token for token in question.tokens if "own" in token.tags]
         tokens.sort(key=lambda token: -token.start)
         self._starts = {token.sentence_index: token.start for token in tokens}
         told_starts = (token.start for token in tokens if not token.is_request)
@@ -48,7 +50,7 @@ class OwnCues:
             and len(span.value) <= MAX_SECRET_LENGTH
         )
         is_secret = is_short and first.sentence_index in self._secret_indexes
-        is_case = any("case" in t.tags and (t.gap != " " or t.index == 1) for t in labels)
+        is_case = any("case" in t.tags and (t.gap != " " or t.index == 1) for t in labels[:2])
         is_case &= len(self._question.tokens) > len(span.tokens) + len(labels)
         is_case &= not any("request" in token.tags for token in labels[-1:])
         is_contact = "me" in keys[1:3] and keys[0] in ("at", "on")

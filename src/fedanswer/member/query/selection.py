@@ -14,7 +14,7 @@ from fedanswer.member.query.qualifiers import NARROWING_KINDS
 from fedanswer.member.query.remaining_names import find_remaining_names
 from fedanswer.member.query.spans import Confidence, Reason, Role, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import WORDS, get_cue
+from fedanswer.member.query.vocabulary import get_cue
 from fedanswer.member.text.words import compact_text
 
 Mentions = list[Span]  # Of one candidate. The first is its fullest.
@@ -110,7 +110,7 @@ def is_selection_required(
     question: Question, cues: OwnCues, subjects: list[Span], doubtful: list[Span]
 ) -> bool:
     """Return whether the text may mention someone whom it does not ask about."""
-    if len(subjects + doubtful) == 1 and _is_lookup(question, subjects):
+    if len(subjects) == 1 and not doubtful and _is_object(question, subjects[0]):
         return False
     if question.is_narrative or any(map(cues.has_cue, subjects + doubtful)):
         return bool(subjects or doubtful)
@@ -136,13 +136,15 @@ def is_selection_required(
     return is_for_pattern or (is_prose and (len(heads) > 1 or not question.request))
 
 
-def _is_lookup(question: Question, subjects: list[Span]) -> bool:
-    """Return whether the text only asks for `subjects`: "Who has seen customer ID 88213377?"."""
-    covered = {token for span in subjects for token in span.tokens}
-    content = [t for t in list_content_tokens(question.sentences) if not t.word.noun]
-    is_request = bool(subjects) and all(token.is_request for token in question.tokens)
-    is_request &= question.keys.isdisjoint(WORDS["own"] | WORDS["scheme"])  # "cases like X's"
-    return is_request and covered.issuperset(content)
+def _is_object(question: Question, span: Span) -> bool:
+    """Return whether the text is one request for `span`: "Who has seen customer ID 88213377?"."""
+    content = list_content_tokens(question.sentences)
+    is_direct = all(token.word.noun or token.end > span.start for token in content)
+    is_direct &= not any(token.tags & {"own", "scheme"} for token in span.before)  # "cases like X"
+    if content and content[-1].start >= span.end:  # Unlike "Re case 88412, any romance scams?"
+        is_direct &= any("request" in token.tags for token in span.before)
+    is_owner = span.tokens[-1].text.lower().endswith("'s")
+    return is_direct and not is_owner and all(token.is_request for token in question.tokens)
 
 
 def group_mentions(spans: list[Span]) -> list[Mentions]:
