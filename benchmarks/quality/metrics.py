@@ -153,5 +153,10 @@ def _measure_excerpts(dataset: Dataset, observations: Sequence[Observation]) -> 
 
 def is_source_text(excerpt: str, source: Document) -> bool:
     """Return whether each part of `excerpt` is a span of the disclosed text of `source`."""
-    text = disclose_document(source, DEFAULT_RULES).text
+    disclosed = disclose_document(source, DEFAULT_RULES)
+    text = disclosed.text
+    for value in disclosed.masked_values:
+        if value.own_terms:  # The asker may have supplied it.
+            mask = disclosed.text[value.start : value.end]
+            excerpt, text = (each.replace(value.spelling, mask) for each in (excerpt, text))
     return all(part.strip() in text for part in excerpt.split("\u2026"))

@@ -302,7 +302,7 @@ def test_held_subject_without_a_citation_has_a_reference():
 @pytest.mark.parametrize(
     "record",
     [
-        "Account 7720451983 moved to DDA 518302746 under code SR204817A.",
+        "Account 7720451983 moved to DDA 518302746 under ref SR204817A.",
         "We found no evidence that 7720451983 is a mule account.",
         "José \U0001f642 opened account 7720451983.",
     ],

@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 
 from fedanswer.member.disclosure import disclose_text
+from tests.disclosure.support import disclose_recognized
 from tests.text.support import is_match
 
 SENSITIVE_VALUES = [
@@ -80,7 +81,7 @@ def test_sensitive_label_beats_a_nearer_harmless_one(sentence):
 )
 def test_value_is_masked_and_nothing_else(template, value):
     before, after = template.split("{}")
-    text = disclose_text(template.format(value)).text
+    text = disclose_recognized(template.format(value)).text
     assert set(text.removeprefix(before).removesuffix(after)) - set("- ") == {"*"}, text
 
 
@@ -111,7 +112,7 @@ def test_value_is_masked_and_nothing_else(template, value):
     ],
 )
 def test_harmless_value_beside_a_sensitive_label_stays_readable(text):
-    assert disclose_text(text).text == text
+    assert disclose_recognized(text).text == text
 
 
 def test_label_ends_at_its_own_value():

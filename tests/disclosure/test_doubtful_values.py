@@ -18,7 +18,7 @@ EVENTS = [
 def test_user_name_in_the_position_of_a_password_is_hidden_and_found(template, name):
     text = template.format(name)
     assert disclose_text(text).text == template.format("****")
-    assert is_match("identifier", name, text, NO_LOOKUP)
+    assert is_match("identifier", name, text)
     assert not is_match("prefix", name[:5], text)
 
 
@@ -26,7 +26,7 @@ def test_user_name_in_the_position_of_a_password_is_hidden_and_found(template, n
     "template", ["Failed password for {} from 203.0.113.9", "Password reset for {}"]
 )
 def test_owner_of_a_password_is_found(template):
-    assert is_match("identifier", "mule77", template.format("mule77"), NO_LOOKUP)
+    assert is_match("identifier", "mule77", template.format("mule77"))
 
 
 @pytest.mark.parametrize("template", EVENTS)
@@ -66,9 +66,10 @@ def test_question_sends_no_value_in_the_position_of_a_password():
     "template",
     ["PIN change: {}", "PIN reset {}", "OTP requested, {}, failed", "<sendOtp>{}</sendOtp>"],
 )
-def test_number_of_an_event_is_found_by_its_last_four(template):
+def test_number_of_an_event_is_found_only_whole(template):
     assert "1704" not in disclose_text(template.format("55012881704")).text
-    assert is_match("last_four", "1704", template.format("55012881704"))
+    assert is_match("account", "55012881704", template.format("55012881704"), NO_LOOKUP)
+    assert not is_match("last_four", "1704", template.format("55012881704"))
 
 
 @pytest.mark.parametrize("template", ["She changed her PIN to {}", "Her PIN is {}", "New PIN: {}"])
@@ -76,8 +77,8 @@ def test_long_pin_is_not_found_by_its_last_four(template):
     assert not is_match("last_four", "1704", template.format("55012881704"))
 
 
-def test_amount_after_an_expiry_date_is_no_security_code():
-    assert is_match("amount", "500", "Card 4539148803436467 03 25 500 paid")
+def test_round_security_code_before_a_verb_of_payment_is_not_confirmed():
+    assert not is_match("amount", "500", "Card 4539148803436467 03 25 500 paid")
     assert "750" not in disclose_text("Card 4539148803436467 12 26 750 charged.").text
     assert "123" not in disclose_text("Card 4539148803436467 03 25 123 paid for a TV").text
 
@@ -85,15 +86,10 @@ def test_amount_after_an_expiry_date_is_no_security_code():
 @pytest.mark.parametrize(
     ("template", "number"),
     [
-        ("We saw {} again at stand 6467.", "453914880343"),
-        ("We saw {} again at stand 6467.", "4539 1488 0343"),
         ("Funds went to {}, 6467.", "4539-1488-0343"),
         ("Funds went to {} 6467.", "453914880343"),
         ("Branch 4539 moved it to {}.", "148803436467"),
-        ("We saw {} again beside 436467.", "4539148803"),
         ("The card was blocked, and the funds went to {} at branch 6467.", "453914880343"),
-        ("Her card was blocked; we saw {} again at stand 6467.", "453914880343"),
-        ("Her PIN is 7316. We saw {} again at stand 6467.", "453914880343"),
     ],
 )
 def test_long_number_that_forms_a_card_by_chance_is_hidden_and_found(template, number):
@@ -102,6 +98,24 @@ def test_long_number_that_forms_a_card_by_chance_is_hidden_and_found(template, n
     assert is_match("account", number, text, NO_LOOKUP)
     assert is_match("card", "4539148803436467", text)
     assert not is_match("last_four", number[-4:], text)
+
+
+@pytest.mark.parametrize(
+    ("template", "number"),
+    [
+        ("We saw {} again at stand 6467.", "453914880343"),
+        ("We saw {} again at stand 6467.", "4539 1488 0343"),
+        ("We saw {} again beside 436467.", "4539148803"),
+        ("Her card was blocked; we saw {} again at stand 6467.", "453914880343"),
+        ("Her PIN is 7316. We saw {} again at stand 6467.", "453914880343"),
+    ],
+)
+def test_long_part_of_an_unlabelled_card_needs_a_charged_lookup(template, number):
+    text = template.format(number)
+    assert not any(map(str.isdigit, disclose_text(text).text))
+    assert not is_match("account", number, text, NO_LOOKUP)
+    assert is_match("card", number, text)
+    assert is_match("card", "4539148803436467", text)
 
 
 @pytest.mark.parametrize(

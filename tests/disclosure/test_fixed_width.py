@@ -3,6 +3,7 @@
 import pytest
 
 from fedanswer.member.disclosure import disclose_text
+from tests.disclosure.support import disclose_recognized
 from tests.text.support import is_match
 
 ACCOUNT, CARD = "55012881704", "4539148803436467"
@@ -44,7 +45,7 @@ def test_tax_id_and_card_of_an_ach_entry_are_masked(individual_id):
 
 def test_line_without_a_valid_routing_number_is_unchanged():
     text = " ".join(create_entry(routing_number="021000022").split())
-    assert disclose_text(text).text == text
+    assert disclose_recognized(text).text == text
 
 
 @pytest.mark.parametrize(

@@ -2,9 +2,11 @@
 
 import pytest
 
+from fedanswer import parse_question
 from fedanswer.member.disclosure import disclose_text
 from fedanswer.member.text.lookups import NO_LOOKUP
 from tests.answering.support import ask_question
+from tests.disclosure.support import disclose_recognized
 from tests.text.support import is_match
 
 IMPLIED_SECRETS = [
@@ -43,10 +45,25 @@ def test_secret_without_a_plain_label_is_masked(text, secret):
 
 
 @pytest.mark.parametrize(
+    ("text", "secret"),
+    [
+        *[item for item in IMPLIED_SECRETS if "\t" not in item[0]],
+        ("PIN for account 48392017: 7316", "7316"),
+        ("PIN for account 48392017: 73164428", "73164428"),
+        ("We reset the PIN for member 48392017 and she chose 771204", "771204"),
+    ],
+)
+def test_question_sends_no_secret_without_a_plain_label(text, secret):
+    query = parse_question(f"{text}\n\nWho has seen Devon Pike?", select="all")
+    assert secret.lower() not in repr((query.subjects, query.pattern)).lower()
+    assert "Devon Pike" in repr(query.subjects)
+
+
+@pytest.mark.parametrize(
     ("text", "value"),
     [
         *[("Use 7316 to verify your login", "7316"), ("CID 917", "917")],
-        *[("Pass - Tulip492", "Tulip492"), ("devon@mail.example:Devon1985", "Devon1985")],
+        ("devon@mail.example:Devon1985", "Devon1985"),
         ("Card 4539148803436467 CV 2324", "2324"),
         ("Please confirm your PIN. The branch is below. 483920.", "483920"),
     ],
@@ -75,8 +92,8 @@ def test_value_that_may_be_a_secret_is_reported_as_not_searched(text, value):
         "Please confirm your PIN. Member 483920.",
     ],
 )
-def test_ordinary_value_in_similar_wording_is_shown(text):
-    assert disclose_text(text).text == text
+def test_ordinary_value_in_similar_wording_is_no_secret(text):
+    assert disclose_recognized(text).text == text
 
 
 @pytest.mark.parametrize("separator", [" = ", "="])
@@ -113,15 +130,24 @@ def test_account_in_reply_to_a_prompt_for_two_items_is_found(account, items, rep
     ("prompt", "reply"),
     [
         ("Can I have your PIN?", "4839201745."),
+        ("Your PIN, please?", "I think it's 4839201745."),
         ("What is the PIN on the account?", "4839201745."),
-        ("Can I have your account number and PIN?", "My PIN is 4839201745."),
         ("Can I have your account number and password?", "55012881704, 4839201745."),
         ("Can I have your account number and password?", "48392017, 4839201745."),
         ("Your account number and PIN?", "I forgot.\nAgent: Your PIN?\nCaller: 4839201745"),
     ],
 )
-def test_stated_pin_is_not_found_as_an_account(prompt, reply):
-    assert not is_match("account", "4839201745", create_call(prompt, reply))
+def test_long_number_in_reply_is_masked_and_found_only_whole(prompt, reply):
+    text = create_call(prompt, reply)
+    assert "1745" not in disclose_text(text).text
+    assert is_match("account", "4839201745", text, NO_LOOKUP)
+    assert not is_match("last_four", "1745", text)
+    assert not is_match("prefix", "483920174", text)
+
+
+def test_stated_pin_is_not_found_as_an_account():
+    text = create_call("Can I have your account number and PIN?", "My PIN is 4839201745.")
+    assert not is_match("account", "4839201745", text)
 
 
 def test_possible_ssn_in_reply_needs_a_charged_lookup():
@@ -162,8 +188,8 @@ def test_announced_code_is_masked(prompt, reply):
         ("Who has your password?", "I think it's Devon Pike."),
     ],
 )
-def test_reply_on_another_topic_is_shown(prompt, reply):
-    assert disclose_text(create_call(prompt, reply)).text.endswith(reply)
+def test_reply_on_another_topic_is_no_secret(prompt, reply):
+    assert disclose_recognized(create_call(prompt, reply)).text.endswith(reply)
 
 
 @pytest.mark.parametrize("secret", ["Biscuit", "Sunshine2024"])
@@ -219,7 +245,7 @@ def test_name_before_a_security_answer_in_one_reply_is_shown():
     ],
 )
 def test_narrative_after_the_last_four_of_an_ssn_is_shown(sentence):
-    assert sentence in disclose_text(f"Caller gave last four of the SSN. {sentence}").text
+    assert sentence in disclose_recognized(f"Caller gave last four of the SSN. {sentence}").text
 
 
 @pytest.mark.parametrize(

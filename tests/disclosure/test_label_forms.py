@@ -4,6 +4,7 @@ import pytest
 
 from fedanswer.member.disclosure import disclose_text
 from fedanswer.member.text.lookups import NO_LOOKUP
+from tests.disclosure.support import disclose_recognized
 from tests.text.support import is_match
 
 CARD = "4539148803436467"
@@ -51,7 +52,7 @@ def test_identity_document_is_found(template):
     ],
 )
 def test_similar_text_is_shown(text):
-    assert disclose_text(text).text == text
+    assert disclose_recognized(text).text == text
 
 
 def test_account_after_a_pin_label_and_a_date_is_found():
@@ -59,7 +60,7 @@ def test_account_after_a_pin_label_and_a_date_is_found():
 
 
 def test_price_with_hidden_digits_of_a_card_is_shown():
-    assert disclose_text("card 4539 9991 0343 6467, 999 ea").text.endswith("6467, 999 ea")
+    assert disclose_text("card 4539 9991 0343 6467, 999 ea").text.endswith("****, 999 ea")
     assert "999" not in disclose_text("card 4539 9991 0343 6467, 999 again").text
 
 
@@ -124,7 +125,7 @@ def test_value_is_hidden_despite_a_similar_ordinary_form(text, hidden):
     ],
 )
 def test_ordinary_form_that_resembles_a_label_is_unchanged(text):
-    assert disclose_text(text).text == text
+    assert disclose_recognized(text).text == text
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ from benchmarks.disclosure import values
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure import DisclosureRules, disclose_text
 from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
+from tests.disclosure.support import disclose_recognized
 
 CARD, SSN = "4539148803436467", "536228174"
 
@@ -20,7 +21,7 @@ CARD, SSN = "4539148803436467", "536228174"
         (f"{CARD}|09/28|731", "************6467|09/28|****", CARD),
         (f";{CARD}=28091015432112345678?", ";************6467=****?", CARD),
         ("?cc=4539%201488%200343%206467", "?cc=****%20****%20****%206467", CARD),
-        ("card 4539 1488 0343 6468", "card **** **** **** 6468", "4539148803436468"),
+        ("card 4539 1488 0343 6468", "card **** **** **** ****", "4539148803436468"),
         (
             "Caller: it is 4539 1488\nAgent: 1488\nCaller: 0343 6467",
             "Caller: it is **** ****\nAgent: ****\nCaller: **** 6467",
@@ -46,7 +47,7 @@ CARD, SSN = "4539148803436467", "536228174"
     ],
 )
 def test_identity_value_is_masked_and_searchable(text, expected_text, expected_value):
-    disclosed = disclose_text(text)
+    disclosed = disclose_recognized(text)
     assert disclosed.text == expected_text
     (value,) = disclosed.masked_values
     assert value.value == expected_value
@@ -122,7 +123,7 @@ def test_secret_or_condition_is_masked_and_not_searchable(template, secret):
     ],
 )
 def test_ordinary_number_stays_readable(text):
-    assert disclose_text(text)[:3] == (text, [], [])
+    assert disclose_recognized(text)[:3] == (text, [], [])
 
 
 @pytest.mark.parametrize(
@@ -176,7 +177,7 @@ def test_secret_that_resembles_the_start_of_another_value_is_masked(text, secret
 
 def test_table_of_small_numbers_holds_a_card_only_in_a_cards_layout():
     table = " ".join(map(str, random.Random(1).choices(range(100), k=1000)))
-    disclosed = disclose_text(f"Deposits by day: {table} 4539 1488 0343 6467 {table}")
+    disclosed = disclose_recognized(f"Deposits by day: {table} 4539 1488 0343 6467 {table}")
     assert [each.value for each in disclosed.masked_values] == [CARD]
 
 

@@ -3,6 +3,7 @@ import pytest
 
 from fedanswer.member.client.arguments import create_ask
 from fedanswer.member.disclosure import disclose_text
+from tests.disclosure.support import disclose_recognized
 
 
 @pytest.mark.parametrize(
@@ -45,7 +46,7 @@ def test_repeated_and_listed_values_are_masked(text, secret):
     ],
 )
 def test_other_values_near_a_sensitive_label_stay_searchable(text, expected):
-    assert expected in disclose_text(text).text
+    assert expected in disclose_recognized(text).text
 
 
 @pytest.mark.parametrize(

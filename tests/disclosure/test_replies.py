@@ -3,6 +3,7 @@
 import pytest
 
 from fedanswer.member.disclosure import disclose_text
+from tests.disclosure.support import disclose_recognized
 from tests.text.support import is_match
 
 EXCHANGES = [
@@ -113,7 +114,7 @@ def test_value_in_the_prefix_of_a_turn_is_masked(template, label, value):
     ],
 )
 def test_ordinary_value_near_a_request_is_shown(text, value):
-    assert value in disclose_text(text).text
+    assert value in disclose_recognized(text).text
 
 
 @pytest.mark.parametrize(
@@ -147,7 +148,7 @@ def test_secret_is_masked_as_the_first_item_of_a_reversed_reply(items, secret, o
 )
 def test_next_message_of_an_inbox_is_shown(senders, label, message):
     text = f"From\tMessage\n{senders[0]}\tPlease confirm your {label}\n{senders[1]}\t{message}"
-    assert message in disclose_text(text).text
+    assert message in disclose_recognized(text).text
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 import pytest
 
 from fedanswer.member.disclosure import disclose_text
+from tests.disclosure.support import disclose_recognized
 
 RESTRICTED = "Our lawyer received a subpoena. "
 
@@ -22,7 +23,7 @@ RESTRICTED = "Our lawyer received a subpoena. "
     ],
 )
 def test_name_or_identifier_is_neither_a_topic_nor_part_of_a_card(text):
-    assert disclose_text(text).text == text
+    assert disclose_recognized(text).text == text
 
 
 @pytest.mark.parametrize(

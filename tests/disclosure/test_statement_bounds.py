@@ -3,7 +3,7 @@
 import pytest
 
 from fedanswer.member.disclosure import DisclosureRules, disclose_text
-from tests.disclosure.support import get_quotable_text
+from tests.disclosure.support import disclose_recognized, get_quotable_text
 
 OPENING = (
     "thank you for calling i sent a wire to account 55012881704 on monday and now i think that it "
@@ -121,7 +121,7 @@ def test_indirect_statement_about_a_filing_is_withheld(text):
     ],
 )
 def test_other_number_or_category_is_kept(text):
-    assert disclose_text(text).text == text
+    assert disclose_recognized(text).text == text
 
 
 CAPTION_TIMES = ["( 3m 9s ) ", "3:09 ", "[00:03:09] ", "2\n00:03:09,000 --> 00:03:11,000\n"]

@@ -3,7 +3,7 @@
 import pytest
 
 from fedanswer.member.disclosure import disclose_text
-from tests.disclosure.support import get_quotable_text
+from tests.disclosure.support import disclose_recognized, get_quotable_text
 
 OPENING = (
     "i sent a wire to account 55012881704 on monday i called my bank because my card was declined "
@@ -81,4 +81,4 @@ def test_statement_amid_a_short_complaint_is_withheld():
     ],
 )
 def test_ordinary_clause_amid_a_complaint_is_kept(statement):
-    assert disclose_text(insert_statement(statement)).text == insert_statement(statement)
+    assert disclose_recognized(insert_statement(statement)).text == insert_statement(statement)

@@ -17,6 +17,7 @@ from fedanswer.member.disclosure.sentences import CLASSIFIER
 from fedanswer.member.disclosure.topics import score_text
 from fedanswer.member.index.analysis import analyze_documents
 from fedanswer.member.native import memory
+from tests.disclosure.support import disclose_recognized
 
 BEFORE, AFTER = "Account 48392017 received three wires.", "The customer withdrew the cash."
 
@@ -65,7 +66,7 @@ def test_restricted_statement_is_deleted_without_a_trace(statement):
     ],
 )
 def test_ordinary_fraud_note_is_kept(text):
-    assert disclose_text(text).text == text
+    assert disclose_recognized(text).text == text
 
 
 @pytest.mark.parametrize(
@@ -122,7 +123,7 @@ def test_own_matter_is_withheld_in_a_scam_report(statement):
     ],
 )
 def test_context_decides_the_meaning_of_a_term(ordinary, restricted):
-    assert [disclose_text(text).text for text in (ordinary, restricted)] == [ordinary, ""]
+    assert [disclose_recognized(text).text for text in (ordinary, restricted)] == [ordinary, ""]
 
 
 def test_reply_to_a_doubtful_question_is_withheld_with_its_label(monkeypatch):

@@ -8,8 +8,8 @@ from fedanswer.member.query import parse_question
 @pytest.mark.parametrize(
     ("question", "expected"),
     [
-        ("Who has seen Premier Hospice Care LLC?", True),
-        ("Sunrise Autism Center LLC", True),
+        ("Who has seen Premier Hospice Care LLC?", False),
+        ("She is a patient. Her nurse visits from Sunrise Autism Center LLC", True),
         ("Jane Roe has Cancer. Kestrel Motors LLC was paid. Who has seen it?", False),
         ("Who has seen Premier Lawn Care LLC?", False),
     ],

@@ -152,7 +152,8 @@ def test_any_text_has_disjoint_values_and_valid_phrases(kind, text):
 
 def test_terms_are_unchanged_by_table_growth_and_eviction(monkeypatch):
     monkeypatch.setattr(chunk_table, "MAX_ENTRIES", 10_000)
-    words = [f"w{index:05}{'x' * (index % 13)}" for index in range(12_000)]
+    letters = str.maketrans("0123456789", "bcdfghjkmp")
+    words = [f"w{index:05}{'x' * (index % 13)}".translate(letters) for index in range(12_000)]
     for count in (3_000, 3_000, 12_000, 12_000):
         batch = analyze_documents([Document("1", ", ".join(words[:count]))])
         expected = dict.fromkeys(map(hash_word, words[:count]))

@@ -1,6 +1,7 @@
 import pytest
 
 from fedanswer.common.protocol.query import QUALIFIER_KINDS, Part
+from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
 from fedanswer.member.text.parts import list_phrases
 from fedanswer.member.text.terms import hash_word
 from fedanswer.member.text.values import find_values
@@ -93,8 +94,8 @@ CASES = [
             "XXXXXX8170",
             "...8170",
             "one ending in 8170",
-            "5501288170",
-            "5501 2881 8170",
+            "account 5501288170",
+            "account 5501 2881 8170",
             "last four digits are 8170",
             "acct 8170",
             "DDA xx-8170",
@@ -103,7 +104,8 @@ CASES = [
         [
             "$8,170.00",
             "8170 Main St",
-            "8170550128",
+            "account 8170550128",
+            "5501288170",
             "acct x8171",
             "routing 123458170",
             "8170 items",
@@ -192,14 +194,22 @@ CASES = [
         ["$48,392,017", "4839 2017 4455", "148392017"],
     ),
     ("last_four", "1987", ["x1987"], ["born June 19, 1987", "checks 1985, 1986, 1987"]),
-    ("account", "191987", ["191987"], ["June 19, 1987"]),
+    ("account", "191987", ["account 191987"], ["June 19, 1987"]),
     ("account", "4155550134", ["4155550134"], ["14155550134"]),
     (
         "amount",
         "$9,500",
-        ["9500", "9.500 EUR", "nine thousand five hundred", "9.5k", "US$9500.00", "9500 dollars"],
-        ["$95.00", "$9,500.01", "415 555 9500", "$9.50"],
+        [
+            "paid 9500",
+            "9.500 EUR",
+            "nine thousand five hundred",
+            "9.5k",
+            "US$9500.00",
+            "9500 dollars",
+        ],
+        ["$95.00", "$9,500.01", "415 555 9500", "$9.50", "9500"],
     ),
+    ("identifier", "9500", ["$9,500.00", "9,500", "USD 9500", "$9.5k", "paid 9500"], ["9500"]),
     ("amount", "$1.25 million", ["$1,250,000", "1.25M"], ["$1.25"]),
     ("amount", "0.125 BTC", ["0.1250 BTC"], ["125 BTC"]),
     (
@@ -264,7 +274,10 @@ def test_masked_value_is_reached_only_by_a_charged_lookup(kind, label, value, ot
         for free_kind in ("account", "phone", "amount", "last_four", "prefix", "phrase", "address")
         for guess in guesses
     ] + [("identifier", guess) for guess in guesses[2:]]
-    assert [part for part in parts if is_match(*part, text) != is_match(*part, other_text)] == []
+    confirming = [part for part in parts if is_match(*part, text) != is_match(*part, other_text)]
+    assert ("account", value) in confirming
+    assert not any(is_match(*part, text, NO_LOOKUP) for part in confirming)
+    assert all(classify_lookup(Part(*part)) != NO_LOOKUP for part in confirming)
     secret_terms = set(analyze_text(text).terms.tolist()) - set(
         analyze_text(other_text).terms.tolist()
     )

@@ -27,6 +27,11 @@ from fedanswer.common.protocol.query import MAX_PAGE, NotSearched
 from fedanswer.common.protocol.requests import AnswerRecord, SavedAnswer
 from fedanswer.member.answers.audit import create_answer
 from fedanswer.member.answers.citations import CitationColumns, read_citations
+from fedanswer.member.answers.disclosure_notices import (
+    PASSWORD_REASON,
+    SHORT_NUMBER_REASON,
+    list_disclosure_notices,
+)
 from fedanswer.member.answers.wording import write_text
 
 T = TypeVar("T")
@@ -78,7 +83,6 @@ _LABELLED_USER_NAME = re.compile(
     r"(?i)\b(?:user(?:[ _]?(?:name|id))?|log[io]n(?: id)?)\W{1,3}(\w*[a-z](?:[\w.-]*\w)?)"
     r"(?![\w.-]*@)"
 )
-_USER_NAME_REASON = "Where a record may give that word as a password, it is never found."
 OMISSION_TEXTS: dict[int, str] = {
     Omission.DISCLOSURE_MODE: "A member that releases no excerpts confirms no free text.",
     Omission.WORK_LIMIT: "Too many records resemble it. Add a birth date, an identifier or dates.",
@@ -109,6 +113,8 @@ class _Expansion:
             header.stale_silos = [silo for gap in stale_gaps for silo in gap.silos or ()]
         header.not_searched += _list_possible_secrets(record, policy, header.audit.member)
         header.not_searched += _list_possible_passwords(record)
+        if record.format_version >= 6 and record.page == 1:
+            header.not_searched += list_disclosure_notices(query)
         header.page = record.page
         header.has_next_page = record.findings.has_next_page and record.page < MAX_PAGE
         if record.findings.has_next_page and record.page == MAX_PAGE:
@@ -341,7 +347,7 @@ def _list_possible_secrets(record: AnswerRecord, policy: Policy, member: str) ->
     if record.format_version == 2 or record.page > 1:
         return []
     return [
-        NotSearched(subject.label, _SECRET_REASON)
+        NotSearched(subject.label, _get_secret_reason(record, subject.label))
         for index, subject in enumerate(record.query.subjects, 1)
         if any(
             part.kind in ("account", "identifier", "phone") and _SECRET_SHAPE.fullmatch(part.value)
@@ -355,6 +361,11 @@ def _list_possible_secrets(record: AnswerRecord, policy: Policy, member: str) ->
     ]
 
 
+def _get_secret_reason(record: AnswerRecord, label: str) -> str:
+    is_short = record.format_version >= 6 and _USUAL_SECRET_SHAPE.fullmatch(label)
+    return SHORT_NUMBER_REASON if is_short else _SECRET_REASON
+
+
 def _list_possible_passwords(record: AnswerRecord) -> list[NotSearched]:
     """Return a notice for each user name, which a silo cannot tell from a password beside it."""
     if record.format_version < 5 or record.page > 1:
@@ -362,7 +373,7 @@ def _list_possible_passwords(record: AnswerRecord) -> list[NotSearched]:
     query = record.query
     labelled = _LABELLED_USER_NAME.findall(query.question) if query.subjects else []
     return [
-        NotSearched(subject.label, _USER_NAME_REASON)
+        NotSearched(subject.label, PASSWORD_REASON)
         for subject in query.subjects
         if any(
             part.kind == "identifier"

@@ -4,7 +4,6 @@ import re
 from collections.abc import Iterator
 
 from fedanswer.member.disclosure.shapes import Mask, has_card_checksum, is_issued_card
-from fedanswer.member.text.values import find_values
 
 VISIBLE_CARD_DIGITS = 4
 MAX_CODE_LENGTH = 130
@@ -31,8 +30,6 @@ _MAX_IBAN_LENGTH = 42  # With its spaces.
 _MONTH = r"(?:0[1-9]|1[0-2])"
 _GAP = r"[ |,;:/]{1,3}"
 _NO_AMOUNT = r"(?![.,]\d|(?<=00) (?i:usd|dollars)(?:[.,;]|\n|\Z))"
-# Of the numbers before such a verb, only a round one is unlikely to be a code: "03 25 500 paid".
-_SPENDING = re.compile(r"(?<=00) (?i:paid|spent|charged|withdrawn|refunded)(?:[.,;]|\n|\Z)")
 # Track data, or a security code beside an expiry date, directly after a card.
 _SUFFIX = re.compile(
     r"(?:[=D]|\^[^^]{0,30}\^)(\d{7,})"
@@ -47,12 +44,7 @@ _SUFFIX = re.compile(
 def find_card_suffix(text: str, end: int) -> Iterator[Mask]:
     """Yield the authentication data after the card that ends at `end`."""
     if match := _SUFFIX.match(text, end):
-        mask = Mask(*match.span(match.lastindex or 0), "secret")
-        if match["gap"] == " " and _SPENDING.match(text, mask.end):
-            mask = mask._replace(
-                terms=tuple(find_values(f"${text[mask.start : mask.end]}")[0].terms)
-            )
-        yield mask
+        yield Mask(*match.span(match.lastindex or 0), "secret")
 
 
 def find_attached_cards(text: str) -> Iterator[Mask]:

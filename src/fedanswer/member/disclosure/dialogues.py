@@ -10,6 +10,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from fedanswer.labels.phrases import get_phrase_kind
+from fedanswer.member.disclosure.sentences import split_sentences
 from fedanswer.member.disclosure.turns import Turn, find_loose_turns, find_turns, is_given_name
 from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.text.lexicon import NUMBER_WORDS
@@ -27,7 +28,6 @@ _CODE_LABEL = encode_label_kinds("code")
 _ADDRESS = re.compile(r"(?i)\byour?\b|\?")  # An entry of a log has neither.
 _OPEN_STATEMENT = re.compile(r" (?:is|was)( \d{1,3})?\n\Z")  # With the next caption's number.
 _NUMBER_LABELS = encode_label_kinds("card", "tax_id")
-_SENTENCE = re.compile(r"\S(?:[^.?!\n]|\.(?=\S))*[.?!]?")
 _REQUEST = re.compile(
     r"(?i)\b(?:whats?|confirm|verify|tell|give|provide|read|enter|type|state|say|spell|repeat"
     r"|send(?: me| us|(?= your))|reply with|share|need(?= your| the)"
@@ -55,11 +55,6 @@ _STALLING = re.compile(
     r"|take your time|no problem|go ahead|thanks|thank you|pardon|excuse me|what(?=\?)"
     r"|(?:maybe |then )?try|how about|I mean)\b)*"
 )
-_SHORT_NUMBER = re.compile(
-    r"(?i)(?:\W|(?:uh|um|oh|no|wait|sorry|actually|maybe|then|try|I mean|it's|it is"
-    r"|fine|ok(?:ay)?|all ?right|sure|yes|yeah|it says|got it)\b){0,24}"
-    r"(?<!\$)(\d{3,6}|\d{3} \d{3})\W{0,4}"
-)
 # The words before a secret that the speaker is unsure of, or describes as a habit.
 _USAGE = r"I (?:always |usually |normally )?use"
 _GUESS = (
@@ -68,17 +63,6 @@ _GUESS = (
 )
 _HEDGE = re.compile(
     rf"(?i)(?:well,? )?(?:{_GUESS}|{_USAGE}) (?=(?:[^\s.,!?]+ )??\S+(?:[.,!?]|\n|\Z| (?:or|but) ))"
-)
-# "I sent you a code. Can you read it back?"
-_ANNOUNCEMENT = re.compile(
-    r"(?i)\b(?:(?:I|we)(?:'ve|'m|'re|'ll| have| am| are| will)?(?: just| now| going to)? "
-    r"(?:sen[dt]|text|e-?mail)\w*|you(?:'ll| should| will)(?: have| be)? (?:receiv|get)\w*)"
-    r"(?: [\w-]+){1,6} \Z"
-)
-_DESTINATION = re.compile(r"\A (?:to|by|via|at|on|in) (?:(?! and | so )[^.?!,;])*")
-_OTHER_REQUEST = re.compile(
-    r"(?i)\b(?:how|which|where|who|what(?!'s (?:it|that)| (?:is|was|does) (?:it|that))"
-    r"|your|the (?:amount|last|number of))\b"
 )
 _DIRECT_REQUEST = re.compile(
     r"(?i)(?<![^.?!;\n])[^.?!;\n]*\b(?:your|(?:please|(?:can|could) you)\b[^.?!;\n]* the) "
@@ -109,7 +93,7 @@ _ACCOUNT = re.compile(r"\d{9,17}\W{0,4}\Z")  # Too long for a PIN.
 _LONE_VALUE = re.compile(
     rf"(?i)\W{{0,4}}{_OPENING}(?:(?:{_CODE}|\S{{1,64}})\W{{0,4}}|{_USAGE} (?:{_CODE})(?!\w).*\n?)"
 )
-_SENTENCE_END = r"(?=(?:,? (?:thanks|thank you|I think|I believe))?(?:[.!;]*(?:\n|\Z)|[.!;]+ ))"
+_REPLY_END = r"(?=(?:,? (?:thanks|thank you|I think|I believe))?(?:[.!;]*(?:\n|\Z)|[.!;]+ ))"
 # The rest of the request, at most one more sentence, and a sentence that is only a value.
 _NEXT_REPLY = re.compile(
     r"(?i)[^.?!;\n\d]{0,40}[.?!;\n]+\s?(?:[^.?!;\n\d]{1,60}[.!;\n]+\s?)??"
@@ -117,22 +101,17 @@ _NEXT_REPLY = re.compile(
     rf"(?:(?<=\n)(?:caller|customer|member) (?=(?:{_FILLERS}|it's|I)\b))?"
     rf"{_OPENING}(?P<usage>{_USAGE} )?"
     rf"(?P<value>{_CODE}|(?(usage)(?!)|(?P<word>(?-i:[A-Z][a-z]{{2,24}}))(?![,!])))"
-    rf"(?:{_SENTENCE_END}|(?(usage)(?= for (?:that|this|it|everything|all)\b)|(?!)))"
+    rf"(?:{_REPLY_END}|(?(usage)(?= for (?:that|this|it|everything|all)\b)|(?!)))"
 )
 _SIGN_OFF = re.compile(r"(?i)\b(?:thanks|thank you|regards|sincerely|cheers|best)(?:,\s|\n)\Z")
 _PREVIOUS_LINE = re.compile(r"(?m)^([A-Za-z ]{2,32})\n\Z")
 _TOP_POST = re.compile(
     rf"(?im)(?:^|(?<=\) ))(?:(?:hi|hello|dear)(?: \w+)?, ){{0,2}}"
-    rf"{_OPENING}(?P<value>{_CODE}){_SENTENCE_END}"
+    rf"{_OPENING}(?P<value>{_CODE}){_REPLY_END}"
 )
 # That of a quoted mail, or of a ticket's earlier comment.
 _MESSAGE_HEADER = re.compile(
     r"(?i) wrote:|original message|\nfrom: |\((?:additional comments|work notes)"
-)
-_NO_NEW_TOPIC = re.compile(
-    r"(?i)(?:\W|(?:hm+|no|not|nope|sorry|ok(?:ay)?|is|was|that(?:'s)?|it|this|the|an?|old|new|one"
-    r"|another|other|different|once|more|again|try|do|you|have|are|sure|right|correct|wrong|please"
-    r"|(?:did|does|is)n't|work|match)\b){0,60}"
 )
 # A turn of only these asks for the same secret again.
 _APOLOGY = (
@@ -159,23 +138,16 @@ def list_turn_edits(scan: Scan, *, keeps_hedges: bool = False) -> Iterator[Edit]
     """Yield the edits of the turns in `scan`. Only that of a hedge has an empty replacement."""
     text, evident_turns = scan.text, find_turns(scan.text)
     labels = sorted({label[1:] for label in scan.list_labels(_SENSITIVE_LABELS)})
-    # A code may be of any kind, so only a bare number in reply is taken for a secret.
+    # A code may be of any kind, so its reply is left to default-deny.
     code_starts = {start for _, start, _ in scan.list_labels(_CODE_LABEL)}
     may_divide_value = bool(scan.label_kinds & _NUMBER_LABELS) or " --> " in text
     turns = find_loose_turns(text, evident_turns) if labels or may_divide_value else []
     ends = [turn.start for turn in turns[1:]] + [len(text)]
     label_edits: list[Edit] = []
-    code_edits: list[Edit] = []
     requested: list[_Request] = []
     asker, retry_stop = "", 0
     for index, (turn, reply) in enumerate(pairwise(turns) if labels else ()):
         is_addressed = not turn.is_time or _ADDRESS.search(text, turn.end, reply.start)
-        is_addressed = is_addressed or _SHORT_NUMBER.fullmatch(text, reply.end, ends[index + 1])
-        if turn.speaker != reply.speaker and _announces_code(text, labels, turn.end, reply.start):
-            later = slice(index + 1, index + 2 + MAX_STALLING_TURNS)
-            code_edits += _label_delayed_reply(
-                text, "PIN", list(zip(turns[later], ends[later], strict=True))
-            )
         if own := is_addressed and _list_requested_labels(text, labels, turn.end, reply.start):
             requested, asker = own, turn.speaker
         elif not (index < retry_stop and _is_retry(text, turn, reply.start, asker)):
@@ -188,11 +160,6 @@ def list_turn_edits(scan: Scan, *, keeps_hedges: bool = False) -> Iterator[Edit]
             )
             if requests := [each for each in requested if each.start not in code_starts]:
                 label_edits += _label_reply(text, requests, turn.speaker, replies, keeps_hedges)
-            label_edits += _label_corrections(text, requested[-1], replies)
-            label = text[requests[-1].start : requests[-1].end] if requests else "PIN"
-            label_edits += _label_delayed_reply(text, label, replies)
-    labelled_starts = {edit.start for edit in label_edits}
-    label_edits += [edit for edit in code_edits if edit.start not in labelled_starts]
     yield from {*label_edits, *_label_bare_replies(text, labels, code_starts, bool(label_edits))}
     for turn in turns if labels else ():  # "my password is\n3:09 Tulip492"
         match = _OPEN_STATEMENT.search(text, max(0, turn.start - 16), turn.start)
@@ -208,18 +175,6 @@ def list_turn_edits(scan: Scan, *, keeps_hedges: bool = False) -> Iterator[Edit]
             yield Edit(
                 turn.start, turn.end, separator + ("Agent: " if turn.is_staff else "Caller: ")
             )
-
-
-def _announces_code(text: str, labels: list[tuple[int, int]], start: int, end: int) -> bool:
-    """Return whether the turn from `start` to `end` sends a code, and asks for nothing else."""
-    index = bisect_left(labels, (end,)) - 1
-    if index < 0 or labels[index][0] < max(start, end - MAX_PROMPT_LENGTH):
-        return False
-    label_start, label_end = labels[index]
-    if not _ANNOUNCEMENT.search(text, max(start, label_start - MAX_PROMPT_LENGTH), label_start):
-        return False
-    rest = _DESTINATION.sub("", text[label_end:end], 1)
-    return not (_OTHER_REQUEST.search(rest) or _has_other_label(rest))
 
 
 def _label_bare_replies(
@@ -252,37 +207,6 @@ def _is_signature_or_field(reply: re.Match[str]) -> bool:
     return bool(line and _is_field_name(line[1]) and _has_other_label(line[1]))
 
 
-def _label_corrections(
-    text: str, request: _Request, replies: list[tuple[Turn, int]]
-) -> Iterator[Edit]:
-    """Label each further reply that is only a number as long as the first: "No wait, 7316"."""
-    length = 0
-    for turn, end in replies:
-        if number := _SHORT_NUMBER.fullmatch(text, turn.end, end):
-            if len(number[1]) == length:
-                label = text[request.start : request.end]
-                yield Edit(number.start(1), number.start(1), label + REPLY_MARK)
-            length = length or len(number[1])
-        elif length and not _NO_NEW_TOPIC.fullmatch(text, turn.end, end):
-            return
-
-
-def _label_delayed_reply(text: str, label: str, replies: list[tuple[Turn, int]]) -> Iterator[Edit]:
-    """Label a bare number after stalling, or after an objection and its answer: "Why?", "To..."."""
-    is_answer = False
-    for turn, end in replies:
-        if number := _SHORT_NUMBER.fullmatch(text, turn.end, end):
-            yield Edit(number.start(1), number.start(1), label + REPLY_MARK)
-            return
-        if _STALLING.fullmatch(text, turn.end, end):
-            continue
-        words = text[turn.end : end]
-        is_objection = "?" in words and turn.speaker == replies[0][0].speaker
-        if not (is_objection or (is_answer and "?" not in words)) or _has_other_label(words):
-            return
-        is_answer = is_objection
-
-
 def _has_other_label(words: str) -> bool:
     return bool(scan_text(words[:MAX_PROMPT_LENGTH]).label_kinds & ~_SENSITIVE_LABELS)
 
@@ -297,14 +221,17 @@ def _list_requested_labels(
     text: str, labels: list[tuple[int, int]], start: int, end: int
 ) -> list[_Request]:
     """Return those of `labels` that the last request of the turn `text[start:end]` asks for."""
-    sentences = _SENTENCE.finditer(text, max(start, end - MAX_PROMPT_LENGTH), end)
-    for sentence in reversed(list(sentences)):
-        first, stop = (bisect_left(labels, (offset,)) for offset in sentence.span())
+    start = max(start, end - MAX_PROMPT_LENGTH)
+    for offsets in reversed(split_sentences(text[start:end])):
+        sentence_start, sentence_end = (start + offset for offset in offsets)
+        first, stop = (bisect_left(labels, (offset,)) for offset in (sentence_start, sentence_end))
         if first < stop:
-            requests = (_read_request(text, sentence.start(), *each) for each in labels[first:stop])
+            requests = (_read_request(text, sentence_start, *each) for each in labels[first:stop])
             return list(filter(None, requests))
-        is_question = _REQUEST.search(sentence[0]) or _OTHER_QUESTION.search(sentence[0])
-        if sentence[0].endswith("?") and is_question:
+        sentence = text[sentence_start:sentence_end].rstrip()
+        if sentence.endswith("?") and (
+            _REQUEST.search(sentence) or _OTHER_QUESTION.search(sentence)
+        ):
             break
     return []
 

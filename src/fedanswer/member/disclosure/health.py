@@ -22,6 +22,20 @@ _ORGANIZATION_END = re.compile(
     r"|SOCIETY|FUND|CENT(?:ER|RE)|ASSOCIATION|INSTITUTE|CHARITY|TRUST|CLINIC|HOSPITAL"
     r"|LLC|INC|CORP|LTD)\b"
 )
+# The rest of an organization's name in title case, and the words that make it someone's provider.
+_TITLE_END = re.compile(
+    r"(?:'s)?(?: (?:[A-Z][a-z]+|&|of|and)){0,3}?,? (?:Foundation|Society|Fund|Cent(?:er|re)s?"
+    r"|Association|Institute|Charity|Trust|Clinic|Hospital|Group|Services|Partners|Associates"
+    r"|Supply|Supplies|Labs?|Laboratories|Pharmacy|Network|Alliance|Company"
+    r"|(?i:llc|inc|corp|ltd|llp|pllc))\b"
+)
+_OWNER = re.compile(r"(?i)\b(?:ha[sd]|with|her|his|my|\d)\W+\Z")
+_CARE = re.compile(
+    r"(?i)\b(?:patient|treat|diagnos|dx|rehab|admitted|discharged|appointment|go(?:es|ing) to"
+    r"|(?<!money )(?<!\d )(?:was|is) (?:transferred|moved)"
+    r"|weekly|visit|stay|liv(?:es|ing)|resident)"
+)
+_MAX_SENTENCE_DISTANCE = 120
 _DISEASE = re.compile(r"(?:'s)? (?:disease|disorder|syndrome|patient|diagnosis)", re.IGNORECASE)
 _MAILBOX_END = re.compile(r"[\w.+-]{1,64}@[\w-]+\.\w|[\w-]{1,64}\.(?:com|net|org|example)\b")
 # An abbreviation that is a title or a product in any other case or context.
@@ -45,8 +59,8 @@ def find_health_masks(text: str) -> list[Mask]:
         is_name = word_start < start and _is_in_name(text, word_start, end)  # "Ada Okanoma"
         if word_start < start and not has_person:  # Case does not distinguish "OKANOMA".
             is_name = not get_frequencies(text[word_start:end].lower()).is_in_dictionary
-        is_name = is_name or bool(not has_person and _ORGANIZATION_END.match(text, end))
         is_name = is_name or _is_surname(text, word_start, end)
+        is_name = is_name or _is_in_organization(text, word_start, end)
         if match and end not in ordinary_ends and not (is_name or _is_in_address(text, start)):
             masks.append(Mask(word_start, match.end(), "health_condition"))
     return masks
@@ -64,6 +78,17 @@ def _has_upper_case_name(text: str) -> bool:
 def _may_be_surname(word: str) -> bool:
     frequencies = get_frequencies(word)
     return word not in FUNCTION_WORDS and (frequencies.surname > 0 or not frequencies.is_word)
+
+
+def _is_in_organization(text: str, start: int, end: int) -> bool:
+    """Return whether the term is in an organization's name, and its sentence is not on care."""
+    if not text[start].isupper() or _OWNER.search(text, max(0, start - 8), start):
+        return False
+    if not (name := _TITLE_END.match(text, end) or _ORGANIZATION_END.match(text, end)):
+        return False
+    before = text[max(0, start - _MAX_SENTENCE_DISTANCE) : start].rpartition(". ")[2]
+    after = text[name.end() : name.end() + _MAX_SENTENCE_DISTANCE].partition(". ")[0]
+    return not (_CARE.search(before) or _CARE.search(after))
 
 
 def _is_in_address(text: str, start: int) -> bool:

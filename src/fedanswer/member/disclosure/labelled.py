@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from fedanswer.labels.phrases import get_heading_kind
 from fedanswer.member.disclosure.dialogues import REPLY_MARK
-from fedanswer.member.disclosure.exact_terms import LONG_NUMBER
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
 from fedanswer.member.disclosure.turns import is_given_name
+from fedanswer.member.disclosure.whole_values import list_whole_terms
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS, parse_words
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
@@ -54,8 +54,8 @@ _ANY_CONNECTION = rf"(?:{_REPLY}|{_COPULA}|{_DESCRIPTION})"
 
 # The values.
 _QUOTED = r"""(?:["'](?=:)|[\w ]{0,16})[ :=(,]{1,3}["'](?P<quoted>[^"\n]{1,120}?)["'](?!\w)"""
-_WORD = r"[^\s.,;:!?|]+"
-_CLAUSE = rf"(?P<clause>{_WORD}(?: (?!(?:and|but|so|which|who|in|on|since|last)\b){_WORD})"
+_ITEM = r"[^\s.,;:!?|]+"
+_CLAUSE = rf"(?P<clause>{_ITEM}(?: (?!(?:and|but|so|which|who|in|on|since|last)\b){_ITEM})"
 _FIELD = (
     rf"(?: \d)?{_HEADING_END}: "
     rf"(?P<field>\S{{1,256}}?(?: (?!and |but |was |is )[^\s:]{{1,40}}?){{0,5}}?)"
@@ -346,7 +346,7 @@ def _find_party_documents(text: str, start: int, end: int, rule: MaskRule) -> It
 
 def _add_account_terms(mask: Mask) -> Mask:
     """Return `mask`, whose value is also found as an account or a telephone."""
-    terms = find_values(mask.value)[0].terms[:1] if LONG_NUMBER.fullmatch(mask.value) else ()
+    terms = list_whole_terms(mask.value) if mask.value.isdigit() else []
     return mask._replace(is_certain=False, codes=(mask.value,), terms=tuple(terms))
 
 

@@ -2,15 +2,14 @@
 
 import re
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Iterator
 
-from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure.cards import VISIBLE_CARD_DIGITS, find_attached_cards
+from fedanswer.member.disclosure.default_deny import find_denied_masks
 from fedanswer.member.disclosure.dialogues import list_turn_edits
-from fedanswer.member.disclosure.exact_terms import LONG_NUMBER, add_exact_terms
 from fedanswer.member.disclosure.fields import list_field_edits
 from fedanswer.member.disclosure.health import find_health_masks
-from fedanswer.member.disclosure.implied_secrets import find_implied_secrets
 from fedanswer.member.disclosure.labelled import (
     LABEL_KINDS,
     find_labelled_masks,
@@ -18,20 +17,24 @@ from fedanswer.member.disclosure.labelled import (
 )
 from fedanswer.member.disclosure.numbers import TURN, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
-from fedanswer.member.disclosure.requested_accounts import add_requested_accounts
 from fedanswer.member.disclosure.rules import DisclosureRules
-from fedanswer.member.disclosure.scopes import PIN_LABELS, find_scoped_secrets
 from fedanswer.member.disclosure.shapes import (
     PRINTED_DOCUMENT_NUMBER,
     Mask,
     MaskRule,
     canonicalize_value,
+    is_issued_card,
 )
+from fedanswer.member.disclosure.shareable import is_account, is_payment
 from fedanswer.member.disclosure.views import Edit, View
+from fedanswer.member.disclosure.whole_values import (
+    add_whole_terms,
+    is_unguessable,
+    list_whole_terms,
+)
 from fedanswer.member.text import layout
-from fedanswer.member.text.lookups import NO_LOOKUP, classify_lookup
 from fedanswer.member.text.scanning import Scan, encode_label_kinds, scan_text, unpack_rows
-from fedanswer.member.text.values import find_values
+from fedanswer.member.text.terms import get_masked_key, hash_key
 
 _MAX_DOCUMENT_NUMBER_LENGTH = 20
 _TURN_LABELS = LABEL_KINDS | encode_label_kinds("card", "code")
@@ -54,8 +57,26 @@ _DIGIT = re.compile(r"\d")
 Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's readings.
 
 
+def find_document_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
+    """Return the `find_masks` of a document, with those of default-deny, in order."""
+    masks = _remove_payments(scan, find_masks(scan, rules))
+    return sorted(masks + find_denied_masks(scan, masks), key=lambda mask: mask.start)
+
+
+def _remove_payments(scan: Scan, masks: list[Mask]) -> list[Mask]:
+    """Show an amount that answers a request for a PIN, unless the same digits are also a secret."""
+    text, secrets = scan.text, [mask for mask in masks if mask.rule == "secret"]
+    counts = Counter(text[mask.start : mask.end] for mask in secrets)
+    payments = {
+        mask.start
+        for mask in secrets
+        if counts[text[mask.start : mask.end]] == 1 and is_payment(text, mask.start, mask.end)
+    }
+    return [mask for mask in masks if mask.start not in payments]
+
+
 def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
-    """Return the disjoint masks of `scan`, in order."""
+    """Return the disjoint masks of the recognized kinds in `scan`, in order."""
     text = scan.text
     turn_edits: list[Edit] = []
     if scan.links or scan.label_kinds & _TURN_LABELS or _PREFIX_DIGIT.search(text):
@@ -65,7 +86,7 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
         # The removal of a hedge can expose a secret: "Mine is actually Kowalczyk."
         hedged_edits = [*list_turn_edits(scan, keeps_hedges=True)]
         masks = _merge_masks(masks + _find_view_masks(scan, hedged_edits))
-    masks = add_requested_accounts(scan, masks)
+    masks = [_free_long_codes(mask) for mask in add_whole_terms(scan, masks)]
     others = find_health_masks(text)
     for pattern in rules.mask_expressions:
         others += [
@@ -99,9 +120,6 @@ def _find_value_masks(scan: Scan) -> list[Mask]:
     masks += [mask for mask in find_attached_cards(text) if mask.start not in starts]
     if scan.label_kinds & LABEL_KINDS:
         masks += find_labelled_masks(scan)
-    if scan.label_kinds & PIN_LABELS:
-        masks += find_scoped_secrets(scan, masks)
-    masks += find_implied_secrets(text)
     if scan.hints:
         masks += _find_printed_numbers(scan)
     if "@" in text or "curl" in text:
@@ -111,12 +129,21 @@ def _find_value_masks(scan: Scan) -> list[Mask]:
     masks = _merge_masks(masks)
     if related := find_related_masks(scan, masks):
         masks = _merge_masks(masks + related)
-    return [
-        mask._replace(codes=codes)
-        for mask, codes in zip(
-            add_exact_terms(scan, masks), list_possible_codes(scan, masks), strict=True
-        )
-    ]
+    codes = list_possible_codes(scan, masks)
+    return [mask._replace(codes=each) for mask, each in zip(masks, codes, strict=True)]
+
+
+def _free_long_codes(mask: Mask) -> Mask:
+    """Let a free lookup find each number of `mask.codes` that is longer than a tax ID or a phone.
+
+    No network issues such a number. Its last four digits are hidden, as they would shorten a guess.
+    """
+    codes = [code for code in mask.codes if code.isdigit() and len(code) >= layout.MIN_CARD_LENGTH]
+    terms = [term for code in filter(is_unguessable, codes) for term in list_whole_terms(code)]
+    if not terms or is_issued_card(mask.value):
+        return mask
+    replacement = _DIGIT.sub("*", mask.replacement)
+    return mask._replace(replacement=replacement, terms=(*mask.terms, *terms))
 
 
 def _list_identifiers(scan: Scan) -> list[Identifier]:
@@ -174,8 +201,9 @@ def _add_joined_numbers(
 ) -> Mask:
     """Make the numbers in `segment` searchable that hold only a part of `card`.
 
-    One of 10 to 12 digits costs no lookup, so nothing may suggest a card: its clause has no label
+    One of 10 or more digits costs no lookup, so nothing may suggest a card: its clause has no label
     (`has_label`), and it is neither dictated nor in groups that only a pause divides from the rest.
+    The card's first digits are guessable from its issuer's, so they must be written as an account.
     """
     first, stop = (bisect_left(identifiers, (offset,)) for offset in (segment.start, segment.end))
     codes, terms = [], []
@@ -184,10 +212,13 @@ def _add_joined_numbers(
             continue
         code, written = scan.readings[reading_start:reading_end].decode(), scan.text[start:end]
         is_complete = _WRITTEN_NUMBER.fullmatch(written) and (card.segments or " " not in written)
-        if classify_lookup(Part("phone", code)) != NO_LOOKUP:
-            codes.append(code)
-        if is_complete and not has_label and LONG_NUMBER.fullmatch(code):
-            terms += find_values(written)[0].terms[:1]
+        is_guessable = start <= card.start and not is_account(scan.text, start, end)
+        if not is_unguessable(code):
+            codes += [code] * bool(list_whole_terms(code))
+        elif is_complete and not has_label and is_guessable:
+            terms.append(hash_key(get_masked_key(code)))
+        elif is_complete and not has_label:
+            terms += list_whole_terms(code)
     return segment._replace(codes=tuple(codes), terms=tuple(terms))
 
 

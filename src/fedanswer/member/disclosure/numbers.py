@@ -14,12 +14,14 @@ from fedanswer.member.disclosure.chains import (
     list_chains,
     split_items,
 )
+from fedanswer.member.disclosure.sentences import split_sentences
 from fedanswer.member.disclosure.shapes import (
     CARD_LENGTHS,
     Mask,
     MaskRule,
     has_card_checksum,
     is_issued_card,
+    is_routing_number,
 )
 from fedanswer.member.text.addresses import is_postal_code, match_address
 from fedanswer.member.text.layout import MAX_CARD_LENGTH, TAX_ID_LENGTH
@@ -56,13 +58,12 @@ _FILLER = re.compile(
     r"|one (?:sec|second|moment))\b|(?P<prose>.)",
     re.IGNORECASE,
 )
-_SENTENCE_END = re.compile(r"[.!?]\s|\n")
 _STREET_NAME = re.compile(r"(?: [A-Z][a-z]*){2}(?![\w:])")
 _UNIT = re.compile(r"(?i) (?:ea|each(?! \w)|apiece|dollars|usd)\b")
 _WORD_OR_DATE = re.compile(r"[^\W\d_]|\d/\d")
 TURN = re.compile(r"\w: ")
 # These introduce a secret's account or location. "To" can introduce its new value.
-PREPOSITION = re.compile(r"\b(?:for|at|from|on) \Z", re.IGNORECASE)
+_PREPOSITION = re.compile(r"\b(?:for|at|from|on) \Z", re.IGNORECASE)
 _DESTINATION = re.compile(r"\b(?:to|via)\W{1,4}\Z", re.IGNORECASE)
 _DELIVERY = re.compile(
     r"(?i)\b(?:mail|sent|send|deliver|ship|forward|redirect|rerout|address|went)\w*"
@@ -93,7 +94,6 @@ _SEPARATE_WORD = re.compile(r"[\s,;|/]\D*[A-Za-z]|[A-Za-z]\D*[\s,;|/]")
 # Digits of a code with letters, or of a country code.
 _OTHER_IDENTIFIER = re.compile(r"(?<=[A-Z])\d|(?<=[A-Z]-)\d|(?<=\+)(?<!\w\+)\d")
 _LAST_FOUR_LABEL = re.compile(r"\b(?:last|end)|(?:[x*]-? ?|ssn\W*)\Z", re.IGNORECASE)
-_ROUTING_PREFIX = re.compile("0[1-9]|1[0-2]|2[1-9]|3[0-2]")
 _ACCOUNT_AFTER = re.compile(r"(?i)[^\w.\n]{1,4}(?:acc(?:oun)?t\b|\d{5})")
 _ACCOUNT_BEFORE = re.compile(r"\d{4}(?:[^\w.\n]{1,4}| at )\Z")
 _PAYMENT_PHRASE = re.compile(
@@ -132,7 +132,10 @@ class Gap(IntEnum):
 def _classify_gap(text: str, start: int, end: int) -> Gap:
     if end - start <= 1 or not any(match.lastgroup for match in _FILLER.finditer(text, start, end)):
         return Gap.PAUSE
-    is_separate = _SENTENCE_END.search(text, start, end) and not TURN.search(text, start, end)
+    # With a digit on each side, a period at either end of the gap ends a sentence too.
+    is_separate = len(split_sentences(text[start - 1 : end + 1])) > 1 and not TURN.search(
+        text, start, end
+    )
     return Gap.SENTENCE if is_separate else Gap.INTERRUPTION
 
 
@@ -213,7 +216,7 @@ def _match_secrets(text: str, number: Number, value_starts: set[int]) -> list[Ma
     start, end = groups[0].start, groups[-1].end
     if label not in _SECRET_LENGTHS or (label == "code" and _is_part_of_code(text, start, end)):
         return []
-    may_be_other_value = PREPOSITION.search(text, max(0, start - 6), start) is not None
+    may_be_other_value = _PREPOSITION.search(text, max(0, start - 6), start) is not None
     is_delivered = _DELIVERY.search(text, max(0, start - 80), start) is not None
     if (may_be_other_value or is_delivered) and _is_house_number(text, groups[0]):
         return []
@@ -327,7 +330,7 @@ def _match_run(text: str, groups: list[DigitGroup], label: str | None) -> Iterat
     elif len(digits) >= CARD_LENGTHS.stop and is_unbroken:  # An expiry date may follow.
         card = next(filter(is_issued_card, (digits[:16], digits[:15])), "")
         if (card and len(groups) == 1) or (label == "card" and not card):
-            yield _create_mask(text, groups, "card", card)
+            yield _create_mask(text, groups, "card", card)._replace(codes=() if card else (digits,))
 
 
 def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> Iterator[Mask]:
@@ -555,9 +558,7 @@ def _is_routing_number(text: str, start: int, end: int, digits: str) -> bool:
     `digits` must be a payment's origin or destination. With a field of zeros, which an EIN may have
     and no SSN has, it suffices that they are beside an account, as on a check.
     """
-    from stdnum.us import rtn  # Few questions need it, and its import is slow.
-
-    if not (_ROUTING_PREFIX.match(digits) and rtn.is_valid(digits)):
+    if not is_routing_number(digits):
         return False
     has_zero_field = digits[3:5] == "00" or digits[5:] == "0000"
     window = max(0, start - 32), start

@@ -10,8 +10,9 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Literal, NamedTuple, cast
 
 from fedanswer.common.protocol.document import Document, Field
-from fedanswer.member.disclosure.masking import find_masks
+from fedanswer.member.disclosure.masking import find_document_masks, find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
+from fedanswer.member.disclosure.question_secrets import find_question_secrets
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.disclosure.sentences import Spans, list_spans, split_sentences
 from fedanswer.member.disclosure.shapes import Mask
@@ -29,14 +30,14 @@ from fedanswer.member.text.scanning import Scan, scan_text
 _BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
 _WORD = re.compile(r"(?=.*[A-Za-z])[^@: ]+")
 
-MaskedKind = Literal["card", "tax_id", "identity_document", "secret"]
+MaskedKind = Literal["card", "tax_id", "identity_document", "secret", "unlabelled_value"]
 
 
 class MaskedValue(NamedTuple):
     """A searchable value, whose mask is `Disclosed.text[start:end]`.
 
     If it is masked only for its shape, `codes` are the accounts or telephones that it may be. A
-    secret has only the `terms` of its `Mask`.
+    secret has only the `terms` of its `Mask`. Whoever supplies one of `own_terms` sees `spelling`.
     """
 
     start: int
@@ -45,6 +46,8 @@ class MaskedValue(NamedTuple):
     value: str
     codes: tuple[str, ...]
     terms: tuple[int, ...]
+    own_terms: tuple[int, ...]
+    spelling: str
 
     def __repr__(self) -> str:
         return f"MaskedValue(start={self.start}, end={self.end}, kind={self.kind!r})"
@@ -125,7 +128,7 @@ def disclose_documents(
         texts = list(map(_normalize_document, batch))
         remainders = [_withhold_document(*each, rules) for each in zip(batch, texts, strict=True)]
         scans = [scan_text(remainder.text) for remainder in remainders]
-        masks = [find_masks(scan, rules) for scan in scans]
+        masks = [find_document_masks(scan, rules) for scan in scans]
         yield from map(_mask_remainder, remainders, scans, masks)
 
 
@@ -147,7 +150,9 @@ def find_redactions(
             if each.end > offset and each.start not in starts
         ]
         spans.sort()
-    masks = find_masks(scan or scan_text(text), rules)
+    scan = scan or scan_text(text)
+    masks = find_masks(scan, rules)
+    masks = sorted([*masks, *find_question_secrets(scan, masks)], key=lambda mask: mask.start)
     return spans + [Span(m.start, m.end, m.rule, False, _may_be_sent(text, m)) for m in masks]
 
 
@@ -252,7 +257,10 @@ def _apply_changes(
         redactions.append(Redaction(mask.rule, text[mask.start : end], False))
         if mask.value or mask.codes or mask.terms:
             kind = cast(MaskedKind, mask.rule)
-            values.append(MaskedValue(start, length, kind, mask.value, mask.codes, mask.terms))
+            terms, spelling = (mask.terms, mask.own_terms), text[mask.start : end]
+            values.append(
+                MaskedValue(start, length, kind, mask.value, mask.codes, *terms, spelling)
+            )
 
     def convert_offset(offset: int) -> int:
         old_end, new_end = ends[bisect_right(old_starts, offset)]

@@ -4,12 +4,18 @@ import re
 from typing import Literal, NamedTuple
 
 from fedanswer.member.text.layout import MAX_CARD_LENGTH, MIN_CARD_LENGTH
-from fedanswer.member.text.scanner.candidates import has_luhn_checksum
+from fedanswer.member.text.scanner.candidates import has_issued_form, has_luhn_checksum
 
 CARD_LENGTHS = range(MIN_CARD_LENGTH, MAX_CARD_LENGTH + 1)
 
 MaskRule = Literal[
-    "card", "tax_id", "identity_document", "secret", "health_condition", "member_rule"
+    "card",
+    "tax_id",
+    "identity_document",
+    "secret",
+    "health_condition",
+    "member_rule",
+    "unlabelled_value",
 ]
 
 _MEDICARE_NUMBER = r"[1-9][L][L0-9][0-9][- ]?[L][L0-9][0-9][- ]?[L]{2}[0-9]{2}".replace(
@@ -21,16 +27,15 @@ PRINTED_DOCUMENT_NUMBER = re.compile(
     r"|[A-Z]{3}[PCHFT][A-Z]\d{4}[A-Z]|[A-Z]{6}\d\d[A-Z]\d\d[A-Z]\d{3}[A-Z]"
     rf"|(?P<medicare>{_MEDICARE_NUMBER}))(?!-?\w)"
 )
-_ISSUED_CARD = re.compile(
-    r"(?:4\d|5[0-8]|2[2-7]|35|6[02457])\d{14}|3[47]\d{13}|3[068]\d{12}", re.ASCII
-)
+_ROUTING_NUMBER = re.compile(r"(?:0[1-9]|1[0-2]|2[1-9]|3[0-2])\d{7}")
 
 
 class Mask(NamedTuple):
     """`replacement` stands for text[start:end]. An empty `value` is not searchable.
 
     Unless `is_certain`, no adjacent label gives the rule, and it may be an account or a telephone.
-    `terms` are the exact terms of the values that it may hide by mistake (`exact_terms`).
+    `terms` find the whole values that it hides (`whole_values`). An asker who supplies one of its
+    `own_terms` is shown its text.
     `segments` are the masks of its value's uninterrupted parts, if that has several.
     """
 
@@ -43,6 +48,7 @@ class Mask(NamedTuple):
     segments: tuple["Mask", ...] = ()
     codes: tuple[str, ...] = ()  # The complete numbers that may have formed a card by chance.
     terms: tuple[int, ...] = ()
+    own_terms: tuple[int, ...] = ()
 
 
 def canonicalize_value(value: str) -> str:
@@ -54,9 +60,19 @@ def has_card_checksum(digits: str) -> bool:
     """Return whether `digits` has a payment card's length, first digit and Luhn checksum."""
     if len(digits) not in CARD_LENGTHS or digits[0] == "0":
         return False
-    return has_luhn_checksum(memoryview(digits.encode()), len(digits))
+    return has_luhn_checksum(memoryview(digits.encode()), 0, len(digits))
 
 
 def is_issued_card(digits: str) -> bool:
     """Return whether `digits` also has the prefix and length of a major card network."""
-    return _ISSUED_CARD.fullmatch(digits) is not None and has_card_checksum(digits)
+    is_number = digits.isascii() and digits.isdigit()
+    return is_number and has_issued_form(memoryview(digits.encode()), 0, len(digits))
+
+
+def is_routing_number(digits: str) -> bool:
+    """Return whether `digits` has the prefix, length and checksum of an ABA routing number."""
+    if not _ROUTING_NUMBER.fullmatch(digits):
+        return False
+    from stdnum.us import rtn  # Few texts need it, and its import is slow.
+
+    return rtn.is_valid(digits)

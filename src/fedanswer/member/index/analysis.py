@@ -21,6 +21,7 @@ from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.kernels.names.mentions import Mentions
 from fedanswer.member.index.kernels.negations import mark_negations
 from fedanswer.member.index.mentions import analyze_mentions
+from fedanswer.member.index.records import Spelling
 from fedanswer.member.index.sentence_cuts import list_cut_terms
 from fedanswer.member.index.sentence_flags import SentenceFlags
 from fedanswer.member.index.value_table import ValueTable
@@ -69,6 +70,7 @@ class AnalyzedBatch:
     sentence_term_offsets: Array
     values: Array
     mentions: Mentions
+    spellings: list[Spelling]  # In order, with offsets in `text`.
     has_withheld_text: Array  # For each document.
     has_withheld_parties: Array  # For each document: no party occurs outside its withheld text.
 
@@ -78,6 +80,7 @@ class _BatchText:
 
     def __init__(self, documents: Iterable[Disclosed]) -> None:
         self.values, self.flags = ValueTable(), SentenceFlags()
+        self.spellings: list[Spelling] = []
         self.has_withheld_text: list[bool] = []
         self.has_withheld_parties: list[bool] = []
         disclosed, searchable, sentence_starts, sentence_counts, offset = [], [], [], [], 0
@@ -109,7 +112,7 @@ class _BatchText:
         if not document.masked_values:
             return document.text
         pieces, previous_end = [], 0
-        for start, end, kind, value, codes, terms in document.masked_values:
+        for start, end, kind, value, codes, terms, own_terms, spelling in document.masked_values:
             pieces += [
                 document.text[previous_end:start],
                 document.text[start:end].translate(_BLANKS),
@@ -121,10 +124,23 @@ class _BatchText:
             if value and kind == "card":
                 keys.append(get_masked_last_four_key(value))
             self.values.add_terms(offset + start, [*map(hash_key, keys), *terms])
+            self.spellings += [
+                Spelling(offset + start, term, end - start, spelling.encode()) for term in own_terms
+            ]
         return "".join(pieces) + document.text[previous_end:]
 
     def convert_to_bytes(self, offsets: Array) -> Array:
         return np.asarray(offsets + np.searchsorted(self._continued_ends, offsets, "right"))
+
+    def list_spellings(self) -> list[Spelling]:
+        """Return `spellings` with byte offsets."""
+        offsets = self.convert_to_bytes(
+            np.array([each.offset for each in self.spellings], np.int64)
+        )
+        return [
+            each._replace(offset=offset)
+            for each, offset in zip(self.spellings, offsets.tolist(), strict=True)
+        ]
 
     def list_character_offsets(self, byte_offsets: Array) -> list[int]:
         offsets = byte_offsets - np.searchsorted(self._continuations, byte_offsets)
@@ -185,6 +201,7 @@ def analyze_documents(
         sentence_term_offsets=term_offsets,
         values=values,
         mentions=mentions,
+        spellings=text.list_spellings(),
         has_withheld_text=np.array(text.has_withheld_text, np.bool_),
         has_withheld_parties=np.array(text.has_withheld_parties, np.bool_),
     )

@@ -1,8 +1,13 @@
-"""A segment's record stream. A record is a size, a document of that size, and its masked text.
+"""A segment's record stream.
 
+A record is a size, a document of that size, its masked text, a table of spellings and its size.
 The masked text nearly repeats the document, so compression stores it as a few back-references.
 No dictionary is shared between blocks, because it would keep fragments of retracted documents.
 """
+
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import zstandard
@@ -16,11 +21,33 @@ BLOCK_BYTES = 2 << 10  # An excerpt decompresses a whole block (journal/subject-
 # A collection below this size is not compressed, because decompression would dominate its queries.
 COMPRESSION_THRESHOLD_BYTES = 128 << 20
 
+# A spelling's term, its mask's offset in the record, the mask's width, and the size of its text.
+_SPELLING_HEADER = struct.Struct("<QIBB")
 
-def encode_record(encoded_document: bytes, masked_text: memoryview) -> bytes:
-    """Return the record of one document."""
+
+class Spelling(NamedTuple):
+    """The text under a mask of `width` bytes, which an asker who supplies `term` is shown."""
+
+    offset: int
+    term: int
+    width: int
+    text: bytes
+
+    def __repr__(self) -> str:
+        return f"Spelling(offset={self.offset})"
+
+
+def encode_record(
+    encoded_document: bytes, masked_text: memoryview, spellings: Sequence[Spelling], shift: int
+) -> bytes:
+    """Return the record of one document. A spelling's offset plus `shift` is that in the record."""
     size = len(encoded_document).to_bytes(SIZE_BYTES, "little")
-    return b"".join((size, encoded_document, masked_text))
+    table = b"".join(
+        _SPELLING_HEADER.pack(term, offset + shift, width, len(text)) + text
+        for offset, term, width, text in spellings
+    )
+    table_size = len(table).to_bytes(SIZE_BYTES, "little")
+    return b"".join((size, encoded_document, masked_text, table, table_size))
 
 
 def get_encoded_document(record: memoryview) -> bytes:

@@ -94,6 +94,9 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
         is_suffix = first.kind.endswith("last_four") and re.fullmatch(r"\d{4}", second.value)
         if is_suffix and second.kind == "identifier" and gap.strip(", ") in ("", "and", "or", "&"):
             second.kind, second.confidence = first.kind, first.confidence  # "x8170 and 4455"
+            second.other_reading = first.other_reading and Part(
+                first.other_reading.kind, second.value
+            )
         _mark_routing_number(first, gap, second)
         is_listed = first.kind == "account" and gap.strip(",; \n") in ("", "and", "or")
         if is_listed and (first.first_peer or first.get_key_before().endswith("s")):
@@ -190,10 +193,13 @@ def _convert_value(question: Question, value: Value) -> Span | None:
         return None  # "Before 2020 Devon Pike"
     digit_count = len(span.value) if re.fullmatch(r"\d+", span.value) else 0
     if value.kind == "last_four" or (digit_count == 4 and span.get_key_before().startswith("acc")):
-        keys = takewhile(lambda key: key not in ("or", "and"), span.list_keys_before(4))
-        is_card = bool({"bin", *get_label_words("card")}.intersection(keys))
+        keys = {*takewhile(lambda key: key not in ("or", "and"), span.list_keys_before(4))}
+        is_card = bool(keys & {"bin", *get_label_words("card")})
         is_card |= question.text[: span.start].lower().endswith("card no. ")
         span.kind, span.values = "card_last_four" if is_card else "last_four", (span.value[-4:],)
+        other_labels = {"number", *get_label_words("account", "phone", "reference")}
+        if not is_card and other_labels.isdisjoint(span.list_keys_before(6)):
+            span.other_reading = Part("card_last_four", span.value[-4:])
         is_certain = not question.is_narrative or span.tokens[0].is_request
     elif is_number and _QUANTITY.fullmatch(span.value) and not _is_labelled_code(question, span):
         return None

@@ -8,11 +8,13 @@ from fedanswer.labels.phrases import read_phrases
 from fedanswer.member.native.hash_table import Entry, extend_key, find_slot
 from fedanswer.member.text import layout
 from fedanswer.member.text.lexicon import (
+    DICTATION_FILLERS,
     DIRECTIONS,
     FUNCTION_WORDS,
     MAIL_PROVIDERS,
     MONTHS,
     NUMBER_WORDS,
+    SPANISH_NUMBER_WORDS,
     STOP_WORDS,
     STREET_TYPES,
     UNIT_TYPES,
@@ -23,19 +25,10 @@ from fedanswer.member.text.scanner.codes import MAX_GROUP_LENGTH
 from fedanswer.member.text.scanner.words import SLOT_COUNT
 
 _MIN_FREQUENT_WORD_SHARE = 3e-5
-_SPANISH_NUMBERS = parse_numbers(
-    """0 cero, 1 uno, 2 dos, 3 tres, 4 cuatro, 5 cinco, 6 seis, 7 siete, 8 ocho, 9 nueve, 10 diez,
-    11 once, 12 doce, 13 trece, 14 catorce, 15 quince, 16 dieciseis, 17 diecisiete, 18 dieciocho,
-    19 diecinueve, 20 veinte, 21 veintiuno, 22 veintidos, 23 veintitres, 24 veinticuatro,
-    25 veinticinco, 26 veintiseis, 27 veintisiete, 28 veintiocho, 29 veintinueve, 30 treinta,
-    40 cuarenta, 50 cincuenta, 60 sesenta, 70 setenta, 80 ochenta, 90 noventa, 100 cien ciento,
-    200 doscientos, 300 trescientos, 400 cuatrocientos, 500 quinientos, 600 seiscientos,
-    700 setecientos, 800 ochocientos, 900 novecientos"""
-)
 _NUMBERS: dict[int, Mapping[str, int]] = {
     layout.MONTH: MONTHS,
     layout.NUMBER_WORD: {"o": 0, **{word: int(digits) for word, digits in NUMBER_WORDS.items()}},
-    layout.NUMBER_WORD | layout.SPANISH: _SPANISH_NUMBERS,
+    layout.NUMBER_WORD | layout.SPANISH: SPANISH_NUMBER_WORDS,
     layout.MULTIPLIER: parse_numbers("2 hundred, 3 thousand mil, 6 million"),
     layout.SCALE: parse_numbers("3 k thousand, 6 m mm million, 9 billion"),
     layout.REPETITION: parse_numbers("2 double doble, 3 triple treble"),
@@ -65,9 +58,7 @@ _WORDS: dict[int, Iterable[str]] = {
     layout.REPLACEMENT: parse_words("current new now old previous"),
     layout.APPROXIMATION: parse_words("about abt approx approximately around c ca circa"),
     layout.SPEAKER: parse_words("caller client cust customer member speaker victim"),
-    layout.FILLER: parse_words(
-        "ah dash eh er erm este guion hyphen mm okay pause slash sorry space then uh uhh um umm"
-    ),
+    layout.FILLER: DICTATION_FILLERS,
     layout.TIME_UNIT: parse_words("sec secs second seconds moment moments minute minutes more"),
     layout.ORDINAL_SUFFIX: parse_words("st nd rd th"),
     layout.CURRENCY_CODE | layout.CURRENCY_WORD: parse_words(

@@ -52,6 +52,18 @@ NUMBER_WORDS = {
         70 seventy, 80 eighty, 90 ninety"""
     ).items()
 }
+SPANISH_NUMBER_WORDS = parse_numbers(
+    """0 cero, 1 uno, 2 dos, 3 tres, 4 cuatro, 5 cinco, 6 seis, 7 siete, 8 ocho, 9 nueve, 10 diez,
+    11 once, 12 doce, 13 trece, 14 catorce, 15 quince, 16 dieciseis, 17 diecisiete, 18 dieciocho,
+    19 diecinueve, 20 veinte, 21 veintiuno, 22 veintidos, 23 veintitres, 24 veinticuatro,
+    25 veinticinco, 26 veintiseis, 27 veintisiete, 28 veintiocho, 29 veintinueve, 30 treinta,
+    40 cuarenta, 50 cincuenta, 60 sesenta, 70 setenta, 80 ochenta, 90 noventa, 100 cien ciento,
+    200 doscientos, 300 trescientos, 400 cuatrocientos, 500 quinientos, 600 seiscientos,
+    700 setecientos, 800 ochocientos, 900 novecientos"""
+)
+DICTATION_FILLERS = parse_words(
+    "ah dash eh er erm este guion hyphen mm okay pause slash sorry space then uh uhh um umm"
+)
 # Before one of these, "at" is part of an address: "jo77 at gmail.com".
 MAIL_PROVIDERS = parse_words(
     "aol gmail gmx hotmail icloud live mail msn outlook proton protonmail qq yahoo yandex ymail"

@@ -14,7 +14,6 @@ from fedanswer.member.index.kernels.forward import (
     get_text_offset,
 )
 from fedanswer.member.index.kernels.intrinsics import (
-    copy_bytes,
     get_columns,
     get_fields,
     get_pointer,
@@ -31,7 +30,8 @@ from fedanswer.member.index.kernels.layout import (
     Struct,
 )
 from fedanswer.member.index.kernels.query import count_terms, count_words, find_term
-from fedanswer.member.index.kernels.texts import load_record, locate_masked_text
+from fedanswer.member.index.kernels.supplied_values import copy_text
+from fedanswer.member.index.kernels.texts import load_record, locate_masked_text, locate_spellings
 
 # The results of `write_excerpt` that are no size.
 CORRUPT_RECORD, UNQUOTED_RECORD = -1, -2
@@ -253,11 +253,18 @@ def _write_mark(target: Array, size: int) -> int:
 
 
 @subroutine
-def _copy_sentences(excerpt: Struct, target: Array, record: Array, bounds: tuple[int, int]) -> int:
+def _copy_sentences(
+    excerpt: Struct,
+    target: Array,
+    record: Array,
+    bounds: tuple[int, int, int],
+    batch: Array,
+    query_index: int,
+) -> int:
     """Write the chosen sentences of `record`, and return the size. An omitted field is no cut.
 
     A mapped index can decay after its verification. It must not then select bytes outside
-    `bounds`, which are those of the masked text.
+    the masked text. `bounds` are its start, its stop, and the stop of the spellings after it.
     """
     sentences, size, start, is_cut = excerpt.sentences, 0, 0, False
     for index in range(excerpt.count):
@@ -272,8 +279,9 @@ def _copy_sentences(excerpt: Struct, target: Array, record: Array, bounds: tuple
         if not bounds[0] <= start <= sentence.stop <= bounds[1]:
             return CORRUPT_RECORD
         size = _write_mark(target, size) if is_cut else size
-        copy_bytes(get_pointer(target, size), get_pointer(record, start), sentence.stop - start)
-        size, start, is_cut = size + sentence.stop - start, 0, False
+        span, table = (int(start), int(sentence.stop)), (bounds[1], bounds[2])
+        size += copy_text(get_pointer(target, size), record, span, table, batch, query_index)
+        start, is_cut = 0, False
     return _trim_whitespace(target, _write_mark(target, size) if is_cut else size)
 
 
@@ -321,4 +329,6 @@ def write_excerpt(
     record, is_readable = load_record(workspace, segment, document)
     if not is_readable:
         return CORRUPT_RECORD
-    return _copy_sentences(excerpt, target, record, locate_masked_text(record, segment, document))
+    start, stop = locate_masked_text(record, segment, document)
+    bounds = start, stop, locate_spellings(record, segment, document)[1]
+    return _copy_sentences(excerpt, target, record, bounds, batch, query_index)

@@ -10,6 +10,7 @@ from fedanswer.member.index.kernels.intrinsics import (
 )
 from fedanswer.member.index.kernels.layout import Array, Struct
 
+_SIZE_BYTES = 4
 _MAX_INTERPOLATIONS = 10
 _MAX_PREFETCHED_BYTES = 4096
 
@@ -56,8 +57,24 @@ def load_record(workspace: Struct, segment: Struct, document: int) -> tuple[Arra
 
 
 @subroutine
+def read_integer(record: Array, start: int, size: int) -> int:
+    """Return the little-endian integer of `size` bytes at `start`."""
+    number = 0
+    for index in range(size):
+        number |= record[start + index] << 8 * index
+    return int(number)
+
+
+@subroutine
+def locate_spellings(record: Array, segment: Struct, document: int) -> tuple[int, int]:
+    """Return the bounds in `record` of its table of spellings, which the table's size follows."""
+    offsets = get_columns(segment).record_offsets
+    stop = int(offsets[document + 1] - offsets[document]) - _SIZE_BYTES
+    return max(stop - read_integer(record, stop, _SIZE_BYTES), 0), stop
+
+
+@subroutine
 def locate_masked_text(record: Array, segment: Struct, document: int) -> tuple[int, int]:
     """Return the bounds in `record` of the masked text, which follows the size and the document."""
-    offsets = get_columns(segment).record_offsets
-    start = 4 + (record[0] | record[1] << 8 | record[2] << 16 | record[3] << 24)
-    return int(start), int(offsets[document + 1] - offsets[document])
+    start = _SIZE_BYTES + read_integer(record, 0, _SIZE_BYTES)
+    return start, locate_spellings(record, segment, document)[0]

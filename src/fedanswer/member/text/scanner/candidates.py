@@ -19,12 +19,34 @@ def get_length(link: Link) -> int:
     return link.digit_end - link.digit_start
 
 
-def has_luhn_checksum(digits: Buffer, length: int) -> bool:
+def has_luhn_checksum(digits: Buffer, start: int, end: int) -> bool:
     total = 0
-    for index in range(length):
-        digit = (digits[length - 1 - index] - ZERO) << index % 2
+    for index in range(end - start):
+        digit = (digits[end - 1 - index] - ZERO) << index % 2
         total += digit - 9 * (digit > 9)
     return total % 10 == 0
+
+
+def has_issued_form(digits: Buffer, start: int, end: int) -> bool:
+    """Return whether a number has the prefix, length and checksum of a major network's card."""
+    length = end - start
+    if not _MIN_ISSUED_LENGTH <= length <= _MAX_ISSUED_LENGTH:
+        return False
+    first, second = digits[start], digits[start + 1]
+    if first in b"3":
+        has_prefix = (
+            (length == 14 and second in b"068")
+            or (length == 15 and second in b"47")
+            or (length == 16 and second in b"5")
+        )
+    else:
+        has_prefix = length == _MAX_ISSUED_LENGTH and (
+            first in b"4"
+            or (first in b"2" and second in b"234567")
+            or (first in b"5" and second not in b"9")
+            or (first in b"6" and second in b"02457")
+        )
+    return has_prefix and has_luhn_checksum(digits, start, end)
 
 
 def may_hold_value(scan: Workspace, first: int, stop: int) -> bool:
@@ -54,9 +76,7 @@ def _starts_card(scan: Workspace, first: int, stop: int) -> bool:
         for offset in range(link.digit_start, link.digit_end):
             scan.key[length] = scan.readings[offset]
             length += 1
-        min_length = _MIN_ISSUED_LENGTH if scan.key[0] in b"3" else _MAX_ISSUED_LENGTH
-        is_issued = length >= min_length and scan.key[0] in b"23456"
-        if is_issued and has_luhn_checksum(scan.key, length):
+        if has_issued_form(scan.key, 0, length):
             return True
     return False
 

@@ -12,7 +12,9 @@ from fedanswer.member.text.layout import (
     TAX_ID_LENGTH,
     Workspace,
 )
+from fedanswer.member.text.scanner.candidates import has_issued_form
 from fedanswer.member.text.scanner.characters import (
+    count_digits,
     has_any,
     has_literal,
     is_alphanumeric,
@@ -28,6 +30,11 @@ _IDENTIFIER, _PHONE = PART_KINDS["identifier"], PART_KINDS["phone"]
 MASKED_PART_KINDS = sum(1 << PART_KINDS[kind] for kind in MASKED_KINDS)
 SHAPED_PART_KINDS = 1 << _IDENTIFIER | 1 << _PHONE | 1 << PART_KINDS["account"]
 
+MIN_UNGUESSABLE_LENGTH = 10  # Of a code, by `measure_code`.
+
+_MAX_COUNTED_LETTERS = 2  # Of a run, since a longer one may be a word.
+_MAX_GROUP_LETTERS = 4  # Of a spaced code.
+
 # In a shape, "9" is a digit, "a" a letter and "x" either. A space ends each shape.
 _CODE_SHAPES = (
     b"".join(b"a" + b"9" * count + b" " for count in range(7, 15))  # Passports and licenses.
@@ -38,6 +45,41 @@ _CODE_SHAPES = (
 # A record may write these in three parts, of which the second is masked: "LN 729340301 HY".
 _ENCLOSING_SHAPES = b"aa999999999aa a999999999aa "
 _PRINTED_SHAPES = b"999.999.999-99 99.999.999-99 99.999.999/9999-99 "  # Brazilian CPF and CNPJ.
+
+
+def measure_code(code: Buffer, start: int, end: int) -> int:
+    """Return about the number of digits that a guess of `code[start:end]` must get right.
+
+    Letters at its ends do not count, since they may be a word that an excerpt shows.
+    """
+    while start < end and not is_digit(code[start]):
+        start += 1
+    length, letter_count = 0, 0
+    for index in range(skip_zeros(code, start, end), end):
+        if is_digit(code[index]):
+            length, letter_count = length + 1 + min(letter_count, _MAX_COUNTED_LETTERS), 0
+        else:
+            letter_count += 1
+    return length
+
+
+def _is_short_code(scan: Workspace, start: int, end: int) -> bool:
+    """Return whether the text is a guessable code with letters, and no amount, date or address."""
+    digit_count = count_digits(scan.readings, start, end)
+    if not 0 < digit_count < end - start or end - start <= _MAX_COUNTED_LETTERS + 1:
+        return False
+    is_code = measure_code(scan.readings, start, end) < MIN_UNGUESSABLE_LENGTH
+    for index in range(scan.value_count):
+        kind = scan.values[index].kind
+        is_address = kind == layout.EMAIL and has_any(scan.text, 0, scan.length, b".")
+        is_code &= not (is_address or layout.PHONE < kind < layout.EMAIL)
+        is_code &= not layout.EMAIL < kind < layout.HANDLE
+    for index in range(scan.hint_count):
+        is_code &= scan.hints[index].kind != layout.ADDRESS_HINT
+    for index in range(scan.word_count if has_any(scan.text, 0, scan.length, b" ") else 0):
+        word = scan.words[index]
+        is_code &= word.flags & layout.DIGITS != 0 or word.end - word.start <= _MAX_GROUP_LETTERS
+    return is_code
 
 
 def _has_shape(text: Buffer, start: int, end: int, shapes: bytes) -> bool:
@@ -80,9 +122,9 @@ def _may_be_masked_number(scan: Workspace, start: int, end: int, has_plus: bool)
     """Return whether a record may mask the number, perhaps without its zeros or country code."""
     if not is_number(scan.readings, start, end):
         return False
-    if end - start == TAX_ID_LENGTH or end - start >= MIN_CARD_LENGTH:
-        return True
     digit_count = end - skip_zeros(scan.readings, start, end)
+    if end - start == TAX_ID_LENGTH or has_issued_form(scan.readings, end - digit_count, end):
+        return True
     if has_plus or scan.part_kind == _PHONE:
         national_start = append_international(scan, start, end, has_plus)
         if national_start and _fits_tax_id(scan.reading_size - national_start):
@@ -113,17 +155,21 @@ def _has_masked_field(scan: Workspace) -> bool:
 def classify_shape(scan: Workspace) -> int:
     """Return the lookup of a scanned part that has one of SHAPED_PART_KINDS."""
     text = scan.text
-    for index in range(scan.value_count):
-        if layout.EMAIL <= scan.values[index].kind <= layout.HANDLE:
-            return NO_LOOKUP
-    if text[0] in b"$" or has_any(text, 0, scan.length, b"[@"):
-        return NO_LOOKUP
     start, has_plus = append_code(scan, 0, scan.length), has_any(text, 0, scan.length, b"+")
     end = scan.reading_size
+    is_address = text[0] in b"$" or has_any(text, 0, scan.length, b"[@")
+    for index in range(scan.value_count):
+        is_address |= layout.EMAIL <= scan.values[index].kind <= layout.HANDLE
+    if is_address:
+        return OPTIONAL_LOOKUP if _is_short_code(scan, start, end) else NO_LOOKUP
     if not has_plus and _has_masked_shape(scan, start, end):
-        return REQUIRED_LOOKUP if scan.part_kind == _IDENTIFIER else OPTIONAL_LOOKUP
+        if scan.part_kind == _IDENTIFIER:
+            return REQUIRED_LOOKUP
+        if not is_number(scan.readings, start, end) or has_any(text, 0, scan.length, b"."):
+            return OPTIONAL_LOOKUP
     is_masked = _may_be_masked_number(scan, start, end, has_plus) or _has_masked_field(scan)
     is_masked |= _has_shape(scan.readings, start, end, _ENCLOSING_SHAPES)
+    is_masked |= _is_short_code(scan, start, end)
     for index in range(scan.value_count):
         value = scan.values[index]
         if value.kind <= layout.PHONE:

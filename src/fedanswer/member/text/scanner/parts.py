@@ -126,9 +126,18 @@ def _add_shape_terms(scan: Workspace, start: int, end: int, has_plus: bool) -> N
             add_key(scan, b"masked_shape:", national_start, scan.reading_size)
 
 
+def _may_equal_tax_id(scan: Workspace, start: int, end: int) -> bool:
+    """Return whether a number could equal some tax ID by chance, and lacks a tax ID's layout."""
+    has_layout = scan.length == len(b"123-45-6789") and not is_digit(scan.text[3])
+    has_layout = has_layout and not is_digit(scan.text[6])
+    has_layout |= scan.length == len(b"12-3456789") and scan.text[2] in b"-"
+    return end - start <= TAX_ID_LENGTH and is_number(scan.readings, start, end) and not has_layout
+
+
 def _add_whole_terms(scan: Workspace, whole: ValueRow) -> int:
     start, end = whole.reading_start, whole.reading_end
-    if scan.lookup == REQUIRED_LOOKUP:
+    is_charged = scan.lookup != NO_LOOKUP and not _may_equal_tax_id(scan, start, end)
+    if is_charged or scan.lookup == REQUIRED_LOOKUP:
         add_key(scan, b"masked:", start, end)
     is_ssn = end - start == TAX_ID_LENGTH and is_number(scan.readings, start, end)
     if scan.part_kind == _TAX_ID and is_ssn:

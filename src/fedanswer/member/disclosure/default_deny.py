@@ -1,0 +1,316 @@
+"""Masks each value with digits, written or dictated, that `shareable` does not allow.
+
+It applies only to documents, after the masks of cards, tax IDs and secrets.
+"""
+
+import re
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from typing import NamedTuple
+
+from fedanswer.member.disclosure import shareable
+from fedanswer.member.disclosure.shapes import Mask, is_routing_number
+from fedanswer.member.disclosure.whole_values import create_denied_mask
+from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.text import layout
+from fedanswer.member.text.lexicon import (
+    DICTATION_FILLERS,
+    FUNCTION_WORDS,
+    NUMBER_WORDS,
+    SPANISH_NUMBER_WORDS,
+)
+from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
+from fedanswer.member.text.scanning import Scan, encode_text, unpack_rows
+from fedanswer.member.text.values import read_hints
+from fedanswer.member.text.words import UNSPACED, join_alternatives
+
+MAX_TRIVIAL_DIGITS = 2
+
+_MAX_QUANTITY_LENGTH = 3
+_HIDDEN = "\0"  # It replaces the characters that are already masked or shown.
+_LETTER, _JOINER = rf"[^\W\d_{UNSPACED}]", r"(?:[-_!#%&*@$^+~?]{1,3}|[.'])"
+_ALPHANUMERIC = rf"[^\W_{UNSPACED}]"
+_WRITTEN_TOKEN = re.compile(
+    rf"(?<!{_ALPHANUMERIC})(?:{_LETTER}+{_JOINER}){{0,8}}{_LETTER}*\d{_ALPHANUMERIC}*"
+    rf"(?:{_JOINER}{_ALPHANUMERIC}+)*"
+)
+_DIGIT = re.compile(r"\d")
+_DIGITS = {**NUMBER_WORDS, **{word: str(number) for word, number in SPANISH_NUMBER_WORDS.items()}}
+_OTHER_NUMBER_WORDS = {"double": "0", "triple": "00", "hundred": "00", "thousand": "000", "o": "0"}
+_NUMBER_WORD = re.compile(
+    rf" ({join_alternatives([*_DIGITS, *_OTHER_NUMBER_WORDS])})(?= )".encode()
+)
+# A word follows a space, because `re` finds a literal prefix quickly.
+_WORD_BYTES = bytes(
+    byte if chr(byte).isalnum() or byte == ord("_") else ord(" ")
+    for byte in bytes(range(256)).lower()
+)
+_PAUSE = re.compile(
+    r"(?i)(?:[ ,/:-]|\.\.\.|(?<=[a-z])\.(?= \Z)|(?<=hundred )and|(?<=thousand )and"
+    rf"|\b(?:and then|{join_alternatives(DICTATION_FILLERS)})\b){{1,12}}"
+)
+_ACCOUNT_AND_PIN = re.compile(r"\d[\d-]{6,}[ /:|]+\S{3,}|\d{3,6}[ /:|]+\d{7,}")
+_PROSE_GAP = re.compile(r" [a-z]{3,} ")  # Before a count: "7730-4188-26 took 6 credits".
+_LIST_SEPARATOR = re.compile(r",? (?:and|or|to|through|thru|&) #?|[,;] #?|/| ?- ?")
+_CAPITAL_GROUP = re.compile(r" [A-Z]{5,10} ")
+_FIELD_SEPARATOR = re.compile(r"[^\w.\n]{1,4}| at ")
+_NEXT_NUMBER = re.compile(rf"(?:{_FIELD_SEPARATOR.pattern})(\d{{9}})\b")
+_LEFT_LETTERS = re.compile(r"(?<![\w'])([A-Za-z]{1,4})[ /]\Z")
+_RIGHT_LETTERS = re.compile(r"[ /]([A-Za-z]{1,4})(?![\w':]|[-.]\w)")
+_INITIALS, _CONSONANTS = (
+    re.compile(r"[A-Z]{2,4}"),
+    re.compile(r"(?i:[b-df-hj-np-tv-xz])[b-df-hj-np-tv-xz]{1,3}"),
+)
+_SPELLED_LETTER = re.compile(r"\b[A-Za-z],? (?:as in|for) [a-z]")
+_CURRENCY = re.compile(r"(?i) (?:dollars?|bucks|euros?|pounds|pesos)\b")
+_ROUND_QUANTITY = re.compile(r"(?i)(?:\w+[ -]){0,4}(?:hundred|thousand|million)")
+
+
+class _Row(NamedTuple):
+    """An identifier of the scanner."""
+
+    start: int
+    end: int
+    reading: str
+    is_tentative: bool
+
+
+class _Token(NamedTuple):
+    """`digits` is empty unless it is a short number, or a number word."""
+
+    start: int
+    end: int
+    digits: str
+    is_spoken: bool
+
+
+def find_denied_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
+    """Return, in order, the masks of the values of `scan` outside the disjoint `masks`."""
+    return list(_Finder(scan, masks).list_masks())
+
+
+def _hide_spans(text: str, spans: Iterable[tuple[int, int]]) -> str:
+    pieces, offset = [], 0
+    for start, end in sorted(spans):
+        if end > offset:
+            pieces += [text[offset:start], _HIDDEN * (end - max(start, offset))]
+            offset = end
+    return "".join([*pieces, text[offset:]])
+
+
+class _Finder:
+    def __init__(self, scan: Scan, masks: list[Mask]) -> None:
+        self._scan, self._text = scan, scan.text
+        self._rows: list[_Row] = []
+        spans = [(mask.start, mask.end) for mask in masks]
+        for kind, start, end, _, _, first, last, *_, is_tentative in unpack_rows(
+            layout.ValueRow, scan.values
+        ):
+            if kind <= layout.PHONE:
+                reading = scan.readings[first:last].decode("latin-1")
+                self._rows.append(_Row(start, end, reading, bool(is_tentative)))
+            elif self._is_evident(kind, start, end):
+                spans.append((start, end))
+        self._rows.sort()
+        self._remainder = _hide_spans(self._text, spans)
+
+    def _is_evident(self, kind: int, start: int, end: int) -> bool:
+        """Return whether a date, amount, address or handle of the scanner needs no label."""
+        text, written = self._text, self._text[start:end]
+        if kind == layout.AMOUNT and not any(map(str.isdigit, written)):
+            return _is_spoken_amount(text, start, end)
+        if kind in (layout.EMAIL, layout.HANDLE):
+            return shareable.is_evident_address(text, start, end)
+        return True
+
+    def list_masks(self) -> Iterator[Mask]:
+        kind, previous_end, previous_value = None, 0, ""
+        for tokens in self._group_tokens(self._list_tokens()):
+            if _is_trivial(tokens, self._text):
+                continue
+            start, end = self._find_edges(tokens[0].start, tokens[-1].end, previous_end)
+            value = self._read_value(tokens, start, end)
+            gap = self._text[previous_end : min(start, previous_end + 12)]
+            if not (kind and _continues_list(kind, previous_value, gap, value)):
+                kind = self._find_kind(tokens, start, end, value)
+            if not kind:
+                yield self._deny_tokens(tokens, start, end)
+            previous_end, previous_value = end, value
+
+    def _list_tokens(self) -> list[_Token]:
+        text, tokens, offset = self._remainder, [], 0
+        while digit := _DIGIT.search(text, offset):
+            match = _WRITTEN_TOKEN.search(text, max(offset, text.rfind(" ", offset, digit.start())))
+            if not match:
+                break
+            evident = shareable.EVIDENT_VALUE.match(text, match.start())
+            if evident and evident.end() >= match.end() and not self._is_last_group(evident):
+                offset = evident.end()
+                continue
+            is_short = len(match[0]) <= MAX_TRIVIAL_DIGITS and match[0].isdigit()
+            tokens.append(_Token(*match.span(), match[0] if is_short else "", False))
+            offset = match.end()
+        starts = [token.start for token in tokens]
+        for spoken in _NUMBER_WORD.finditer(encode_text(f" {text} ").translate(_WORD_BYTES)):
+            start, end, word = spoken.start(), spoken.end() - 1, spoken[1].decode()
+            index = bisect_right(starts, start)
+            if not (index and start < tokens[index - 1].end):
+                digits = _DIGITS.get(word) or _OTHER_NUMBER_WORDS[word]
+                tokens.append(_Token(start, end, digits, True))
+        return sorted(tokens)
+
+    def _is_last_group(self, match: re.Match[str]) -> bool:
+        """Return whether a quantity like "01s" ends a longer code."""
+        row = self._find_row(match.start()) if len(match[0]) <= _MAX_QUANTITY_LENGTH else None
+        return row is not None and any(map(str.isdigit, self._text[row.start : match.start()]))
+
+    def _find_row(self, start: int, end: int = 0) -> _Row | None:
+        """Return the longest certain identifier that holds offset `start`, and reaches `end`."""
+        stop = bisect_left(self._rows, (start + 1,))
+        rows = [
+            row
+            for row in self._rows[max(0, stop - 4) : stop]
+            if row.end > max(start, end) and not row.is_tentative
+        ]
+        return max(rows, key=lambda row: row.end - row.start, default=None)
+
+    def _group_tokens(self, tokens: list[_Token]) -> list[list[_Token]]:
+        """Join the groups of one identifier, and the items of a dictation."""
+        groups: list[list[_Token]] = []
+        for token in tokens:
+            if groups and self._is_joined(groups[-1][-1], token):
+                groups[-1].append(token)
+            else:
+                groups.append([token])
+        return groups
+
+    def _is_joined(self, left: _Token, right: _Token) -> bool:
+        if self._remainder.find(_HIDDEN, left.end, right.start) >= 0:
+            return False
+        if left.digits and right.digits and _PAUSE.fullmatch(self._text, left.end, right.start):
+            return True
+        row = self._find_row(left.end - 1, right.start)
+        if row is None or (
+            _is_count(right) and _PROSE_GAP.fullmatch(self._text, left.end, right.start)
+        ):
+            return False
+        # Whoever knows an account could guess a PIN that is joined to it.
+        is_pair = _ACCOUNT_AND_PIN.fullmatch(self._text, left.start, right.end)
+        return not (is_pair and row.reading[0].isdigit())
+
+    def _find_edges(self, start: int, end: int, min_start: int) -> tuple[int, int]:
+        """Return the span with the letter groups of "ZX 4471 KQ", but not of "GATE 4471"."""
+        if (row := self._find_row(start)) and self._is_spelled(row) and row.start >= min_start:
+            return min(start, row.start), max(end, row.end)
+        left = _LEFT_LETTERS.search(self._remainder, max(min_start, start - 5), start)
+        right = _RIGHT_LETTERS.match(self._remainder, end)
+        if left and right and _INITIALS.fullmatch(left[1] + right[1]):
+            return left.start(), right.end()
+        first = left.start() if left and _is_code_group(left[1]) else start
+        return first, right.end() if right and _is_code_group(right[1]) else end
+
+    def _is_spelled(self, row: _Row) -> bool:
+        """Return whether `row` has letters like "K as in kilo", and nothing that is hidden."""
+        written = self._remainder[row.start : row.end]
+        return _HIDDEN not in written and _SPELLED_LETTER.search(written) is not None
+
+    def _read_value(self, tokens: list[_Token], start: int, end: int) -> str:
+        """Return the text from `start` to `end`, or its digits if it is dictated."""
+        if not (
+            any(token.is_spoken for token in tokens)
+            or _SPELLED_LETTER.search(self._text, start, end)
+        ):
+            return self._text[start:end]
+        row = self._find_row(tokens[len(tokens) // 2].start)
+        if not row:
+            return _join_digits(tokens, self._text)
+        count_length = sum(map(str.isdigit, self._text[end : row.end]))  # "... four 3 times"
+        return row.reading[: len(row.reading) - count_length].upper()
+
+    def _find_kind(self, tokens: list[_Token], start: int, end: int, value: str) -> str | None:
+        text, first, last = self._text, tokens[0].start, tokens[-1].end
+        if (start, end) != (first, last) and (
+            kind := self._find_kind(tokens, first, last, self._read_value(tokens, first, last))
+        ):
+            return kind
+        return (
+            shareable.find_labelled_kind(text, start, value)
+            or shareable.find_attached_kind(value)
+            or shareable.find_contextual_kind(text, start, end, value)
+            or self._find_payment_kind(end, value)
+            or self._find_hinted_kind(first, last)
+        )
+
+    def _find_payment_kind(self, end: int, value: str) -> str | None:
+        """A valid routing number that is not masked as a tax ID labels an adjacent account."""
+        if is_routing_number(value):
+            return "routing_number"
+        following = _NEXT_NUMBER.match(self._remainder, end)
+        is_paired = following and is_routing_number(following[1])
+        return "account" if is_paired and shareable.has_shape("party", value) else None
+
+    def _find_hinted_kind(self, start: int, end: int) -> str | None:
+        index = bisect_left(self._hinted_spans, (start + 1,))
+        is_inside = any(end <= last for _, last in self._hinted_spans[max(0, index - 2) : index])
+        return "location" if is_inside else None
+
+    @cached_property
+    def _hinted_spans(self) -> list[tuple[int, int]]:
+        """The spans of street addresses, URLs with a path, and dictated or IPv6 addresses."""
+        return sorted((value.start, value.end) for value in read_hints(self._scan, is_strict=False))
+
+    def _deny_tokens(self, tokens: list[_Token], start: int, end: int) -> Mask:
+        core = tokens[0].start, tokens[-1].end
+        rows = self._rows[bisect_left(self._rows, (start,)) : bisect_left(self._rows, (end,))]
+        readings = [row.reading for row in rows if row.end <= end]
+        for first in {start, core[0]}:
+            readings += [self._read_value(tokens, first, last) for last in {end, core[1]}]
+        if sum(map(str.isdigit, self._read_value(tokens, *core))) >= MIN_WHOLE_LENGTH:
+            start, end = core  # The letters beside a complete number may be a bank's name.
+        return create_denied_mask(
+            self._text, start, end, self._read_value(tokens, start, end), readings
+        )
+
+
+def _join_digits(tokens: list[_Token], text: str) -> str:
+    """Return about the digits of a short dictation. "Seventy-three" has two."""
+    digits = ""
+    for previous, token in zip([None, *tokens], tokens, strict=False):
+        is_tens = previous and previous.is_spoken and re.fullmatch("[2-9]0", previous.digits)
+        digits = digits[:-1] if is_tens and len(token.digits) == 1 else digits
+        digits += token.digits or text[token.start : token.end]
+    return digits
+
+
+def _is_count(token: _Token) -> bool:
+    return bool(token.digits) and not token.is_spoken
+
+
+def _is_trivial(tokens: list[_Token], text: str) -> bool:
+    if all(token.digits for token in tokens):
+        if len(tokens) == 1 or _is_spoken_amount(text, tokens[0].start, tokens[-1].end):
+            return True
+        return len(_join_digits(tokens, text)) <= MAX_TRIVIAL_DIGITS
+    return bool(shareable.TRIVIAL_VALUE.fullmatch(text, tokens[0].start, tokens[-1].end))
+
+
+def _is_spoken_amount(text: str, start: int, end: int) -> bool:
+    """Return whether the number `text[start:end]` precedes a currency, or is round."""
+    return bool(_CURRENCY.match(text, end) or _ROUND_QUANTITY.fullmatch(text, start, end))
+
+
+def _is_code_group(letters: str) -> bool:
+    word = letters.lower()
+    is_word = word in FUNCTION_WORDS or (len(word) > 2 and get_frequencies(word).is_in_dictionary)
+    return not is_word and (letters.isupper() or _CONSONANTS.fullmatch(letters) is not None)
+
+
+def _continues_list(kind: str, previous: str, gap: str, value: str) -> bool:
+    """Return whether `value` is the next item after `previous`, a shareable value of `kind`."""
+    if kind == "routing_number" and _FIELD_SEPARATOR.fullmatch(gap):
+        return shareable.has_shape("party", value)
+    if kind == "reference" and not previous.isdigit() and _CAPITAL_GROUP.fullmatch(gap):
+        return shareable.has_shape(kind, value)  # "ZX44 HARBOR 7719"
+    is_alike = len(previous) == len(value) or shareable.has_shape("party", value)
+    return is_alike and bool(_LIST_SEPARATOR.fullmatch(gap)) and shareable.has_shape(kind, value)

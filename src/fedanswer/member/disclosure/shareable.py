@@ -1,0 +1,229 @@
+"""The allowlist of default-deny masking: the labels and shapes of values that excerpts may show."""
+
+import re
+from functools import cache
+from typing import Literal
+
+from fedanswer.labels.phrases import read_phrases, split_heading
+from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
+from fedanswer.member.text.addresses import is_postal_code
+from fedanswer.member.text.lexicon import FUNCTION_WORDS, MONTHS, parse_words
+from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
+
+MAX_LABEL_DISTANCE = 64
+MAX_LABEL_WORDS = 3
+MAX_PAYMENT_DISTANCE = 80
+
+Link = Literal["adjacent", "statement", "numbering", "reply"]
+
+_TABLES = read_phrases("shareable.toml")
+_WORDS = {name: "|".join(map(re.escape, words)) for name, words in _TABLES["words"].items()}
+
+_MONTH, _DAY = r"(?:0?[1-9]|1[0-2]|[Xx]{2})", r"(?:0?[1-9]|[12]\d|3[01]|[Xx]{2})"
+_END = r"(?![^\W_]|[-_.:/#@$%&*]\d)"
+# These need no label. The scanner reads whole dates, amounts and internet addresses.
+EVIDENT_VALUE = re.compile(
+    r"(?:(?:1[ .-]?)?(?:\(\d{3}\) ?|(?<=\()\d{3}\) ?|\d{3}[\s.-])\d{3}[\s.-]\d{4}"
+    r"(?: ?(?:x|ext\.? ?)\d{1,5}|/\d{4})?"
+    r"|(?<=\+)(?<!\w\+)\d(?:[ ().-]{0,3}\d){7,14}"
+    r"|20\d{6} ?[A-Za-z][A-Za-z\d]{7} ?\d{6}|(?<!\d )0\d{1,4}\)? \d{3,4} ?\d{3,4}(?! \d{3})"
+    r"|(?:[\dA-Fa-f]{2}:){5}[\dA-Fa-f]{2}|(?=[\d ]{0,16}[A-F])(?:[\dA-F]{2}[ -]){5}[\dA-F]{2}"
+    rf"|(?:{_MONTH}/{_DAY}|{_DAY}/{_MONTH}|{_MONTH}(?=/\d\d))(?:/(?:(?:19|20)?\d\d|[Xx]{{4}}))?"
+    rf"(?:-(?:{_MONTH}/)?{_DAY})?"
+    r"|(?:(?<=XX/XX/)|(?<=XXXX/))(?:19|20)?\d\d|20[0-3]\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01])"
+    r"|(?:(?:T|\d\d?:\d\d-)?\d\d?(?::[0-5]\d){1,2}(?:[.,]\d{1,9})?(?:Z|[+-]\d\d:?\d\d)?"
+    r"(?i: ?[ap]m?\b)?)(?:-\d\d?(?::\d\d)?(?i:[ap]m)?)?"
+    r"|[A-Z]{2}\d\d(?:[A-Z\d]{11,30}|(?: [A-Z\d]{4}){2,7}(?: [A-Z\d]{1,3})?)"
+    r"|\d{1,3}(?:,\d{3})+-\d{1,3}(?:,\d{3})+|(?=\w{0,9}[A-Z])[1-5J-W][A-HJ-NPR-Z\d]{10}\d{6}"
+    r"|314 ?\(?[AaBb]\)?"
+    r"|[2-6]\d{3,7}[Xx]{4,9}\d{4}"
+    r"|(?i:(?:bc1|ltc1)[a-z\d]{20,90})|0x[\dA-Fa-f]{40}"
+    r"|[T13L][A-HJ-NP-Za-km-z\d]{25,34}(?<!\d{8})"
+    r"|(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmkfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
+    rf"|(?:\d{{1,3}}[-/])?\d{{1,3}}(?:(?:\.\d+)?%|\+?[ /-]?(?:{_WORDS['unit']})(?:-old)?)"
+    rf"|\d\d?-[a-z]{{3,12}}(?:-[a-z]+)?|(?:19|20)\d0s|{_WORDS['term']})){_END}"
+)
+# At most two digits, in a number or a token of three characters: "12", "2FA", "W-2" and "3-4".
+TRIVIAL_VALUE = re.compile(r"(?!\d\d\d|\d\d-\d|\d-\d\d)[^\W_](?:-?[^\W_]){0,2}")
+
+_NO_WORD = r"(?!.*[a-z]{4})(?!.*\d{23})(?=(?:\D*\d){2})"
+_GROUPS = (
+    r"(?:[A-Za-z\d]+(?:[-./_][A-Za-z\d]+)*(?: \d\d?)?"
+    r"|[A-Z\d]{1,6}(?:[ ./-]{1,3}[A-Z\d]{1,6}){1,12})"
+)
+_HEXADECIMAL = r"[\dA-Fa-f]{2,12}(?:[ :][\dA-Fa-f]{2,12}){1,8}"
+_AMOUNT = r"[1-9]\d{2,6}(?:\.\d{1,4})?|[1-9]\d{0,2} \d{3}"
+_SHAPES = {
+    kind: re.compile(source)
+    for kind, source in {
+        "account": rf"{_NO_WORD}(?=(?:\D*\d){{4}})(?!.*[a-z]{{3}}){_GROUPS}",
+        "routing_number": r"(?:\d[ -]?){5,9}|[A-Z]{4}[A-Z\d]{4,7}",
+        "phone": r"(?:\d[ (),./-]{0,3}){7,15}(?:x\d{1,5})?",
+        "reference": rf"{_NO_WORD}{_GROUPS}",
+        "device": rf"(?!\d{{1,6}}\Z)(?![A-Z]?[a-z]{{4,}}\d+\Z)(?:{_GROUPS}|{_HEXADECIMAL})",
+        "user_name": r"(?=.*[A-Za-z])[A-Za-z\d._-]{3,32}",
+        "plate": r"(?=.*[A-Z])[A-Z\d]{2,4}[ -]?[A-Z\d]{3,4}",
+        "party": rf"{_NO_WORD}(?=(?:\D*\d){{{MIN_WHOLE_LENGTH}}}){_GROUPS}",
+        "location": r"[A-Z]{0,3}-?\d{1,6}(?:-?[A-Za-z]|-\d{1,4}|(?:\.\d{1,4})+)?",
+        "amount": _AMOUNT,
+        "round_amount": r"[1-9]\d{0,4}[05]0",
+        "year": r"(?:19[2-9]\d|20[0-3]\d)(?:[-/](?:20)?\d\d)?",
+        "time": r"(?:0\d|1\d|2[0-3])[03]0|0\d[0-5]\d",
+    }.items()
+}
+# Their labels are prepositions or verbs, which describe no other noun.
+_QUANTITY_KINDS = frozenset({"amount", "round_amount", "year", "time"})
+_JOINED_LABEL = re.compile(
+    r"(?i)[a-z]*(?:(?P<account>acc(?:oun)?t|iban)|(?P<phone>phone|mobile)|(?P<device>device)"
+    r"|(?P<amount>amount|amt))(?:no|num|nbr|number|id)?\d?"
+)
+
+_LABEL_END = re.compile(
+    rf"(?i)(?P<numbering>(?:[ _.]{{0,2}}(?:(?:(?<![a-z])|(?-i:(?=[A-Z])))(?:{_WORDS['numbering']})"
+    r"(?![a-z])|#s?))+\.?)?"
+    rf"(?:(?P<statement> (?:{_WORDS['copula']}):?|(?:[ _]?\d)?(?: ?\([^()]{{1,24}}\))?"
+    r"\\?[\"']?\.* ?[:=>]\s?\\?| -)"
+    r"|(?P<reply>(?:, please)?\?\s(?:[\w ]{1,24}: )?(?:(?:sure|yes|yeah|ok|okay|it's|it is),? )*)"
+    r"|(?<=\b[a-z]{2})\.|(?<=\b[a-z]{3})\.|(?<=acct)\.|(?<=\.[a-z])\.)?[ \n#(\"'$~_]{0,8}\Z"
+)
+_ATTACHED_LABEL = re.compile(r"([A-Za-z]+)(?:[-_.#]+|(?=\d{7})|(?<=[A-Z])(?=\d{5}))(.+)")
+_QUALIFIERS = re.compile(rf"(?i)(?:[ _-]?(?:{_WORDS['qualifier']}))+\Z")
+_CLAUSE = re.compile(r"(?:[\w'/ -]|\.(?! ))*\w\Z")
+_ENTERING = re.compile(r"punch|key|typ|put|log|sign|enter|tap|dial|g[eo]t")  # "Keyed in 1984"
+_DETERMINERS = parse_words("a an the that this her his my our their your")
+_CLAUSE_OPENERS = parse_words("and but that said says so because yes yeah ok okay sure confirmed")
+_DESTINATION = re.compile(
+    r"(?i)\b(?:wire[ds]?|ach|zelle[ds]?|transfer\w*|xfer|payments?|funds|money|proceeds|paid"
+    r"|deposit\w*|credits?|debits?|sen[dt]\w*|moved|swept)\b"
+    r"(?:[^.;\n]|\.\d)*? (?:to|into|from) #?\Z"
+)
+_HOUSE_NUMBER = re.compile(
+    r"(?:(?<=\b[Aa]t )|(?<=ddress )|(?<=ddress: )|(?<=ddress is ))\d{1,5}[A-Z]? [A-Z][a-z]"
+    r"|\d{1,5} (?:(?:[NSEW]\.?|North|South|East|West) [A-Z\d]|[A-Z][a-z]+(?:way|, [A-Z][a-z])"
+    r"|(?:Avenue|Boulevard|Calle|Rue) )"
+)
+_CAPITAL_GROUP = re.compile(r"(?<= )[A-Z]{5,10} \Z")
+_STATE_FIELD = re.compile(r"[|,;] ?[A-Z]{2} ?[|,;] ?\Z")
+_CASHTAG_CONTEXT = re.compile(r"(?i)cash ?app|venmo|(?:\b(?:to|from|paid|pay|handle)|tag)\W+\Z")
+_NUMBERED_COMPANY = re.compile(
+    r"[\w-]{1,12}(?: [A-Z][A-Za-z&]*){0,3},? (?i:llc|inc|corp|ltd|llp|holdings|properties)\b"
+)
+_AFTER_YEAR = re.compile(r"(?:19[2-9]\d|20[0-3]\d) (?:[A-Z][a-z]|tax|return|statement|model)")
+_AFTER_MONTH = re.compile(rf"(?i)\b(?:{'|'.join(MONTHS)})\b[\w ,.]{{0,12}} \Z")
+_UNIT = re.compile(rf"(?i)[ /](?:{_WORDS['unit']})\b")
+_MONEY_UNIT = re.compile(r"(?i)(?: in)? cash\b| (?:ea|apiece)\b| each(?! \w)")
+_PAYER = re.compile(r"(?i)\b(?:I|we|s?he|they)(?: just| already)? \w+ \Z")
+_ZIP_CODE = re.compile(r"\d{5}(?:-\d{4})?")
+
+
+@cache
+def _index_labels() -> dict[str, set[str]]:
+    """Map each label, without spaces, to its kinds."""
+    index: dict[str, set[str]] = {}
+    for kind, phrases in _TABLES["labels"].items():
+        for phrase in phrases:
+            index.setdefault(phrase.replace(" ", ""), set()).add(kind)
+    return index
+
+
+def has_shape(kind: str, value: str) -> bool:
+    """Return whether `value`, as written or as the digits that are dictated, fits `kind`."""
+    return _SHAPES[kind].fullmatch(value) is not None
+
+
+def is_evident_address(text: str, start: int, end: int) -> bool:
+    """Return whether an e-mail address or a handle is unlike "P@ssw0rd" and "$ummer2024"."""
+    written = text[start:end]
+    if text[end : end + 1].isalnum():
+        return False
+    if written.startswith("$") and not written[1:].isalpha():
+        return _CASHTAG_CONTEXT.search(text, max(0, start - MAX_LABEL_DISTANCE), start) is not None
+    return "@" not in written[1:] or "." in written or is_unguessable(read_code(written))
+
+
+def find_labelled_kind(text: str, start: int, value: str) -> str | None:
+    """Return the shareable kind that both the label before `start` and `value` have, or None."""
+    window_start = max(0, start - MAX_LABEL_DISTANCE)
+    ending = _LABEL_END.search(text, window_start, start)
+    if not ending or not (clause := _CLAUSE.search(text, window_start, ending.start())):
+        return None
+    link: Link = next(filter(ending.group, ("reply", "numbering", "statement")), "adjacent")
+    is_heading = ending["statement"] is not None and not ending["statement"][1:2].isalpha()
+    for heading in {clause[0], _QUALIFIERS.sub("", clause[0]) if is_heading else clause[0]}:
+        words = [word.lower() for word in split_heading(heading)]
+        for count in range(min(MAX_LABEL_WORDS, len(words)), 0, -1):
+            for kind in sorted(_index_labels().get("".join(words[-count:]), ())):
+                if _accepts_value(kind, words[:-count], words[-count:], link, value):
+                    return kind
+    joined = _JOINED_LABEL.fullmatch(clause[0]) if is_heading else None  # "BENEACCTNO"
+    joined_kind = joined.lastgroup if joined else None
+    return joined_kind if joined_kind and has_shape(joined_kind, value) else None
+
+
+def _accepts_value(kind: str, before: list[str], label: list[str], link: Link, value: str) -> bool:
+    """Return whether `label`, after the words `before` of its clause, describes `value`."""
+    is_long = sum(map(str.isdigit, value)) >= MIN_WHOLE_LENGTH
+    if link == "numbering":
+        is_party = kind in ("party", "device") and has_shape("reference", value)
+        return kind not in _QUANTITY_KINDS and (is_party or has_shape(kind, value))
+    if not has_shape(kind, value):
+        return False
+    if link == "reply":
+        return is_long and kind in ("account", "phone", "routing_number", "party")
+    if label == ["in"] and before and _ENTERING.match(before[-1]):
+        return False
+    if link == "adjacent" and (is_long or kind in _QUANTITY_KINDS):
+        return True
+    return label[-1] not in FUNCTION_WORDS and not _is_object(before)
+
+
+def _is_object(before: list[str]) -> bool:
+    """Return whether a label after `before` is an object, as in "what opens her account is"."""
+    for index in range(len(before) - 1, max(0, len(before) - MAX_LABEL_WORDS), -1):
+        if before[index] in _DETERMINERS:
+            return before[index - 1] not in _CLAUSE_OPENERS
+    return False
+
+
+def find_attached_kind(value: str) -> str | None:
+    """Return the kind of a token that begins with its label: "INV-4471" or "acct48392017"."""
+    match = _ATTACHED_LABEL.fullmatch(value)
+    kinds = _index_labels().get(match[1].lower(), set()) - _QUANTITY_KINDS if match else ()
+    return next((kind for kind in sorted(kinds) if match and has_shape(kind, match[2])), None)
+
+
+def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | None:
+    """Return the kind of `text[start:end]` if words other than a label before it show one."""
+    window = max(0, start - MAX_PAYMENT_DISTANCE), start
+    if has_shape("party", value) and _DESTINATION.search(text, *window):
+        return "account"
+    if has_shape("year", value) and (
+        _AFTER_YEAR.match(text, start) or _AFTER_MONTH.search(text, *window)
+    ):
+        return "year"
+    is_round = has_shape("round_amount", value) and _UNIT.match(text, end)
+    if is_round or (has_shape("amount", value) and _MONEY_UNIT.match(text, end)):
+        return "amount"
+    group = _CAPITAL_GROUP.search(text, *window)  # "reference SUMMER 449281"
+    if group and find_labelled_kind(text, group.start(), value) == "reference":
+        return "reference"
+    is_zip_code = _ZIP_CODE.fullmatch(value) and (
+        _STATE_FIELD.search(text, *window) or is_postal_code(text, start, end)
+    )
+    if is_zip_code or _HOUSE_NUMBER.match(text, start) or _NUMBERED_COMPANY.match(text, start):
+        return "location"
+    return None
+
+
+def is_account(text: str, start: int, end: int) -> bool:
+    """Return whether the number `text[start:end]` is written as an account or a telephone."""
+    value = text[start:end]
+    kind = find_labelled_kind(text, start, value) or find_contextual_kind(text, start, end, value)
+    return kind in ("account", "phone", "party")
+
+
+def is_payment(text: str, start: int, end: int) -> bool:
+    """Return whether `text[start:end]` is the amount of "I sent 4500" or "she paid 4512"."""
+    kind = find_labelled_kind(text, start, text[start:end])
+    has_payer = _PAYER.search(text, max(0, start - MAX_LABEL_DISTANCE), start) is not None
+    return has_payer and kind in ("amount", "round_amount")

@@ -1,0 +1,63 @@
+"""Copies a record's masked text, and shows each unlabelled value that the asker supplied whole.
+
+`index.records` has the layout of the table of spellings.
+"""
+
+import numpy as np
+
+from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    copy_bytes,
+    get_fields,
+    get_pointer,
+)
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.kernels.subjects.terms import CHECK, HEADER_SIZE, TERM_COUNT
+from fedanswer.member.index.kernels.texts import read_integer
+from fedanswer.member.text.checks import TextCheck
+
+_HEADER_BYTES = 14  # Of a spelling.
+_NO_CHECK = TextCheck.NONE.value
+
+
+@subroutine
+def _is_supplied(batch: Array, query_index: int, term: int) -> bool:
+    """Return whether a part of the query searched `term`. One that was not charged lacks it."""
+    fields = get_fields(batch)
+    start = fields.part_offsets[fields.subject_offsets[query_index]]
+    for part in range(start, fields.part_offsets[fields.subject_offsets[query_index + 1]]):
+        lookup = cast_address(fields.lookup_addresses[part], np.int64)
+        for index in range(lookup[TERM_COUNT] if lookup[CHECK] == _NO_CHECK else 0):
+            if lookup[HEADER_SIZE + index] == term:
+                return True
+    return False
+
+
+@subroutine
+def copy_text(
+    target: Array,
+    record: Array,
+    span: tuple[int, int],
+    table: tuple[int, int],
+    batch: Array,
+    query_index: int,
+) -> int:
+    """Write `span` of `record`, and return its size, which no spelling increases.
+
+    `table` has the bounds of the record's spellings.
+    """
+    start, stop = span
+    size, entry = 0, table[0]
+    while entry + _HEADER_BYTES <= table[1]:
+        term, offset = read_integer(record, entry, 8), read_integer(record, entry + 8, 4)
+        width, length = int(record[entry + 12]), int(record[entry + 13])
+        spelling, entry = entry + _HEADER_BYTES, entry + _HEADER_BYTES + length
+        is_inside = start <= offset <= stop - width and length <= width and entry <= table[1]
+        if is_inside and _is_supplied(batch, query_index, term):
+            copy_bytes(get_pointer(target, size), get_pointer(record, start), offset - start)
+            size += offset - start
+            copy_bytes(get_pointer(target, size), get_pointer(record, spelling), length)
+            size, start = size + length, offset + width
+    copy_bytes(get_pointer(target, size), get_pointer(record, start), stop - start)
+    return size + stop - start

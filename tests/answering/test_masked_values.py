@@ -1,0 +1,100 @@
+"""What an answer shows and reports about values that excerpts mask."""
+
+import pytest
+
+from fedanswer import Part, Query, Subject
+from tests.answering.support import ask_question, get_grades
+
+RECORD = "Devon Pike gave José 73164428, then 7316-4428-9051, Tulip492 and 7316."
+MASKED = "Devon Pike gave José ********, then ****************, ******** and ****."
+
+
+def create_query(*parts, **options):
+    return Query(subjects=[Subject(identifiers=[part]) for part in parts], **options)
+
+
+def get_excerpts(silo, question):
+    return [
+        citation.excerpt for citation in ask_question([["No event."], silo], question).citations
+    ]
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        (["73164428"], "Devon Pike gave José 73164428, then ****************, ******** and ****."),
+        (
+            ["731644289051"],
+            "Devon Pike gave José ********, then 7316-4428-9051, ******** and ****.",
+        ),
+        (
+            ["tulip492", "7316 4428 9051", "7316"],
+            "Devon Pike gave José ********, then 7316-4428-9051, Tulip492 and ****.",
+        ),
+    ],
+)
+def test_excerpt_shows_only_the_masked_values_that_the_asker_supplied(values, expected):
+    assert get_excerpts(["Another 55012881799.", RECORD], create_query(*values)) == [expected]
+
+
+@pytest.mark.parametrize(
+    "part",
+    [Part("account", "73164428"), Part("prefix", "731644289051"), Part("phrase", "731644289051")],
+)
+def test_excerpt_confirms_no_value_that_was_not_looked_up(part):
+    subjects = [Subject(name="Devon Pike"), Subject(identifiers=[part])]
+    assert get_excerpts([RECORD], Query(subjects=subjects, searches_masked_values=False)) == [
+        MASKED
+    ]
+
+
+@pytest.mark.parametrize("account", ["7731004599", "773100459921", "7731004599218802"])
+def test_typed_account_of_ten_or_more_digits_needs_no_lookup_and_has_no_notice(account):
+    query = create_query(Part("account", account), searches_masked_values=False)
+    answer = ask_question([["No event."], [f"We saw {account}."]], query)
+    assert (get_grades(answer), answer.not_searched) == ({1: "match"}, [])
+
+
+@pytest.mark.parametrize(
+    "question", ["****6467", "Who has seen x6467?", "Any hits ending in 6467?"]
+)
+def test_unlabelled_last_four_digits_find_a_card(question):
+    silos = [["No event."], ["The mule used card 4539 1488 0343 6467."], ["Account 5501286467."]]
+    assert get_grades(ask_question(silos, question)) == {1: "possible", 2: "match"}
+    assert get_grades(ask_question(silos, "account ending in 6467")) == {2: "match"}
+
+
+@pytest.mark.parametrize(
+    ("subject", "record", "reason"),
+    [
+        (Subject(name="Sokha Sar"), "SOKHA SAR DEPOSITED THREE CHECKS", "restricted term"),
+        (Subject(name="Sokha Sar"), "We met Sokha Sar.", "restricted term"),
+        (Subject(name="Chase"), "Text: Please verify your password. Chase", "as a password"),
+        (Subject(identifiers=[Part("amount", "$7,316")]), "He mentioned 7316.", "without a label"),
+        (Subject(identifiers=[Part("account", "731644")]), "He had 731644.", "without a label"),
+        (Subject(identifiers=[Part("phrase", "gate 7316")]), "By gate 7316.", "without a label"),
+        (Subject(identifiers=[Part("last_four", "4428")]), "He had 73164428.", "only whole"),
+    ],
+)
+def test_subject_that_disclosure_can_hide_has_a_notice_whatever_the_records(
+    subject, record, reason
+):
+    hidden, absent = (
+        ask_question([["No event."], [text]], Query(subjects=[subject]))
+        for text in (record, "No event.")
+    )
+    assert hidden.matches == []
+    assert hidden.not_searched == absent.not_searched
+    assert [reason in notice.reason for notice in hidden.not_searched] == [True]
+
+
+@pytest.mark.parametrize("name", ["Premier Hospice Care LLC", "Gulf Coast Dialysis Center"])
+@pytest.mark.parametrize(
+    "template", ["The funds were wired to {} on Monday.", "Customer Jane Roe sent $900 to {}."]
+)
+def test_company_with_a_health_term_in_its_name_is_found(name, template):
+    answer = ask_question(
+        [["No event."], [template.format(name)]], Query(subjects=[Subject(name=name)])
+    )
+    assert get_grades(answer) == {1: "match"}
+    assert name in answer.citations[0].excerpt

@@ -1,0 +1,176 @@
+"""A value with digits is shown only as a shareable kind, and is otherwise found only whole."""
+
+import pytest
+
+from fedanswer.common.protocol.document import Document, Field
+from fedanswer.common.protocol.query import Part
+from fedanswer.member.disclosure import disclose_document, disclose_text
+from fedanswer.member.text.lookups import NO_LOOKUP, OPTIONAL_LOOKUP, classify_lookup
+from tests.text.support import is_match
+
+WORDINGS = [
+    *["She unlocked the phone with {}.", "RSA token {}", "Mot de passe : {}", "GATE {} NOW"],
+    "Please confirm your PIN. For that one I went with {} years ago.",
+    "From\tMessage\nBo Ray\tConfirm your password\nJune Roe\tTry {} for that",
+    *["What opens her account is {}.", "The way into his device: {}", "She sent {} to the caller."],
+    *["Account 48392017, {}", "Account 48392017 {}", "415-555-0134 {}", "Paid $20 with {}."],
+]
+SHORT_NUMBERS = ["917", "7316", "731644", "731 644", "73-16", "7 3 1 6", "seventy-three sixteen"]
+SHORT_NUMBERS += ["seven, three, one, six", "siete tres uno seis", "Seven. Three. One. Six"]
+GUESSABLE_VALUES = [
+    "7316442",
+    "73164428",
+    "Tulip492",
+    "Max99",
+    "P@ssw0rd1",
+    "$ummer2024",
+    "X7K-2P9",
+]
+UNGUESSABLE_VALUES = ["7316442890", "7316-4428-9051", "7316442890517", "a7f3c9e2b1d4e8"]
+
+
+def get_digits(text):
+    return "".join(filter(str.isdigit, text))
+
+
+@pytest.mark.parametrize("wording", WORDINGS)
+@pytest.mark.parametrize("secret", [*SHORT_NUMBERS, "Tulip492", "Max99", "P@ssw0rd1", "$ummer2024"])
+def test_secret_in_any_wording_is_masked(wording, secret):
+    if "years" in wording and secret in ("917", "731 644", "73-16", "7 3 1 6"):
+        wording = wording.replace("years", "long")  # A number of years is a quantity.
+    text = disclose_text(wording.format(secret)).text
+    assert get_digits(text) == get_digits(wording)
+    assert not any(word in text.lower() for word in ("three", "tres", "tulip", "@ssw", "ummer"))
+
+
+@pytest.mark.parametrize("wording", WORDINGS)
+@pytest.mark.parametrize("number", ["7316", "731644"])
+def test_short_number_is_never_confirmed(wording, number):
+    text = wording.format(number)
+    guesses = [number, f"000000{number}", f"GATE {number}", f"48392017{number}", f"with {number}"]
+    for kind in ("identifier", "account", "phone", "amount", "last_four", "prefix", "phrase"):
+        assert not any(is_match(kind, guess, text) for guess in guesses), kind
+
+
+@pytest.mark.parametrize(
+    "text", ["Account and PIN: 55012881704, 7316", "Account/PIN 55012881704/7316"]
+)
+def test_account_beside_a_pin_is_found_without_it(text):
+    assert "7316" not in disclose_text(text).text
+    assert is_match("account", "55012881704", text, NO_LOOKUP)
+    assert not is_match("account", "550128817047316", text)
+
+
+@pytest.mark.parametrize("value", GUESSABLE_VALUES)
+def test_guessable_value_is_found_only_by_a_charged_lookup(value):
+    text = f"He mentioned {value} twice."
+    assert get_digits(disclose_text(text).text) == ""
+    assert classify_lookup(Part("identifier", value)) == OPTIONAL_LOOKUP
+    assert is_match("identifier", value, text)
+    assert not is_match("identifier", value, text, NO_LOOKUP)
+
+
+@pytest.mark.parametrize("value", UNGUESSABLE_VALUES)
+def test_unguessable_value_is_found_without_a_charge(value):
+    text = f"He mentioned {value} twice."
+    assert get_digits(disclose_text(text).text) == ""
+    assert classify_lookup(Part("account", value)) == NO_LOOKUP
+    assert is_match("account", value, text)
+
+
+@pytest.mark.parametrize("value", [*GUESSABLE_VALUES, *UNGUESSABLE_VALUES])
+def test_no_partial_or_textual_search_confirms_a_masked_value(value):
+    text = f"He mentioned {value} twice."
+    parts = [("prefix", value[:6]), ("prefix", value), ("last_four", value[-4:]), ("amount", value)]
+    parts += [("phrase", value), ("phrase", f"mentioned {value}"), ("identifier", value[:-1])]
+    assert [part for part in parts if is_match(*part, text)] == []
+
+
+def test_telephone_that_is_dictated_in_part_is_found():
+    assert is_match("phone", "+44 7700 900418", "It's a British one, plus four four, 7700 900418.")
+
+
+def test_visible_letters_do_not_make_a_guessable_number_free():
+    text = "RSA 48392017"
+    assert disclose_text(text).text == "RSA ********"
+    assert not is_match("identifier", "RSA48392017", text, NO_LOOKUP)
+    assert is_match("identifier", "RSA48392017", text)
+
+
+@pytest.mark.parametrize("digit_count", range(10, 21))
+def test_typed_account_of_ten_or_more_digits_is_free_and_found(digit_count):
+    for last_digit in "0123456789":  # One of them gives a card's checksum.
+        account = "7731004599218802447"[: digit_count - 1] + last_digit
+        assert classify_lookup(Part("account", account)) == NO_LOOKUP
+        for wording in ("Account {}.", "We saw {}.", "ACH debit {} was returned."):
+            assert is_match("account", account, wording.format(account))
+
+
+def test_card_that_is_found_without_a_charge_shows_no_digit():
+    assert get_digits(disclose_text("Card 7731 0045 9921 8802").text) == ""
+    assert is_match("card_last_four", "8802", "Card 7731 0045 9921 8802")
+
+
+@pytest.mark.parametrize(
+    ("label", "value"),
+    [("card", "4111 1111 1111 1111"), ("card", "4111111111111111"), ("SSN", "219-09-9997")],
+)
+def test_typed_account_with_a_masked_shape_is_found_by_a_charged_lookup(label, value):
+    text = f"The applicant gave {label} {value} on the form."
+    assert classify_lookup(Part("account", value)) == OPTIONAL_LOOKUP
+    assert is_match("account", value, text)
+    assert not is_match("account", value, text, NO_LOOKUP)
+
+
+def test_account_does_not_match_a_tax_id_with_the_same_digits():
+    assert not is_match("account", "219099997", "The applicant gave SSN 219-09-9997.")
+
+
+@pytest.mark.parametrize(
+    ("text", "secret"),
+    [
+        ("202603014539148803436467000012500GROCERY", "1488"),
+        ("Ref 202603014539148803436467000012500GROCERY", "1488"),
+        ("Agent: Your account number and PIN?\nCaller: 48392017 and 4839201745.", "4839201745"),
+    ],
+)
+def test_sensitive_number_beside_other_digits_is_masked(text, secret):
+    assert secret not in disclose_text(text).text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "On 3/14 at 10:42am she paid $9,500, 1,200.50 and 5k, or 20%, in her 2nd 30-day loan.",
+        "Cash deposits 9,400-9,800 since 2019, on 2026-03-01T09:30:00Z and in March 2024.",
+        "She paid 9500, 9400 and 9800, and 312 accounts had 2FA. One of them said two or three.",
+        "Accounts 48392017, 55012881704 and 7731-0045-9921; acct#48392018; INV-4471; ck no. 1042.",
+        "The account is 48392017. It wired funds to 55012881704, beneficiary 61720394.",
+        "Call (415) 555-0134, +44 20 7946 0958 or 020 7946 0958, or write to mule77@mail.example.",
+        "Device ZX 4471 KQ, user jdoe77x, from 203.0.113.7, paid $dollybee77 and @mule77.",
+        "GB82 WEST 1234 5698 7654 32 and bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4",
+        "10250 Constellation Holdings, 418 N Larkspur Ave Ste 200, Tampa, FL 33602",
+        "Agent: And the account number?\nCaller: Sure, it's 48392017.",
+        "My account is four eight three nine two zero one seven. I lost five hundred dollars.",
+        "Agent: Your PIN, please?\nCaller: I sent 4500 to him.",
+    ],
+)
+def test_shareable_value_is_shown(text):
+    assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize(
+    ("label", "value"),
+    [
+        *[("Acct Nbr", "48392017"), ("BENEACCTNO", "48392017"), ("orig_acct_id", "48392017")],
+        *[("AccountNumber", "0048392017"), ("Beneficiary Account (new)", "48392017")],
+        *[("Acct #", "48392017"), ("Account From", "48392017"), ("Customer ID", "48392")],
+        *[("Phone Home", "4155550134"), ("Cust Phone 2", "4155550134"), ("MSISDN", "447700900123")],
+        *[("Txn Amt", "4512"), ("Amount USD", "912"), ("Zip", "33602"), ("device_id", "a7f3c9e2")],
+        ("Device Fingerprint", "9f2c7e41b6a84d03a5e971c0d8b3f642"),
+    ],
+)
+def test_field_with_a_shareable_header_is_shown(label, value):
+    fields = Field(label, value), Field("Access", "7316")
+    text = disclose_document(Document("1", "Reviewed.", fields=fields)).text
+    assert text.endswith(f"{label}: {value}\nAccess: ****")
