@@ -22,6 +22,7 @@ In each area, entries about replaced designs come last.
 | | [independent-text-evaluation](independent-text-evaluation.md) | The analyzer on phrasings that it was not built from (replaced) |
 | Disclosure | [disclosure-topics](disclosure-topics.md) | Withholding by topic: the models, their first-run leak rates, and scammers' claims |
 | | [unquoted-text](unquoted-text.md) | Sentences that are found and never quoted, a row's columns, and the choice of an excerpt's sentences |
+| | [default-deny](default-deny.md) | Masking every value with digits that has no shareable label, and finding it only whole |
 | | [masked-values](masked-values.md) | Masking on the digit stream, a label's scope, false all-clears and the lookup budget |
 | Retrieval | [retrieval-engine](retrieval-engine.md) | 400 searches a second on 20 million documents |
 | | [document-store](document-store.md) | Storing documents in the index's segments |

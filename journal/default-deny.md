@@ -1,0 +1,49 @@
+# Default-deny masking
+
+## Problem
+
+Release 0.4.0 masked a secret only in wordings that a rule knew. Of 50 model-written secrets in unusual words it quoted 49, and each added rule hid some
+ordinary value: 13 known issues came from such pairs.
+
+## Decision
+
+After the masks of cards, tax IDs and secrets, a document shows a value with digits only if its label and its shape make it a shareable kind. A masked value
+has only the terms of its whole code. Its guessability decides whether a lookup is impossible, charged or free, and one function, `measure_code`, gives that class for both the record and the query.
+
+This replaced `scopes`, `implied_secrets`, `requested_accounts`, `exact_terms`, and the dialogue rules for corrected, delayed and announced codes. The dialogue rules for words stay.
+
+| Measurement, against 0.4.0 | Result |
+|---|---|
+| Listed holders of 785 model-labelled investigators' questions, among 12 silos in one process | 0 of 1,125 lost. The first run lost 1, a telephone that was dictated in part, and was fixed. |
+| Identifiers in their excerpts that were not asked for | 703 of 741 kept (95%). The labels were extended after reading these sets' masks, so expect less on other text. |
+| 50 secrets that a model wrote with sight of the code | 7 quoted on the first run: 2 after `punched in`, since fixed; 2 dates, a round number after `of`, and 2 of only two digits |
+| Numbers not fully searched at 1,000 and 3,840 questions a day | 3% and 21%, from 21% and 46%. That model has no short codes, which now cost a lookup. |
+| CPU time of analysis for a note, and for a complaint, on a busy machine | 143 to 182 µs from 114 to 173, and 658 to 718 µs from 459 to 587 |
+
+## Showing a value to its asker
+
+| Option | Result |
+|---|---|
+| The client fills a mask of the asked value's shape | It cannot tell two masks of one shape apart, and would misquote |
+| The silo discloses the record again after a hit | It takes milliseconds, and only on hits |
+| **A table of spellings after each record's masked text** | Chosen. The kernel compares each entry's term with those that the query searched, so an uncharged lookup shows nothing. A mask is as wide as its text, rounded up to four, so no excerpt outgrows its slot. |
+
+## What failed
+
+- **Indexing every reading of a run.** `48392017 7316` as one 12-digit number is free, so whoever knows the account can guess the PIN. A complete number is never joined to what follows it.
+- **Counting a code's outer letters.** `RSA48392017` was then free, although the excerpt shows `RSA`. Only inner letters count.
+- **Any number before a unit.** `I went with 7316 years ago` was a quantity. Beyond three digits it must be round.
+- **Any label before a copula.** `What opens her account is 7316` has one. A label that is an object needs `number`, or a long value directly after it.
+- **Deleting the implied secrets from questions too.** With `select="all"`, 8 of 8 such secrets were sent. Questions now apply default-deny in a sentence with a word for a secret.
+- **Charging a user name after any password event.** It would confirm `resetPassword: sunshine77`, so the test for an initial and a surname stays.
+- **Possessive quantifiers.** Python 3.11.2 ended a token after its period.
+
+## Trade-offs
+
+- A typed account of 10 or more digits must be free, and the first 10 to 12 digits of a card are guessable from its issuer's. If an unlabelled number forms a valid card with the next one, it
+  is that card's part, and only a lookup of the kind `card` finds it. A true account is missed there if it has no label, begins like a card, and passes the checksum with its neighbor. Charging every such
+  lookup a tenth would put a notice on automated lookups once the budget is half spent.
+- A long number that no network issues is found without a charge even under a card's label, since `ACH debit` is one. It therefore shows no last four.
+- An account finds a labelled tax ID only in a tax ID's layout. Nine plain digits would equal one of a large silo's five million SSNs once in 200 lookups.
+- A surname `Sar` and a lone name after a request for a password stay hidden, because a match would confirm a SAR or a password. The answer says so, from the query alone.
+- `Premier Hospice Care LLC` is shown unless its sentence is about care. A customer's single payment to a clinic therefore names the clinic.
