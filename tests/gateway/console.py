@@ -4,7 +4,7 @@ from axe_playwright_python.sync_playwright import Axe
 from playwright.sync_api import expect
 
 from tests.gateway.provider import register_user
-from tests.gateway.support import ACCOUNT
+from tests.gateway.support import ACCOUNT, NARRATIVE
 
 BROWSER_PROGRAMS = {
     "chromium": ("chromium", "google-chrome"),
@@ -50,6 +50,12 @@ def save_watch(page, question, case_reference=""):
     click_button(page, "Watch")
     click_button(page, "Save watch")
     page.get_by_role("link", name="Watches").click()
+
+
+def request_selection(page, question=NARRATIVE):
+    """Return once the page has scrolled to the candidates, which a click could otherwise miss."""
+    ask_question(page, question)
+    expect(page.locator("#selection")).to_be_focused()
 
 
 def select_candidate(page, text):

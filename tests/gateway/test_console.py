@@ -21,6 +21,7 @@ from tests.gateway.console import (
     click_button,
     expect_heading,
     get_history_entries,
+    request_selection,
     select_candidate,
     sign_in,
 )
@@ -111,9 +112,8 @@ def test_unedited_draft_equals_its_query(signed_out_page, question):
 
 
 def test_narrative_is_sent_only_with_the_selected_candidates(page, investigator, cluster):
-    ask_question(page, NARRATIVE)
+    request_selection(page)
     selection = page.locator("#selection")
-    expect(selection).to_be_focused()
     expect(selection.locator("li")).to_contain_text(
         ["1. Odalys Brennerman", "2. Thaddeus Oyelaran"]
     )
@@ -133,7 +133,7 @@ def test_narrative_is_sent_only_with_the_selected_candidates(page, investigator,
 
 
 def test_editor_starts_from_the_selection(page, investigator, cluster):
-    ask_question(page, NARRATIVE)
+    request_selection(page)
     select_candidate(page, "Thaddeus Oyelaran")
     click_button(page, "Edit search")
     expect(page.get_by_label("Value")).to_have_value("Thaddeus Oyelaran")
@@ -325,7 +325,7 @@ def test_identifier_in_an_excerpt_is_asked_in_the_same_case(page):
 
 
 def test_printed_answer_has_the_whole_question_and_no_error(page):
-    ask_question(page, NARRATIVE.replace(". ", ".\n\n\n\n"))
+    request_selection(page, NARRATIVE.replace(". ", ".\n\n\n\n"))
     click_button(page, "Search only the pattern")
     click_button(page, "Ask all members")
     page.route("**/receipt", lambda route: route.abort())

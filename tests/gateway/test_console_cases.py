@@ -90,6 +90,7 @@ def test_fields_typed_after_an_answer_apply_to_its_follow_up(
     expect_heading(page, ONE_MATCH)
     page.get_by_label("Case reference").fill("FR-31")
     page.get_by_label("Purpose").fill("wire recall")
+    expect(page.get_by_label("Preview")).to_be_visible()  # It moves the answer's buttons.
     click_button(page.locator("#answer"), button)
     expect_heading(page, expected_heading)
     expect(page.get_by_label("Summary")).to_contain_text(re.compile("wire recall.*FR-31"))
@@ -104,11 +105,13 @@ def test_refine_keeps_typed_fields_except_for_an_answer_of_another_case(page):
     expect_heading(page)
     page.get_by_label("Case reference").fill("FR-33")
     page.get_by_label("Records from").fill("2026-03-01")
+    expect(page.get_by_label("Preview")).to_be_visible()  # It moves the answer's buttons.
     click_button(page, "Refine")
     expect(page.get_by_label("Value")).to_have_value(ACCOUNT)
     expect(page.get_by_label("Case reference")).to_have_value("FR-33")
     expect(page.get_by_label("Records from")).to_have_value("2026-03-01")
     get_history_entries(page).last.click()
+    expect_heading(page, ONE_MATCH)
     click_button(page, "Refine")
     expect(page.get_by_label("Case reference")).to_have_value("FR-32")
 

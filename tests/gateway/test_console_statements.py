@@ -16,6 +16,7 @@ from tests.gateway.console import (
     expect_heading,
     get_history_entries,
     lose_next_answer,
+    request_selection,
     select_candidate,
 )
 from tests.gateway.provider import create_bearer_header
@@ -229,7 +230,7 @@ def test_share_that_precedes_a_late_reply_stays_listed_and_can_be_ended(
 def test_restored_narrative_still_needs_confirmation(page):
     ask_question(page, "Lena Marchetti")
     expect_heading(page, ONE_MATCH)
-    ask_question(page, NARRATIVE)
+    request_selection(page)
     select_candidate(page, "Thaddeus Oyelaran")
     click_button(page, "Edit search")
     expect(page.get_by_label("Value")).to_have_value("Thaddeus Oyelaran")

@@ -51,7 +51,8 @@ export const schedulePreview = debounce(() => {
 function updateForm(changes) {
   if (getRequest("ask").error?.field) clearRequests("ask");
   updateState({ form: { ...state.form, ...changes } });
-  schedulePreview();
+  // Members do not receive the case reference, and a preview would move the answer below it.
+  if (!("case_reference" in changes)) schedulePreview();
 }
 
 const joinWords = (text) => text.trim().replace(/\s+/g, " ");
