@@ -36,6 +36,7 @@ Now none of the 708 sends such a value without a selection. 185 of 1,669 typed q
 | Full matches that are no holders | 44 | 50 |
 
 The second column also has that release's first changes to matching. Each silo held only the set's records.
+The six further wrong matches hold the asker's own customer, a town or a message's heading, which `all` sends. They lowered one set's precision from 0.963 to 0.93, so those questions now have a labelled `select`.
 
 ## Wrong guesses
 

@@ -7,6 +7,7 @@ import msgspec
 
 from benchmarks.quality.cases import ALL_KINDS, Builders, Case, Dataset, Options
 from benchmarks.quality.planted import CorpusBuilder
+from fedanswer import parse_question
 from fedanswer.common.protocol.document import Document
 
 TARGETS = {ALL_KINDS: {"right_answers": 0.85, "listed_recall": 0.85, "precision": 0.95}}
@@ -17,6 +18,7 @@ class _Question(msgspec.Struct):
     holders: list[str]
     ignored: list[str] = []
     kind: str = "question"
+    select: list[str] | None = None  # The candidates that its asker means. By default, all.
 
 
 class _Content(msgspec.Struct):
@@ -36,7 +38,9 @@ def load_dataset(path: Path, options: Options) -> Dataset:
     cases = [
         Case(
             item.kind,
-            item.question,
+            item.question
+            if item.select is None
+            else parse_question(item.question, select=item.select),
             frozenset(indexes[name] for name in item.holders),
             ignored_silos=frozenset(indexes[name] for name in item.ignored),
         )
