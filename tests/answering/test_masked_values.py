@@ -20,6 +20,24 @@ def get_excerpts(silo, question):
 
 
 @pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        (["73164428"], "Devon Pike gave José 73164428, then ****************, ******** and ****."),
+        (
+            ["731644289051"],
+            "Devon Pike gave José ********, then 7316-4428-9051, ******** and ****.",
+        ),
+        (
+            ["tulip492", "7316 4428 9051", "7316"],
+            "Devon Pike gave José ********, then 7316-4428-9051, Tulip492 and ****.",
+        ),
+    ],
+)
+def test_excerpt_shows_only_the_masked_values_that_the_asker_supplied(values, expected):
+    assert get_excerpts(["Another 55012881799.", RECORD], create_query(*values)) == [expected]
+
+
+@pytest.mark.parametrize(
     "part",
     [Part("account", "73164428"), Part("prefix", "731644289051"), Part("phrase", "731644289051")],
 )

@@ -123,7 +123,7 @@ class SegmentBuilder:
             included = np.flatnonzero(list(map(self._is_indexed, documents)))
             batch = analyze_documents([documents[index] for index in included.tolist()], self.rules)
             vocabulary, passages = _convert_batch(batch, included, documents)
-            record_sizes += _write_records(writer, group, memoryview(batch.text), passages)
+            record_sizes += _write_records(writer, group, batch, passages)
             passages.documents[:] += len(types)
             flags = np.zeros(len(documents), np.int64)
             flags[included[batch.has_withheld_parties]] = WITHHELD_PARTIES_FLAG
@@ -224,16 +224,20 @@ def _split_oversized_passages(batch: AnalyzedBatch) -> Array:
 
 
 def _write_records(
-    writer: RecordWriter, encoded: list[bytes], text: memoryview, passages: Passages
+    writer: RecordWriter, encoded: list[bytes], batch: AnalyzedBatch, passages: Passages
 ) -> list[int]:
     """Write records, make `passages.text_offsets` relative to them, and return their sizes."""
+    text, spellings = memoryview(batch.text), batch.spellings
     first_passages = np.searchsorted(passages.documents, np.arange(len(encoded) + 1))
     text_starts = np.append(passages.text_offsets, len(text))[first_passages]
     shifts = SIZE_BYTES + np.fromiter(map(len, encoded), np.int64) - text_starts[:-1]
     passages.text_offsets[:] += shifts[passages.documents]
     sizes = []
-    for document, (start, stop) in zip(encoded, pairwise(text_starts.tolist()), strict=True):
-        record = encode_record(document, text[start:stop])
+    bounds = np.searchsorted([each.offset for each in spellings], text_starts).tolist()
+    for document, (start, stop), (first, last), shift in zip(
+        encoded, pairwise(text_starts.tolist()), pairwise(bounds), shifts.tolist(), strict=True
+    ):
+        record = encode_record(document, text[start:stop], spellings[first:last], shift)
         writer.add_record(record)
         sizes.append(len(record))
     return sizes

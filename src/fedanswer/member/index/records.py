@@ -38,10 +38,7 @@ class Spelling(NamedTuple):
 
 
 def encode_record(
-    encoded_document: bytes,
-    masked_text: memoryview,
-    spellings: Sequence[Spelling] = (),
-    shift: int = 0,
+    encoded_document: bytes, masked_text: memoryview, spellings: Sequence[Spelling], shift: int
 ) -> bytes:
     """Return the record of one document. A spelling's offset plus `shift` is that in the record."""
     size = len(encoded_document).to_bytes(SIZE_BYTES, "little")
