@@ -110,7 +110,7 @@ def test_direct_question_accepts_a_selection():
         ("Has anyone seen the scam that hit our customer June Roe?", "June Roe"),
         ("Tunde Oyelaran, 82, withdrew his savings. It was a courier scam.", "Tunde Oyelaran"),
         ("Ada Moss wired $9,000 to account 5501288170. Who has seen this account?", "Ada Moss"),
-        ("Use 731644 to verify. Has anyone seen this?", "731644"),
+        ("He asked for verification and got 731644. Has anyone seen this?", "731644"),
         ("Has anyone seen cases like customer June Roe's?", "June Roe"),
         ("Re case 2026-88412, any romance scams with oil rig workers?", "2026-88412"),
         ("The scammer emailed her at jh1944@aol.com", "jh1944@aol.com"),

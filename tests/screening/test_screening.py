@@ -54,6 +54,18 @@ def test_command_writes_a_reference_for_every_hit(cluster, tmp_path):
     assert sorted(tmp_path.iterdir()) == [output, source]
 
 
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [([], (1, 1)), (["--select", "1"], (0, 2)), (["--select=none"], (0, 1))],
+)
+def test_command_sends_a_held_cell_only_if_selected(cluster, tmp_path, options, expected):
+    (source := tmp_path / "list.csv").write_text("name\nAna Ruiz\nBranch Visit\n")
+    result = run_screening(cluster, "alice", "--dry-run", *options, source)
+    assert result.returncode == expected[0]
+    assert f"every member receives: {expected[1]}." in result.stdout
+    assert ("1. Branch Visit (name)" in result.stderr) == (not options)
+
+
 def test_resumed_screening_charges_no_saved_answer_again(cluster):
     def interrupt(finished_count, total_count):
         if finished_count == total_count:

@@ -194,9 +194,9 @@ def _write_table(path: Path, rows: list[ScreeningRow], saved_times: list[str]) -
 
 def _read_list(options: argparse.Namespace) -> SubjectList:
     """The list is read once, because it may be standard input."""
-    select = options.select or create_client(options).default_select
     subject_list = create_subject_list(options.list, options.date_order, "all")
-    if select is None and (candidates := subject_list.list_candidates()):
+    select, candidates = options.select, subject_list.list_candidates()
+    if candidates and not (select := select or create_client(options).default_select):
         _print_diagnostic("These may be notes or passwords, and are sent only with --select:")
         print_candidates(candidates)
         if is_interactive():
