@@ -2,15 +2,22 @@
 
 import asyncio
 import shutil
+from functools import partial
 
-import numpy as np
 
 from fedanswer.common.errors import RefusalError
-from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.sources import SourceSettings
+from fedanswer.importers import ImportOptions, RejectedRow, parse_column_map
+from fedanswer.importers.files import read_files
 from fedanswer.importers.identity import compute_fingerprint
-from fedanswer.member.silo.admin.file_spans import FileSpan
+from fedanswer.member.index.retraction_items import find_records
+from fedanswer.member.index.types import ImportCounts
+from fedanswer.member.ingest.changes import encode_change
+from fedanswer.member.ingest.commands import delete_documents
+from fedanswer.member.ingest.session import ImportSession
+from fedanswer.member.silo.admin.client import read_rows
+from fedanswer.member.silo.admin.messages import StartImport
 from fedanswer.member.silo.import_journal import ImportJournal
-from fedanswer.member.silo.import_session import open_session
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.ledger import (
     Bundle,
@@ -20,7 +27,7 @@ from fedanswer.member.silo.ledger import (
     decode_entry,
     encode_entry,
 )
-from fedanswer.member.silo.legacy_imports import compute_batch_digest
+from fedanswer.member.compat.legacy_imports import compute_batch_digest
 from tests.index.support import open_collection
 
 BATCH_DOCUMENT_COUNT = 3
@@ -32,6 +39,20 @@ def create_legacy_entry(token, source, documents):
     listed = b"".join(fingerprints if len(fingerprints) <= 3 else fingerprints[:1])
     digest, sequence = compute_batch_digest(fingerprints), (0, int.from_bytes(token))
     return Import(token, source, len(documents), digest, listed, sequence)
+
+
+def import_into(collection, changes, settings=None):
+    """Import `changes` as a silo without a ledger would, and return the counts."""
+    (tracker := ImportTracker(collection)).load_ledger(LedgerState(), 1)
+    results, command = [], StartImport("import", settings=settings or SourceSettings())
+    with ImportSession(tracker, command, lambda result, _: results.append(result)) as session:
+        session.import_batches([list(map(encode_change, changes))])
+        session.finish_import(0)
+    return sum_counts(results)
+
+
+def sum_counts(results):
+    return ImportCounts(*map(sum, zip(*(item.counts for item in results), strict=True)))
 
 
 class Stores:
@@ -85,42 +106,65 @@ class Machine:
 
     def run_import(
         self,
-        source,
-        documents,
+        label,
+        changes,
         batch_size=BATCH_DOCUMENT_COUNT,
         *,
-        spans=(),
-        modified_at_s=None,
+        source=None,
         rejected_count=0,
-        **options,
+        confirms_new_rows=False,
+        is_dry_run=False,
+        **settings,
     ):
-        """Yield after each commit. The import is acknowledged once the generator has ended.
+        """Yield after each batch. The import is acknowledged once the generator has ended."""
+        settings = SourceSettings(**settings)
+        command = StartImport(label, source, settings, confirms_new_rows, is_dry_run=is_dry_run)
+        changes, self.results = list(map(encode_change, changes)), (results := [])
+        with ImportSession(self.imports, command, lambda item, _: results.append(item)) as session:
+            for start in range(0, len(changes), batch_size):
+                session.import_batches([changes[start : start + batch_size]])
+                yield
+            try:
+                session.finish_import(rejected_count)
+            finally:
+                self.record_imports()
 
-        `spans` has one element for each document. With `modified_at_s`, `source` is their file.
-        """
-        if modified_at_s is not None:
-            spans = [FileSpan(source, modified_at_s, 1)] * len(documents)
-        self.blocked_ids, self.guessed_ids = [], []
-        with open_session(self.imports, source, **options) as session:
-            for start in range(0, len(documents), batch_size):
-                encoded = encode_message(documents[start : start + batch_size])
-                batch = session.create_batch(
-                    encoded, self.blocked_ids.extend, spans[start : start + batch_size]
-                )
-                yield self.collection.import_batch(batch)
-            session.end_input(rejected_count)
-        self.guessed_ids, self.kept_ids = list(session.guessed_ids), list(session.kept_ids)
+    @property
+    def counts(self):
+        """Of the last import."""
+        return sum_counts(self.results)
+
+    def list_skipped_ids(self, code):
+        return [name for item in self.results for name in item.skipped_ids.get(code, ())]
+
+    def import_documents(self, label, changes, **options):
+        list(self.run_import(label, changes, **options))
+        return self.counts
+
+    def import_path(self, path, *columns, **options):
+        reader_options = ImportOptions(column_map=parse_column_map(columns))
+        read = partial(read_files, options=reader_options, find_known_ids=self.find_known_ids)
+        rows = list(read_rows([path], read))
+        changes = [row for row in rows if not isinstance(row, RejectedRow)]
+        rejected_count = len(rows) - len(changes)
+        return self.import_documents(str(path), changes, rejected_count=rejected_count, **options)
+
+    def find_known_ids(self, ids):
+        store = self.collection.store
+        stored_ids = (item.id for item in find_records(store, store.snapshot, ids))
+        return {*self.imports.find_expected_ids(ids), *store.find_retracted(ids), *stored_ids}
+
+    def delete_documents(self, document_ids):
+        unknown_ids = delete_documents(self.imports, document_ids)
         self.record_imports()
-        session.check_result()
-
-    def import_documents(self, source, documents, **options):
-        return list(self.run_import(source, documents, **options))
+        return unknown_ids
 
     def retract_documents(self, document_ids):
         items = [*self.collection.expand_retraction(document_ids).items, *document_ids]
         self.stores.payloads.append(encode_entry(Retraction(tuple(items))))
-        self.collection.retract_documents(document_ids)
+        unknown_ids = self.collection.retract_documents(document_ids)
         self.imports.discard_retracted(document_ids)
+        return unknown_ids
 
     def accept_loss(self):
         self.imports.accept_loss()
@@ -130,8 +174,10 @@ class Machine:
         return [item.source for item in self.imports.get_missing_imports()]
 
     def read_documents(self):
-        store = self.collection._store
-        snapshot = store.snapshot
-        locations = [i << 32 | np.flatnonzero(v.is_live) for i, v in enumerate(snapshot.views)]
-        documents = store.read_documents(snapshot, np.concatenate([np.empty(0, int), *locations]))
-        return {document.id: document for document in documents}
+        store = self.collection.store
+        return {d.id: d for d in store.read_by_keys(store.list_versions().keys) if not d.tombstone}
+
+    def read_texts(self):
+        """Return the texts that can be quoted, by ID."""
+        documents = self.read_documents().values()
+        return {d.id: d.text for d in documents if not (d.is_restricted or d.outdated_source)}

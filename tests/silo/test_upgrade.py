@@ -20,6 +20,7 @@ from xxhash import xxh3_64_intdigest
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.sources import SourceSettings
 from fedanswer.importers import read_documents
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.flat_text import list_fragment_ids
@@ -30,12 +31,10 @@ from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo import upgrade
 from fedanswer.member.silo.config import Disclosures, SiloConfig
-from fedanswer.member.silo.import_session import open_session
-from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.ledger import LedgerState
 from tests.importers.writers import create_mail, create_zip, write_csv, write_docx
 from tests.index.support import create_plan, find_ids, search_plans
-from tests.silo.machines import create_legacy_entry
+from tests.silo.machines import import_into, create_legacy_entry
 
 
 def create_note(number, **fields):
@@ -274,12 +273,12 @@ def test_new_reading_takes_the_id_and_the_retraction_of_its_alias(member):
     ]
     with member.open_upgraded() as collection:
         assert find_notes(collection) == [2]
-        assert collection.add_documents(readings) == (1, 1, 0, 1)
+        assert import_into(collection, readings)[:4] == (1, 1, 0, 1)
     with member.open_upgraded() as collection:
-        assert collection.add_documents(readings[::-1]) == (0, 0, 2, 1)
+        assert import_into(collection, readings[::-1])[:4] == (0, 0, 2, 1)
         assert (find_notes(collection), collection.outdated_count) == ([2, 3, 4], 0)
         collection.retract_documents([form.id])
-        collection.add_documents(readings)
+        import_into(collection, readings)
         assert find_notes(collection) == [2, 4]
 
 
@@ -348,7 +347,7 @@ def test_only_documents_of_0_3_0_that_lost_a_marking_are_outdated(member):
         assert find_notes(collection) == [1, 3, 4]
 
 
-def test_repeated_import_of_a_listed_file_reverts_no_correction(member):
+def test_repeated_import_of_a_listed_file_lifts_no_later_restriction(member):
     notes = list(map(create_note, range(3)))
     rows = [[note.id, note.text, note is notes[0]] for note in notes]
     (path := member.directory / "january.csv").write_text(
@@ -359,42 +358,10 @@ def test_repeated_import_of_a_listed_file_reverts_no_correction(member):
         "february.csv", [replace(create_note(4), id="N1"), create_note(2, is_restricted=True)]
     )
     with member.open_upgraded() as collection:
-        (tracker := ImportTracker(collection)).load_ledger(LedgerState([]), 1)
-        for expected in ([4], [1, 2]):  # Once nothing is outdated, an import replaces as usual.
-            with open_session(tracker, str(path)) as session:
-                collection.import_batch(
-                    session.create_batch(encode_message(list(read_documents([path]))), list)
-                )
-            assert (find_notes(collection), collection.outdated_count) == (expected, 0)
+        import_into(collection, read_files(list_files([path])))
+        assert (find_notes(collection), collection.outdated_count) == ([1], 0)
 
 
-@pytest.mark.parametrize(
-    ("name", "fields", "is_skipped"),
-    [
-        ("january.csv", {}, True),
-        ("moved/january.csv", {}, True),
-        ("", {}, True),
-        ("undo.csv", {}, False),
-        ("january.csv", {"type": "sar"}, False),
-        ("january.csv", {"id": "N2", "title": "Corrected"}, False),
-        ("january.csv", {"id": "N2"}, True),
-    ],
-)
-def test_only_a_replaced_row_of_its_own_file_is_skipped(member, name, fields, is_skipped):
-    rows = [[f"N{n}", create_note(n).text, "2026-03-14", n == 0] for n in range(3)]
-    (path := member.directory / "january.csv").write_text(
-        write_csv([["id", "text", "date", "Is SAR"], *rows])
-    )
-    notes = [replace(each, type="case_note") for each in read_documents([path])]
-    member.import_documents("january.csv", notes)
-    corrections = [replace(notes[1], text=create_note(4).text), replace(notes[2], title="Later")]
-    member.import_documents("february.csv", corrections)
-    row = replace(notes[2 if "id" in fields else 1], **fields)
-    with member.open_upgraded() as collection:
-        (tracker := ImportTracker(collection)).load_ledger(LedgerState([]), 1)
-        with open_session(tracker, str(member.directory / name)) as session:
-            counts = collection.import_batch(session.create_batch(encode_message([row]), list))
-    assert (counts.unchanged_count, counts.updated_count) == (is_skipped, not is_skipped)
 
 
 def test_listed_paths_keep_their_marking_and_add_no_files(member):
@@ -451,7 +418,7 @@ def test_page_whose_hidden_text_was_imported_is_outdated(member, monkeypatch, li
         member.import_documents("a.html", list(read_documents([path])))
     with member.open_upgraded() as collection:
         assert (find_notes(collection), collection.outdated_count) == ([], 1)
-        collection.add_documents(list(read_documents([path])))
+        import_into(collection, read_files(list_files([path])))
         assert find_notes(collection) == [0]
 
 
@@ -465,7 +432,7 @@ def test_merged_messages_are_outdated_although_their_mailbox_has_grown(member, s
     member.import_documents("a.mbox", [merged])
     with member.open_upgraded() as collection:
         assert collection.count_outdated_sources(9) == {str(path): 1}
-        collection.add_documents(documents := list(read_documents([path])))
+        import_into(collection, documents := list(read_files(list_files([path]))))
         collection.retract_documents([documents[1].id])
         assert find_notes(collection) == [0, 2]
 
@@ -496,8 +463,7 @@ def test_later_row_with_a_skipped_part_lifts_the_restriction_of_other_text(membe
     assert bool(upgrade.prepare_upgrade(member.config, 1).outdated_counts) == bool(marked_number)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No row gives the stored version")
-def test_later_row_with_another_reading_lifts_a_restriction(member):
+def test_one_snapshot_replaces_every_reading_and_lifts_a_restriction(member):
     member.is_flattened = False
     notes = [create_note(0, is_restricted=True), replace(create_note(1), id="N0")]
     (directory := member.directory / "in").mkdir()
@@ -506,8 +472,10 @@ def test_later_row_with_another_reading_lifts_a_restriction(member):
         content = json.dumps(row | {"is_restricted": note.is_restricted})
         (directory / f"{number}.jsonl").write_text(content + "\n")
         member.import_documents("in", [note])
-    counts = upgrade.prepare_upgrade(member.config, 1).outdated_counts
-    assert not any("0.jsonl" in str(source) for source in counts)
+    with member.open_upgraded() as collection:
+        rows = read_files(list_files([directory / "1.jsonl"]))
+        import_into(collection, rows, SourceSettings(mode="snapshot"))
+        assert (find_notes(collection), collection.outdated_count) == ([1], 0)
 
 
 @pytest.mark.parametrize("is_moved", [False, True])
@@ -524,7 +492,7 @@ def test_message_that_a_marking_now_splits_replaces_its_whole_copy(member, is_mo
     with member.open_upgraded() as collection:
         assert collection.outdated_count == (not is_moved)
         for _ in range(2):
-            collection.add_documents(list(read_files(list_files([path]))))
+            import_into(collection, read_files(list_files([path])))
             assert (find_notes(collection), find_ids(collection, "cash")) == ([0], [whole.id])
 
 

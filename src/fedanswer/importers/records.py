@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Change
 from fedanswer.importers.fields import parse_document
 from fedanswer.importers.identity import IdRegistry
 from fedanswer.importers.json_lines import convert_object
@@ -13,8 +13,8 @@ from fedanswer.importers.options import DEFAULT_OPTIONS
 from fedanswer.importers.source import Source
 
 
-def parse_records(records: Iterable[object]) -> Iterator[Document]:
-    """Validate `records` as the rows of one file. The first invalid one raises."""
+def parse_records(records: Iterable[object]) -> Iterator[Change]:
+    """Validate `records` as the rows of one file. An invalid one raises, after its marking."""
     with closing(IdRegistry()) as id_registry:
         source = Source("documents", io.BytesIO(), DEFAULT_OPTIONS, id_registry)
         for index, record in enumerate(records):
@@ -22,5 +22,9 @@ def parse_records(records: Iterable[object]) -> Iterator[Document]:
                 is_mapping = isinstance(record, Mapping)
                 document = convert_object(source, record) if is_mapping else parse_document(record)
             except FedanswerError as error:
+                restriction = getattr(error, "restriction", None)
+                if restriction and (restriction.is_restricted or restriction.is_sar):
+                    yield restriction
                 raise FedanswerError(error.code, f"documents[{index}]: {error}") from None
-            yield document
+            if document:
+                yield document

@@ -23,6 +23,8 @@ Role = Literal["suspect", "victim", "other"]
 Disposition = Literal["confirmed", "suspected", "cleared"]
 # What a document's ID stands for. "legacy" marks a document that a release before 0.5.0 stored.
 Identity = Literal["legacy", "key", "path", "message_id", "content"]
+# Why a document has no text. An "absence" is a deletion without a version of its own.
+Tombstone = Literal["deletion", "absence", "restriction"]
 
 
 class Field(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -40,21 +42,21 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One record. A `created_at` without a time zone is UTC.
 
     A restricted record is stored, but never searched or quoted. The fields after INPUT_FIELDS are
-    internal (journal/import-identity.md): a silo may know the record by one of `alias_ids`, and its
-    ledger by `flat_fingerprint`. An upgrade sets `outdated_source` to the file to import again.
+    internal (journal/sources.md). `source` names the source that owns the document. `version`
+    orders the rows of one key: its first byte is its kind, values of one kind compare as bytes, and
+    an empty one has no order. `role` and `disposition` describe only the party in `fields`.
+    A `tombstone` keeps the ID, version and marking of a record that the silo does not hold.
 
-    A retraction of one of `former_ids`, which are not stored, blocks a new record's import.
-    `linked_ids` are the other documents of its message, which are retracted with an alias that it
-    has taken. `id_column` names the column that was inferred to hold its ID, or is a digest of the
-    path of a row that has none. `has_own_id`, which is not stored, marks an ID that the member
-    supplied although it ends like a derived one. `merged_ids`, which are not stored, are those of
-    `alias_ids` that also stood for the following messages of its mailbox. It never takes one.
-    `column_spans`, which are not stored, locate a row's several text columns, by descending rank.
+    These are not stored. If `keeps_text`, `text` is a change feed's placeholder for the stored
+    text. `origin` is a digest of the path of the regular file that has the row.
 
-    `source` names the source that owns the document. `version` orders the rows of one key: its
-    first byte is its kind, values of one kind compare as bytes, and an empty one has no order.
-    `role` and `disposition` describe only the party in `fields`. If `keeps_text`, which is not
-    stored, `text` is a change feed's placeholder for the stored text.
+    The fields from `alias_ids` on relate a record to earlier releases' data (`member.compat`).
+    In an import, `alias_ids` are the IDs that it may be stored under, and `merged_ids` those that
+    also stood for the following messages of its mailbox. A retraction of one of `former_ids` blocks
+    it. `linked_ids` are the other documents of its message, and `column_spans` locate a row's text
+    columns, by descending rank. A stored document that has kept an earlier release's ID has its own
+    as its only alias, and its retraction covers `linked_ids`. An upgrade sets `outdated_source` to
+    the file to import again.
     """
 
     id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
@@ -69,7 +71,9 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     source: str = ""
     identity: Identity = "legacy"
     version: bytes = b""
+    tombstone: Tombstone | None = None
     keeps_text: bool = False
+    origin: str = ""
     alias_ids: tuple[str, ...] = ()
     flat_fingerprint: bytes = b""
     outdated_source: str | None = None

@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 import msgspec
 
 DEFAULT_SOURCE = "default"
+LEGACY_SOURCE = "legacy"  # The documents of earlier releases that no import has adopted.
+MAX_SOURCE_LENGTH = 500
 DEFAULT_MAX_DELETED_PERCENT = 10.0
 ALWAYS_DELETABLE_COUNT = 100
 

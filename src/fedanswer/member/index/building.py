@@ -22,6 +22,7 @@ from fedanswer.member.index.analysis import (
     analyze_documents,
 )
 from fedanswer.member.index.arrays import build_vocabulary, compute_offsets
+from fedanswer.member.index.identity_keys import get_alias_key, get_source_key
 from fedanswer.member.index.indexing import build_index, decode_passages
 from fedanswer.member.index.kernels.forward import Passages
 from fedanswer.member.index.kernels.layout import (
@@ -35,7 +36,13 @@ from fedanswer.member.index.mentions import build_name_dictionary
 from fedanswer.member.index.records import SIZE_BYTES, RecordWriter, encode_record
 from fedanswer.member.index.segment import SEGMENT_SUFFIX, Segment, write_segment
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.index.types import OUTDATED_FLAG, WITHHELD_PARTIES_FLAG
+from fedanswer.member.index.types import (
+    OUTDATED_FLAG,
+    RESTRICTED_FLAG,
+    SAR_FLAG,
+    TOMBSTONE_FLAG,
+    WITHHELD_PARTIES_FLAG,
+)
 
 SEGMENT_DIRECTORY_NAME = "segments"
 DOCUMENT_TYPES: tuple[DocumentType, ...] = get_args(DocumentType)
@@ -117,6 +124,8 @@ class SegmentBuilder:
         writer = RecordWriter(is_compressed)
         types: list[int] = []
         record_sizes: list[int] = []
+        source_keys: list[int] = []
+        alias_keys: list[int] = []
         parts, mentions, digests = [], [], compute_digests(encoded)
         for group in split_by_size(encoded, _ANALYSIS_BYTES):
             documents = [_decode_document(item) for item in group]
@@ -131,7 +140,11 @@ class SegmentBuilder:
                 if item.outdated_source:  # Its digest groups it by source, and equals no import's.
                     digests[len(types)] = xxh3_64_intdigest(item.outdated_source.encode())
                 flag |= OUTDATED_FLAG if item.outdated_source and not item.is_restricted else 0
+                flag |= TOMBSTONE_FLAG if item.tombstone else 0
+                flag |= RESTRICTED_FLAG * item.is_restricted | SAR_FLAG * (item.type == "sar")
                 types.append(DOCUMENT_TYPES.index(item.type) | flag)
+            source_keys += map(get_source_key, documents)
+            alias_keys += map(get_alias_key, documents)
             parts.append((vocabulary, passages))
             mentions.append(batch.mentions)
         vocabulary, passages = _concatenate_passages(parts)
@@ -142,12 +155,15 @@ class SegmentBuilder:
             "references": references,
             "digests": digests,
             "document_types": np.array(types),
+            "source_keys": np.array(source_keys, np.uint32),
+            "alias_keys": np.array(alias_keys, np.uint64),
             "record_offsets": compute_offsets(record_sizes),
         }
         return self._write_columns(columns | writer.finish_columns())
 
     def _is_indexed(self, document: Document) -> bool:
-        return document.type not in self.excluded_types and not document.outdated_source
+        is_hidden = document.outdated_source or document.tombstone
+        return document.type not in self.excluded_types and not is_hidden
 
     def merge_segments(self, sources: Snapshot, is_compressed: bool) -> str:
         """Copy the live documents of `sources` into a new segment, and return its name."""
@@ -162,6 +178,8 @@ class SegmentBuilder:
             "references": references,
             "digests": np.concatenate([c.digests for c in inputs])[is_live],
             "document_types": np.concatenate([c.document_types for c in inputs])[is_live],
+            "source_keys": np.concatenate([v.segment.source_keys for v in sources.views])[is_live],
+            "alias_keys": np.concatenate([v.segment.alias_keys for v in sources.views])[is_live],
             "record_offsets": compute_offsets(record_sizes[is_live]),
         }
         del vocabulary, passages

@@ -47,6 +47,8 @@ CREATE INDEX deletions_by_segment ON deletions (segment);
 CREATE TABLE import_tokens (token BLOB PRIMARY KEY) WITHOUT ROWID;
 """
 # `runs` has the arrival time of each run of documents, and then the runs' lengths, as uint32.
+# A segment's `inherited_times` are a further row, whose name ends with INHERITED_SUFFIX.
+INHERITED_SUFFIX = "/inherited"
 _ARRIVALS_SCHEMA = "CREATE TABLE arrivals (segment TEXT PRIMARY KEY, runs BLOB) WITHOUT ROWID;"
 # The statements that read and insert the rows of each table that the checksum covers.
 _TABLES = (
@@ -171,12 +173,12 @@ class Catalog:
             documents = np.frombuffer(b"".join(row[1] for row in rows), "<i4")
             yield name, documents, min((row[2] for row in rows), default=np.inf)
 
-    def read_arrival_times(self, name: str) -> Array | int:
-        """Return the arrival time of each document of a segment, or 0 if they are unknown."""
+    def read_arrival_times(self, name: str, default: int = 0) -> Array | int:
+        """Return the time of each document of a segment, or `default` if they are unknown."""
         for _, runs in self._read_arrivals(name):
             times, lengths = np.frombuffer(runs, "<u4").reshape(2, -1)
             return np.repeat(times, lengths)
-        return 0
+        return default
 
     def read_import_tokens(self) -> set[bytes]:
         """Return the token of every committed import."""
@@ -202,6 +204,7 @@ class Catalog:
         deleted_rows = list(chain(removed, *map(self._read_deletions, commit.removed_segments)))
         arrivals = [(name, _encode_runs(times)) for name, times in commit.arrival_times.items()]
         names = [*commit.removed_segments, *commit.arrival_times]
+        names += (name + INHERITED_SUFFIX for name in commit.removed_segments)
         deleted_rows += chain(*map(self._read_arrivals, names))
         for connection in (self._file, self._memory):
             with connection:

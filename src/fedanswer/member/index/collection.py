@@ -1,10 +1,12 @@
 """A silo's documents and their index, behind one blocking, thread-safe interface."""
 
+import math
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
+from itertools import compress
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import NamedTuple, Self, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,22 +18,20 @@ from fedanswer.common.protocol.replies import PlanBatch, Records
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuilder
-from fedanswer.member.index.content_keys import list_unblocked_text_keys
-from fedanswer.member.index.importing import Importer
+from fedanswer.member.index.importing import BatchWriter, DocumentWriter, Importer
 from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.merging import Merger
 from fedanswer.member.index.outdated import (
     copy_as_outdated,
     count_outdated_sources,
-    list_linked_ids,
     restrict_outdated_documents,
 )
+from fedanswer.member.index.retraction_items import find_records, list_items
 from fedanswer.member.index.scrubbing import Scrubber
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore, report_storage_errors
-from fedanswer.member.index.superseded import read_last_write_time, read_row_keys
 from fedanswer.member.index.types import (
     CollectionStatistics,
     ImportBatch,
@@ -41,15 +41,21 @@ from fedanswer.member.index.types import (
 from fedanswer.member.index.warm_up import load_indexing_kernels, prepare_kernels
 from fedanswer.member.index.workers import WorkerPool
 
+T = TypeVar("T")
+
 _REPEATED_SEARCH_TIMEOUT_S = 1.0
 _MIN_PRELOADING_PASSAGES = 500_000  # A smaller silo saves the memory of the indexing kernels.
 
 
 class Expansion(NamedTuple):
-    """A retraction's further `items`, and the snapshots that it has expanded and deleted from."""
+    """A retraction's further `items`, and the snapshots that it has expanded and deleted from.
+
+    `alias_ids` are the own IDs of the documents that are stored under others.
+    """
 
     items: list[str]
     snapshots: list[Snapshot]
+    alias_ids: set[str]
 
 
 class Collection:
@@ -76,12 +82,12 @@ class Collection:
         with report_storage_errors(), ExitStack() as stack:
             prepare_kernels()
             enter = stack.enter_context
-            self._store = enter(closing(DocumentStore(directory, reference_key, builder)))
-            upgrade_store(self._store)
+            self.store = enter(closing(DocumentStore(directory, reference_key, builder)))
+            upgrade_store(self.store)
             workers = enter(closing(WorkerPool()))
-            self._merger = enter(closing(Merger(self._store, workers, thread_count)))
-            self._scrubber = enter(closing(Scrubber(self._store)))
-            self._importer = Importer(self._store, workers, self._merger.wait_for_merges)
+            self._merger = enter(closing(Merger(self.store, workers, thread_count)))
+            self._scrubber = enter(closing(Scrubber(self.store)))
+            self._importer = Importer(self.store, workers, self._merger.wait_for_merges)
             self._searcher = enter(closing(Searcher(is_quoting, thread_count)))
             if self.passage_count >= _MIN_PRELOADING_PASSAGES:
                 with suppress(OSError):  # A full disk must not prevent searches.
@@ -101,19 +107,19 @@ class Collection:
     @property
     def passage_count(self) -> int:
         """The number of indexed passages, including deleted ones that await compaction."""
-        return self._store.snapshot.passage_count
+        return self.store.snapshot.passage_count
 
     @property
     def retraction_version(self) -> int:
         """A number that increases before a call that retracts a document returns."""
-        return self._store.retraction_version
+        return self.store.retraction_version
 
     @property
     def is_damaged(self) -> bool:
         """Whether the collection must be opened again, to verify or map its files anew."""
-        segments = [view.segment for view in self._store.snapshot.views]
+        segments = [view.segment for view in self.store.snapshot.views]
         has_stale_mapping = any(each.is_damaged or each.maps_deleted_file for each in segments)
-        return has_stale_mapping or self._store.retractions.is_damaged
+        return has_stale_mapping or self.store.retractions.is_damaged
 
     def set_population(self, population: int) -> None:
         """Grade the rarity of names as in a consortium whose records hold `population` people."""
@@ -138,11 +144,11 @@ class Collection:
         A query that is unfinished at `deadline`, a value of `time.monotonic()`, is TRUNCATED and
         has no passages.
         """
-        self._store.check_mappings(snapshot := self._store.snapshot)
+        self.store.check_mappings(snapshot := self.store.snapshot)
         self._searcher.search_batch(snapshot, search, deadline)
         if snapshot.outdated_count:
             search.get_field("silo_flags")[...] = SiloFlag.OUTDATED
-        self._store.check_mappings(snapshot)
+        self.store.check_mappings(snapshot)
 
     def remove_retracted(self, search: Search) -> None:
         """Repeat `search` while one of its findings is of a document that is now retracted.
@@ -152,7 +158,7 @@ class Collection:
         while True:
             findings = decode_findings(search.copy_findings())
             references = pack_references(finding.reference for finding in findings)
-            if ABSENT not in self._store.find_documents(self._store.snapshot, references)[0]:
+            if ABSENT not in self.store.find_documents(self.store.snapshot, references)[0]:
                 return
             deadline = time.monotonic() + _REPEATED_SEARCH_TIMEOUT_S
             self.run_search(search, max(deadline, search.deadline))
@@ -165,58 +171,61 @@ class Collection:
 
     def import_batch(self, batch: ImportBatch) -> ImportCounts:
         """Add `batch` as `add_documents` does, with analysis in this process."""
-        return self._importer.import_batch(batch)
+        return self._importer.run_writer(DocumentWriter(self.store, batch, math.inf))
 
     def import_batches(
         self, batches: Iterable[ImportBatch], process_count: int
     ) -> Iterator[ImportCounts]:
         """Add each batch as `add_documents` does, in order, with analysis in worker processes."""
-        return self._importer.import_batches(batches, process_count)
+        return self.run_writers((DocumentWriter(self.store, b, 0) for b in batches), process_count)
+
+    def run_writers(self, writers: Iterable[BatchWriter[T]], process_count: int) -> Iterator[T]:
+        """Analyze the plans of `writers` concurrently, and commit them in order."""
+        return self._importer.run_writers(writers, process_count)
 
     @report_storage_errors()
     def get_import_tokens(self) -> set[bytes]:
         """Return the token of every committed import."""
-        return self._store.get_import_tokens()
+        return self.store.get_import_tokens()
 
     @report_storage_errors()
     def add_import_token(self, token: bytes) -> None:
-        self._store.add_import_token(token)
-
-    def list_versions(self) -> tuple[Array, Array]:
-        """Return each document's key, which is 8 bytes of its reference, and digest, as uint64."""
-        return self._store.list_versions()
+        self.store.add_import_token(token)
 
     @report_storage_errors()
     def renew_arrival_times(self, keys: Array, after_s: int) -> None:
-        self._store.renew_arrival_times(keys, after_s)
+        self.store.renew_arrival_times(keys, after_s)
 
     def get_last_arrival_time(self) -> int:
         """Return by when the newest version had arrived, in Unix seconds, or 0 if unknown."""
-        views = self._store.snapshot.views
+        views = self.store.snapshot.views
         times = (int(view.segment.arrival_times.max(initial=0)) for view in views)
-        return max(times, default=0) or read_last_write_time(self._store.builder.directory.parent)
+        return max(times, default=0)
 
     def find_retracted_keys(self, keys: Array) -> Array:
         """Return whether each of `keys` is that of a retracted document."""
-        return self._store.retractions.find_prefixes(keys)
+        return self.store.retractions.find_prefixes(keys)
 
     @report_storage_errors()
     def expand_retraction(self, document_ids: Sequence[str]) -> Expansion:
         """Return what else a retraction of `document_ids` must block."""
-        snapshot, linked_ids = self._store.snapshot, list_linked_ids(self._store, document_ids)
-        items = self._store.list_text_keys([*document_ids, *linked_ids], snapshot)
-        return Expansion([*linked_ids, *items], [snapshot])
+        snapshot = self.store.snapshot
+        records = find_records(self.store, snapshot, document_ids)
+        alias_ids = {name for item in records for name in item.alias_ids}
+        return Expansion(list_items(self.store, snapshot, records), [snapshot], alias_ids)
 
     @report_storage_errors()
     def list_late_items(self, document_ids: Sequence[str], expansion: Expansion) -> list[str]:
         """Return the items of versions that were stored between `expansion` and the retraction."""
         first, last = expansion.snapshots[0], expansion.snapshots[-1]
-        items = self._store.list_text_keys(document_ids, last, first)
+        references = pack_references(map(self.get_reference, document_ids))
+        is_late = self.store.find_digests(first, references) != self.store.find_digests(
+            last, references
+        )
+        is_late |= self.store.find_documents(last, references)[0] == ABSENT  # It may be an alias.
+        records = find_records(self.store, last, compress(document_ids, is_late.tolist()))
+        items = list_items(self.store, last, records)
         return sorted({*items}.difference(expansion.items))
-
-    def list_unblocked_text_keys(self, documents: Sequence[Document]) -> list[str]:
-        """Return the items that complete retractions which were made without these texts."""
-        return list_unblocked_text_keys(documents, self._store.retractions, self.get_reference)
 
     @report_storage_errors()
     def retract_documents(
@@ -226,69 +235,65 @@ class Collection:
 
         `expansion` is the result of `expand_retraction`, if the caller has it.
         """
-        items, snapshots = expansion or self.expand_retraction(document_ids)
-        return self._store.retract_documents([*document_ids, *items], (), snapshots.append)
+        items, snapshots, alias_ids = expansion or self.expand_retraction(document_ids)
+        unknown_ids = self.store.retract_documents([*document_ids, *items], (), snapshots.append)
+        return list(filter((set(document_ids) - alias_ids).__contains__, unknown_ids))
 
     @report_storage_errors()
     def replay_retractions(self, document_ids: Sequence[str], tokens: Sequence[bytes]) -> None:
         """Retract `document_ids`, and record the `tokens` of the ledger segments that hold them."""
-        self._store.retract_documents(document_ids, tokens)
-        self._store.retractions.merge_runs()
+        self.store.retract_documents(document_ids, tokens)
+        self.store.retractions.merge_runs()
 
     def get_retraction_tokens(self) -> set[bytes]:
         """Return the tokens of the replayed segments whose retractions are intact."""
-        return self._store.retractions.get_tokens()
+        return self.store.retractions.get_tokens()
 
     def find_retracted(self, document_ids: Sequence[str]) -> list[str]:
         """Return those of `document_ids` that are retracted."""
-        return self._store.find_retracted(document_ids)
+        return self.store.find_retracted(document_ids)
 
     def find_withheld_parties(self, document_ids: Sequence[str]) -> list[str]:
         """Return those of `document_ids` whose parties all occur in withheld text."""
-        return self._store.find_withheld_parties(document_ids)
+        return self.store.find_withheld_parties(document_ids)
 
     def get_reference(self, document_id: str) -> bytes:
         """Return the opaque reference of `document_id`, which depends only on `reference_key`."""
-        return self._store.get_reference(document_id)
+        return self.store.get_reference(document_id)
 
     @report_storage_errors()
     def resolve_references(self, references: Sequence[bytes]) -> list[str | None]:
         """Return the document ID of each live or retracted reference, or None."""
-        return self._store.resolve_references(references)
+        return self.store.resolve_references(references)
 
     def get_statistics(self) -> CollectionStatistics:
         """Return the current counts."""
-        return self._store.get_statistics()
+        return self.store.get_statistics()
 
     @property
     def outdated_count(self) -> int:
         """The number of documents that are not searched until they are imported again."""
-        return self._store.snapshot.outdated_count
+        return self.store.snapshot.outdated_count
 
     def count_outdated_sources(self, max_source_count: int) -> dict[str, int]:
         """Return the number of outdated documents, by the file to import again."""
-        return count_outdated_sources(self._store.snapshot, max_source_count)
-
-    def read_superseded_keys(self, roots: list[Path]) -> set[int]:
-        """Return the rows that an import of `roots` must skip while any document is outdated."""
-        directory = self._store.builder.directory.parent
-        return read_row_keys(directory, roots) if self.outdated_count else set()
+        return count_outdated_sources(self.store.snapshot, max_source_count)
 
     def mark_outdated(self, keys: Array, source: str) -> None:
         """Stop searching the documents whose references start with `keys`."""
-        for batch in copy_as_outdated(self._store.snapshot, keys, source):
+        for batch in copy_as_outdated(self.store.snapshot, keys, source):
             self.add_documents(batch)
 
     def restrict_outdated_documents(self) -> int:
         """Turn the outdated documents into restricted ones, and return their number."""
-        batches = restrict_outdated_documents(self._store)
+        batches = restrict_outdated_documents(self.store)
         return sum(self.add_documents(batch).updated_count for batch in batches)
 
     @report_storage_errors()
     def compact(self) -> None:
         """Merge small segments, and remove retracted and replaced text from the disk."""
         self._merger.compact_segments()
-        self._store.remove_orphaned_segments()
+        self.store.remove_orphaned_segments()
 
     @report_storage_errors()
     def rebuild_index(self) -> None:
@@ -303,4 +308,4 @@ class Collection:
     @report_storage_errors()
     def write_backup(self, output_directory: Path) -> None:
         """Write a consistent copy, which can be opened as a collection's `directory`."""
-        self._store.write_backup(output_directory)
+        self.store.write_backup(output_directory)

@@ -11,6 +11,7 @@ import threading
 import weakref
 import zlib
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -30,6 +31,7 @@ MIN_SYNCED_RUN_BYTES = 256 * 1024  # If a power loss takes a smaller run, the le
 NOT_RETRACTED, NEVER_STORED, WAS_STORED = range(3)
 
 _FIELD_BYTES = 4
+_ROW_PREFIX = b"row-"
 _COLUMN_TYPES = ("<u8", "<u4", "<u4", "<u4", "<u2", "u1", "u1")
 
 
@@ -147,6 +149,17 @@ class _Run:
         for offset, length in zip(offsets, self.columns.id_lengths[rows].tolist(), strict=True):
             yield str(content[offset : offset + length], "utf-8", "replace")
 
+    @cached_property
+    def row_ids(self) -> list[str]:
+        """The IDs that start like those of rows without a key."""
+        columns = self.columns
+        rows = np.flatnonzero(columns.id_lengths > len(_ROW_PREFIX))
+        for offset, value in enumerate(_ROW_PREFIX):
+            rows = rows[
+                columns.id_bytes.take(columns.id_offsets[rows] + offset, mode="clip") == value
+            ]
+        return list(self.read_ids(rows))
+
     def _read_file_version(self) -> tuple[int, int]:
         if self._descriptor is None:
             return len(self.content), 0
@@ -202,6 +215,18 @@ class RetractionSet:
     def __len__(self) -> int:
         """Return the number of retracted IDs."""
         return sum(run.id_count for run in self._runs)
+
+    @property
+    def has_rows(self) -> bool:
+        return bool(self._list_nonempty_runs())
+
+    @property
+    def has_row_ids(self) -> bool:
+        return any(run.row_ids for run in self._list_nonempty_runs())
+
+    def list_row_ids(self) -> list[str]:
+        """Return the retracted IDs that may be those of rows without a key."""
+        return [name for run in self._list_nonempty_runs() for name in run.row_ids]
 
     @property
     def is_damaged(self) -> bool:

@@ -31,6 +31,9 @@ from fedanswer.member.index.memory import check_spare_memory
 SEGMENT_SUFFIX = ".segment"
 STORE_COLUMNS = Columns._fields[: Columns._fields.index("reference_slots")]
 DAMAGE_REMEDY = "Restore a backup, or empty the data directory and import the documents again."
+# Only imports read these. A segment of an earlier release has none.
+IDENTITY_DTYPES = {"source_keys": "<u4", "alias_keys": "<u8"}
+NEVER_REPLACED = 2**32 - 1
 
 _MAGIC = b"FASEG001"
 _TRAILER = struct.Struct("<QQ8s")
@@ -79,8 +82,8 @@ def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) ->
     path.touch(PRIVATE_MODE, exist_ok=False)
     offset = 0
     with path.open("wb", buffering=_SYNC_BYTES) as file:
-        for name, dtype in COLUMN_DTYPES.items():
-            column = np.ascontiguousarray(columns[name], dtype).reshape(-1)
+        for name, dtype in (*COLUMN_DTYPES.items(), *IDENTITY_DTYPES.items()):
+            column = np.ascontiguousarray(columns[name], str(dtype)).reshape(-1)
             footer.columns[name] = offset, len(column), compute_checksum(column.data)
             _write_paced(file, column.view(np.uint8).data)
             offset += column.nbytes + file.write(bytes(-column.nbytes % _ALIGNMENT))
@@ -125,6 +128,8 @@ class Segment:
                 os.preadv(self._descriptor, [memory], 0)
                 self._mapping, self.content = memory, memoryview(memory).toreadonly()
             self.columns, self.fingerprint = self._map_columns(footer)
+            self.has_identity_columns = IDENTITY_DTYPES.keys() <= footer.columns.keys()
+            self.source_keys, self.alias_keys = map(self._copy_column, IDENTITY_DTYPES)
         except (FileNotFoundError, ValueError, struct.error) as error:
             message = f"Cannot read {path}: {error}. {DAMAGE_REMEDY}"
             raise ProtocolError("corrupt_segment", message) from None
@@ -134,6 +139,21 @@ class Segment:
         # When each document became searchable, in Unix seconds. The catalog stores them, because a
         # file is complete before its commit.
         self.arrival_times = np.zeros(self.document_count, np.uint32)
+        # The first arrival time of the searchable version that each one replaced.
+        self.inherited_times = np.full(self.document_count, NEVER_REPLACED, np.uint32)
+
+    def get_first_arrival_times(self, documents: Array | int) -> Array:
+        """Return since when the IDs of `documents` have been searchable without interruption."""
+        return np.asarray(
+            np.minimum(self.inherited_times[documents], self.arrival_times[documents])
+        )
+
+    @cached_property
+    def alias_index(self) -> tuple[Array, Array]:
+        """The nonzero `alias_keys` in ascending order, and their documents."""
+        documents = np.flatnonzero(self.alias_keys).astype(np.int32)
+        documents = documents[np.argsort(self.alias_keys[documents], kind="stable")]
+        return self.alias_keys[documents], documents
 
     @cached_property
     def column_addresses(self) -> list[int]:
@@ -266,6 +286,16 @@ class Segment:
             else:
                 is_index_intact = False
         return Columns(*columns), footer.fingerprint if is_index_intact else None
+
+    def _copy_column(self, name: str) -> Array:
+        if name not in self._column_ranges:
+            return np.zeros(len(self.columns.digests), IDENTITY_DTYPES[name])
+        offset, count, checksum = self._column_ranges[name]
+        column = np.frombuffer(self.content, IDENTITY_DTYPES[name], count, offset).copy()
+        if compute_checksum(column.data) != checksum:
+            raise ValueError(f"column {name!r} fails its checksum")
+        self._verified_ranges.append((offset, column.nbytes, checksum))
+        return column
 
     def _decompress_block(self, block: int) -> memoryview:
         try:

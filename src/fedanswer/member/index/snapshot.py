@@ -1,7 +1,9 @@
 """Immutable views of a collection. A search reads one snapshot and takes no lock."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Self
 
 import numpy as np
@@ -22,7 +24,7 @@ from fedanswer.member.index.kernels.layout import (
 )
 from fedanswer.member.index.kernels.patterns import find_term_words
 from fedanswer.member.index.segment import Segment
-from fedanswer.member.index.types import OUTDATED_FLAG
+from fedanswer.member.index.types import OUTDATED_FLAG, TOMBSTONE_FLAG
 from fedanswer.member.vectors.table import load_word_table
 
 # With the usual b = 0.75, short chance matches can displace a long record that has every word.
@@ -85,6 +87,13 @@ class SegmentView:
         )
         if previous and is_searchable:
             self._subtract_passages(previous)
+
+    @cached_property
+    def source_counts(self) -> Counter[int]:
+        """The number of live documents, without tombstones, of each of `Segment.source_keys`."""
+        is_held = self.is_live & (self.segment.columns.document_types & TOMBSTONE_FLAG == 0)
+        keys, counts = np.unique(self.segment.source_keys[is_held], return_counts=True)
+        return Counter(dict(zip(keys.tolist(), counts.tolist(), strict=True)))
 
     def delete_documents(
         self, documents: Array, deleted_at: float, is_searchable: bool = True

@@ -9,7 +9,8 @@ import sqlite3
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import compress
 from pathlib import Path
@@ -23,13 +24,17 @@ from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
-from fedanswer.member.index import content_keys
-from fedanswer.member.index.arrays import compute_offsets, get_prefixes, pack_references
+from fedanswer.member.compat import retraction_keys
+from fedanswer.member.index.arrays import (
+    compute_offsets,
+    find_sorted,
+    get_prefixes,
+    pack_references,
+)
 from fedanswer.member.index.building import (
     SegmentBuilder,
-    compute_digests,
 )
-from fedanswer.member.index.catalog import Catalog, Commit
+from fedanswer.member.index.catalog import INHERITED_SUFFIX, Catalog, Commit
 from fedanswer.member.index.file_watching import FileWatcher
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
 from fedanswer.member.index.records import get_encoded_document
@@ -40,15 +45,16 @@ from fedanswer.member.index.retractions import (
     WAS_STORED,
     RetractionSet,
 )
-from fedanswer.member.index.row_text import normalize_words
-from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.segment import NEVER_REPLACED, Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.index.types import (
     ANY_VERSION,
+    NO_VERSION,
     OUTDATED_FLAG,
+    RESTRICTED_FLAG,
+    TOMBSTONE_FLAG,
     WITHHELD_PARTIES_FLAG,
     CollectionStatistics,
-    ImportCounts,
 )
 
 # The retraction set has this token once it has the hash keys of the IDs of releases before 0.4.0.
@@ -56,51 +62,28 @@ _HASH_KEYS_TOKEN = b"hash keys"
 _decode_document = msgspec.msgpack.Decoder(Document).decode
 
 
-class VersionSelection(NamedTuple):
-    """Of a batch, what is not written, and what no content key blocks because it was confirmed."""
+class WritePlan(NamedTuple):
+    """Stores the distinct `encoded` documents, which is all that a replica of the store needs.
 
-    is_skipped: Array
-    is_expected: Array
+    It holds while `read_references` have `read_digests`, with NO_VERSION for an absent document.
+    `find_blocked` returns which documents a retraction after `retraction_version` has blocked.
+    """
 
-
-SelectVersions = Callable[[list[Document], Array, Array], VersionSelection]
-
-
-def select_all_versions(
-    documents: list[Document], references: Array, digests: Array
-) -> VersionSelection:
-    return VersionSelection(*np.zeros((2, len(documents)), np.bool_))
-
-
-class ImportPlan(NamedTuple):
-    """A batch of distinct documents, compared with the store at `snapshot`."""
-
-    snapshot: Snapshot
-    retraction_version: int
-    documents: list[Document]
-    document_ids: list[str]
-    own_ids: Set[str]
-    references: Array
     encoded: list[bytes]
+    references: Array
+    read_references: Array
+    read_digests: Array
+    retraction_version: int
+    find_blocked: Callable[[], Array]
+
+
+class Versions(NamedTuple):
+    """Of some live documents: the first 8 bytes of each reference, and further columns."""
+
+    keys: Array
     digests: Array
-    was_stored: Array
-    stored_digests: Array
-    is_equal: Array  # To the stored version.
-    selection: VersionSelection
-    is_retracted: Array
-    is_changed: Array
-    content_keys: content_keys.ContentKeys
-    repeated_indexes: Array  # Of the documents that have a retracted content key.
-    # The references and digests of the batch's rows that a later row replaces.
-    replaced_rows: tuple[Array, Array]
-
-
-class ImportCommit(NamedTuple):
-    """What a commit did with each document of its plan."""
-
-    counts: ImportCounts
-    is_written: Array
-    is_retracted: Array
+    flags: Array
+    source_keys: Array
 
 
 @contextmanager
@@ -169,137 +152,94 @@ class DocumentStore:
             records = snapshot.views[index].segment.read_records(documents)
             yield from map(_decode_document, map(get_encoded_document, records))
 
-    def plan_import(
-        self,
-        documents: Sequence[Document],
-        select_versions: SelectVersions,
-        own_ids: Set[str],
-        earlier: ImportPlan | None = None,
-    ) -> ImportPlan:
-        """Find the `documents` that need analysis. Of those with one ID, the last counts.
+    def read_by_references(self, snapshot: Snapshot, references: Array) -> list[Document | None]:
+        """Return the document or tombstone of each of `references`."""
+        locations, _ = self.find_documents(snapshot, references)
+        documents = self._read_by_locations(snapshot, locations[locations != ABSENT])
+        return list(map(documents.get, locations.tolist()))
 
-        Content keys do not apply to `own_ids`. The plan has the snapshot of an `earlier` one.
-        """
-        latest = {document.id: document for document in documents}
-        replaced = [item for item in documents if item is not latest[item.id]]
-        replaced_rows = (
-            pack_references(self.get_reference(item.id) for item in replaced),
-            compute_digests(map(msgspec.msgpack.encode, map(_remove_column_spans, replaced))),
-        )
-        rows = list(latest.values())
-        documents = list(map(_remove_column_spans, rows))
-        encoded = list(map(msgspec.msgpack.Encoder().encode, documents))
-        references = pack_references(map(self.get_reference, latest))
-        digests = compute_digests(encoded)
-        with self._lock:
-            snapshot, version = self.snapshot, self.retraction_version
-            is_retracted = self.retractions.find_blocked(references)
-        if earlier:
-            snapshot, version = earlier.snapshot, earlier.retraction_version
-        locations, stored_digests = self.find_documents(snapshot, references)
-        was_stored = locations != ABSENT
-        is_equal = was_stored & (stored_digests == digests)
-        selection = select_versions(documents, references, digests)
-        is_changed = ~is_retracted & ~is_equal & ~selection.is_skipped
-        is_checked = is_changed & ~selection.is_expected
-        is_checked &= np.fromiter((name not in own_ids for name in latest), np.bool_)
-        keys = content_keys.compute_content_keys(rows, is_checked, self.get_reference)
-        repeated_indexes = content_keys.find_blocked_indexes(
-            keys, self.retractions, self.get_reference
-        )
-        for index in repeated_indexes.tolist():
-            stored = self.read_documents(snapshot, locations[[index]][was_stored[[index]]])
-            if not any(_is_own_update(each, documents[index]) for each in stored):
-                is_retracted[index], is_changed[index] = True, False
-        return ImportPlan(
-            snapshot,
-            version,
-            documents,
-            list(latest),
-            own_ids,
-            references,
-            encoded,
-            digests,
-            was_stored,
-            stored_digests,
-            is_equal,
-            selection,
-            is_retracted,
-            is_changed,
-            keys,
-            repeated_indexes,
-            replaced_rows,
-        )
+    def read_by_ids(self, snapshot: Snapshot, document_ids: Iterable[str]) -> dict[str, Document]:
+        references = pack_references(map(self.get_reference, document_ids))
+        return {item.id: item for item in self.read_by_references(snapshot, references) if item}
 
-    def commit_import(
-        self, plan: ImportPlan, segments: Sequence[Segment], token: bytes | None
-    ) -> ImportCommit | None:
-        """Add the `segments` that hold the changed documents of `plan`, in order.
+    def read_by_aliases(self, snapshot: Snapshot, alias_keys: Array) -> dict[int, list[Document]]:
+        """Return the documents that have each of `alias_keys`."""
+        keys, alias_keys = {}, np.unique(alias_keys)
+        for index, view in enumerate(snapshot.views):
+            sorted_keys, documents = view.segment.alias_index
+            starts = np.searchsorted(sorted_keys, alias_keys)
+            stops = np.searchsorted(sorted_keys, alias_keys, "right")
+            for row in np.flatnonzero(starts < stops).tolist():
+                group = documents[starts[row] : stops[row]]
+                for document in group[view.is_live[group]].tolist():
+                    keys[index << 32 | document] = int(alias_keys[row])
+        groups = defaultdict(list)
+        for location, item in self._read_by_locations(snapshot, np.fromiter(keys, int)).items():
+            groups[keys[location]].append(item)
+        return groups
 
-        Return None and commit nothing if another import has changed a document that `plan` skipped
-        or may not replace, or a retraction has blocked one of its content keys.
+    def _read_by_locations(self, snapshot: Snapshot, locations: Array) -> dict[int, Document]:
+        locations = np.unique(locations)
+        pairs = zip(locations.tolist(), self.read_documents(snapshot, locations), strict=True)
+        documents = dict(pairs)
+        self.check_mappings(snapshot)
+        return documents
+
+    def read_by_keys(self, keys: Array) -> Iterator[Document]:
+        """Yield the documents and tombstones whose references start with `keys`."""
+        snapshot, keys = self.snapshot, np.sort(keys)
+        for index, view in enumerate(snapshot.views if len(keys) else ()):
+            prefixes = get_prefixes(view.segment.columns.references.reshape(-1, 3))
+            documents = np.flatnonzero(view.is_live & find_sorted(keys, prefixes)[0])
+            for document in self.read_documents(snapshot, index << 32 | documents):
+                self.check_mappings(snapshot)
+                yield document
+
+    def find_digests(self, snapshot: Snapshot, references: Array) -> Array:
+        """Return the digest of each of `references`, or NO_VERSION."""
+        locations, digests = self.find_documents(snapshot, references)
+        digests[locations == ABSENT] = NO_VERSION
+        return digests
+
+    def commit_write(
+        self, plan: WritePlan, segments: Sequence[Segment], is_selected: Array, token: bytes | None
+    ) -> Array | None:
+        """Add the selected documents of `segments`, which hold those of `plan` in order.
+
+        Return which ones a retraction has blocked meanwhile. If another write has made `plan`
+        stale, return None and commit nothing.
         """
         for segment in segments:
             segment.load_index()
         with self._lock:
-            snapshot, is_retracted = self.snapshot, plan.is_retracted
+            snapshot, is_blocked = self.snapshot, np.zeros(len(plan.encoded), np.bool_)
+            digests = self.find_digests(snapshot, plan.read_references)
+            is_stale = digests != plan.read_digests
             if plan.retraction_version != self.retraction_version:
-                is_retracted = is_retracted | self.retractions.find_blocked(plan.references)
-                indexes = content_keys.find_blocked_indexes(
-                    plan.content_keys, self.retractions, self.get_reference
-                )
-                if not is_retracted[np.setdiff1d(indexes, plan.repeated_indexes)].all():
-                    return None
-            locations, digests = self.find_documents(snapshot, plan.references, older=plan.snapshot)
-            found = self.find_documents(snapshot, plan.references[plan.was_stored])
-            locations[plan.was_stored], digests[plan.was_stored] = found
-            is_unchanged, is_written = (
-                ~plan.is_changed & ~is_retracted,
-                plan.is_changed & ~is_retracted,
-            )
-            if (digests != plan.digests)[is_unchanged & ~plan.selection.is_skipped].any():
+                is_blocked = plan.find_blocked() | self.retractions.find_blocked(plan.references)
+                is_stale &= ~self.retractions.find_blocked(plan.read_references)
+            if is_stale.any():
                 return None
-            is_raced = (locations != ABSENT) & (digests != plan.stored_digests)
-            is_raced &= is_written & (digests != plan.digests)
-            if any(item.id_column for item in compress(plan.documents, is_raced.tolist())):
-                return None
-            replaced = locations[is_written & (locations != ABSENT)]
-            commit = Commit(deletions=_group_locations(snapshot, replaced), import_token=token)
-            self._apply_commit(commit, segments, is_written[plan.is_changed], is_import=True)
-        counts = ImportCounts(
-            added_count=int(is_written.sum()) - len(replaced),
-            updated_count=len(replaced),
-            unchanged_count=int(is_unchanged.sum()),
-            retracted_count=int(is_retracted.sum()),
-        )
-        return ImportCommit(counts, is_written, is_retracted)
+            is_written = is_selected & ~is_blocked
+            locations, _ = self.find_documents(snapshot, plan.references)
+            locations[~is_written] = ABSENT
+            times = self._list_inherited_times(snapshot, locations)
+            for segment in segments:
+                segment.inherited_times[:], times = np.split(times, [segment.document_count])
+            deletions = _group_locations(snapshot, locations[locations != ABSENT])
+            if segments or token:
+                commit = Commit(deletions=deletions, import_token=token)
+                self._apply_commit(commit, segments, is_written, is_import=True)
+        return is_blocked
 
-    def list_text_keys(
-        self, document_ids: Sequence[str], snapshot: Snapshot, older: Snapshot | None = None
-    ) -> list[str]:
-        """Return an item with its content keys for each of `document_ids` that `older` lacks."""
-        references = pack_references(map(self.get_reference, document_ids))
-        locations, _ = self.find_documents(snapshot, references, older)
-        documents = list(self.read_documents(snapshot, locations[locations != ABSENT]))
-        documents.sort(
-            key=lambda item: (item.id[: content_keys.BASE_ID_LENGTH], len(item.id), item.id)
-        )
-        sibling_ids = list(map(content_keys.list_sibling_ids, documents))
-        remaining_ids = set[str]().union(*sibling_ids).difference(document_ids)
-        references = pack_references(map(self.get_reference, remaining_ids))
-        locations, _ = self.find_documents(snapshot, references)
-        searched = {
-            item.id: item
-            for item in self.read_documents(snapshot, locations[locations != ABSENT])
-            if not (item.is_restricted or item.type == "sar")
-        }
-        items = []
-        for item, ids in zip(documents, sibling_ids, strict=True):
-            siblings = [searched[name] for name in ids if name in searched]
-            keys = content_keys.list_retraction_keys(item, siblings, self.get_reference)
-            items.append(content_keys.encode_item(keys, item.id))
-        self.check_mappings(snapshot)
-        return items
+    def _list_inherited_times(self, snapshot: Snapshot, locations: Array) -> Array:
+        times = np.full(len(locations), NEVER_REPLACED, np.uint32)
+        for index in np.unique(locations[locations != ABSENT] >> 32).tolist():
+            rows, segment = np.flatnonzero(locations >> 32 == index), snapshot.views[index].segment
+            flags = segment.columns.document_types[locations[rows] & INDEX_MASK]
+            rows = rows[flags & (TOMBSTONE_FLAG | RESTRICTED_FLAG) == 0]
+            times[rows] = segment.get_first_arrival_times(locations[rows] & INDEX_MASK)
+        return times
 
     def retract_documents(
         self,
@@ -312,12 +252,12 @@ class DocumentStore:
         If a write fails, the retraction is still in effect until the store is closed.
         `report_snapshot` receives the last snapshot that has the documents.
         """
-        ids, keys = content_keys.decode_items(items)
-        labelled = content_keys.find_labelled_ids(
+        ids, keys = retraction_keys.decode_items(items)
+        labelled = retraction_keys.find_labelled_ids(
             ids, self.retractions, self.get_reference, {*keys}
         )
         hashed_ids = (name for name in ids if name not in labelled)
-        keys += dict.fromkeys(content_keys.list_hash_keys(hashed_ids, self.get_reference))
+        keys += dict.fromkeys(retraction_keys.list_hash_keys(hashed_ids, self.get_reference))
         references = pack_references([*map(self.get_reference, ids), *keys])
         with self._lock:
             report_snapshot(self.snapshot)
@@ -336,14 +276,6 @@ class DocumentStore:
             finally:
                 self._delete_documents(locations)
         return list(compress(ids, (states == NEVER_STORED).tolist()))
-
-    def find_repeated(self, documents: Sequence[Document]) -> list[int]:
-        """Return the indexes of the `documents` that have a retracted content key."""
-        is_selected = np.ones(len(documents), np.bool_)
-        keys = content_keys.compute_content_keys(documents, is_selected, self.get_reference)
-        return [
-            *content_keys.find_blocked_indexes(keys, self.retractions, self.get_reference).tolist()
-        ]
 
     def find_retracted(self, document_ids: Sequence[str]) -> list[str]:
         """Return those of `document_ids` that are retracted."""
@@ -373,8 +305,11 @@ class DocumentStore:
             segment.load_index()
         with self._lock:
             times = np.concatenate([view.segment.arrival_times[view.is_live] for view in sources])
+            inherited = np.concatenate([v.segment.inherited_times[v.is_live] for v in sources])
             for segment in outputs:
-                segment.arrival_times[:], times = np.split(times, [segment.document_count])
+                count = [segment.document_count]
+                segment.arrival_times[:], times = np.split(times, count)
+                segment.inherited_times[:], inherited = np.split(inherited, count)
             current = {view.segment: view.is_live for view in self.snapshot.views}
             is_live = np.concatenate([current[view.segment][view.is_live] for view in sources])
             commit = Commit(removed_segments=[view.segment.name for view in sources])
@@ -469,22 +404,28 @@ class DocumentStore:
                 self._catalog.write_commit(commit)
                 self.snapshot = Snapshot(views)
 
-    def list_versions(self) -> tuple[Array, Array]:
-        """Return the first 8 bytes of each live document's reference, and its digest."""
-        keys, digests = [np.empty(0, np.uint64)], [np.empty(0, np.uint64)]
+    def list_versions(self) -> Versions:
+        """Return all documents and tombstones. An outdated document has ANY_VERSION."""
+        parts = [[np.empty(0, dtype) for dtype in (np.uint64, np.uint64, np.uint8, np.uint32)]]
         for view in (snapshot := self.snapshot).views:
             columns = view.segment.columns
-            keys.append(get_prefixes(columns.references.reshape(-1, 3))[view.is_live])
-            is_outdated = columns.document_types >= OUTDATED_FLAG
-            digests.append(np.where(is_outdated, ANY_VERSION, columns.digests)[view.is_live])
+            keys, flags = get_prefixes(columns.references.reshape(-1, 3)), columns.document_types
+            digests = np.where(flags >= OUTDATED_FLAG, ANY_VERSION, columns.digests)
+            parts.append(
+                [c[view.is_live] for c in (keys, digests, flags, view.segment.source_keys)]
+            )
         self.check_mappings(snapshot)
-        return np.concatenate(keys), np.concatenate(digests)
+        return Versions(*map(np.concatenate, zip(*parts, strict=True)))
+
+    def count_by_source(self) -> Counter[int]:
+        """Return the number of documents of each of `Segment.source_keys`."""
+        return sum((view.source_counts for view in self.snapshot.views), Counter())
 
     def get_statistics(self) -> CollectionStatistics:
         """Return the current counts."""
         views = self.snapshot.views
         return CollectionStatistics(
-            document_count=sum(view.document_count for view in views),
+            document_count=self.count_by_source().total(),
             passage_count=sum(view.passage_count for view in views),
             retracted_count=len(self.retractions),
             segment_count=len(views),
@@ -552,6 +493,9 @@ class DocumentStore:
         if self.builder.is_searchable(segment) and not segment.is_legacy:
             segment.load_index()
         segment.arrival_times[:] = self._catalog.read_arrival_times(name)
+        segment.inherited_times[:] = self._catalog.read_arrival_times(
+            name + INHERITED_SUFFIX, NEVER_REPLACED
+        )
         self._watch_segment(segment)
         return segment
 
@@ -575,7 +519,7 @@ class DocumentStore:
         """Block the hash keys of earlier releases' retractions, or mark the first new commit."""
         self._pending_tokens = list({_HASH_KEYS_TOKEN} - self.retractions.get_tokens())
         if self._pending_tokens and len(self.retractions):
-            keys = content_keys.list_hash_keys(self.retractions.list_ids(), self.get_reference)
+            keys = retraction_keys.list_hash_keys(self.retractions.list_ids(), self.get_reference)
             references = pack_references(dict.fromkeys(keys))
             references = references[self.retractions.find_states(references) == NOT_RETRACTED]
             states = np.full(len(references), NEVER_STORED)
@@ -622,6 +566,8 @@ class DocumentStore:
             self._watch_segment(segment)
             commit.added_segments.append(segment.name)
             commit.arrival_times[segment.name] = segment.arrival_times
+            if (segment.inherited_times != NEVER_REPLACED).any():
+                commit.arrival_times[segment.name + INHERITED_SUFFIX] = segment.inherited_times
             if is_import:
                 segment.arrival_times[:] = commit_time
             deleted = np.flatnonzero(~is_live[: segment.document_count])
@@ -669,19 +615,6 @@ class DocumentStore:
             elif name not in commit.removed_segments:
                 views.append(view)
         return Snapshot(views)
-
-
-def _remove_column_spans(document: Document) -> Document:
-    if document.column_spans:
-        return msgspec.structs.replace(document, column_spans=())
-    return document
-
-
-def _is_own_update(stored: Document, document: Document) -> bool:
-    """Return whether `document` updates a record that only shares a key with a retracted one."""
-    words = {normalize_words(item.text) for item in (stored, document)}
-    is_marked = document.is_restricted or (document.type == "sar" != stored.type)
-    return len(words) == 1 or is_marked or bool(stored.outdated_source)
 
 
 def _group_locations(snapshot: Snapshot, locations: Array) -> dict[str, Array]:

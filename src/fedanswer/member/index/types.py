@@ -1,15 +1,12 @@
 """The values that cross the `Collection` interface. Importing this module does not load numba."""
 
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from enum import IntFlag
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
-
-if TYPE_CHECKING:
-    from fedanswer.member.index.importing import ImportRecorder
 
 _FINDING = struct.Struct(f"BBB{REFERENCE_BYTES}s")
 FINDING_BYTES = _FINDING.size
@@ -43,31 +40,33 @@ def decode_findings(content: bytes | bytearray) -> list[Finding]:
 # The high bits of a segment's `document_types` column.
 OUTDATED_FLAG = 0x80
 WITHHELD_PARTIES_FLAG = 0x40
-# In place of a digest: an absent document, and an outdated one, which any import replaces.
-NO_VERSION, ANY_VERSION = range(2)
+TOMBSTONE_FLAG = 0x20
+RESTRICTED_FLAG = 0x10
+SAR_FLAG = 0x08
+KEYLESS_FLAG = 1  # The low bit of `Segment.source_keys`.
+# In place of a digest: an absent document, an outdated one, which any import replaces, and one that
+# a snapshot deleted while the disk lacked it.
+NO_VERSION, ANY_VERSION, DELETED_VERSION = range(3)
 
 
 class ImportBatch(NamedTuple):
-    """Documents that are committed together with `token`. Bytes are a MessagePack list.
-
-    `report_blocked` receives the IDs that a retraction has blocked, after the commit. A `recorder`
-    supplies the token instead. A batch that `is_dry_run` is counted and reported, but not stored.
-    """
+    """Documents that are stored as they are, with `token`. Bytes are a MessagePack list."""
 
     documents: Sequence[Document] | bytes
     token: bytes | None = None
-    report_blocked: Callable[[list[str]], object] = lambda document_ids: None
-    recorder: "ImportRecorder | None" = None
-    is_dry_run: bool = False
 
 
 class ImportCounts(NamedTuple):
-    """What happened to the documents of a batch. The counts sum to its length."""
+    """What happened to the rows of an import. `deleted_count` includes a snapshot's absent ones."""
 
     added_count: int = 0
     updated_count: int = 0
     unchanged_count: int = 0
     retracted_count: int = 0
+    deleted_count: int = 0
+    superseded_count: int = 0
+    withheld_count: int = 0
+    rejected_count: int = 0
 
 
 class CollectionStatistics(NamedTuple):

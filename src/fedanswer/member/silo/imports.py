@@ -2,28 +2,49 @@
 
 A silo is complete if it has each unretracted document's last recorded version, or that of a later
 import that failed. The catalog holds the token of each entry at which the disk was complete, so the
-other versions of a disk that has the newest token are later ones. If the disk also had no such
-version, the number of the catalog's tokens follows that token. While both are current, a boot has
-nothing to compare.
+other versions of a disk that has the newest token are later ones, which a boot records. The number
+of the catalog's tokens follows that token. While both are current, a boot has nothing to compare.
 """
 
 import secrets
 import threading
 import time
-from collections import deque
-from collections.abc import Iterator
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import compress
+from itertools import compress, islice, zip_longest
 
+import msgspec
 import numpy as np
 
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.sources import DEFAULT_SOURCE
+from fedanswer.member.compat.legacy_imports import BatchReplay, describe_batches, list_lost_batches
 from fedanswer.member.index.arrays import find_sorted, get_prefixes, pack_references
+from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
-from fedanswer.member.silo.admin.messages import MissingImport
-from fedanswer.member.silo.earlier_readings import BatchTimes
+from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.types import (
+    ANY_VERSION,
+    DELETED_VERSION,
+    KEYLESS_FLAG,
+    NO_VERSION,
+    TOMBSTONE_FLAG,
+)
+from fedanswer.member.ingest.changes import (
+    NO_TEXT,
+    UNMARKED,
+    Rules,
+    apply_change,
+    get_marking_level,
+)
+from fedanswer.member.ingest.planning import BatchPlan
+from fedanswer.member.ingest.recovery import Origin, Recovery, Selection
+from fedanswer.member.ingest.sources import SourceRegistry
+from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS, MissingImport
 from fedanswer.member.silo.import_history import (
     PAIR_BYTES,
     VersionTable,
@@ -33,93 +54,82 @@ from fedanswer.member.silo.import_history import (
     resolve_losses,
     select_chain,
 )
-from fedanswer.member.silo.import_recovery import Origin, Recovery
-from fedanswer.member.silo.ledger import TARGET_ENTRY_BYTES, Import, LedgerState, Versions
-from fedanswer.member.silo.legacy_imports import BatchReplay, describe_batches, list_lost_batches
+from fedanswer.member.silo.ledger import (
+    TARGET_ENTRY_BYTES,
+    LedgerState,
+    SourceValue,
+    Versions,
+    split_by_size,
+)
 
 TOKEN_BYTES = 16
 MAX_ENTRY_PAIRS = TARGET_ENTRY_BYTES // PAIR_BYTES
-# Once one file has completed a recovery, the others that `status` named may still be imported.
-LATE_REPETITION_TIMEOUT_S = 3600.0
 UNKNOWN_SOURCE = "the imports before release 0.4.0"
+_BASELINE = Origin(None, "")
 
 
 def _append_count(token: bytes, token_count: int) -> bytes:
     return token + token_count.to_bytes(8)
 
 
-def _find_restricted_losses(
-    chain: list[Versions], expected: VersionTable, outdated_keys: Array
-) -> Array:
-    """Return which of `expected` were given up as outdated. No file gives those versions."""
-    is_restricted = np.isin(expected.keys, outdated_keys)
-    is_restricted &= expected.digests != ANY_VERSION
-    has_no_source = np.array([*(entry.source is None for entry in chain), False])
-    return np.asarray(is_restricted & has_no_source[expected.entry_indexes])
+def _split_bytes(content: bytes, size: int) -> Iterator[bytes]:
+    return (content[start : start + size] for start in range(0, len(content), size))
+
+
+def _split_documents(documents: Iterable[Document]) -> Iterator[list[Document]]:
+    remaining = iter(documents)
+    while batch := list(islice(remaining, MAX_BATCH_DOCUMENTS)):
+        yield batch
 
 
 class ImportTracker:
     """Creates the entries for `collection`, which wait in `pending_entries` for the ledger.
 
-    `replay` is set while the disk lacks batches of an earlier release's ledger, and an import then
-    holds `replay_lock`. Otherwise `recovery` is set while it lacks versions. An import holds `lock`
-    from its last use of `recovery` until `record_batch`, so entries have the order of commits.
+    `replay` is set while the disk lacks batches of a release before 0.4.0, and `recovery` while it
+    lacks versions or an import that started then runs. A commit and its entry both hold `lock`, so
+    entries have the order of commits.
     """
 
     def __init__(self, collection: Collection) -> None:
         self.collection = collection
-        self.lock, self.replay_lock = threading.RLock(), threading.Lock()
-        self.pending_entries: deque[Versions] = deque()
+        self.lock = threading.RLock()
+        self.sources = SourceRegistry(self.lock, self._add_source_value)
+        self.pending_entries: deque[Versions | SourceValue] = deque()
         self.entry_count = 0
         self.recovery: Recovery | None = None
-        self._recovery_user_count = 0
-        self._unrepeated_sources: set[str | None] = set()  # Of those that were missing at boot.
-        self._incomplete_at_s = 0.0
         self.replay: BatchReplay | None = None
-        self.legacy_digests: set[bytes] = set()
-        self.legacy_entries: list[Import] = []
-        self.last_arrival_s = 0  # Of an earlier release's documents.
-        self.batch_times: BatchTimes | None = None  # Of `legacy_entries`, once an import needs it.
-        self._repeated_versions: list[tuple[tuple[str, bytes], ...]] = []  # Of each entry.
-        self._unrecorded_keys = np.empty(0, np.uint64)  # Of versions that the ledger lacks.
-        self._is_unrecorded = np.empty(0, np.bool_)
-        self._lost_keys = np.empty(0, np.uint64)  # Those of them that `accept-loss` has recorded.
-        self._legacy_sources: list[MissingImport] = []
-        self._legacy_ranks: dict[str | None, int] = {}
-        self._repeated_sources: frozenset[str] = frozenset()
+        self._store = collection.store
+        self._recovery_user_count = 0
+        self._lost_keys = np.empty(0, np.uint64)  # Given up by `accept-loss`, until their import.
+        self._unlabeled_keys = self._lost_keys  # Recorded at boot, until an import has them.
+        self._legacy_imports: list[MissingImport] = []
         self._head_token = self._stored_token = b""
-        self._epoch = self._token_count = 0
+        self._epoch = self._token_count = self._last_arrival_s = 0
 
     def load_ledger(self, state: LedgerState, boot_counter: int) -> None:
         """Call this once, after the ledger's retractions are applied and before any import."""
         entries, tokens = state.get_entries(Versions), self.collection.get_import_tokens()
         chain, legacy_entries = select_chain(entries), state.get_required_imports()
-        lost_batches = list_lost_batches(legacy_entries, tokens)
+        values = state.get_entries(SourceValue)
         with self.lock:
-            self._epoch = max([boot_counter, *(entry.sequence[0] + 1 for entry in entries)])
-            self._token_count, self.legacy_entries = len(tokens), state.get_entries(Import)
-            self.last_arrival_s = chain[0].last_arrival_s if chain else 0
-            self._repeated_versions = [e.repeated_versions for e in chain if e.repeated_versions]
-            if chain and (token := _append_count(chain[-1].token, len(tokens))) in tokens:
-                self._head_token, self._stored_token = chain[-1].token, token
-            elif chain:
-                batches = list_lost_batches(legacy_entries, ())
-                self.legacy_digests = {entry.digest for entry in batches}
-                self._legacy_sources = describe_batches(batches)
-                self._legacy_ranks = {m.source: i for i, m in enumerate(self._legacy_sources)}
-                stored_sources = {e.source for e in batches} - {e.source for e in lost_batches}
-                self._repeated_sources = frozenset(stored_sources)
-                self._head_token = chain[-1].token
+            sequences = (entry.sequence for group in (entries, values) for entry in group)
+            self._epoch = max([boot_counter, *(epoch + 1 for epoch, _ in sequences)])
+            self.sources.load_values(values)
+            self._token_count, self._head_token = len(tokens), chain[-1].token if chain else b""
+            self._last_arrival_s = max((entry.last_arrival_s for entry in chain), default=0)
+            self._legacy_imports = describe_batches(list_lost_batches(legacy_entries, ()))
+            lacks_baseline = bool(legacy_entries) and all(entry.source for entry in chain)
+            if lacks_baseline and (lost_batches := list_lost_batches(legacy_entries, tokens)):
+                self.replay = BatchReplay(lost_batches)
+            if (token := _append_count(self._head_token, len(tokens))) in tokens:
+                self._stored_token = token
+            else:
                 if self._head_token in {token[:TOKEN_BYTES] for token in tokens}:
                     self._stored_token = self._head_token
                 self._compare_versions(chain)
-                self._finish_recovery()
-            elif lost_batches:
-                self.replay = BatchReplay(lost_batches)
-            elif legacy_entries:
-                self.record_baseline()
-            else:
-                self._compare_versions([])
+            if lacks_baseline and not self.replay:
+                self._record_baseline()
+            self._finish_recovery()
 
     @property
     def is_complete(self) -> bool:
@@ -127,88 +137,21 @@ class ImportTracker:
         return not (self.replay or (recovery and recovery.missing_counts))
 
     def get_missing_imports(self) -> list[MissingImport]:
-        """Return the sources of the missing documents, oldest first. This takes no lock."""
-        if replay := self.replay:
-            return describe_batches(replay.remaining)
+        """Return the imports of the missing documents, oldest first. This takes no lock."""
+        missing = describe_batches(replay.remaining) if (replay := self.replay) else []
         counts = recovery.missing_counts if (recovery := self.recovery) else {}
-        missing = [MissingImport(name, n) for name, n in counts.items() if name is not None]
-        if None not in counts:
-            return missing
-        # The ledger does not say which of an earlier release's imports has a document.
-        sources = [m for m in self._legacy_sources if m.source not in self._repeated_sources]
-        fallback = self._legacy_sources or [MissingImport(UNKNOWN_SOURCE, counts[None])]
-        return [*(sources or fallback), *missing]
-
-    def get_catalog_token(self, token: bytes) -> bytes | None:
-        """Return what the next commit stores for the entry `token`. Hold `lock`."""
-        if not self.is_complete:
-            return None
-        return token if self._is_unrecorded.any() else _append_count(token, self._token_count + 1)
-
-    def record_batch(
-        self,
-        token: bytes,
-        origin: Origin,
-        import_digest: bytes,
-        keys: Array,
-        digests: Array,
-        is_written: Array,
-        replaced_rows: tuple[Array, Array],
-        repeated_versions: tuple[tuple[str, bytes], ...],
-        is_repeated: Array,
-    ) -> int:
-        """Add the entry of a commit after which the disk has these versions.
-
-        Even an unchanged batch gets one, which supersedes other disks' failed imports. It has the
-        keys and digests `replaced_rows` too, so that a recovery knows them to be older. Return how
-        many of the documents were missing. An unchanged row that `is_repeated` from an earlier
-        release's file ends no accepted loss. Hold `lock`.
-        """
-        if stored_token := self.get_catalog_token(token):
-            self._stored_token, self._token_count = stored_token, self._token_count + 1
-        is_recorded, recovered_count = is_written.copy(), 0
-        rank = None if self.is_complete else self.get_legacy_rank(origin.source)
-        is_confirming = is_written | ~is_repeated | ~find_sorted(self._lost_keys, keys)[0]
-        if self.recovery and rank is not None:
-            is_kept = ~self.recovery.defer_versions(keys, digests, rank)
-            keys, digests, recovered_count = keys[is_kept], digests[is_kept], int((~is_kept).sum())
-            is_confirming = is_confirming[is_kept]
-        if recovery := self.recovery:
-            is_confirming &= ~recovery.find_repeated_losses(keys, digests, origin, import_digest)
-            is_recorded, count = recovery.add_versions(keys, digests, origin)
-            recovered_count += count
-        is_found, positions = find_sorted(self._unrecorded_keys, keys)
-        is_recorded[is_found] |= self._is_unrecorded[positions] & is_confirming[is_found]
-        self._is_unrecorded[positions] &= ~is_confirming[is_found]
-        is_recorded |= np.isin(keys, replaced_rows[0])
-        is_listed = np.isin(replaced_rows[0], keys)
-        pairs = encode_pairs(*(column[is_listed] for column in replaced_rows))
-        pairs += encode_pairs(keys[is_recorded], digests[is_recorded])
-        self._add_entry(token, origin, import_digest, pairs, repeated_versions=repeated_versions)
-        return recovered_count
-
-    def record_baseline(self) -> None:
-        """Start the chain with the documents on the disk, which has no other writer meanwhile."""
-        with self.lock:
-            # Releases before 0.3.0 stored no arrival times.
-            self.last_arrival_s = self.collection.get_last_arrival_time() or int(time.time()) - 1
-            origin = Origin(None, b"", last_arrival_s=self.last_arrival_s)
-            self._add_entries(*self.collection.list_versions(), origin)
-            self.replay = None
-            self._finish_recovery()
-
-    def get_recovery(self, source: str) -> Recovery | None:
-        """Return the recovery, if it applies to `source`."""
-        with self.lock:
-            self._finish_recovery()
-            is_applicable = not self.is_complete or source in self._unrepeated_sources
-            return self.recovery if is_applicable else None
+        for origin, count in counts.items():
+            if origin.label is not None:
+                missing.append(MissingImport(origin.label, count, origin.source))
+            else:  # The ledger does not say which of an earlier release's imports has a document.
+                missing += self._legacy_imports or [MissingImport(UNKNOWN_SOURCE, count)]
+        return missing
 
     @contextmanager
-    def use_recovery(self, source: str) -> Iterator[Recovery | None]:
-        """Yield the result of `get_recovery`, which lasts until the block ends."""
+    def use_recovery(self) -> Iterator[Recovery | None]:
+        """Yield the recovery of an incomplete silo, which stays current until the block ends."""
         with self.lock:
-            recovery = self.get_recovery(source)
+            recovery = None if self.is_complete else self.recovery
             self._recovery_user_count += bool(recovery)
         try:
             yield recovery
@@ -217,66 +160,79 @@ class ImportTracker:
                 self._recovery_user_count -= bool(recovery)
                 self._finish_recovery()
 
-    def find_expected_ids(self, document_ids: list[str]) -> set[str]:
-        """Return those of `document_ids` that a recovery knows to have been imported."""
-        references = pack_references(map(self.collection.get_reference, document_ids))
+    def select_versions(self, plan: BatchPlan, rules: Rules) -> Selection:
+        with self.lock:
+            if self.recovery and plan.candidates:
+                return self.recovery.select_versions(plan.candidates, rules)
+        is_recorded = np.ones(len(plan.keys), np.bool_)
+        return Selection(is_recorded, ~is_recorded, ~is_recorded)
+
+    def commit_batch(
+        self, plan: BatchPlan, segments: Sequence[Segment], rules: Rules, origin: Origin
+    ) -> tuple[Selection, Array] | None:
+        """Return which records were confirmed and which were blocked, or None if `plan` is stale.
+
+        Even an unchanged batch gets an entry, which supersedes other disks' failed imports.
+        """
+        token, keys, digests = secrets.token_bytes(TOKEN_BYTES), plan.keys, plan.digests
+        with self.lock:
+            selection, stored_token = self.select_versions(plan, rules), self._get_token(token)
+            is_selected = (selection.is_recorded | selection.is_provisional)[plan.is_written]
+            blocked = self._store.commit_write(plan.write, segments, is_selected, stored_token)
+            if blocked is None:
+                return None
+            if stored_token:
+                self._stored_token, self._token_count = stored_token, self._token_count + 1
+            is_blocked = np.zeros(len(keys), np.bool_)
+            is_blocked[plan.is_written] = blocked
+            is_lost = find_sorted(self._lost_keys, keys)[0]
+            is_recorded = plan.is_written | is_lost | find_sorted(self._unlabeled_keys, keys)[0]
+            if self.recovery:
+                is_recorded |= self.recovery.find_unconfirmed(keys, digests)
+                # Recovering an accepted version does not make it newer than the lost one.
+                is_lost &= self.recovery.find_repeated(keys, digests)
+                self.recovery.discard_keys(keys[is_lost])
+                is_recorded &= ~is_lost
+            is_recorded &= selection.is_recorded & ~is_blocked
+            is_listed = np.isin(plan.earlier_pairs[0], keys[is_recorded])
+            earlier_pairs = encode_pairs(*(column[is_listed] for column in plan.earlier_pairs))
+            records = list(compress(plan.records, is_recorded.tolist()))
+            keys, digests = keys[is_recorded], digests[is_recorded]
+            self._record_versions(keys, digests, origin, records, earlier_pairs, token)
+        return selection, is_blocked
+
+    def follow_replay(self, documents: Sequence[Document]) -> None:
+        """Note that an import has committed `documents`."""
+        with self.lock:
+            if self.replay:
+                self.replay.add_documents(documents)
+                if not self.replay.remaining:
+                    self._record_baseline()
+
+    def record_absence(self, keys: Array, origin: Origin) -> int:
+        """Give up and count those of `keys`, which a snapshot lacks, that are still missing."""
         with self.lock:
             if not self.recovery:
-                return set()
-            digests, _ = self.recovery.find_expected(get_prefixes(references))
-        return set(compress(document_ids, (digests != NO_VERSION).tolist()))
+                return 0
+            keys = np.intersect1d(keys, self.recovery.list_missing_keys())
+            self._record_versions(keys, np.full(len(keys), DELETED_VERSION, np.uint64), origin)
+        return len(keys)
 
-    def find_origins(self, versions: Array) -> list[str | None]:
-        """Return the source under which `repeated_versions` lists each of `versions`, or None."""
-        origins = np.full(len(versions), None, object)
-        for groups in self._repeated_versions[:] if len(versions) else ():
-            for source, content in groups:
-                origins[np.isin(versions, np.frombuffer(content, "<u8"))] = source
-        return list(origins)
-
-    def find_unrecorded(self, keys: Array) -> tuple[Array, Array]:
-        """Return which of `keys` have a failed import's version, and which an accepted loss."""
-        with self.lock:
-            is_found, positions = find_sorted(self._unrecorded_keys, keys)
-            is_found[is_found] = self._is_unrecorded[positions]
-            is_lost = find_sorted(self._lost_keys, keys)[0]
-        return is_found & ~is_lost, is_found & is_lost
-
-    def count_legacy_documents(self, source: str) -> int:
-        """Return the size of an earlier release's last consecutive imports of `source`."""
-        rank = self.get_legacy_rank(source)
-        return 0 if rank is None else self._legacy_sources[rank].document_count
-
-    def end_late_repetition(self, source: str) -> None:
-        """Once the disk is complete, the next import of `source` is an ordinary one."""
-        with self.lock:
-            self._unrepeated_sources.discard(source)
-
-    def get_legacy_rank(self, source: str | None) -> int | None:
-        """Return the position of an earlier release's last import of `source`."""
-        return self._legacy_ranks.get(source)
-
-    def add_repeated_source(self, source: str) -> None:
-        """After the last source of an earlier release, record its outdated documents."""
-        with self.lock:
-            if not self.recovery or source not in self._legacy_ranks:
-                return
-            self._repeated_sources |= {source}
-            if self._repeated_sources.issuperset(self._legacy_ranks):
-                self._record_deferred_versions(self.recovery)
+    def find_expected_ids(self, document_ids: list[str]) -> set[str]:
+        """Return those of `document_ids` that a recovery knows to have been imported."""
+        recovery = self.recovery
+        return set(filter(recovery.is_id_known, document_ids)) if recovery else set()
 
     def restrict_outdated_documents(self) -> int:
         """Record the result too, because it satisfies no outdated document on another disk."""
-        with self.replay_lock, self.lock:
-            self._unrepeated_sources.clear()
-            self._finish_recovery()
-            keys, digests = self.collection.list_versions()
+        with self.lock:
+            keys, digests, *_ = self._store.list_versions()
             outdated_keys = keys[digests == ANY_VERSION]
             document_count = self.collection.restrict_outdated_documents()
-            if self.is_complete and not self.recovery:
-                keys, digests = self.collection.list_versions()
+            if self.is_complete:
+                keys, digests, *_ = self._store.list_versions()
                 is_changed = np.isin(keys, outdated_keys)
-                self._add_entries(keys[is_changed], digests[is_changed], Origin(None, b""))
+                self._record_versions(keys[is_changed], digests[is_changed], _BASELINE)
                 self._finish_recovery()
         return document_count
 
@@ -290,48 +246,57 @@ class ImportTracker:
             self._finish_recovery()
 
     def accept_loss(self) -> list[MissingImport]:
-        """Expect what the disk has instead of the missing documents, and return their sources."""
-        with self.replay_lock, self.lock:
+        """Expect what the disk has instead of the missing documents, and return their imports.
+
+        An older version of a document that was marked since then is restricted.
+        """
+        with self.lock:
             missing = self.get_missing_imports()
-            self._unrepeated_sources.clear()
+            if recovery := self.recovery:
+                restriction = Document("-", NO_TEXT, is_restricted=True, tombstone="restriction")
+                self._change_documents(recovery.list_marked_keys(), restriction)
+                keys = recovery.list_missing_keys()
+                stored = self._read_table()[0].find_versions(keys)[0]
+                for part, digests, origin in list(recovery.group_losses(keys, stored)):
+                    self._record_versions(part, digests, origin)
+                self._lost_keys = np.union1d(self._lost_keys, keys)
             if self.replay:
-                self.record_baseline()
-            elif recovery := self.recovery:
-                self._record_deferred_versions(recovery)
-                losses = list(recovery.list_stored_versions())
-                self._add_lost_keys(np.concatenate([self._lost_keys[:0], *(x[0] for x in losses)]))
-                for keys, digests, origin in losses:
-                    self._add_entries(keys, digests, origin)
-                    recovery.add_versions(keys, digests, origin)
+                self._record_baseline()
             self._finish_recovery()
         return missing
 
-    def _add_lost_keys(self, keys: Array) -> None:
-        """The next import of each is recorded even if it is unchanged, and so ends the loss."""
-        self._lost_keys = np.union1d(self._lost_keys, keys)
-        self._unrecorded_keys = np.union1d(self._unrecorded_keys[self._is_unrecorded], keys)
-        self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
-
-    def _record_deferred_versions(self, recovery: Recovery) -> None:
-        for keys, digests, rank in list(recovery.list_deferred_versions()):
-            origin = Origin(self._legacy_sources[rank].source, b"")
-            self._add_entries(keys, digests, origin)
-            recovery.add_versions(keys, digests, origin)
+    def _get_token(self, token: bytes) -> bytes | None:
+        """Return what the next commit stores for the entry `token`."""
+        if not self.is_complete:
+            return None
+        return token if len(self._lost_keys) else _append_count(token, self._token_count + 1)
 
     def _finish_recovery(self) -> None:
         """Note on the disk that it is complete. If that fails, a boot only expects more imports."""
-        if not self.is_complete:
-            self._incomplete_at_s = time.monotonic()
-        elif time.monotonic() - self._incomplete_at_s > LATE_REPETITION_TIMEOUT_S:
-            self._unrepeated_sources.clear()
-        if self.is_complete and not (self._recovery_user_count or self._unrepeated_sources):
+        if self.is_complete and not self._recovery_user_count:
             self.recovery = None
-        token = self._head_token and self.get_catalog_token(self._head_token)
+        token = self._head_token and self._get_token(self._head_token)
         is_stored = self._stored_token[:TOKEN_BYTES] == self._head_token
         if token and not (is_stored and len(self._stored_token) >= len(token)):
             with suppress(FedanswerError):
                 self.collection.add_import_token(token)
                 self._stored_token, self._token_count = token, self._token_count + 1
+
+    def _read_table(self) -> tuple[VersionTable, Array, Array]:
+        """Return the disk's versions, whose entry indexes are rows of its flags and source keys."""
+        keys, digests, flags, source_keys = self._store.list_versions()
+        return create_table(keys, digests, np.arange(len(keys), dtype=np.int32)), flags, source_keys
+
+    def _record_baseline(self) -> None:
+        """Record the documents of a release whose ledger had no versions."""
+        keys, digests, _, source_keys = self._store.list_versions()
+        is_legacy = source_keys <= KEYLESS_FLAG
+        if self.recovery:
+            is_legacy &= ~np.isin(keys, self.recovery.list_missing_keys())
+        # Releases before 0.3.0 stored no arrival times.
+        self._last_arrival_s = self.collection.get_last_arrival_time() or int(time.time()) - 1
+        self._record_versions(keys[is_legacy], digests[is_legacy], _BASELINE)
+        self.replay = None
 
     def _compare_versions(self, chain: list[Versions]) -> None:
         history = list_versions(chain)
@@ -339,42 +304,80 @@ class ImportTracker:
         del history
         if not self._stored_token:
             self._mark_outdated_versions(chain)
-        keys, digests = self.collection.list_versions()
-        order = np.argsort(keys)
-        keys, digests = keys[order], digests[order]
-        del order
-        is_expected, positions = find_sorted(expected.keys, keys)
-        stored_digests = np.full(len(expected.keys), NO_VERSION, np.uint64)
-        stored_digests[positions] = digests[is_expected]
-        is_expected[is_expected] = stored_digests[positions] == expected.digests[positions]
-        self._unrecorded_keys = keys[~is_expected]
-        differing_keys = self._unrecorded_keys
-        self._is_unrecorded = np.ones(len(self._unrecorded_keys), np.bool_)
+        disk, flags, source_keys = self._read_table()
+        stored, rows = disk.find_versions(expected.keys)
+        is_held = rows >= 0
+        is_held[is_held] = flags[rows[is_held]] & TOMBSTONE_FLAG == 0
         is_given_up = expected.digests == NO_VERSION  # It may be absent, but not be replaced text.
-        if (is_lost := resolve_losses(chain, expected, stored_digests)).any():
-            self._add_lost_keys(expected.keys[is_lost])
-        is_restricted = _find_restricted_losses(chain, expected, outdated_keys)
-        expected.digests[is_restricted] = ANY_VERSION
-        is_missing = (stored_digests != expected.digests) & ~is_restricted
-        is_missing &= ~np.where(stored_digests == NO_VERSION, is_given_up, bool(self._stored_token))
+        self._lost_keys = expected.keys[resolve_losses(chain, expected, stored)]
+        # No file gives the restricted copy of a document that was given up as outdated.
+        is_baseline = np.array([*(entry.label is None for entry in chain), False])
+        is_waived = np.isin(expected.keys, outdated_keys) & (expected.digests != ANY_VERSION)
+        is_waived &= is_baseline[expected.entry_indexes]
+        expected.digests[is_waived] = ANY_VERSION
+        is_waived |= (expected.digests == DELETED_VERSION) & ~is_held
+        is_different = (stored != expected.digests) & ~is_waived
+        is_missing = is_different & ~np.where(rows < 0, is_given_up, bool(self._stored_token))
         is_missing[is_missing] = ~self.collection.find_retracted_keys(expected.keys[is_missing])
+        is_unknown = ~find_sorted(expected.keys, disk.keys)[0]
+        if not self._stored_token:
+            is_returned = np.isin(self._lost_keys, expected.keys[is_held & ~is_different])
+            self._renew_arrival_times(np.append(disk.keys[is_unknown], expected.keys[is_different]))
+            self._renew_arrival_times(
+                self._lost_keys[is_returned & self._find_later(chain, disk)], -1
+            )
         if is_missing.any():
-            self.recovery = Recovery(chain, expected, is_missing, stored_digests)
-            self._unrepeated_sources = {item.source for item in self.get_missing_imports()}
-        self._renew_arrival_times(differing_keys)
+            self.recovery = Recovery(chain, expected, is_missing.copy(), self._store.get_reference)
+            self._restore_tombstones(chain, self.recovery, expected, is_missing)
+        # An import of an earlier release's unrecorded document changes its source, and records it.
+        is_unknown &= source_keys[disk.entry_indexes] > KEYLESS_FLAG
+        later_keys = expected.keys[is_different & ~is_missing & (rows >= 0)]
+        later_keys = np.union1d(disk.keys[is_unknown], later_keys)
+        self._record_documents(self._store.read_by_keys(later_keys))
+        self._unlabeled_keys = later_keys
+        if self.is_complete and self._find_later(chain, disk).sum() < len(self._lost_keys):
+            # The disk that has the lost versions lacks this entry when it returns.
+            self._record_versions(disk.keys[:0], disk.digests[:0], Origin("", ""))
 
-    def _renew_arrival_times(self, differing_keys: Array) -> None:
-        """Another disk may have answered watches without this disk's versions of these keys.
+    def _find_later(self, chain: list[Versions], disk: VersionTable) -> Array:
+        """Return which of the lost documents this disk has in another version than the accepted."""
+        if not len(self._lost_keys):
+            return np.zeros(0, np.bool_)
+        accepted = create_table(*list_versions(chain)).find_versions(self._lost_keys)[0]
+        stored = disk.find_versions(self._lost_keys)[0]
+        return np.asarray((stored != accepted) & (stored != NO_VERSION))
 
-        An earlier release's version keeps its time, which ranks it, unless it was given up.
-        """
-        is_returned = find_sorted(differing_keys, self._lost_keys)[0]
-        if len(differing_keys) and not self._stored_token:
-            self.collection.renew_arrival_times(differing_keys, self.last_arrival_s)
-            self.collection.renew_arrival_times(self._lost_keys[is_returned], -1)
-        if self.is_complete and not is_returned.all():
-            # The disk that has those versions lacks this entry when it returns.
-            self._add_entry(secrets.token_bytes(TOKEN_BYTES), Origin("", b""), b"", b"")
+    def _renew_arrival_times(self, keys: Array, after_s: int | None = None) -> None:
+        """Another disk may have answered watches without this disk's versions of `keys`."""
+        if len(keys):
+            self.collection.renew_arrival_times(keys, after_s or self._last_arrival_s)
+
+    def _restore_tombstones(
+        self, chain: list[Versions], recovery: Recovery, expected: VersionTable, is_missing: Array
+    ) -> None:
+        """Repeat the deletions and markings that the ledger holds whole, since no file has them."""
+        missing_digests = np.sort(expected.digests[is_missing])
+        deleted_keys = expected.keys[is_missing & (expected.digests == DELETED_VERSION)]
+        encoded = list({item: None for entry in chain for item in entry.tombstones})
+        is_needed = find_sorted(missing_digests, compute_digests(encoded))[0].tolist()
+        tombstones = (
+            msgspec.msgpack.decode(e, type=Document) for e in compress(encoded, is_needed)
+        )
+        for batch in _split_documents(tombstones):
+            self.collection.add_documents(batch)
+            recovery.discard_keys(self._get_keys(batch))
+        self._change_documents(deleted_keys, Document("-", NO_TEXT, tombstone="absence"))
+
+    def _change_documents(self, keys: Array, change: Document) -> None:
+        for batch in _split_documents(self._store.read_by_keys(keys)):
+            changes = (
+                msgspec.structs.replace(change, id=d.id, alias_ids=d.alias_ids) for d in batch
+            )
+            results = [
+                apply_change(*pair, Rules(None))[1] for pair in zip(batch, changes, strict=True)
+            ]
+            self.collection.add_documents(documents := list(filter(None, results)))
+            self._record_documents(documents)
 
     def _mark_outdated_versions(self, chain: list[Versions]) -> None:
         """This disk's upgrade may not have seen the files that showed documents to be outdated.
@@ -389,31 +392,71 @@ class ImportTracker:
         rows = np.flatnonzero(is_found)
         rows = rows[rows > outdated.entry_indexes[positions]]
         later_versions = keys[rows] ^ digests[rows]
-        keys, digests = self.collection.list_versions()
+        keys, digests, flags, _ = self._store.list_versions()
         is_outdated = np.isin(keys, outdated.keys) & ~np.isin(keys ^ digests, later_versions)
-        self.collection.mark_outdated(keys[is_outdated], UNKNOWN_SOURCE)
+        self.collection.mark_outdated(
+            keys[is_outdated & (flags & TOMBSTONE_FLAG == 0)], UNKNOWN_SOURCE
+        )
 
-    def _add_entries(self, keys: Array, digests: Array, origin: Origin) -> None:
-        """Add entries that count only all together."""
-        for start in range(0, len(keys), MAX_ENTRY_PAIRS):
-            part = slice(start, start + MAX_ENTRY_PAIRS)
-            token, pairs = secrets.token_bytes(TOKEN_BYTES), encode_pairs(keys[part], digests[part])
-            self._add_entry(token, origin, b"", pairs, is_continued=part.stop < len(keys))
+    def _get_keys(self, documents: Sequence[Document]) -> Array:
+        return get_prefixes(pack_references(self._store.get_reference(d.id) for d in documents))
 
-    def _add_entry(
+    def _record_documents(self, documents: Iterable[Document]) -> None:
+        """Record stored versions that no import has. Their source's name is their label."""
+        for batch in _split_documents(
+            d for d in documents if d.is_restricted or not d.outdated_source
+        ):
+            groups = defaultdict(list)
+            for item in batch:
+                groups[item.source or DEFAULT_SOURCE].append(item)
+            for source, group in groups.items():
+                digests = compute_digests(map(encode_message, group))
+                self._record_versions(self._get_keys(group), digests, Origin(source, source), group)
+
+    def _record_versions(
         self,
-        token: bytes,
+        keys: Array,
+        digests: Array,
         origin: Origin,
-        import_digest: bytes,
-        pairs: bytes,
-        is_continued: bool = False,
-        repeated_versions: tuple[tuple[str, bytes], ...] = (),
+        records: Sequence[Document] = (),
+        earlier_pairs: bytes = b"",
+        token: bytes = b"",
     ) -> None:
-        sequence = self._epoch, self.entry_count
-        fields = origin.source, origin.import_token, import_digest, pairs, is_continued
-        entry = Versions(token, self._head_token, sequence, *fields, *origin[2:], repeated_versions)
-        if repeated_versions:
-            self._repeated_versions.append(repeated_versions)
-        self.pending_entries.append(entry)
-        self._head_token = token
+        """Add entries that count only all together. The last one has `token`, if that is set."""
+        if self.recovery:
+            self.recovery.add_versions(keys, digests, origin)
+        if len(self._lost_keys) or len(self._unlabeled_keys):
+            self._lost_keys = np.setdiff1d(self._lost_keys, keys)
+            self._unlabeled_keys = np.setdiff1d(self._unlabeled_keys, keys)
+        marked = [i for i, item in enumerate(records) if get_marking_level(item) != UNMARKED]
+        size = MAX_ENTRY_PAIRS * PAIR_BYTES
+        parts = zip_longest(
+            _split_bytes(earlier_pairs + encode_pairs(keys, digests), size),
+            split_by_size((encode_message(item) for item in records if item.tombstone), len),
+            _split_bytes((keys[marked] ^ digests[marked]).astype("<u8").tobytes(), size),
+        )
+        contents = list(parts) or [(b"", (), b"")]
+        for number, (pairs, tombstones, marked_versions) in enumerate(contents, 1):
+            is_continued = number < len(contents)
+            entry = Versions(
+                token if token and not is_continued else secrets.token_bytes(TOKEN_BYTES),
+                self._head_token,
+                (self._epoch, self.entry_count),
+                origin.label,
+                b"",
+                b"",
+                pairs or b"",
+                is_continued,
+                last_arrival_s=self._last_arrival_s * (origin.label is None),
+                is_loss=origin.is_loss,
+                source=origin.source,
+                tombstones=tombstones or (),
+                marked_versions=marked_versions or b"",
+            )
+            self.pending_entries.append(entry)
+            self._head_token = entry.token
+            self.entry_count += 1
+
+    def _add_source_value(self, key: tuple[str, str], value: bytes) -> None:
+        self.pending_entries.append(SourceValue(key, (self._epoch, self.entry_count), value))
         self.entry_count += 1

@@ -111,31 +111,42 @@ class LogAnchor(msgspec.Struct, frozen=True, array_like=True, tag=5, order=True)
 class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True):
     """The documents whose version differs from that in the chain up to `parent_token`.
 
-    `pairs` has 8 bytes of each one's reference and 8 of its digest. An import has one entry for
-    each batch. They share `import_token`, and `import_digest` covers its batches up to this one.
-    `source` is None for the documents of an earlier release. An entry that `is_continued` counts
-    only together with its child. `options_digest` is empty if the import's options are unknown.
-    None of an earlier release's documents arrived after `last_arrival_s`, unless that is 0.
-    An entry that `is_loss` has what a disk held in place of the missing versions, at `accept-loss`.
-    `repeated_versions` are those that an earlier release's files supplied, by the source in whose
-    rank they are. Each is the XOR of a pair's halves.
+    `pairs` has 8 bytes of each one's reference and 8 of its digest. `label` says what to import
+    again, and is None for the baseline: the documents of a release before 0.4.0, none of which
+    arrived after `last_arrival_s`, unless that is 0. `source` is empty before 0.5.0. An entry that
+    `is_continued` counts only together with its child. One that `is_loss` has what a disk held in
+    place of the missing versions, at `accept-loss`. `tombstones` are encoded documents, and
+    `marked_versions` has the XOR of the pair of each restricted document and SAR.
+
+    Only release 0.4.0 set and read the fields whose names start with `unused`.
     """
 
     token: bytes
     parent_token: bytes
     sequence: tuple[int, int]
-    source: str | None
-    import_token: bytes
-    import_digest: bytes
+    label: str | None
+    unused_import_token: bytes
+    unused_import_digest: bytes
     pairs: bytes
     is_continued: bool = False
-    options_digest: bytes = b""
+    unused_options_digest: bytes = b""
     last_arrival_s: int = 0
     is_loss: bool = False
-    repeated_versions: tuple[tuple[str, bytes], ...] = ()
+    unused_repeated_versions: tuple[tuple[str, bytes], ...] = ()
+    source: str = ""
+    tombstones: tuple[bytes, ...] = ()
+    marked_versions: bytes = b""
 
 
-BundledEntry = Import | Dismissal | LogAnchor | Versions
+class SourceValue(msgspec.Struct, frozen=True, array_like=True, tag=20, order=True):
+    """What a source remembers under a name: `key` has both. The greatest `sequence` wins."""
+
+    key: tuple[str, str]
+    sequence: tuple[int, int]
+    value: bytes
+
+
+BundledEntry = Import | Dismissal | LogAnchor | Versions | SourceValue
 
 
 class Bundle(msgspec.Struct, frozen=True, array_like=True, tag=6):

@@ -10,8 +10,8 @@ from functools import partial
 from typing import TypeVar
 
 from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.member.compat.retraction_keys import decode_items
 from fedanswer.member.index.collection import Collection, Expansion
-from fedanswer.member.index.content_keys import decode_items
 from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.ledger import Retraction
 

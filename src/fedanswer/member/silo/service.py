@@ -197,6 +197,7 @@ class Silo:
     def review_gate(self) -> None:
         is_ready = self.recovered.is_set() and self.imports.is_complete and not self.is_stopping
         self.gate.is_recovering = not is_ready
+        self.gate.has_stale_source = self.imports.sources.has_stale_source(time.time())
 
     def _load_controls(self) -> None:
         controls = self.trust.read_controls()
@@ -398,6 +399,7 @@ class Silo:
     async def _tick_gate(self) -> None:
         while True:
             self.gate.handle_tick(time.monotonic())
+            self.gate.has_stale_source = self.imports.sources.has_stale_source(time.time())
             await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _end_releases(self) -> None:

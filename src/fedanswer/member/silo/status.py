@@ -7,11 +7,15 @@ import time
 from typing import NamedTuple
 
 from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
+from fedanswer.common.protocol.sources import LEGACY_SOURCE
+from fedanswer.member.index.identity_keys import compute_source_key
+from fedanswer.member.index.types import KEYLESS_FLAG
 from fedanswer.member.silo.admin.messages import (
     MAX_OUTDATED_IMPORTS,
     MissingImport,
     SiloState,
     SiloStatus,
+    SourceStatus,
 )
 from fedanswer.member.silo.config import MIN_MEMBER_LIMIT_FACTOR
 from fedanswer.member.silo.record_log import EXTENSION_BYTES
@@ -103,6 +107,29 @@ def _find_serving_blocker(silo: Silo) -> Blocker | None:
     return None
 
 
+def _list_sources(silo: Silo) -> list[SourceStatus]:
+    counts, now_s = silo.collection.store.count_by_source(), time.time()
+
+    def count_documents(source: str) -> int:
+        return counts[key := compute_source_key(source)] + counts[key | KEYLESS_FLAG]
+
+    sources = [
+        SourceStatus(
+            name=name,
+            document_count=count_documents(name),
+            mode=state.settings.mode,
+            updated_at_s=state.updated_at_s,
+            expected_interval_s=state.settings.expected_interval_s or 0.0,
+            is_overdue=now_s > state.due_at_s,
+            withheld_count=state.withheld_count,
+        )
+        for name, state in sorted(silo.imports.sources.get_states().items())
+    ]
+    if legacy_count := count_documents(""):
+        sources.append(SourceStatus(name=LEGACY_SOURCE, document_count=legacy_count))
+    return sources
+
+
 async def get_status(silo: Silo) -> SiloStatus:
     """A coroutine, so that other threads read the silo's state on the event loop."""
     outdated_counts = {}
@@ -120,6 +147,7 @@ async def get_status(silo: Silo) -> SiloStatus:
         cause=cause,
         waiting_for=waiting_for,
         missing_imports=silo.imports.get_missing_imports(),
+        sources=_list_sources(silo),
         outdated_count=silo.collection.outdated_count,
         outdated_imports=[MissingImport(*item) for item in outdated_counts.items()],
         awaits_import=cause == "first_import",

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections import deque
 from collections.abc import (
     AsyncIterable,
     Callable,
@@ -12,9 +13,7 @@ from collections.abc import (
 )
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import takewhile
 from pathlib import Path
-from queue import SimpleQueue
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 import msgspec
@@ -27,13 +26,13 @@ from fedanswer.common.protocol.encoding import compute_digest, decode_message, e
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.policy import Measurement
 from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.protocol.sources import MAX_SOURCE_LENGTH, SourceMode, SourceSettings
 from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.silo.admin import messages
-from fedanswer.member.silo.admin.batching import create_batches
 from fedanswer.member.silo.admin.call import open_call
 from fedanswer.member.silo.admin.control_changes import edit_controls, notify_silo
 from fedanswer.member.silo.admin.feed import Feed
-from fedanswer.member.silo.admin.file_spans import SpanCounter
+from fedanswer.member.silo.admin.importing import Reporters, run_import
 from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
 from fedanswer.member.silo.backup import identify_ancestor
 from fedanswer.member.silo.config import SiloConfig
@@ -48,20 +47,10 @@ T = TypeVar("T")
 DocumentLike = Document | Mapping[str, Any]
 
 DEFAULT_TIMEOUT_S = 60.0
-DEFAULT_SOURCE = "import_documents"
+PROGRAM_LABEL = "import_documents"
 MAX_CONCURRENT_CALLS = 32
-OPTIONS_DIGEST_BYTES = 8
-
-_NOTICES = {
-    "newer_version": (
-        "keeps its stored version, which may be newer than this file; to replace it, import a "
-        "copy of the file that has a current modification time"
-    ),
-    "replaced_row": (
-        "replaces a row without an ID that may be its earlier version; if that was another "
-        "record, import it again with an ID column"
-    ),
-}
+ORIGIN_LENGTH = 16
+REMEMBERED_SETTINGS = SourceSettings()
 
 
 def _convert_strings(name: str, values: Iterable[str], item_type: Any) -> list[str]:
@@ -73,10 +62,23 @@ def _convert_strings(name: str, values: Iterable[str], item_type: Any) -> list[s
         raise UsageError("invalid_argument", f"{name} is invalid: {error}") from None
 
 
-def _digest_options(options: "ImportOptions") -> bytes:
-    """Return a digest of the options that can change a record without rejecting its file."""
-    fields = sorted(options.column_map), options.default_type, options.date_order, options.encoding
-    return compute_digest(encode_message(fields))[:OPTIONS_DIGEST_BYTES]
+def read_rows(
+    paths: Sequence[str | Path], read_files: Callable[[Iterable[tuple[Path, Path]]], Iterable[T]]
+) -> Iterator[T]:
+    """Yield the rows of `paths`, with the `origin` of those of regular files."""
+    from fedanswer.importers.files import list_files
+
+    origin = ""
+
+    def track_files() -> Iterator[tuple[Path, Path]]:
+        nonlocal origin
+        for root, path in list_files(paths):
+            digest = compute_digest(os.fsencode(path.absolute())).hex()[:ORIGIN_LENGTH]
+            origin = digest if path.is_file() else ""
+            yield root, path
+
+    for row in read_files(track_files()):
+        yield msgspec.structs.replace(row, origin=origin) if isinstance(row, Document) else row
 
 
 class SiloAdmin:
@@ -122,32 +124,52 @@ class SiloAdmin:
         self,
         documents: Iterable[DocumentLike],
         *,
-        source: str = DEFAULT_SOURCE,
+        source: str | None = None,
+        mode: SourceMode | None = None,
+        max_deleted_percent: float | None = None,
+        expected_interval_s: float | None = None,
+        confirms_new_rows: bool = False,
         process_count: int | None = None,
         report_blocked: Callable[[str], object] = lambda document_id: None,
         report_withheld_parties: Callable[[str], object] = lambda document_id: None,
     ) -> ImportCounts:
-        """Insert or replace `documents` by ID, and return when they are durable and searchable.
+        """Import `documents` into `source`, and return when they are durable and searchable.
 
-        `source` names the import if a disk fault loses it. An invalid document raises
-        FedanswerError, and earlier batches may be imported. To resume after any failure, repeat the
-        call: unchanged documents are not analyzed again. `report_blocked` receives the ID of each
-        document that is skipped because it is retracted, and `report_withheld_parties` the ID of
-        each one whose parties all occur in withheld text.
+        The source remembers `mode`, `max_deleted_percent` and `expected_interval_s`. An invalid or
+        rejected document raises FedanswerError, and others may be imported. To resume after any
+        failure, repeat the call: unchanged documents are not analyzed again. `report_blocked`
+        receives the ID of each document that is skipped because it is retracted, and
+        `report_withheld_parties` the ID of each one whose parties all occur in withheld text.
         """
-        from fedanswer.importers.options import DEFAULT_OPTIONS  # Other calls start faster so.
-        from fedanswer.importers.records import parse_records
+        from fedanswer.importers.records import parse_records  # Other calls start faster so.
 
-        command = messages.StartImport(source, process_count, _digest_options(DEFAULT_OPTIONS))
-        return self._send_documents(
-            parse_records(documents), command, report_blocked, report_withheld_parties
+        settings = SourceSettings(
+            mode=mode,
+            max_deleted_percent=max_deleted_percent,
+            expected_interval_s=expected_interval_s,
         )
+        command = messages.StartImport(
+            source or PROGRAM_LABEL, source, settings, confirms_new_rows, process_count
+        )
+        rejections: deque[RejectedRow] = deque(maxlen=1)
+        reporters = Reporters(
+            rejections.append, lambda notice: None, report_blocked, report_withheld_parties
+        )
+        is_stream = not isinstance(documents, Sequence)
+        counts = run_import(self.config, command, parse_records(documents), reporters, is_stream)
+        for row in rejections:
+            message = f"rejected_count={counts.rejected_count} documents, such as: {row.cause}"
+            raise messages.IncompleteImportError(row.code, message, counts)
+        return counts
 
     def import_files(
         self,
         paths: Sequence[str | Path],
         options: "ImportOptions | None" = None,
         *,
+        source: str | None = None,
+        settings: SourceSettings = REMEMBERED_SETTINGS,
+        confirms_new_rows: bool = False,
         report_rejection: Callable[["RejectedRow"], object],
         report_progress: Callable[[int], object] = lambda byte_count: None,
         process_count: int | None = None,
@@ -158,34 +180,59 @@ class SiloAdmin:
     ) -> ImportCounts:
         """Import the valid rows of files and directories, as `import_documents` does.
 
-        If `is_dry_run`, store nothing, but return, report and raise what the import would.
+        A named `source` remembers `options` and `settings`. If `is_dry_run`, store nothing, but
+        return, report and raise what the import would.
         """
-        from fedanswer.importers import ImportOptions, RejectedRow
+        from fedanswer.importers import ImportOptions
         from fedanswer.importers.files import list_files, read_files
 
-        options, counter = options or ImportOptions(), SpanCounter()
-
-        def select_documents() -> Iterator[Document]:
-            files = counter.track_files(list_files(paths))
-            rows = read_files(
-                files, options, report_progress, report_notice, find_known_ids=self.find_known_ids
-            )
-            for row in rows:
-                if isinstance(row, Document):
-                    counter.count_document()
-                    yield row
-                else:
-                    counter.rejected_count += 1
-                    report_rejection(row)
-
-        def report_id(code: str, document_id: str) -> None:
-            report_notice(RejectedRow(source, None, code, f"id={document_id!r} {_NOTICES[code]}"))
-
-        source = ", ".join(str(Path(path).absolute()) for path in paths)
-        command = messages.StartImport(source, process_count, _digest_options(options), is_dry_run)
-        return self._send_documents(
-            select_documents(), command, report_blocked, report_withheld_parties, report_id, counter
+        next(list_files(paths), None)  # A path that does not exist changes no setting.
+        options = options or (self.get_reader_options(source) if source else ImportOptions())
+        settings = msgspec.structs.replace(settings, reader_options=encode_message(options))
+        label = ", ".join(str(Path(path).absolute()) for path in paths)
+        label = label.encode(errors="replace").decode()[:MAX_SOURCE_LENGTH]
+        command = messages.StartImport(
+            label, source, settings, confirms_new_rows, process_count, is_dry_run
         )
+        rows = read_rows(
+            paths,
+            lambda files: read_files(
+                files, options, report_progress, report_notice, find_known_ids=self.find_known_ids
+            ),
+        )
+        reporters = Reporters(
+            report_rejection, report_notice, report_blocked, report_withheld_parties
+        )
+        is_stream = not all(Path(path).is_file() or Path(path).is_dir() for path in paths)
+        return run_import(self.config, command, rows, reporters, is_stream)
+
+    def get_reader_options(self, source: str) -> "ImportOptions":
+        """Return the options that `source` remembers, or the defaults."""
+        from fedanswer.importers import ImportOptions
+
+        encoded = self._send_command(
+            messages.GetSourceSettings(source), SourceSettings
+        ).reader_options
+        return decode_message(encoded, ImportOptions) if encoded else ImportOptions()
+
+    def delete_documents(self, document_ids: Iterable[str]) -> list[str]:
+        """Delete documents until an import restores them. Return the IDs never imported."""
+        ids, size = (
+            _convert_strings("document_ids", document_ids, messages.DocumentId),
+            messages.MAX_REQUEST_IDS,
+        )
+        commands = (
+            messages.Delete(ids[start : start + size]) for start in range(0, len(ids), size)
+        )
+        return [
+            n for each in commands for n in self._send_command(each, list[str], has_timeout=False)
+        ]
+
+    def list_documents(self, source: str | None = None) -> Iterator[str]:
+        """Yield the IDs of the stored documents of `source`, or of all sources, in no order."""
+        with open_call(self.config, messages.ListDocuments(source), None) as call:
+            while document_ids := call.receive_result(cast(Any, list[str] | None)):
+                yield from document_ids
 
     def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
         """Retract permanently. No query that starts after this returns cites these documents."""
@@ -298,54 +345,6 @@ class SiloAdmin:
             controls.discard_replaced_revocations()
         return notify_silo(self.config, self._timeout_s)
 
-    def _send_documents(
-        self,
-        documents: Iterable[Document],
-        command: messages.StartImport,
-        report_blocked: Callable[[str], object],
-        report_withheld_parties: Callable[[str], object],
-        report_id: Callable[[str, str], object] = lambda code, document_id: None,
-        counter: SpanCounter | None = None,
-    ) -> ImportCounts:
-        counter = counter or SpanCounter()
-        source = command.source.encode(errors="replace").decode()[: messages.MAX_SOURCE_LENGTH]
-        totals = [ImportCounts()]
-        results: SimpleQueue[messages.BatchResult] = SimpleQueue()
-
-        def receive_results() -> None:
-            """A result can exceed the socket's buffer, so it is read while a batch is sent."""
-            while result := call.receive_result(cast(Any, messages.BatchResult | None)):
-                results.put(result)
-
-        def report_results() -> None:
-            while not results.empty():
-                totals.append((result := results.get()).counts)
-                for document_id in result.blocked_ids:
-                    report_blocked(document_id)
-                for document_id in result.withheld_party_ids:
-                    report_withheld_parties(document_id)
-                for document_id in result.kept_ids:
-                    report_id("newer_version", document_id)
-                for document_id in result.guessed_ids:
-                    report_id("replaced_row", document_id)
-
-        with (
-            open_call(self.config, msgspec.structs.replace(command, source=source), None) as call,
-            ThreadPoolExecutor(1, "import-results") as executor,
-        ):
-            receiver = executor.submit(receive_results)
-            try:
-                for batch in takewhile(lambda _: not receiver.done(), create_batches(documents)):
-                    call.send_message(msgspec.structs.replace(batch, spans=counter.pop_spans()))
-                    report_results()
-                call.send_message(counter.rejected_count)
-                receiver.exception()  # Waits for the last result.
-            finally:
-                call.disconnect()
-        report_results()  # An import that fails has notices too.
-        receiver.result()
-        return ImportCounts(*map(sum, zip(*totals, strict=True)))
-
     def _change_control(self, name: str, is_set: bool) -> None:
         with edit_controls(self.config) as controls:
             controls.change_control(name, is_set)
@@ -392,7 +391,7 @@ class AsyncSiloAdmin:
     async def import_documents(
         self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike], **options: Any
     ) -> ImportCounts:
-        """`documents` is consumed on the event loop's thread, one chunk at a time."""
+        """`documents` is consumed on the event loop's thread."""
         feed = Feed(documents)
         try:
             return await self._run_call(partial(self._admin.import_documents, feed, **options))
@@ -401,6 +400,12 @@ class AsyncSiloAdmin:
 
     async def retract_documents(self, document_ids: Iterable[str]) -> RetractionResult:
         return await self._run_call(self._admin.retract_documents, document_ids)
+
+    async def delete_documents(self, document_ids: Iterable[str]) -> list[str]:
+        return await self._run_call(self._admin.delete_documents, document_ids)
+
+    async def list_documents(self, source: str | None = None) -> list[str]:
+        return await self._run_call(lambda: list(self._admin.list_documents(source)))
 
     async def resolve_references(self, references: Iterable[str]) -> list[str]:
         return await self._run_call(self._admin.resolve_references, references)

@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Mapping
+from itertools import count
 from queue import SimpleQueue
 from typing import Generic, TypeVar, cast
 
 T = TypeVar("T")
 
-CHUNK_ITEM_COUNT = 256
-MAX_QUEUED_CHUNKS = 4
+MAX_QUEUED_ITEMS = 1024
+_RELEASED_ITEM_COUNT = 256  # The event loop is woken once for this many.
 
 
 class Feed(Generic[T]):
@@ -16,30 +17,28 @@ class Feed(Generic[T]):
 
     def __init__(self, items: Iterable[T] | AsyncIterable[T]) -> None:
         self._loop = asyncio.get_running_loop()
-        self._chunks: SimpleQueue[list[T] | None] = SimpleQueue()
-        self._capacity = asyncio.Semaphore(MAX_QUEUED_CHUNKS)
-        self._task = asyncio.create_task(self._produce_chunks(items))
-        self._task.add_done_callback(lambda _: self._chunks.put(None))
+        self._items: SimpleQueue[tuple[T] | None] = SimpleQueue()
+        self._capacity = asyncio.Semaphore(MAX_QUEUED_ITEMS // _RELEASED_ITEM_COUNT)
+        self._task = asyncio.create_task(self._produce_items(items))
+        self._task.add_done_callback(lambda _: self._items.put(None))
 
     def __iter__(self) -> Iterator[T]:
-        while (chunk := self._chunks.get()) is not None:
-            self._loop.call_soon_threadsafe(self._capacity.release)
-            yield from chunk
+        for number, (item,) in enumerate(iter(self._items.get, None), 1):
+            if number % _RELEASED_ITEM_COUNT == 0:
+                self._loop.call_soon_threadsafe(self._capacity.release)
+            yield item
         self._task.result()  # Raises the producer's exception, or its cancellation.
 
     def close(self) -> None:
         self._task.cancel()
 
-    async def _produce_chunks(self, items: Iterable[T] | AsyncIterable[T]) -> None:
-        chunk: list[T] = []
+    async def _produce_items(self, items: Iterable[T] | AsyncIterable[T]) -> None:
+        numbers = count(1)
         async for item in _iterate_asynchronously(items):
             # The generator may reuse a mapping for its next record.
-            chunk.append(cast(T, dict(item)) if isinstance(item, Mapping) else item)
-            if len(chunk) == CHUNK_ITEM_COUNT:
+            self._items.put((cast(T, dict(item)) if isinstance(item, Mapping) else item,))
+            if next(numbers) % _RELEASED_ITEM_COUNT == 0:
                 await self._capacity.acquire()
-                self._chunks.put(chunk)
-                chunk = []
-        self._chunks.put(chunk)
 
 
 async def _iterate_asynchronously(items: Iterable[T] | AsyncIterable[T]) -> AsyncIterator[T]:

@@ -3,33 +3,31 @@
 A connection carries one request, after `authentication`. Every response frame is a `Response`.
 """
 
-import re
-from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH
 from fedanswer.common.protocol.launch import EnclaveRole
+from fedanswer.common.protocol.sources import (
+    DEFAULT_SOURCE,
+    MAX_SOURCE_LENGTH,
+    SourceMode,
+    SourceSettings,
+)
 from fedanswer.member.index.types import ImportCounts
-from fedanswer.member.silo.admin.file_spans import FileSpan
 
 MAX_BATCH_DOCUMENTS = 10_000
 MAX_OUTDATED_IMPORTS = 1000
 MAX_REQUEST_IDS = 100_000
-MAX_SOURCE_LENGTH = 500
+TARGET_BATCH_BYTES = 16 * 2**20
 
 DocumentId = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
+SourceName = Annotated[
+    str, msgspec.Meta(min_length=1, max_length=MAX_SOURCE_LENGTH, pattern=r"\A[^\x00-\x1f]*\Z")
+]
 SiloState = Literal["ready", "recovering", "paused", "stopping"]
-
-
-def list_source_roots(source: str) -> list[Path]:
-    """Return the paths that an import's `source` names. A program's own label names none."""
-    names = re.split(", (?=/)", source) if source.startswith("/") else []
-    roots = [Path(name) for name in names if not name.startswith(("/dev/std", "/dev/fd/"))]
-    if len(source) == MAX_SOURCE_LENGTH:  # The other paths were cut off.
-        return sorted({root.parent for root in roots[:-1] or roots})
-    return roots
 
 
 class Command(msgspec.Struct, frozen=True, tag=True):
@@ -80,16 +78,37 @@ class FindKnownIds(Command, frozen=True):
     must_be_complete: bool = False
 
 
-class StartImport(Command, frozen=True):
-    """None, once the ledger holds all batches.
+class Delete(Command, frozen=True):
+    """list[str]: the IDs that were never imported."""
 
-    The client follows this with DocumentBatch frames, and then the number of rejected rows. The
-    silo sends a BatchResult for each batch that it has committed, or would if `is_dry_run`.
+    document_ids: Annotated[list[DocumentId], msgspec.Meta(max_length=MAX_REQUEST_IDS)]
+
+
+class ListDocuments(Command, frozen=True):
+    """list[str] for each part of the IDs, and then None."""
+
+    source: str | None = None
+
+
+class GetSourceSettings(Command, frozen=True):
+    """SourceSettings."""
+
+    source: str
+
+
+class StartImport(Command, frozen=True):
+    """None, once the ledger holds all batches. `label` names the input, in case a disk loses it.
+
+    The client follows this with DocumentBatch frames, and then the number of rejected rows, or None
+    if it cannot read the rest. The silo sends a BatchResult for each batch that it has committed,
+    or would if `is_dry_run`.
     """
 
-    source: Annotated[str, msgspec.Meta(max_length=MAX_SOURCE_LENGTH)]
-    process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None
-    options_digest: bytes = b""
+    label: Annotated[str, msgspec.Meta(max_length=MAX_SOURCE_LENGTH)]
+    source: SourceName | None = None
+    settings: SourceSettings = msgspec.field(default_factory=SourceSettings)
+    confirms_new_rows: bool = False
+    process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
     is_dry_run: bool = False
 
 
@@ -126,6 +145,9 @@ class Request(msgspec.Struct, frozen=True):
         | Retract
         | Resolve
         | FindKnownIds
+        | Delete
+        | ListDocuments
+        | GetSourceSettings
         | StartImport
         | AcceptLoss
         | AcceptLedgerLoss
@@ -133,7 +155,7 @@ class Request(msgspec.Struct, frozen=True):
         | Compact
         | Backup
     )
-    protocol_version: Literal[6] = 6  # Each release that reads or marks files anew raises it.
+    protocol_version: Literal[7] = 7  # Each release that reads or marks files anew raises it.
 
 
 class Response(msgspec.Struct, frozen=True):
@@ -145,23 +167,29 @@ class Response(msgspec.Struct, frozen=True):
 
 
 class DocumentBatch(msgspec.Struct, frozen=True):
-    """`documents` is an encoded list[Document]. `spans` are their files, if they have any."""
+    """`documents` is an encoded list[Document]. If `is_delayed`, a timer has sent it."""
 
     documents: bytes
-    spans: list[FileSpan] = []
+    is_delayed: bool = False
 
     def __repr__(self) -> str:
         return f"DocumentBatch(byte_count={len(self.documents)})"
 
 
 class BatchResult(msgspec.Struct, frozen=True):
-    """`blocked_ids` were not imported, because they are retracted or repeat such a record."""
+    """`skipped_ids` were not imported, by the lowercase name of their `Outcome`."""
 
     counts: ImportCounts
-    blocked_ids: list[str]
-    withheld_party_ids: list[str]  # Their parties all occur in withheld text.
-    kept_ids: list[str] = []  # Their stored versions are newer than the files.
-    guessed_ids: list[str] = []  # Of rows without an ID, that may have replaced another record.
+    skipped_ids: dict[str, list[str]] = {}
+    withheld_party_ids: list[str] = []  # Their parties all occur in withheld text.
+
+
+class IncompleteImportError(FedanswerError):
+    """An import was refused, or applied only in part. `counts` says what it did."""
+
+    def __init__(self, code: str, message: str, counts: ImportCounts) -> None:
+        super().__init__(code, message)
+        self.counts = counts
 
 
 class RetractionResult(msgspec.Struct, frozen=True):
@@ -172,14 +200,32 @@ class RetractionResult(msgspec.Struct, frozen=True):
 
 
 class MissingImport(msgspec.Struct, frozen=True):
-    """Documents to import again: the data directory lacks them, or they are outdated."""
+    """Documents to import again: the data directory lacks them, or they are outdated.
+
+    `source` has the import's paths, or a program's label. `source_name` is empty before 0.5.0.
+    """
 
     source: str
     document_count: int
+    source_name: str = ""
 
     def __str__(self) -> str:
         suffix = " and that command's further paths" * (len(self.source) == MAX_SOURCE_LENGTH)
+        if self.source_name not in ("", DEFAULT_SOURCE, self.source):
+            suffix += f" of source={self.source_name!r}"
         return f"{self.source!r}{suffix} (document_count={self.document_count})"
+
+
+class SourceStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """`updated_at_s` is when its last import completed. `withheld_count` new rows wait."""
+
+    name: str
+    document_count: int
+    mode: SourceMode | None = None
+    updated_at_s: float = 0.0
+    expected_interval_s: float = 0.0
+    is_overdue: bool = False
+    withheld_count: int = 0
 
 
 class LinkStatus(msgspec.Struct, frozen=True):
@@ -199,6 +245,7 @@ class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
     cause: str = ""
     waiting_for: str
     missing_imports: list[MissingImport]
+    sources: list[SourceStatus] = []
     outdated_count: int  # Documents of an earlier release that are not searched.
     outdated_imports: list[MissingImport]  # Their files, up to MAX_OUTDATED_IMPORTS.
     awaits_import: bool  # Only its first import keeps the silo from being ready.

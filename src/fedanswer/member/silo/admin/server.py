@@ -6,22 +6,26 @@ import secrets
 import socket
 import threading
 import time
-from collections import deque
 from collections.abc import Coroutine, Iterator
 from concurrent.futures import Future
 from contextlib import AbstractAsyncContextManager, contextmanager, suppress
-from itertools import chain, islice
+from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Any, TypeVar, cast
-
-import msgspec
 
 from fedanswer.common.config import PRIVATE_MODE
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
-from fedanswer.member.index.types import ImportBatch, ImportCounts
+from fedanswer.common.protocol.sources import SourceSettings
+from fedanswer.member.index.identity_keys import get_own_id
+from fedanswer.member.index.importing import decode_documents
+from fedanswer.member.index.retraction_items import find_records
+from fedanswer.member.ingest.blocking import list_unblocked_content
+from fedanswer.member.ingest.commands import delete_documents, list_document_ids
+from fedanswer.member.ingest.session import ImportSession
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.authentication import authenticate_client
 from fedanswer.member.silo.admin.import_order import ImportOrder
@@ -30,19 +34,16 @@ from fedanswer.member.silo.backup import check_output_directory, write_backup
 from fedanswer.member.silo.controls import AWAIT_IMPORT
 from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S
 from fedanswer.member.silo.finding_references import resolve_finding_references
-from fedanswer.member.silo.import_session import ImportSession, open_session
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.silo.status import find_blocker, get_status
 from fedanswer.member.silo.threaded_server import THREAD_COUNT, serve_connections
 
 T = TypeVar("T")
 
-# A smaller import is analyzed in this process, sooner than a worker process could start.
-MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20
 MAX_DEFAULT_PROCESS_COUNT = 12  # One client cannot parse documents faster than they analyze.
 MAX_LONG_REQUESTS = THREAD_COUNT * 3 // 4  # The other threads stay free for retractions.
 LISTEN_BACKLOG = 4096  # socket.SOMAXCONN is 128 if Python was built against an old glibc.
-IMPORT_IDLE_TIMEOUT_S = 3600.0  # A client may wait for a slow source between batches.
+LIST_TIMEOUT_S = 3600.0  # A client may pass the IDs to a slow consumer.
 
 _UNKNOWN_IDS_MESSAGE = (
     "Nothing was retracted. The list has cells that may be IDs or other text, and the silo does "
@@ -77,18 +78,6 @@ def _decode_reference(reference: str) -> bytes:
         return b""
 
 
-def _pop_reported_ids(session: ImportSession) -> list[list[str]]:
-    queues = session.kept_ids, session.guessed_ids
-    return [[ids.popleft() for _ in range(len(ids))] for ids in queues]
-
-
-class _Ids(msgspec.Struct, gc=False):
-    """The fields of a Document that identify it. Decoding skips its text."""
-
-    id: str
-    alias_ids: tuple[str, ...] = ()
-
-
 class _RequestHandler:
     def __init__(
         self,
@@ -103,8 +92,8 @@ class _RequestHandler:
         self._connection = connection
         self._long_requests = long_requests
         self._import_order = import_order
-        self._uncommitted: deque[tuple[bytes, list[str]]] = deque()  # With their blocked IDs.
-        self._input_error: Exception | None = None
+        self._append: Future[None] | None = None
+        self._rejected_count: int | None = None  # Until an import's client has sent all its rows.
 
     def handle_request(self) -> None:
         try:
@@ -166,7 +155,10 @@ class _RequestHandler:
                     raise FedanswerError("recovery_incomplete", _UNKNOWN_IDS_MESSAGE)
                 expected_ids = silo.imports.find_expected_ids(document_ids)
                 keys = list(map(collection.get_reference, document_ids))
-                return [*expected_ids, *filter(None, collection.resolve_references(keys))]
+                known_ids = set(filter(None, collection.resolve_references(keys)))
+                others = set(document_ids) - known_ids
+                records = find_records(collection.store, collection.store.snapshot, others)
+                return [*expected_ids, *known_ids, *map(get_own_id, records)]
             case messages.AcceptLoss():
                 return self._run_on_loop(self._accept_loss())
             case messages.AcceptLedgerLoss():
@@ -180,6 +172,16 @@ class _RequestHandler:
             case messages.StartImport():
                 with self._admit_long_request(), self._import_order.admit_import(self._connection):
                     self._import_documents(command)
+            case messages.Delete(document_ids):
+                with self._admit_long_request(), self._import_order.admit_import(self._connection):
+                    return self._delete_documents(document_ids)
+            case messages.ListDocuments(source):
+                with self._admit_long_request():
+                    self._list_documents(source)
+            case messages.GetSourceSettings(source):
+                self._run_on_loop(self._wait_for_recovery())
+                state = silo.imports.sources.get_state(source)
+                return state.settings if state else SourceSettings()
             case messages.Compact():
                 with self._admit_long_request():
                     collection.compact()
@@ -223,90 +225,70 @@ class _RequestHandler:
             message = f"The change is in effect here, but a standby would not know it. {error}"
             raise RefusalError(error.code, message) from None
 
-    def _import_documents(self, command: messages.StartImport) -> None:
+    def _delete_documents(self, document_ids: list[str]) -> list[str]:
         self._run_on_loop(self._wait_for_recovery())
-        self._connection.settimeout(IMPORT_IDLE_TIMEOUT_S)
-        arguments = command.source, command.options_digest, command.is_dry_run
-        with open_session(self._silo.imports, *arguments) as session:
-            if command.is_dry_run:
-                self._predict_batches(session)
-            else:
-                self._record_batches(command, session)
-        if not command.is_dry_run:
-            self._run_on_loop(self._silo.record_imports())
-        if self._input_error:
-            raise self._input_error
-        if session.guessed_ids:
-            self._send_result(
-                messages.BatchResult(ImportCounts(), [], [], *_pop_reported_ids(session))
-            )
-        is_first = self._silo.gate.awaits_import and not command.is_dry_run
-        if is_first and self._silo.collection.get_statistics().document_count:
-            self._silo.trust.set_control(AWAIT_IMPORT, False)
-            self._run_on_loop(self._reload_controls())
-        session.check_result()
+        unknown_ids = delete_documents(self._silo.imports, document_ids)
+        self._run_on_loop(self._confirm_changes())
+        return unknown_ids
 
-    def _predict_batches(self, session: ImportSession) -> None:
-        for batch in self._receive_batches(session):
-            counts = self._silo.collection.import_batch(batch)
-            blocked_ids = self._uncommitted.popleft()[1]
-            self._send_result(
-                messages.BatchResult(counts, blocked_ids, [], *_pop_reported_ids(session))
-            )
+    async def _confirm_changes(self) -> None:
+        await self._silo.record_imports()
+        await self._silo.releaser.wait_for_releases()
 
-    def _record_batches(self, command: messages.StartImport, session: ImportSession) -> None:
-        """A batch enters the ledger only after its commit, so a crash leaves none missing."""
-        append: Future[None] | None = None
-        for counts in self._commit_batches(command, self._receive_batches(session)):
-            if append:  # This bounds the pending entries while the stores are unreachable.
-                append.result()
-            append = asyncio.run_coroutine_threadsafe(self._silo.record_imports(), self._loop)
-            encoded, blocked_ids = self._uncommitted.popleft()
-            if blocked_ids:
-                self._block_text_keys(decode_message(encoded, list[Document]))
-            with suppress(ConnectionError):
-                self._send_result(self._create_batch_result(encoded, blocked_ids, counts, session))
+    def _list_documents(self, source: str | None) -> None:
+        self._run_on_loop(self._wait_for_recovery())
+        self._connection.settimeout(LIST_TIMEOUT_S)
+        ids = list_document_ids(self._silo.imports, source)
+        while part := list(islice(ids, messages.MAX_BATCH_DOCUMENTS)):
+            self._send_result(part)
 
-    def _block_text_keys(self, documents: list[Document]) -> None:
-        """A retraction by an earlier release, or of a document that the disk lacked, has none."""
-        if items := self._silo.collection.list_unblocked_text_keys(documents):
-            self._run_on_loop(self._silo.retract_documents(items))
-
-    def _create_batch_result(
-        self, encoded: bytes, blocked_ids: list[str], counts: ImportCounts, session: ImportSession
-    ) -> messages.BatchResult:
-        documents = decode_message(encoded, list[_Ids])
-        ids = list(dict.fromkeys(name for item in documents for name in (item.id, *item.alias_ids)))
-        withheld_party_ids = self._silo.collection.find_withheld_parties(ids)
-        return messages.BatchResult(
-            counts, blocked_ids, withheld_party_ids, *_pop_reported_ids(session)
-        )
-
-    def _commit_batches(
-        self, command: messages.StartImport, batches: Iterator[ImportBatch]
-    ) -> Iterator[ImportCounts]:
-        first_batches = list(islice(batches, 2))
-        collection, config = self._silo.collection, self._silo.config
-        if (
-            len(first_batches) == 1
-            and len(first_batches[0].documents) <= MAX_IN_PROCESS_IMPORT_BYTES
-        ):
-            yield collection.import_batch(first_batches[0])
-        elif first_batches:
-            default_count = min(len(os.sched_getaffinity(0)), MAX_DEFAULT_PROCESS_COUNT)
-            process_count = command.process_count or config.import_process_count or default_count
-            yield from collection.import_batches(chain(first_batches, batches), process_count)
-
-    def _receive_batches(self, session: ImportSession) -> Iterator[ImportBatch]:
-        """End normally if the client disconnects, so that the batches in progress are recorded."""
-        frame_type = cast(Any, messages.DocumentBatch | int)
+    def _import_documents(self, command: messages.StartImport) -> None:
+        silo = self._silo
+        self._run_on_loop(self._wait_for_recovery())
+        self._connection.settimeout(None)  # A stream may be idle for any time.
+        default_count = min(len(os.sched_getaffinity(0)), MAX_DEFAULT_PROCESS_COUNT)
+        process_count = command.process_count or silo.config.import_process_count or default_count
+        report_result = partial(self._report_batch, is_dry_run=command.is_dry_run)
         try:
-            while not isinstance(
-                frame := decode_message(receive_frame(self._connection), frame_type), int
-            ):
-                blocked_ids: list[str] = []
-                self._uncommitted.append((frame.documents, blocked_ids))
-                yield session.create_batch(frame.documents, blocked_ids.extend, frame.spans)
-            session.end_input(rejected_count=frame)
-        except (ConnectionError, TimeoutError, FedanswerError) as error:
-            self._input_error = error
+            with ImportSession(silo.imports, command, report_result, process_count) as session:
+                session.import_batches(self._receive_batches(session))
+                if self._rejected_count is not None:
+                    session.finish_import(self._rejected_count)
+        finally:
+            if not command.is_dry_run:
+                self._run_on_loop(silo.record_imports())
+                self._end_first_import()
+
+    def _end_first_import(self) -> None:
+        silo, is_finished = self._silo, self._rejected_count is not None
+        if (
+            silo.gate.awaits_import
+            and is_finished
+            and silo.collection.get_statistics().document_count
+        ):
+            silo.trust.set_control(AWAIT_IMPORT, False)
+            self._run_on_loop(self._reload_controls())
+
+    def _report_batch(
+        self, result: messages.BatchResult, blocked: list[Document], is_dry_run: bool
+    ) -> None:
+        """A batch enters the ledger only after its commit, so a crash leaves none missing."""
+        if not is_dry_run:
+            if self._append:  # This bounds the pending entries while the stores are unreachable.
+                self._append.result()
+            self._append = asyncio.run_coroutine_threadsafe(self._silo.record_imports(), self._loop)
+            if items := list_unblocked_content(self._silo.collection.store, blocked):
+                self._run_on_loop(self._silo.retract_documents(items))
+        with suppress(ConnectionError):
+            self._send_result(result)
+
+    def _receive_batches(self, session: ImportSession) -> Iterator[list[Document]]:
+        frame_type = cast(Any, messages.DocumentBatch | int | None)
+        while isinstance(
+            frame := decode_message(receive_frame(self._connection), frame_type),
+            messages.DocumentBatch,
+        ):
+            if frame.is_delayed:
+                session.handle_pause()
+            yield decode_documents(frame.documents)
+        self._rejected_count = frame

@@ -20,9 +20,9 @@ from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuilder
 from fedanswer.member.index.references import create_reference_function
+from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView
 from fedanswer.member.index.store import DocumentStore
-from fedanswer.member.index.superseded import KeysByPath, write_last_write_time, write_row_keys
 from fedanswer.member.index.upgrade import KeySet, PreparedIndex, open_segments
 from fedanswer.member.index.warm_up import prepare_kernels
 from fedanswer.member.index.workers import WorkerPool
@@ -56,7 +56,6 @@ class _Review(msgspec.Struct):
     tokens: set[bytes] = set()
     outdated: dict[int, str] = {}
     unchecked_sources: set[str] = set()
-    superseded_keys: KeysByPath = {}
     excludes_sars: bool = False
 
 
@@ -72,7 +71,7 @@ def prepare_upgrade(config: SiloConfig, process_count: int) -> Preparation:
         config.disclosure.rules,
     )
     tokens = {entry.token for entry in _read_imports(config)}  # Their documents are stored now.
-    views = [SegmentView(each) for each in open_segments(builder.directory) if each.is_legacy]
+    views = [SegmentView(s) for s in open_segments(builder.directory) if _is_earlier(s)]
     if not views:
         return Preparation(0, Counter(), [])
     with _open_index(config, builder, process_count) as index:
@@ -86,19 +85,19 @@ def prepare_upgrade(config: SiloConfig, process_count: int) -> Preparation:
 
 
 def upgrade_store(config: SiloConfig, store: DocumentStore) -> None:
-    """Replace the legacy segments of `store`, with whatever `prepare_upgrade` has built."""
-    if views := [view for view in store.snapshot.views if view.segment.is_legacy]:
+    """Replace earlier releases' segments of `store`, with what `prepare_upgrade` has built."""
+    if views := [view for view in store.snapshot.views if _is_earlier(view.segment)]:
         process_count = config.import_process_count or len(os.sched_getaffinity(0))
         with _open_index(config, store.builder, process_count) as index:
             review = _review_documents(config, views, set())
             log_event("markings_reviewed", unchecked_import_count=len(review.unchecked_sources))
-            if review.superseded_keys:
-                write_row_keys(config.collection_directory, review.superseded_keys)
-            time_s = max(view.segment.path.stat().st_mtime for view in views)
-            write_last_write_time(config.collection_directory, int(time_s))
             index.replace_segments(store, views, review.outdated)
     with suppress(FileNotFoundError):
         shutil.rmtree(_get_directory(config))
+
+
+def _is_earlier(segment: Segment) -> bool:
+    return segment.is_legacy or not segment.has_identity_columns
 
 
 def _get_directory(config: SiloConfig) -> Path:
@@ -128,6 +127,8 @@ def _review_documents(
 ) -> _Review:
     """Extend the saved review, and save it again, as the silo may not see the files."""
     path, review = _get_directory(config) / "review", _Review()
+    if not (views := [view for view in views if view.segment.is_legacy]):
+        return review  # Release 0.4.0 has reviewed its documents.
     content = path.read_bytes() if path.exists() else b""
     if content[:_DIGEST_BYTES] == compute_digest(content[_DIGEST_BYTES:]):
         review = msgspec.msgpack.decode(content[_DIGEST_BYTES:], type=_Review)
@@ -144,8 +145,6 @@ def _review_documents(
         for index, source in findings.outdated.items():
             review.outdated[int(inventory.content_keys[index])] = source
         review.unchecked_sources |= findings.unchecked_sources
-        for name, keys in findings.superseded_keys.items():
-            review.superseded_keys.setdefault(name, set()).update(keys)
         review.content_keys += inventory.content_keys.tobytes()
         review.tokens |= tokens
         content = msgspec.msgpack.encode(review)

@@ -3,7 +3,6 @@
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import compress
 
 import msgspec
 import numpy as np
@@ -13,14 +12,14 @@ from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.importers.identity import derive_id
 from fedanswer.importers.markings import Marking
+from fedanswer.member.compat.adoption import has_merged_messages
+from fedanswer.member.compat.legacy_imports import compute_batch_digest
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.outdated import has_merged_messages
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView
 from fedanswer.member.index.upgrade import KeySet, get_content_keys, get_reference_keys
 from fedanswer.member.silo.ledger import Import
-from fedanswer.member.silo.legacy_imports import compute_batch_digest
 
 _DERIVED_ID = re.compile(r"(.*)-[0-9a-f]{24}")
 _decode_document = msgspec.msgpack.Decoder(Document).decode
@@ -109,11 +108,6 @@ class Inventory:
         """Return the merged messages that start with `document`, whichever ones follow it now."""
         ids = (document.id, *document.alias_ids) if document.merged_ids else ()
         return np.array([i for name in ids for i in self._merged_indexes.get(name, ())], np.intp)
-
-    def select_by_id(self, documents: Sequence[Document], indexes: Array) -> list[Document]:
-        """Return those `documents` that have the ID of one of `indexes`."""
-        keys = self._compute_keys(each.id for each in documents)
-        return list(compress(documents, np.isin(keys, self._reference_keys[indexes]).tolist()))
 
     def _compute_keys(self, document_ids: Iterable[str]) -> Array:
         return np.frombuffer(

@@ -13,10 +13,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedanswer.common.protocol.sources import MAX_SOURCE_LENGTH
 from fedanswer.importers.markings import Marking, has_marking_trace
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.superseded import KeysByPath
-from fedanswer.member.silo.admin.messages import MAX_SOURCE_LENGTH
 from fedanswer.member.silo.ledger import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
 from fedanswer.member.silo.upgrade.sources import ANY_MARKING, ImportSource
@@ -29,13 +28,11 @@ MIN_MARKED_SHARE = 0.25
 class Findings(NamedTuple):
     """`outdated` has the file to import again, by a document's index.
 
-    `unchecked_sources` have searched documents that their files no longer give. `superseded_keys`
-    are the rows of the files to import again that a later import has replaced.
+    `unchecked_sources` have searched documents that their files no longer give.
     """
 
     outdated: dict[int, str]
     unchecked_sources: set[str]
-    superseded_keys: KeysByPath
 
 
 def review_inventory(
@@ -62,7 +59,7 @@ def review_inventory(
     unchecked = {each.name for each in ordered if is_unchecked[_concatenate(each.batches)].any()}
     if (is_unchecked & ~has_origin).any():
         unchecked |= {each.name for each in ordered if each.has_unlocated_batch} or {UNKNOWN_SOURCE}
-    return Findings(outdated, unchecked, _find_superseded(inventory, ordered, outdated))
+    return Findings(outdated, unchecked)
 
 
 def _concatenate(arrays: Iterable[Array]) -> Array:
@@ -82,22 +79,6 @@ def _find_unmarked(
         outdated |= dict.fromkeys(unmarked.tolist(), source.name)
         outdated |= source.unmarked_documents
     return outdated
-
-
-def _find_superseded(
-    inventory: Inventory, sources: list[ImportSource], outdated: dict[int, str]
-) -> KeysByPath:
-    is_current = inventory.is_live.copy()
-    is_current[list(outdated)] = False
-    is_later = np.zeros_like(is_current)
-    keys: KeysByPath = {}
-    for source in reversed(sources if outdated else []):
-        indexes = _concatenate(source.identified)
-        if len(indexes := indexes[is_later[indexes] & is_current[indexes]]):
-            for path, key in source.list_row_keys(indexes):
-                keys.setdefault(path, set()).add(key)
-        is_later[_concatenate([*source.batches, *source.verified])] = True
-    return keys
 
 
 def _find_outdated(

@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Iterator
-from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
@@ -19,12 +18,11 @@ from fedanswer.importers.files import (
     read_files,
     read_path_marking,
 )
+from fedanswer.importers.identity import restore_legacy_id
 from fedanswer.importers.markings import UNMARKED, Marking, get_marking
+from fedanswer.member.compat.adoption import is_legacy_reading
+from fedanswer.member.compat.legacy_imports import list_source_roots
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.outdated import is_legacy_reading
-from fedanswer.member.index.superseded import compute_row_keys
-from fedanswer.member.silo.admin.messages import list_source_roots
-from fedanswer.member.silo.earlier_readings import PARAGRAPH_SEPARATOR, is_extension
 from fedanswer.member.silo.ledger import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
 
@@ -88,20 +86,6 @@ class ImportSource:
         if self._recognized_count == self._imported_count:
             self.lost_marking = UNMARKED  # `unmarked_documents` is complete.
 
-    def list_row_keys(self, indexes: Array) -> Iterator[tuple[str, int]]:
-        """Yield the path and key of each row of its files that has the ID of one of `indexes`."""
-        stored = {compute_row_keys(d).text_key for d in self._inventory.read_documents(indexes)}
-        for root in self._list_roots():
-            with suppress(UsageError, OSError):
-                for _, path in list_files([root]):
-                    name = str(path).encode(errors="replace").decode()
-                    rows = read_files([(root, path)], skipped_formats=_FLATTENED_FORMATS)
-                    documents = (row for row in rows if isinstance(row, Document))
-                    while batch := list(islice(documents, _BATCH_SIZE)):
-                        selected = self._inventory.select_by_id(batch, indexes)
-                        for text_key, full_key in map(compute_row_keys, selected):
-                            yield name, full_key if text_key in stored else text_key
-
     def _list_roots(self) -> list[Path]:
         """A pipe names no file."""
         roots = list_source_roots(self.name)
@@ -137,7 +121,7 @@ class ImportSource:
             False,
         )
         while batch := list(islice(rows, _BATCH_SIZE)):
-            documents = [row for row in batch if isinstance(row, Document)]
+            documents = [restore_legacy_id(row) for row in batch if isinstance(row, Document)]
             self._review_documents(listed_path := _choose_path(root, name), documents)
             if not self._skipped_formats:
                 files = [each for each in documents if each.flat_fingerprint or each.alias_ids]
@@ -194,7 +178,7 @@ class ImportSource:
                 elif index not in self.unmarked_documents:
                     self._superseded_indexes.add(index)
                 self.unmarked_documents[index] = name
-            elif row and is_extension(stored, row, PARAGRAPH_SEPARATOR):
+            elif row and _is_extension(stored, row):
                 self._superseded_indexes.discard(index)
                 self.unmarked_documents.pop(index, None)
 
@@ -221,6 +205,12 @@ class ImportSource:
             self._recognized_count += min(len(np.union1d(identical, unmarked)), len(group))
             if len(unmarked) or not len(identical):
                 self._add_loss(marking)
+
+
+def _is_extension(stored: Document, document: Document) -> bool:
+    """Readers append the parts that an earlier release skipped."""
+    details = [(item.title, item.type, item.created_at) for item in (stored, document)]
+    return document.text.startswith(stored.text + "\n\n") and details[0] == details[1]
 
 
 def _choose_path(root: Path, name: str) -> str:

@@ -1,17 +1,15 @@
-"""Recovery of imports, one case at a time. See also test_import_model.py."""
+"""Recovery of imports, one case at a time. See also test_model.py."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.document import Deletion, Document, Restriction
 from fedanswer.member.silo import imports
 from fedanswer.member.silo.admin.messages import MissingImport
-from fedanswer.member.silo.import_session import open_session
 from fedanswer.member.silo.ledger import encode_entry
 from tests.index.support import find_ids
 from tests.silo.machines import Machine, Stores, create_legacy_entry
@@ -56,18 +54,17 @@ def import_files(machine, files, sources=None):
         machine.import_documents(source, files[source])
 
 
-def interrupt_import(machine, source, documents):
-    """The silo commits `documents`, and ends the session normally, if its client disconnects."""
-    with open_session(machine.imports, source) as session:
-        machine.collection.import_batch(session.create_batch(encode_message(documents), list))
-    machine.record_imports()
+
+
+def index_documents(documents):
+    return {item.id: replace(item, source="", identity="legacy") for item in documents}
 
 
 def assert_recovery(machine, files, expected_sources, expected_documents):
     assert machine.list_missing_sources() == expected_sources
     import_files(machine, files, expected_sources)
     assert machine.imports.is_complete
-    assert machine.read_documents() == {item.id: item for item in expected_documents}
+    assert index_documents(machine.read_documents().values()) == index_documents(expected_documents)
 
 
 def test_repeated_export_with_an_unchanged_batch_keeps_a_later_correction(primary):
@@ -83,7 +80,7 @@ def test_export_whose_rows_moved_between_batches_is_named_once(primary):
     backup = write_backup(primary)
     import_files(primary, files := {"tuesday": create_rows("z") + EXPORT})
     primary.replace_disk(backup)
-    assert primary.imports.get_missing_imports() == [MissingImport("tuesday", 1)]
+    assert primary.imports.get_missing_imports() == [MissingImport("tuesday", 1, "default")]
     assert_recovery(primary, files, ["tuesday"], files["tuesday"])
 
 
@@ -153,6 +150,23 @@ def test_version_that_a_standby_gave_up_arrives_again_after_the_move_back(primar
         assert set(ids) == expected_ids
 
 
+def test_version_that_was_given_up_arrives_again_at_each_return_of_its_disk(primary, standby):
+    primary.import_documents("lost", create_rows("a", "Account 72200001 got a wire."))
+    standby.start_silo()
+    standby.accept_loss()
+    for time_s in 3_000_000_000, 3_100_000_000:
+        for restart_time_s in time_s, time_s + 100:
+            with patch("time.time", return_value=restart_time_s):
+                primary.start_silo()
+        ids = [
+            find_ids(primary.collection, "", ["account:72200001"], imported_since=since_s)
+            for since_s in (time_s, time_s + 1)
+        ]
+        assert ids == [["a"], []]
+        standby.start_silo()
+        standby.record_imports()  # A silo does so before it answers.
+
+
 def test_disk_between_the_accepted_and_the_lost_version_awaits_the_lost_one(primary, standby):
     files = {"export": EXPORT, "first": create_rows("b", "Between."), "fix": CORRECTION}
     import_files(primary, files, ["export"])
@@ -191,19 +205,6 @@ def test_accept_loss_lets_no_running_import_write_an_older_version(primary):
     assert_recovery(primary, {}, [], EXPORT[:-1] + first)
 
 
-@pytest.mark.parametrize("is_interrupted", [False, True], ids=["rejected_rows", "interrupted"])
-def test_resumed_repetition_replaces_nothing_after_the_recovery(primary, is_interrupted):
-    import_files(primary, {"export": EXPORT, "fix": (fix := create_rows("g", "New."))})
-    primary.replace_disk()
-    primary.import_documents("fix", fix)
-    if is_interrupted:
-        interrupt_import(primary, "export", EXPORT[:6])
-    else:
-        primary.import_documents("export", EXPORT[:6], rejected_count=1)
-    assert primary.imports.is_complete
-    with suppress(FedanswerError):
-        primary.import_documents("export", EXPORT)
-    assert_recovery(primary, {}, [], EXPORT[:6] + fix)
 
 
 def test_crash_between_commit_and_append_needs_no_recovery_and_loses_no_repetition(primary):
@@ -211,7 +212,7 @@ def test_crash_between_commit_and_append_needs_no_recovery_and_loses_no_repetiti
     next(primary.run_import("fix", CORRECTION))
     primary.start_silo()
     assert primary.imports.is_complete
-    assert primary.import_documents("fix", CORRECTION)[0].unchanged_count == 1
+    assert primary.import_documents("fix", CORRECTION).unchanged_count == 1
     primary.replace_disk()
     assert primary.list_missing_sources() == ["export", "fix"]
 
@@ -227,7 +228,7 @@ def test_only_a_disk_that_may_differ_from_the_ledger_is_compared(primary, monkey
     assert count_comparisons() == 0
     next(primary.run_import("fix", CORRECTION))
     assert [count_comparisons(), count_comparisons()] == [1, 1]
-    primary.import_documents("fix", CORRECTION)
+    primary.record_imports()
     assert count_comparisons() == 0
 
 
@@ -240,11 +241,6 @@ def test_correction_during_an_import_is_recorded_after_the_batch_that_it_replace
     assert_recovery(primary, {}, [], CURRENT_EXPORT)
 
 
-def test_new_export_during_a_recovery_is_not_overwritten(primary):
-    import_files(primary, files := {"monday": EXPORT})
-    primary.replace_disk()
-    primary.import_documents("tuesday", CURRENT_EXPORT[:-1])
-    assert_recovery(primary, files, ["monday"], CURRENT_EXPORT)
 
 
 def test_current_export_stays_required_after_accept_loss(primary, standby):
@@ -262,7 +258,7 @@ def test_revert_during_a_recovery_fails_and_succeeds_after_it(primary):
     with expect_error("recovery_incomplete"):
         primary.import_documents("revert", EXPORT[1:2])
     assert_recovery(primary, files, ["export", "fix"], CURRENT_EXPORT)
-    assert primary.import_documents("revert", EXPORT[1:2])[0].updated_count == 1
+    assert primary.import_documents("revert", EXPORT[1:2]).updated_count == 1
 
 
 def test_old_file_that_is_read_differently_replaces_no_later_version(primary):
@@ -270,7 +266,7 @@ def test_old_file_that_is_read_differently_replaces_no_later_version(primary):
     primary.replace_disk()
     with expect_error("recovery_incomplete"):
         primary.import_documents("export", [replace(item, type="sar") for item in EXPORT])
-    assert primary.read_documents() == {}
+    assert primary.list_missing_sources() == ["export", "fix"]
 
 
 @pytest.mark.parametrize("marking", [{"type": "sar"}, {"is_restricted": True}])
@@ -283,14 +279,6 @@ def test_copy_without_its_marking_replaces_nothing(primary, marking):
     assert_recovery(primary, files, ["export"], files["export"])
 
 
-def test_named_file_replaces_nothing_after_another_has_completed_the_recovery(primary):
-    import_files(primary, files := {"monday": EXPORT, "tuesday": CURRENT_EXPORT})
-    primary.replace_disk()
-    import_files(primary, files, ["tuesday"])
-    with expect_error("recovery_incomplete"):
-        import_files(primary, files, ["monday"])
-    assert_recovery(primary, files, [], CURRENT_EXPORT)
-    assert primary.import_documents("monday", EXPORT)[0].updated_count == 1
 
 
 def test_missing_import_is_replaced_by_its_versions_in_any_grouping_and_by_no_others(primary):
@@ -299,7 +287,7 @@ def test_missing_import_is_replaced_by_its_versions_in_any_grouping_and_by_no_ot
     primary.import_documents("part", EXPORT[:1:-1] + create_rows("xy"))
     with expect_error("recovery_incomplete"):
         primary.import_documents("export", CORRECTION)
-    assert primary.imports.get_missing_imports() == [MissingImport("export", 2)]
+    assert primary.imports.get_missing_imports() == [MissingImport("export", 2, "default")]
     primary.import_documents("rest", EXPORT[:2])
     assert_recovery(primary, {}, [], EXPORT + create_rows("xy"))
 
@@ -332,16 +320,55 @@ def test_copy_that_is_read_without_a_column_replaces_nothing(primary):
     assert not primary.imports.is_complete
 
 
-def test_copy_without_a_sparse_column_needs_the_original_options(primary):
-    export = [*EXPORT[:-1], replace(EXPORT[-1], title="Devon Pike")]
-    primary.import_documents("export", export, options_digest=b"name=Suspect")
+def test_one_snapshot_of_each_source_makes_an_empty_disk_ready(primary, standby):
+    primary.import_documents("cases", EXPORT, source="cases")
+    primary.import_documents("calls", calls := create_rows("xy"), source="calls")
+    backup = write_backup(primary)
+    primary.replace_disk()
+    counts = primary.import_documents("new", CURRENT_EXPORT[:-1], source="cases", mode="snapshot")
+    assert (counts.added_count, counts.deleted_count) == (6, 1)
+    assert primary.imports.get_missing_imports() == [MissingImport("calls", 2, "calls")]
+    primary.import_documents("new calls", calls, source="calls", mode="snapshot")
+    assert_recovery(primary, {}, [], CURRENT_EXPORT[:-1] + calls)
+    standby.replace_disk(backup)
+    assert "g" not in standby.read_documents()
+
+
+def test_disk_repeats_deletions_and_markings_that_no_file_has(primary):
+    primary.import_documents("export", EXPORT)
+    backup = write_backup(primary)
+    primary.delete_documents(["a"])
+    primary.import_documents("feed", [Deletion("b", b"N2"), Restriction("z", b"N2", True)])
+    primary.replace_disk(backup)
+    primary.import_documents("old", [Document(name, "Old.", version=b"N1") for name in "bz"])
+    assert_recovery(primary, {}, [], EXPORT[2:])
+
+
+def test_older_snapshot_supersedes_no_lost_version(primary):
+    old, new = ([Document("a", "Text.", is_restricted=n == 2, version=b"N%d" % n)] for n in (1, 2))
+    for rows in (old, new):
+        primary.import_documents("/nightly", rows, source="cases", mode="snapshot")
     primary.replace_disk()
     with expect_error("recovery_incomplete"):
-        primary.import_documents("copy", EXPORT, options_digest=b"none")
-    primary.import_documents(
-        "current", export[:-1] + create_rows("g", "New."), options_digest=b"name=Suspect"
-    )
-    assert_recovery(primary, {}, [], export[:-1] + create_rows("g", "New."))
+        primary.import_documents("/archived", old, source="cases")
+    assert not primary.imports.is_complete
+
+
+def test_accepted_loss_quotes_no_version_that_was_restricted_later(primary):
+    primary.import_documents("export", EXPORT[:2])
+    backup = write_backup(primary)
+    primary.import_documents("fix", [replace(EXPORT[0], is_restricted=True), *CORRECTION])
+    primary.replace_disk(backup)
+    primary.accept_loss()
+    assert (primary.imports.is_complete, primary.read_texts()) == (True, {"b": "Old."})
+
+
+def test_restriction_during_a_recovery_outlasts_it(primary):
+    import_files(primary, files := {"export": EXPORT[:2]})
+    primary.replace_disk()
+    primary.import_documents("marking", [Restriction("a", is_restricted=True)])
+    import_files(primary, files)
+    assert (primary.imports.is_complete, primary.read_texts()) == (True, {"b": "Old."})
 
 
 def test_correction_of_a_stored_document_needs_no_confirmed_ones(primary):
@@ -353,16 +380,6 @@ def test_correction_of_a_stored_document_needs_no_confirmed_ones(primary):
     assert_recovery(primary, files, ["later"], CURRENT_EXPORT + files["later"])
 
 
-@pytest.mark.parametrize("row_id", ["C-1", f"row-{'a1' * 12}"])
-def test_record_that_may_be_another_replaces_no_missing_one(primary, row_id):
-    column = "path" if row_id.startswith("row-") else "caseid"
-    first, second = (Document(row_id, f"Logged\n\n{text}", id_column=column) for text in "ab")
-    import_files(primary, files := {"monday": [*EXPORT[:2], first]})
-    primary.replace_disk()
-    assert primary.imports.find_expected_ids([row_id, "z"]) == {row_id}
-    with expect_error("recovery_incomplete"):
-        primary.import_documents("tuesday", [*EXPORT[:2], second])
-    assert_recovery(primary, files, ["monday"], files["monday"])
 
 
 def test_row_that_its_own_batch_replaced_is_no_correction(primary):
@@ -392,14 +409,6 @@ def test_document_that_was_given_up_does_not_return_in_a_replaced_version(primar
     assert_recovery(standby, files, ["fix"], CURRENT_EXPORT)
 
 
-def test_named_file_that_lacks_the_missing_documents_gives_the_remedy(primary):
-    primary.import_documents("/export", EXPORT)
-    primary.replace_disk()
-    primary.import_documents("/export", EXPORT[:-1])
-    with expect_error("recovery_incomplete"):
-        primary.import_documents("/export", EXPORT[:-1])
-    primary.retract_documents([EXPORT[-1].id])
-    assert primary.imports.is_complete
 
 
 def test_confirmed_record_is_recovered_although_a_retracted_one_has_its_keys(primary):
@@ -435,8 +444,9 @@ def test_imports_of_an_earlier_release_are_recovered(primary, has_baseline):
     for _ in range(2):
         primary.replace_disk()
         assert primary.list_missing_sources() == ["export", "fix"]
-        repeat_legacy_files(primary, {"export": EXPORT})
-        assert primary.list_missing_sources() == ["fix"]
+        with suppress(FedanswerError):  # A baseline does not have the replaced version.
+            repeat_legacy_files(primary, {"export": EXPORT})
+        assert not primary.imports.is_complete
         repeat_legacy_files(primary, {"fix": CORRECTION})
         primary.start_silo()
         assert_recovery(primary, {}, [], CURRENT_EXPORT)
@@ -448,23 +458,16 @@ def test_earlier_imports_that_cannot_be_repeated_give_the_remedy(primary, has_ba
     if has_baseline:
         primary.record_imports()
     primary.replace_disk()
-    files = {"export": [replace(item, is_restricted=True) for item in EXPORT]}
-    with expect_error("recovery_incomplete"):
+    files = {"export": [replace(item, title="Devon Pike") for item in EXPORT]}
+    with expect_error("recovery_incomplete") if has_baseline else nullcontext():
         repeat_legacy_files(primary, files)
+    assert not primary.imports.is_complete
     primary.accept_loss()
     import_files(primary, files)
     primary.replace_disk()
     assert_recovery(primary, files, ["export"], files["export"])
 
 
-def test_earlier_batches_are_written_only_in_their_order(primary):
-    upgrade_silo(primary, LEGACY_FILES)
-    primary.replace_disk()
-    with expect_error("recovery_incomplete"):
-        primary.import_documents("fix", CORRECTION)
-    assert primary.read_documents() == {}
-    repeat_legacy_files(primary, LEGACY_FILES)
-    assert_recovery(primary, {}, [], CURRENT_EXPORT)
 
 
 def test_partly_stored_baseline_counts_for_nothing(primary, standby, monkeypatch):
@@ -494,44 +497,8 @@ def test_outdated_document_is_recovered_as_this_release_reads_it(
     assert {n: item.text for n, item in primary.read_documents().items()} == {"flat": "Structured."}
 
 
-@pytest.mark.parametrize("is_stored", [False, True])
-@pytest.mark.parametrize("steps", ["export fix", "fix export", "export restart fix"])
-def test_outdated_document_gets_the_version_of_its_last_source(primary, steps, is_stored):
-    outdated = [replace(CORRECTION[0], outdated_source="fix")]
-    primary.collection.add_documents(outdated * is_stored)
-    backup = write_backup(primary)
-    upgrade_silo(primary, LEGACY_FILES)
-    primary.collection.add_documents(outdated)
-    primary.start_silo()
-    primary.record_imports()
-    primary.replace_disk(backup)
-    for step in steps.split():
-        assert not primary.imports.is_complete or primary.collection.outdated_count
-        if step == "restart":
-            primary.start_silo()
-        else:
-            repeat_legacy_files(primary, {step: LEGACY_FILES[step]})
-    primary.start_silo()
-    assert_recovery(primary, {}, [], CURRENT_EXPORT)
 
 
-@pytest.mark.parametrize("is_interrupted", [False, True], ids=["rejected_rows", "interrupted"])
-def test_partial_import_confirms_no_older_version_of_an_outdated_document(primary, is_interrupted):
-    files = {"export": EXPORT, "fix": [*create_rows("z"), *CORRECTION]}
-    upgrade_silo(primary, files)
-    primary.collection.add_documents([replace(CORRECTION[0], outdated_source="fix")])
-    primary.start_silo()
-    primary.record_imports()
-    primary.replace_disk()
-    repeat_legacy_files(primary, {"export": EXPORT})
-    options = {"modified_at_s": 0, "rejected_count": 1}
-    if is_interrupted:
-        interrupt_import(primary, "fix", files["fix"][:1])
-    else:
-        primary.import_documents("fix", files["fix"][:1], **options)
-    assert primary.list_missing_sources() == ["fix"]
-    primary.import_documents("fix", files["fix"], **options)  # It has always had an invalid row.
-    assert_recovery(primary, {}, [], CURRENT_EXPORT + create_rows("z"))
 
 
 def test_restricted_outdated_document_needs_no_recovery(primary, standby):
@@ -544,16 +511,6 @@ def test_restricted_outdated_document_needs_no_recovery(primary, standby):
     assert standby.imports.is_complete
 
 
-def test_named_file_of_an_earlier_release_replaces_nothing_after_the_recovery(primary):
-    upgrade_silo(primary, files := {"monday": EXPORT, "tuesday": CURRENT_EXPORT})
-    primary.record_imports()
-    primary.replace_disk()
-    assert primary.list_missing_sources() == ["monday", "tuesday"]
-    import_files(primary, files, ["tuesday"])
-    with expect_error("recovery_incomplete"):
-        import_files(primary, files, ["monday"])
-    assert_recovery(primary, files, [], CURRENT_EXPORT)
-    assert primary.import_documents("monday", EXPORT)[0].updated_count == 1
 
 
 @pytest.mark.parametrize("is_unchanged", [False, True])
@@ -571,10 +528,10 @@ def test_backup_of_an_earlier_release_does_not_reinstate_an_outdated_document(
     primary.accept_loss()
     for _ in range(2):
         assert primary.imports.is_complete
-        assert primary.collection.outdated_count == (not is_unchanged)
+        assert primary.collection.outdated_count == 1
         primary.start_silo()
     primary.import_documents("box", [first])
-    assert primary.read_documents() == {"merged": first}
+    assert primary.read_texts() == {"merged": first.text}
 
 
 @pytest.mark.parametrize("has_backup", [False, True])

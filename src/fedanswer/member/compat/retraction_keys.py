@@ -1,10 +1,10 @@
-"""The keys by which a retraction also blocks its record under another derived ID.
+"""The keys by which a retraction also blocks its record under another ID.
 
 All are rows of the retraction set. A hash key is the HASH of `PREFIX-HASH[-N]`. A text key has 8
 bytes for the words of a document or of a row's main column, and 2 each for its date and its title,
 which are zero if it has none. A row whose HASH covers only a label has no hash key. It has a label
 key for that HASH and one for its ID, and a key for each specific value of its further text. Further
-keys cover the forms of `resaved_records`.
+keys cover the forms of `resaved_records`. Only release 0.4.0 wrote the keys of columns and values.
 
 Only the text gives those keys, so an item of the ledger's retractions has them before the ID.
 """
@@ -21,23 +21,22 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import DERIVED_ID_SUFFIX, NO_PARTY, Document
-from fedanswer.member.index import row_text
-from fedanswer.member.index.arrays import pack_references
-from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.resaved_records import (
+from fedanswer.member.compat import row_text
+from fedanswer.member.compat.resaved_records import (
     list_coarser_times,
     normalize_document,
     normalize_id,
 )
+from fedanswer.member.compat.row_text import normalize_words
+from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.retractions import NOT_RETRACTED, RetractionSet
-from fedanswer.member.index.row_text import normalize_words
 
 ReferenceFunction = Callable[[str], bytes]
 
+ROW_PREFIX = "row-"
 ROW_ID = re.compile(r"(row-[0-9a-f]{24})(?:-(\d+))?")
-BASE_ID_LENGTH = len("row-") + 24
 MAX_REPEATED_IDENTIFIER_ROWS = 2
-SIBLING_DISTANCE = 4  # From the first row of a hash, and from the retracted one.
 
 # No importable ID has a control character.
 _ENCODED_KEY = re.compile(r"\0([A-Za-z0-9+/]{16})")
@@ -59,14 +58,6 @@ class ContentKeys(NamedTuple):
     id_indexes: list[int]
     id_keys: Array
     rows: dict[int, str]
-
-
-def format_row_id(base_id: str, number: int) -> str:
-    return base_id if number == 1 else f"{base_id}-{number}"
-
-
-def get_row_number(base_id: str, row_id: str) -> int:
-    return int(row_id[len(base_id) + 1 :] or 1)
 
 
 def list_hash_keys(document_ids: Iterable[str], get_reference: ReferenceFunction) -> list[bytes]:
@@ -101,7 +92,7 @@ def _list_text_keys(
     keys = [compute_text_key(document, get_reference)]
     if (normalized := normalize_document(document)) is not document:
         keys.append(compute_text_key(normalized, get_reference))
-    for time in filter(None, times) if document.id.startswith("row-") else ():
+    for time in filter(None, times) if document.id.startswith(ROW_PREFIX) else ():
         words = f"time {_format_time(time)} {normalize_words(normalized.text)}"
         keys.append(_compute_key(words, replace(normalized, created_at=None), get_reference))
     return keys
@@ -113,7 +104,7 @@ def _compute_id_key(value: str, words: str, get_reference: ReferenceFunction) ->
     return get_reference(f"\0id {value}")[:_WORDS_BYTES] + suffix
 
 
-def _list_id_keys(document: Document, get_reference: ReferenceFunction) -> list[bytes]:
+def list_id_keys(document: Document, get_reference: ReferenceFunction) -> list[bytes]:
     if not (value := normalize_id(document.id)):
         return []
     words = normalize_words(normalize_document(document).text)
@@ -130,45 +121,14 @@ def _compute_value_keys(
     return [get_reference(f"\0value {base_id} {value}") for value in values]
 
 
-def list_sibling_ids(document: Document) -> list[str]:
-    """Return the IDs of some other rows that may have the hash of `document`."""
-    if not ((match := ROW_ID.fullmatch(document.id)) and row_text.get_further_text(document)):
-        return []
-    number = get_row_number(match[1], document.id)
-    numbers = {
-        *range(1, SIBLING_DISTANCE + 1),
-        *range(number - SIBLING_DISTANCE, number + SIBLING_DISTANCE + 1),
-    }
-    return [format_row_id(match[1], each) for each in sorted(numbers) if 0 < each != number]
+def list_text_keys(document: Document, get_reference: ReferenceFunction) -> list[bytes]:
+    """Return the keys of the whole text of a retracted `document`."""
+    return _list_text_keys(document, list_coarser_times(document.created_at), get_reference)
 
 
-def list_retraction_keys(
-    document: Document, siblings: list[Document], get_reference: ReferenceFunction
-) -> list[bytes]:
-    """Return the keys that only the text of the stored `document` gives.
-
-    `siblings` have its hash, and stay searchable. What distinct ones have too is a template's.
-    """
-    times = list_coarser_times(document.created_at)
-    keys = _list_text_keys(document, times, get_reference)
-    if not (match := ROW_ID.fullmatch(document.id)):
-        return keys + _list_id_keys(document, get_reference)
-    others = row_text.select_distinct_rows(document, siblings) if siblings else []
-    columns = row_text.list_main_columns(document)
-    for text in columns:
-        if not any(text in other.text for other in others):
-            keys += _list_text_keys(replace(document, text=text), times, get_reference)
-    further_text = row_text.get_further_text(document)
-    first_text = document.text.removesuffix(further_text)
-    is_boilerplate = others and not any(row_text.find_identifiers(first_text))
-    has_label = is_boilerplate or row_text.has_label(document)
-    other_texts = list(map(row_text.get_further_text, others))
-    if has_label and (values := row_text.list_specific_values(further_text, other_texts)):
-        shared_forms = (row_text.list_amount_forms(each.text) for each in siblings)
-        values += sorted(row_text.list_amount_forms(document.text).difference(*shared_forms))
-        keys += _compute_label_keys([f"hash {match[1]}", document.id], get_reference)
-        keys += _compute_value_keys(match[1], values, get_reference)
-    return keys
+def compute_label_key(row_id: str, get_reference: ReferenceFunction) -> bytes:
+    """Return the key with which the retraction of `row_id` has no hash key."""
+    return _compute_label_keys([row_id], get_reference)[0]
 
 
 def find_labelled_ids(
@@ -205,25 +165,11 @@ def decode_items(items: Iterable[str]) -> tuple[list[str], list[bytes]]:
     return list(filter(None, dict.fromkeys(document_ids))), list(dict.fromkeys(keys))
 
 
-def list_unblocked_text_keys(
-    documents: Sequence[Document], retractions: RetractionSet, get_reference: ReferenceFunction
-) -> list[str]:
-    """Return items for the text keys that the retractions of these documents' IDs lack.
-
-    A row's ID depends on its position, so its text may be another record's.
-    """
-    documents = [item for item in documents if not item.id.startswith("row-")]
-    states = retractions.find_states(pack_references(get_reference(d.id) for d in documents))
-    keys = [compute_text_key(item, get_reference) for item in compress(documents, states.tolist())]
-    is_new = retractions.find_states(pack_references(keys)) == NOT_RETRACTED
-    return [encode_item([key]) for key in compress(keys, is_new.tolist())]
-
-
 def compute_content_keys(
-    documents: Sequence[Document], is_selected: Array, get_reference: ReferenceFunction
+    documents: Sequence[Document], get_reference: ReferenceFunction
 ) -> ContentKeys:
-    """Return the text keys of the selected `documents` with derived IDs, and others' ID keys."""
-    selected = np.flatnonzero(is_selected).tolist()
+    """Return the text keys of the `documents` with derived IDs, and the ID keys of the others."""
+    selected = range(len(documents))
     indexes = [index for index in selected if DERIVED_ID_SUFFIX.search(documents[index].id)]
     columns = _find_main_columns(documents, indexes)
     texts = [documents[index] for index in indexes]
@@ -274,7 +220,7 @@ def find_blocked_indexes(
     """
     blocked = keys.indexes[retractions.find_blocked(keys.hash_keys)].tolist()
     for index, suffixes in retractions.find_suffixes(keys.id_keys):
-        [key] = _list_id_keys(keys.documents[keys.id_indexes[index]], get_reference)
+        [key] = list_id_keys(keys.documents[keys.id_indexes[index]], get_reference)
         if int.from_bytes(key[_WORDS_BYTES:], "little") in suffixes:
             blocked.append(keys.id_indexes[index])
     fields = keys.text_keys[:, 2:].copy().view(">u2")

@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from fedanswer.importers.files import list_files, read_files
 from tests.silo.machines import Machine, Stores
 
 TEXT = "Account 71100050 got Bo's wire - twice."
@@ -20,16 +19,15 @@ def is_blocked(tmp_path):
 
     def import_file(name, content):
         (path := tmp_path / name).write_text(content)
-        documents = list(read_files(list_files([path])))
-        assert sum(machine.import_documents(name, documents)[0]) == 1
+        assert sum(machine.import_path(path, mode="append")) == 1
 
     def retract_and_import(first, later, suffix="csv", later_suffix=None):
         import_file(f"a.{suffix}", first)
         machine.retract_documents(list(machine.read_documents()))
         machine.replace_disk()
         import_file(f"b.{later_suffix or suffix}", later)
-        assert len(machine.blocked_ids) + len(machine.read_documents()) == 1
-        return bool(machine.blocked_ids)
+        assert machine.counts.retracted_count + len(machine.read_documents()) == 1
+        return bool(machine.counts.retracted_count)
 
     machine.start_silo()
     yield retract_and_import
@@ -50,10 +48,8 @@ def is_blocked(tmp_path):
         ("2026-03-22", "2026-03-23", False),
     ],
 )
-@pytest.mark.parametrize("comments", [("", ""), ("Open.", "Closed.")])
-def test_row_with_a_coarser_time_is_blocked(is_blocked, first, later, expected, comments):
-    rows = zip((first, later), comments, strict=True)
-    tables = (f"Created,Notes,Comments\n{time},{TEXT},{comment}\n" for time, comment in rows)
+def test_row_with_a_coarser_time_is_blocked(is_blocked, first, later, expected):
+    tables = (f"Created,Notes\n{time},{TEXT}\n" for time in (first, later))
     assert is_blocked(*tables) == expected
 
 

@@ -8,7 +8,7 @@ import pytest
 from fedanswer.importers import ImportOptions, parse_column_map
 from fedanswer.importers.files import list_files, read_files
 from tests.importers import writers
-from tests.index.support import find_ids, open_collection
+from tests.index.support import find_ids
 
 RETRACTED, OTHER = (
     "Jos\xe9, a mule, got 900 \u20ac in account 71100050.",
@@ -52,16 +52,14 @@ def exports(tmp_path_factory):
     return results
 
 
-def test_record_of_any_export_is_blocked_in_every_other(exports, tmp_path):
+def test_record_of_any_export_is_blocked_in_every_other(exports, machine):
     for (index, name), first in exports.items():
         if index == 0:
-            with open_collection(tmp_path / name) as collection:
-                collection.add_documents(first)
-                [document_id] = find_ids(collection, "mule")
-                collection.retract_documents([document_id])
-                for key, later in exports.items():
-                    assert collection.add_documents(later).retracted_count == 1, (name, key)
-                assert (find_ids(collection, "mule"), len(find_ids(collection, "checks"))) == (
-                    [],
-                    1,
-                )
+            machine.stores.payloads.clear()
+            machine.replace_disk()
+            machine.import_documents(name, first)
+            machine.retract_documents(find_ids(machine.collection, "mule"))
+            for key, later in exports.items():
+                assert machine.import_documents(name, later).retracted_count == 1, (name, key)
+            ids = find_ids(machine.collection, "mule"), find_ids(machine.collection, "checks")
+            assert list(map(len, ids)) == [0, 1]

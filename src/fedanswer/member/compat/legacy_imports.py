@@ -1,0 +1,96 @@
+"""The `Import` entries of releases before 0.4.0, which identify batches but no document's ID."""
+
+import re
+from collections.abc import Collection, Sequence
+from itertools import groupby
+from pathlib import Path
+
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES, INPUT_FIELDS, Document
+from fedanswer.common.protocol.encoding import compute_digest, encode_message
+from fedanswer.common.protocol.sources import MAX_SOURCE_LENGTH
+from fedanswer.importers.identity import restore_legacy_id
+from fedanswer.member.silo.admin.messages import MissingImport
+from fedanswer.member.silo.ledger import Import
+
+_RELEASE_0_3_FIELDS = (*INPUT_FIELDS, "alias_ids", "flat_fingerprint")
+
+
+def list_source_roots(source: str) -> list[Path]:
+    """Return the paths that an entry's `source` names. A program's own label names none."""
+    names = re.split(", (?=/)", source) if source.startswith("/") else []
+    roots = [Path(name) for name in names if not name.startswith(("/dev/std", "/dev/fd/"))]
+    if len(source) == MAX_SOURCE_LENGTH:  # The other paths were cut off.
+        return sorted({root.parent for root in roots[:-1] or roots})
+    return roots
+
+
+def get_legacy_form(document: Document) -> Document:
+    """Return an imported `document` with the ID and the fields that earlier releases stored."""
+    document = restore_legacy_id(document)
+    return Document(**{name: getattr(document, name) for name in _RELEASE_0_3_FIELDS})
+
+
+def compute_batch_digest(fingerprints: list[bytes]) -> bytes:
+    return compute_digest(b"".join(sorted(fingerprints)))
+
+
+def list_fingerprints(documents: Sequence[Document]) -> tuple[list[bytes], list[bytes]]:
+    """Return the fingerprints that 0.3.0 gave `documents`, and those of the releases before it."""
+    copies = map(get_legacy_form, documents)
+    values = [compute_digest(encode_message(item))[:FINGERPRINT_BYTES] for item in copies]
+    return values, [d.flat_fingerprint or value for d, value in zip(documents, values, strict=True)]
+
+
+def list_lost_batches(entries: list[Import], stored_tokens: Collection[bytes]) -> list[Import]:
+    """Return the first batch that is not stored and all later ones. Of equal ones, the last."""
+    entries = sorted((e for e in entries if e.document_count), key=lambda entry: entry.sequence)
+    for index, entry in enumerate(entries):
+        if not all(token in stored_tokens for token in entry.repetition_tokens or [entry.token]):
+            last_indexes = {e.digest: i for i, e in enumerate(entries) if i >= index}
+            return [entries[i] for i in sorted(last_indexes.values())]
+    return []
+
+
+def describe_batches(entries: Sequence[Import]) -> list[MissingImport]:
+    return [
+        MissingImport(source, sum(entry.document_count for entry in group))
+        for source, group in groupby(entries, lambda entry: entry.source)
+    ]
+
+
+def split_fingerprints(entry: Import) -> set[bytes]:
+    offsets = range(0, len(entry.fingerprints), FINGERPRINT_BYTES)
+    return {entry.fingerprints[i : i + FINGERPRINT_BYTES] for i in offsets}
+
+
+class BatchReplay:
+    """Follows the imports that repeat the `remaining` batches, in their original order.
+
+    A batch that lists its fingerprints may arrive in parts. A larger one lists only its first, and
+    must arrive consecutively.
+    """
+
+    def __init__(self, remaining: list[Import]) -> None:
+        self.remaining = remaining
+        self._listed = split_fingerprints(remaining[0])
+        self._run: list[bytes] = []
+        self._variant = 0  # Which of `list_fingerprints` started `_run`.
+
+    def add_documents(self, documents: Sequence[Document]) -> None:
+        for variants in zip(*list_fingerprints(documents), strict=True):
+            if self.remaining and self._add_document(self.remaining[0], variants):
+                self.remaining, self._run = self.remaining[1:], []
+                self._listed = set().union(*map(split_fingerprints, self.remaining[:1]))
+
+    def _add_document(self, entry: Import, variants: tuple[bytes, bytes]) -> bool:
+        """Return whether `entry` is now complete."""
+        if len(entry.fingerprints) == FINGERPRINT_BYTES * entry.document_count:
+            self._listed.difference_update(variants)
+            return not self._listed
+        if entry.fingerprints in variants:
+            self._run, self._variant = [], variants.index(entry.fingerprints)
+        if len(self._run) < entry.document_count:
+            self._run.append(variants[self._variant])
+            if len(self._run) == entry.document_count:
+                return compute_batch_digest(self._run) == entry.digest
+        return False

@@ -1,0 +1,272 @@
+"""Compares a batch of changes with the store, and decides what it writes."""
+
+from collections.abc import Callable, Sequence
+from itertools import compress
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.sources import DEFAULT_SOURCE
+from fedanswer.member.compat.legacy_imports import get_legacy_form
+from fedanswer.member.compat.retraction_keys import encode_item
+from fedanswer.member.index.arrays import get_prefixes, pack_references
+from fedanswer.member.index.building import compute_digests
+from fedanswer.member.index.identity_keys import get_own_id
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.retraction_items import list_content_keys
+from fedanswer.member.index.store import DocumentStore, WritePlan
+from fedanswer.member.index.types import NO_VERSION
+from fedanswer.member.ingest.blocking import BlockCheck
+from fedanswer.member.ingest.changes import (
+    NO_TEXT,
+    UNMARKED,
+    Outcome,
+    Rules,
+    apply_change,
+    compare_versions,
+    get_marking_level,
+    get_stored_form,
+)
+from fedanswer.member.ingest.recovery import Candidates, Recovery
+from fedanswer.member.ingest.resolution import Resolver
+
+_encode_document = msgspec.msgpack.Encoder().encode
+
+
+class _Record(msgspec.Struct, gc=False):
+    """One ID's stored version, its version after the batch, and the last change that applied."""
+
+    stored: Document | None
+    result: Document | None
+    change: Document
+
+
+class BatchPlan(NamedTuple):
+    """`ids` to `marking_indexes` describe the changes, and the others the records that they leave.
+
+    A change of `new_indexes` adds a record that the silo has never had, and one of
+    `marking_indexes` raises a stored record's marking. `write` has the records that `is_written`.
+    `earlier_pairs` are the keys and digests of the versions that the batch itself replaces.
+    """
+
+    ids: list[str]
+    change_keys: Array
+    outcomes: list[Outcome]
+    new_indexes: set[int]
+    marking_indexes: set[int]
+    replaced_row_count: int
+    records: list[Document]
+    keys: Array
+    digests: Array
+    is_written: Array
+    earlier_pairs: tuple[Array, Array]
+    candidates: Candidates | None
+    write: WritePlan
+
+
+def plan_batch(
+    store: DocumentStore, changes: Sequence[Document], rules: Rules, recovery: Recovery | None
+) -> BatchPlan:
+    return _Planner(store, changes, rules, recovery).create_plan()
+
+
+class _Planner:
+    def __init__(
+        self,
+        store: DocumentStore,
+        changes: Sequence[Document],
+        rules: Rules,
+        recovery: Recovery | None,
+    ) -> None:
+        self._store, self._changes, self._rules, self._recovery = store, changes, rules, recovery
+        self._retraction_version, self._snapshot = store.retraction_version, store.snapshot
+        self._rows = [get_stored_form(item, rules.source or DEFAULT_SOURCE) for item in changes]
+        self._encoded = list(map(_encode_document, self._rows))
+        self._digests = compute_digests(self._encoded)
+        self._ids = [item.id for item in changes]
+        self._references = pack_references(map(store.get_reference, self._ids))
+        self._stored_digests = store.find_digests(self._snapshot, self._references)
+        self._outcomes = [Outcome.UNCHANGED] * len(changes)
+        self._new_indexes: set[int] = set()
+        self._marking_indexes: set[int] = set()
+        self._records: dict[str, _Record] = {}
+        self._earlier_versions: list[Document] = []
+
+    def create_plan(self) -> BatchPlan:
+        store, ids = self._store, self._ids
+        changed_ids = set(compress(ids, (self._stored_digests != self._digests).tolist()))
+        is_changed = np.fromiter(map(changed_ids.__contains__, ids), np.bool_, len(ids))
+        indexes = np.flatnonzero(is_changed).tolist()
+        was_stored = is_changed & (self._stored_digests != NO_VERSION)
+        documents = store.read_by_references(self._snapshot, self._references[was_stored])
+        changes = [self._changes[index] for index in indexes]
+        stored = {item.id: item for item in documents if item}
+        resolver = Resolver(store, self._snapshot, changes, stored, self._rules, self._recovery)
+        for index, change in zip(indexes, changes, strict=True):
+            ids[index] = resolver.resolve_id(change)
+        block_check = BlockCheck(store, changes)
+        is_blocked = self._find_blocked(block_check, indexes, resolver.stored)
+        for index, is_skipped in zip(indexes, is_blocked.tolist(), strict=True):
+            if not is_skipped:
+                self._apply_row(index, resolver)
+            elif not self._changes[index].tombstone:
+                self._outcomes[index] = Outcome.RETRACTED
+        blocked_ids = {ids[index] for index in compress(indexes, is_blocked.tolist())}
+        retracted_ids = store.find_retracted([item.id for item in resolver.further_changes])
+        for change in resolver.further_changes:
+            if change.id not in retracted_ids and blocked_ids.isdisjoint(change.linked_ids):
+                self._apply_change(change, change, resolver.stored, Rules(None))
+
+        def find_blocked_ids() -> set[str]:
+            is_now_blocked = self._find_blocked(block_check, indexes, resolver.stored)
+            return {
+                ids[index] for index in compress(indexes, is_now_blocked.tolist())
+            } - blocked_ids
+
+        return self._finish_plan(is_changed, resolver, find_blocked_ids)
+
+    def _find_blocked(
+        self, check: BlockCheck, indexes: list[int], stored: dict[str, Document]
+    ) -> Array:
+        """A known record that only has a retracted one's content can be recovered and marked."""
+        is_repeated = check.find_repeated()
+        for row in np.flatnonzero(is_repeated).tolist():
+            change, document_id = self._changes[indexes[row]], self._ids[indexes[row]]
+            if (record := stored.get(document_id)) and not record.tombstone:
+                is_marking = get_marking_level(change) > get_marking_level(record)
+                is_own = is_marking or record.text == change.text or record.outdated_source
+                is_repeated[row] = not is_own
+            elif self._recovery and self._recovery.is_id_missing(document_id):
+                is_repeated[row] = False
+        return np.asarray(is_repeated | check.find_retracted())
+
+    def _apply_row(self, index: int, resolver: Resolver) -> None:
+        row, document_id, change = self._rows[index], self._ids[index], self._changes[index]
+        stored = resolver.stored.get(document_id)
+        own_id = get_own_id(stored) if stored and row.id == document_id else row.id
+        linked_ids = resolver.linked_ids.get(document_id) or ()
+        if stored and stored.identity != "legacy" and not stored.tombstone:
+            linked_ids = stored.linked_ids
+        if own_id != document_id or linked_ids:
+            alias_ids = (own_id,) * (own_id != document_id)
+            row = replace(row, id=document_id, alias_ids=alias_ids, linked_ids=linked_ids)
+        outcome = self._outcomes[index] = self._apply_change(
+            row, change, resolver.stored, self._rules
+        )
+        if stored:
+            if get_marking_level(row) > get_marking_level(stored) and not stored.tombstone:
+                self._marking_indexes.add(index)
+        elif outcome in (Outcome.ADDED, Outcome.UNCHANGED) and not row.tombstone:
+            is_known = self._recovery and self._recovery.is_id_known(document_id)
+            if not is_known and change.id not in resolver.replaced_row_ids:
+                self._new_indexes.add(index)
+
+    def _apply_change(
+        self, row: Document, change: Document, stored: dict[str, Document], rules: Rules
+    ) -> Outcome:
+        if not (record := self._records.get(row.id)):
+            record = self._records[row.id] = _Record(stored.get(row.id), stored.get(row.id), change)
+        outcome, result = apply_change(previous := record.result, row, rules)
+        if outcome is Outcome.DELETED and previous and result:
+            keys = list_content_keys(previous, self._store.get_reference)
+            result = replace(result, text=encode_item(keys) or NO_TEXT)
+        elif previous is None and row.tombstone == "absence":
+            is_missing = self._recovery and self._recovery.is_id_missing(row.id)
+            outcome, result = (Outcome.DELETED, result) if is_missing else (outcome, None)
+        if previous and previous is not record.stored:
+            self._earlier_versions.append(previous)
+        if result is not row and (row.tombstone or get_marking_level(row) != UNMARKED):
+            self._earlier_versions.append(row)  # A recovery then knows that this change is old.
+        record.result, record.change = result, change
+        return outcome
+
+    def _finish_plan(
+        self, is_changed: Array, resolver: Resolver, find_blocked_ids: Callable[[], set[str]]
+    ) -> BatchPlan:
+        store = self._store
+        changed = [item for item in self._records.values() if item.result]
+        results = [item.result for item in changed if item.result]
+        encoded = list(map(_encode_document, results))
+        references = pack_references(store.get_reference(item.id) for item in results)
+        digests, stored_digests = (
+            compute_digests(encoded),
+            store.find_digests(self._snapshot, references),
+        )
+        is_written = digests != stored_digests
+        is_written &= np.array([item.result != item.stored for item in changed], np.bool_)
+        digests[~is_written] = stored_digests[~is_written]
+        written_ids = [item.id for item in compress(results, is_written.tolist())]
+        write = WritePlan(
+            list(compress(encoded, is_written.tolist())),
+            references[is_written],
+            np.concatenate([self._references, references]),
+            np.concatenate([self._stored_digests, stored_digests]),
+            self._retraction_version,
+            lambda: np.fromiter(map(find_blocked_ids().__contains__, written_ids), np.bool_),
+        )
+        change_keys = get_prefixes(self._references)
+        _, first_indexes = np.unique(change_keys[~is_changed], return_index=True)
+        unchanged = np.flatnonzero(~is_changed)[first_indexes]
+        keys = np.append(get_prefixes(references), change_keys[unchanged])
+        digests = np.append(digests, self._digests[unchanged])
+        rows = [self._rows[index] for index in unchanged.tolist()]
+        for index, change in enumerate(self._changes if resolver.has_other_ids else ()):
+            if self._ids[index] != change.id:
+                change_keys[index] = int.from_bytes(
+                    store.get_reference(self._ids[index])[:8], "little"
+                )
+        earlier_keys = pack_references(store.get_reference(d.id) for d in self._earlier_versions)
+        earlier_digests = compute_digests(map(_encode_document, self._earlier_versions))
+        candidates = None
+        if self._recovery:
+            records = changed + [_Record(row, row, row) for row in rows]
+            candidates = _describe_candidates(records, keys, digests, self._rules)
+        return BatchPlan(
+            self._ids,
+            change_keys,
+            self._outcomes,
+            self._new_indexes,
+            self._marking_indexes,
+            len(resolver.replaced_row_ids),
+            results + rows,
+            keys,
+            digests,
+            np.append(is_written, np.zeros(len(rows), np.bool_)),
+            (get_prefixes(earlier_keys), earlier_digests),
+            candidates,
+            write,
+        )
+
+
+def _describe_candidates(
+    records: list[_Record], keys: Array, digests: Array, rules: Rules
+) -> Candidates:
+    results = [item.result or item.change for item in records]
+    forms = []
+    for record, result in zip(records, results, strict=True):
+        if record.change.tombstone or result.tombstone:
+            row = get_stored_form(record.change, rules.source or DEFAULT_SOURCE)
+            forms.append(replace(row, id=result.id, alias_ids=result.alias_ids))
+        else:
+            legacy = get_legacy_form(record.change)
+            if result.id in legacy.alias_ids:
+                legacy = replace(legacy, alias_ids=(legacy.id,))
+            forms.append(replace(legacy, id=result.id))
+    return Candidates(
+        keys,
+        digests,
+        compute_digests(map(_encode_document, forms)),
+        is_hidden=np.array([bool(d.tombstone) or d.is_restricted for d in results], np.bool_),
+        is_ordered=np.array([bool(item.version) for item in results], np.bool_),
+        is_stricter_or_newer=np.array(list(map(_is_stricter_or_newer, records, results)), np.bool_),
+    )
+
+
+def _is_stricter_or_newer(record: _Record, result: Document) -> bool:
+    if not (stored := record.stored):
+        return False
+    is_stricter = not stored.tombstone and get_marking_level(result) > get_marking_level(stored)
+    return is_stricter or compare_versions(result, stored) == 1

@@ -1,0 +1,168 @@
+"""The documents that a disk lacks, and which versions an import may confirm until it has them."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.member.index.arrays import find_sorted
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
+from fedanswer.member.ingest.changes import Rules
+from fedanswer.member.silo.import_history import VersionTable, create_table, list_imported_versions
+from fedanswer.member.silo.ledger import Versions
+
+
+class Origin(NamedTuple):
+    """The import that wrote an entry. See `Versions`."""
+
+    label: str | None
+    source: str
+    is_loss: bool = False
+
+
+class Candidates(NamedTuple):
+    """The versions that a batch would leave.
+
+    `other_digests` are those of a row as an earlier release stored it, or of a tombstone's change.
+    One that `is_hidden` is deleted or restricted. `is_stricter_or_newer` is relative to the disk.
+    """
+
+    keys: Array
+    digests: Array
+    other_digests: Array
+    is_hidden: Array
+    is_ordered: Array
+    is_stricter_or_newer: Array
+
+
+class Selection(NamedTuple):
+    """A version that `is_provisional` is written, but its document stays missing.
+
+    Later rows can then build on it. The ledger has had each version that `is_known`.
+    """
+
+    is_recorded: Array
+    is_provisional: Array
+    is_known: Array
+
+
+class Recovery:
+    """`is_missing` has one element for each row of `expected`.
+
+    The caller serializes the changes. `missing_counts` is replaced and never modified.
+    """
+
+    def __init__(
+        self,
+        chain: list[Versions],
+        expected: VersionTable,
+        is_missing: Array,
+        get_reference: Callable[[str], bytes],
+    ) -> None:
+        self._expected, self._is_missing, self._get_reference = expected, is_missing, get_reference
+        keys, digests, entry_indexes = list_imported_versions(chain)
+        self._history = create_table(keys ^ digests, digests, entry_indexes)
+        self._marked_versions = np.frombuffer(b"".join(e.marked_versions for e in chain), "<u8")
+        self._origins = [Origin(entry.label, entry.source) for entry in chain]
+        last_indexes = {origin: index for index, origin in enumerate(self._origins)}
+        origins = sorted(last_indexes, key=last_indexes.__getitem__)
+        self.missing_counts = dict.fromkeys(origins, 0)  # Oldest first.
+        self._count_missing(np.flatnonzero(is_missing), 1)
+
+    def is_id_known(self, document_id: str) -> bool:
+        return self._find_row(document_id) is not None
+
+    def is_id_missing(self, document_id: str | None) -> bool:
+        row = None if document_id is None else self._find_row(document_id)
+        return row is not None and bool(self._is_missing[row])
+
+    def list_missing_keys(self, is_selected: Callable[[Origin], bool] = bool) -> Array:
+        rows = np.flatnonzero(self._is_missing)
+        rows = rows[self._select_entries(self._expected.entry_indexes[rows], is_selected)]
+        return np.asarray(self._expected.keys[rows])
+
+    def list_marked_keys(self) -> Array:
+        """Return the missing documents that are restricted or SARs."""
+        keys, digests, _ = (column[self._is_missing] for column in self._expected)
+        return np.asarray(keys[np.isin(keys ^ digests, self._marked_versions)])
+
+    def select_versions(self, candidates: Candidates, rules: Rules) -> Selection:
+        """Confirm no version that may precede the confirmed one, unless a snapshot declares it."""
+        keys, digests, other_digests, is_hidden, is_ordered, is_stricter_or_newer = candidates
+        expected, entry_indexes = self._expected.find_versions(keys)
+        is_missing, positions = find_sorted(self._expected.keys, keys)
+        is_missing[is_missing] = self._is_missing[positions]
+        history_indexes = self._history.find_versions(keys ^ digests)[1]
+        is_known = self._history.find_versions(keys ^ other_digests)[1] >= 0
+        is_known |= history_indexes >= 0
+        is_recorded = (expected == NO_VERSION) | (expected == ANY_VERSION)
+        is_recorded |= (expected == digests) | (expected == other_digests)
+        is_recorded |= (is_hidden & ~is_known) | (rules.source is None)
+        # The ledger does not have the earlier versions of the baseline's documents.
+        is_old = is_known | self._select_entries(entry_indexes, lambda item: item.label is None)
+        is_recorded |= ~is_missing & (~is_old | is_stricter_or_newer)
+        is_later = history_indexes > self._history.find_versions(keys ^ expected)[1]
+        is_recorded |= is_later & self._select_entries(entry_indexes, lambda item: item.is_loss)
+        if rules.mode == "snapshot":
+            is_foreign = self._select_entries(entry_indexes, lambda o: rules.is_foreign(o.source))
+            is_recorded |= ~(is_missing & (is_foreign | (is_ordered & is_known)))
+        return Selection(is_recorded, ~is_recorded & is_missing, is_known | (is_old & ~is_missing))
+
+    def add_versions(self, keys: Array, digests: Array, origin: Origin) -> None:
+        """Note that the ledger and the disk now have these versions of the distinct `keys`."""
+        self.discard_keys(keys)
+        is_found, positions = find_sorted(self._expected.keys, keys)
+        self._expected.digests[positions] = digests[is_found]
+        self._expected.entry_indexes[positions] = len(self._origins)
+        self._origins.append(origin)
+
+    def find_unconfirmed(self, keys: Array, digests: Array) -> Array:
+        """Return which of these versions are missing, or differ from the ledger's."""
+        is_unconfirmed = self._expected.find_versions(keys)[0] != digests
+        is_found, positions = find_sorted(self._expected.keys, keys)
+        is_unconfirmed[is_found] |= self._is_missing[positions]
+        return np.asarray(is_unconfirmed)
+
+    def find_repeated(self, keys: Array, digests: Array) -> Array:
+        """Return which of these versions are exactly the missing ones."""
+        is_expected = self._expected.find_versions(keys)[0] == digests
+        return np.asarray(is_expected & self.find_unconfirmed(keys, digests))
+
+    def discard_keys(self, keys: Array) -> None:
+        """Stop waiting for the distinct `keys`."""
+        positions = find_sorted(self._expected.keys, keys)[1]
+        self._count_missing(positions[self._is_missing[positions]], -1)
+        self._is_missing[positions] = False
+
+    def group_losses(self, keys: Array, stored: Array) -> Iterator[tuple[Array, Array, Origin]]:
+        """Yield the `stored` digests of the missing `keys`, by the import that had supplied them.
+
+        An absent document, and a version that the ledger never had, get NO_VERSION.
+        """
+        digests, entry_indexes = self._history.find_versions(keys ^ stored)
+        order = np.argsort(entry_indexes)
+        for group in np.split(order, np.flatnonzero(np.diff(entry_indexes[order])) + 1):
+            if len(group):
+                index = entry_indexes[group[0]]
+                origin = self._origins[index] if index >= 0 else Origin("", "")
+                yield keys[group], digests[group], origin._replace(is_loss=True)
+
+    def _find_row(self, document_id: str) -> int | None:
+        keys = self._expected.keys
+        key = np.uint64(int.from_bytes(self._get_reference(document_id)[:8], "little"))
+        row = int(keys.searchsorted(key))
+        is_found = row < len(keys) and keys[row] == key
+        return row if is_found and self._expected.digests[row] != NO_VERSION else None
+
+    def _select_entries(self, entry_indexes: Array, is_selected: Callable[[Origin], bool]) -> Array:
+        indexes = np.unique(entry_indexes[entry_indexes >= 0]).tolist()
+        return np.isin(entry_indexes, [i for i in indexes if is_selected(self._origins[i])])
+
+    def _count_missing(self, positions: Array, sign: int) -> None:
+        counts = Counter(self.missing_counts)
+        groups = np.unique(self._expected.entry_indexes[positions], return_counts=True)
+        for index, count in zip(*(array.tolist() for array in groups), strict=True):
+            counts[self._origins[index]] += sign * count
+        self.missing_counts = {origin: count for origin, count in counts.items() if count}

@@ -1,0 +1,180 @@
+"""Finds the stored record of each change, which may have another ID than the change."""
+
+from collections.abc import Mapping, Sequence
+from functools import cached_property
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH, Document
+from fedanswer.member.compat import adoption
+from fedanswer.member.index.identity_keys import (
+    compute_content_alias,
+    compute_id_alias,
+    compute_source_key,
+    get_own_id,
+    is_keyless,
+)
+from fedanswer.member.index.snapshot import Snapshot
+from fedanswer.member.index.store import DocumentStore
+from fedanswer.member.index.types import KEYLESS_FLAG
+from fedanswer.member.ingest.changes import UNMARKED, Rules, extract_restriction, get_marking_level
+from fedanswer.member.ingest.recovery import Recovery
+
+_SHARED_IDENTITIES = ("content", "message_id")  # Two sources that have one hold the same record.
+
+
+class Resolver:
+    """Resolves `changes` against `snapshot`. `stored` has every document that it has read.
+
+    `further_changes` apply to other copies of the records. `replaced_row_ids` are the own IDs of
+    the changes that continue a row without a key, of another source or of an earlier release.
+    """
+
+    def __init__(
+        self,
+        store: DocumentStore,
+        snapshot: Snapshot,
+        changes: Sequence[Document],
+        stored: dict[str, Document],
+        rules: Rules,
+        recovery: Recovery | None,
+    ) -> None:
+        self.stored = stored
+        self.further_changes: list[Document] = []
+        self.replaced_row_ids: set[str] = set()
+        self.linked_ids: dict[str, tuple[str, ...]] = {}
+        self._store, self._snapshot, self._changes = store, snapshot, changes
+        self._rules, self._recovery = rules, recovery
+        self._targets: dict[str, str] = {}
+        self._claimed_ids: set[str] = set()
+        self._has_aliases = any(len(view.segment.alias_index[0]) for view in snapshot.views)
+        self._copies: Mapping[int, list[Document]] = {}
+        if self._has_aliases:
+            keys = [compute_id_alias(item.id) for item in changes]
+            keys += (compute_content_alias(item) for item in changes if not item.tombstone)
+            self._copies = store.read_by_aliases(snapshot, np.array(keys, np.uint64))
+            stored |= {item.id: item for group in self._copies.values() for item in group}
+        ids = {n for d in changes if d.identity == "path" and get_marking_level(d) for n in d.alias_ids}
+        if store.count_by_source().keys() & {0, KEYLESS_FLAG}:  # Of earlier releases.
+            ids |= {n for d in changes for n in (*d.alias_ids, *adoption.list_merged_ids(d))}
+        stored |= store.read_by_ids(snapshot, ids)
+
+    def resolve_id(self, change: Document) -> str:
+        """Return the ID under which the record of `change` is stored."""
+        if not (self.stored or self._recovery):
+            return change.id
+        records = [self.stored[change.id]] if change.id in self.stored else []
+        if self._copies:
+            copies = self._copies.get(compute_id_alias(change.id), ())
+            records += (item for item in copies if get_own_id(item) == change.id)
+        if change.id not in self._targets:
+            self._targets[change.id] = self._choose_id(change, records)
+            self._claimed_ids.add(self._targets[change.id])
+        target = self._targets[change.id]
+        if get_marking_level(change) != UNMARKED:
+            is_file = change.identity == "path"
+            records += (d for d in self._list_copies(change) if d.identity == "legacy" or is_file)
+            adopted = self.stored.get(change.alias_ids[0]) if is_file and change.alias_ids else None
+            records += [adopted] if adopted and adopted.text == change.text else []
+            self.further_changes += (
+                replace(extract_restriction(change), id=item.id, version=b"")
+                for item in records
+                if item.id != target and (is_file or item.id not in self._claimed_ids)
+            )
+        return target
+
+    def _choose_id(self, change: Document, records: list[Document]) -> str:
+        rules = self._rules
+        if own := [item for item in records if not rules.is_foreign(item.source)]:
+            record = max(own, key=lambda item: (item.source == rules.source, not item.tombstone))
+            if is_keyless(record) and record.source != rules.source and not record.tombstone:
+                self.replaced_row_ids.add(change.id)
+            return record.id
+        if records:
+            return self._get_shared_id(change) or records[0].id
+        return change.id if change.tombstone or change.keeps_text else self._adopt_record(change)
+
+    def _get_shared_id(self, change: Document) -> str | None:
+        """Return the ID of this source's copy of a record that another source has too."""
+        if change.identity not in _SHARED_IDENTITIES:
+            return None
+        suffix = f"@{compute_source_key(str(self._rules.source)):08x}"
+        return change.id[: MAX_DOCUMENT_ID_LENGTH - len(suffix)] + suffix
+
+    def _list_copies(self, change: Document) -> list[Document]:
+        """Return the documents without a key that have exactly the content of `change`."""
+        if not self._copies or change.tombstone:
+            return []
+        return [
+            item
+            for item in self._copies.get(compute_content_alias(change), ())
+            if item.text == change.text
+            and item.fields in ((), change.fields)
+        ]
+
+    def _adopt_record(self, change: Document) -> str:
+        """Return the ID of a new record. Unless it has a key, it keeps an earlier release's."""
+        aliases = (
+            self.stored[n] for n in adoption.list_legacy_ids(change, self.stored.__contains__)
+        )
+        forms = [item for item in aliases if adoption.is_earlier_form(item, change)]
+        forms = [item for item in forms if item.id not in self._claimed_ids]
+        rows = [item for item in forms if is_keyless(item)]
+        forms = [item for item in forms if item not in rows] or rows[:1]
+        identities = ("legacy", "content") if change.identity == "key" else ("legacy",)
+        copies = [
+            item
+            for item in self._list_copies(change)
+            if item.identity in identities
+            and not (item.id in self._claimed_ids or self._rules.is_foreign(item.source))
+        ]
+        target = change.id
+        if forms or (copies and change.identity != "key"):
+            record, *forms = forms or copies[:1]
+            target = record.id
+            siblings = (n for name in change.linked_ids for n in self._successors.get(name, ()))
+            self.linked_ids[target] = (*(item.id for item in forms), *siblings)
+            self.replaced_row_ids.update([change.id] * is_keyless(record))
+        elif copies:
+            forms = copies[:1]
+            self.replaced_row_ids.update([change.id] * is_keyless(copies[0]))
+        elif self._recovery:
+            target = self._find_expected_id(change, self._recovery)
+        for item in forms:
+            self._add_link(item.id, [target])
+        for name in adoption.list_merged_ids(change):
+            merged = self.stored.get(name)
+            is_stored = merged and adoption.is_earlier_form(merged, change)
+            is_expected = not merged and self._recovery and self._recovery.is_id_missing(name)
+            if (is_stored or is_expected) and name not in self._claimed_ids:
+                self._add_link(name, [change.id, *self._successors[name]])
+        return target
+
+    def _find_expected_id(self, change: Document, recovery: Recovery) -> str:
+        """Return the ID under which the lost disk had `change`."""
+        if recovery.is_id_known(change.id) and not recovery.is_id_missing(
+            self._get_shared_id(change)
+        ):
+            return change.id
+        names = [
+            *adoption.list_legacy_ids(change, recovery.is_id_known),
+            self._get_shared_id(change),
+        ]
+        for name in filter(None, names):
+            is_free = name not in self._claimed_ids and name not in self.stored
+            if is_free and recovery.is_id_missing(name):
+                return name
+        return change.id
+
+    def _add_link(self, stored_id: str, linked_ids: list[str]) -> None:
+        self._claimed_ids.add(stored_id)
+        self.further_changes.append(adoption.create_link(stored_id, linked_ids))
+
+    @cached_property
+    def _successors(self) -> Mapping[str, list[str]]:
+        return adoption.list_successors(self._changes)
+
+    @property
+    def has_other_ids(self) -> bool:
+        return any(own_id != target for own_id, target in self._targets.items())

@@ -1,0 +1,264 @@
+"""One import: which changes wait for the end of its input, and whether it succeeds."""
+
+import time
+from collections.abc import Iterable, Sequence
+from contextlib import ExitStack, closing
+from typing import Self
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.sources import (
+    ALWAYS_DELETABLE_COUNT,
+    DEFAULT_MAX_DELETED_PERCENT,
+    DEFAULT_SOURCE,
+    LEGACY_SOURCE,
+)
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.types import ImportCounts
+from fedanswer.member.ingest.changes import Outcome, Rules, extract_restriction
+from fedanswer.member.ingest.commands import list_source_keys, split_deletions
+from fedanswer.member.ingest.keyless import KeylessReview, count_keyless_rows
+from fedanswer.member.ingest.recovery import Origin
+from fedanswer.member.ingest.sources import SourceState, merge_settings
+from fedanswer.member.ingest.spool import Spool
+from fedanswer.member.ingest.writing import ImportWriter, ReportResult
+from fedanswer.member.silo.admin.messages import StartImport
+from fedanswer.member.silo.imports import ImportTracker
+
+MAX_NAMED_IDS = 3
+_CHANGES = Outcome.ADDED, Outcome.UPDATED, Outcome.DELETED
+
+
+class ImportSession:
+    """A context manager. Pass it all batches, and then call `finish_import`.
+
+    A snapshot of a source that has documents applies only markings until it has been read whole.
+    Its methods raise FedanswerError for an import that is refused, or applied only in part.
+    """
+
+    def __init__(
+        self,
+        tracker: ImportTracker,
+        command: StartImport,
+        report_result: ReportResult,
+        process_count: int = 1,
+    ) -> None:
+        self._tracker, self._command = tracker, command
+        self._source = source = command.source or DEFAULT_SOURCE
+        if source == LEGACY_SOURCE:
+            raise UsageError("invalid_option", f"{source=} is reserved for earlier releases")
+        state = tracker.sources.get_state(source) or SourceState()
+        self._settings = self._remembered = merge_settings(state.settings, command.settings)
+        if (
+            not command.source
+        ):  # Such a command deletes nothing and rejects no row, unless it says so.
+            self._settings = command.settings
+            changes = replace(command.settings, max_deleted_percent=None, reader_options=None)
+            self._remembered = merge_settings(state.settings, changes)
+        self._mode, self._is_append = self._settings.mode, self._remembered.mode == "append"
+        self._writer = ImportWriter(
+            tracker,
+            Rules(source, self._mode, self._mode is None and tracker.collection.outdated_count > 0),
+            Origin(command.label, source),
+            report_result,
+            process_count,
+            command.is_dry_run,
+        )
+        self._spools_by_id: dict[str, Spool] = {}
+        self._seen_keys: list[Array] = []
+        self._deleted_count = 0
+
+    def __enter__(self) -> Self:
+        tracker, source = self._tracker, self._source
+        with ExitStack() as stack:
+            if self._mode == "snapshot" and not self._command.is_dry_run:
+                stack.enter_context(tracker.sources.get_snapshot_lock(source))
+            self._writer.recovery = stack.enter_context(tracker.use_recovery())
+            directory = tracker.collection.store.builder.directory.parent
+            self._changes = stack.enter_context(closing(Spool(directory)))
+            self._new_rows = stack.enter_context(closing(Spool(directory)))
+            self._keyless = KeylessReview(tracker, source, self._mode is not None)
+            self._source_keys = self._list_source_keys()
+            missing = tracker.get_missing_imports()
+            self._is_missing = any(item.source == self._command.label for item in missing)
+            if not self._command.is_dry_run:
+                times = {} if tracker.sources.get_state(source) else {"updated_at_s": time.time()}
+                tracker.sources.update_state(source, settings=self._remembered, **times)
+            self._resources = stack.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._resources.close()
+
+    def import_batches(self, batches: Iterable[Sequence[Document]]) -> None:
+        """Return once each change is committed, or waits for `finish_import`."""
+        self._writer.write_batches(map(self._defer_changes, batches))
+
+    def handle_pause(self) -> None:
+        """Note that a stream is alive, and has no more rows for now. It may never finish."""
+        if not all(self._writer.unconfirmed_ids.copy().values()):
+            self._check_recovery()
+        if self._tracker.is_complete and not self._is_missing:
+            self._writer.recovery = None
+        if self._mode != "snapshot" and not self._command.is_dry_run:
+            self._tracker.sources.update_state(self._source, updated_at_s=time.time())
+
+    def finish_import(self, rejected_count: int) -> None:
+        """Call this after the whole input, of which the readers rejected `rejected_count` rows."""
+        writer, keyless = self._writer, self._keyless
+        rejected_count += writer.counts.rejected_count
+        absent_keys = np.setdiff1d(
+            self._source_keys, np.concatenate([self._source_keys[:0], *self._seen_keys])
+        )
+        self._check_deleted_count(len(absent_keys) + self._deleted_count)
+        writer.write_batches(self._changes.read_batches())
+        ambiguity = None if self._is_append else keyless.find_ambiguity()
+        vanished_count = 0 if self._command.confirms_new_rows else keyless.count_vanished_rows()
+        withheld_count = self._new_rows.change_count if ambiguity or vanished_count else 0
+        if withheld_count:
+            writer.report_counts(ImportCounts(withheld_count=withheld_count))
+        else:
+            writer.write_batches(self._new_rows.read_batches())
+        if len(absent_keys) and not rejected_count:
+            self._delete_absent_documents(absent_keys)
+        if ambiguity and withheld_count:
+            message = (
+                f"row_count={withheld_count} new rows without a key were not imported. They may be "
+                f"edits of stored rows, because {ambiguity}. Name the key with --column id=COLUMN, "
+                "or pass --mode snapshot if the input has all of the source's rows, or --mode "
+                "append if its rows never change."
+            )
+            raise FedanswerError("mode_required", message)
+        self._record_completion(rejected_count, withheld_count)
+        if withheld_count:
+            message = (
+                f"row_count={withheld_count} new rows wait, because the input lacks "
+                f"row_count={vanished_count} retracted rows without a key, and one of them may be "
+                "an edit of those. Remove any such row from the source, and then repeat the import "
+                "with --confirm-new-rows."
+            )
+            raise FedanswerError("confirmation_required", message)
+        if len(absent_keys) and rejected_count:
+            message = (
+                f"document_count={len(absent_keys)} documents that the snapshot lacks were not "
+                f"deleted, because it had {rejected_count=} rows. Correct them, and repeat it."
+            )
+            raise FedanswerError("incomplete_snapshot", message)
+        self._check_recovery()
+        self._check_unadopted_rows()
+
+    def _list_source_keys(self) -> Array:
+        """Return what a snapshot deletes unless it has it, missing documents included."""
+        if self._mode != "snapshot":
+            return np.empty(0, np.uint64)
+        keys = list_source_keys(self._tracker, self._source)
+        if recovery := self._writer.recovery:
+            earlier = Origin(self._command.label, "")  # Release 0.4.0 knew only the paths.
+            with self._tracker.lock:
+                keys = np.setdiff1d(keys, recovery.list_missing_keys())
+                own_keys = recovery.list_missing_keys(
+                    lambda item: item.source == self._source or item == earlier
+                )
+            keys = np.append(keys, own_keys)
+        return keys
+
+    def _defer_changes(self, changes: Sequence[Document]) -> Sequence[Document]:
+        """Return the changes to commit now, and spool the others."""
+        keyless, is_guarded = self._keyless, len(self._source_keys) > 0
+        keyless.count_rows(changes)
+        is_reviewed = not self._is_append and any(map(keyless.is_suspect, changes))
+        if not (is_guarded or is_reviewed or self._spools_by_id):
+            return changes
+        plan, immediate = self._writer.plan_changes(changes), []
+        keyless.add_plan(changes, plan)
+        if is_guarded:
+            self._seen_keys.append(plan.change_keys)
+            self._deleted_count += plan.outcomes.count(Outcome.DELETED)
+        for index, (change, outcome) in enumerate(zip(changes, plan.outcomes, strict=True)):
+            spool = self._spools_by_id.get(change.id)
+            if index in plan.marking_indexes:
+                immediate += [extract_restriction(change)] * bool(spool)
+            elif spool is None:
+                if is_reviewed and index in plan.new_indexes and keyless.is_suspect(change):
+                    spool = self._spools_by_id[change.id] = self._new_rows
+                elif is_guarded and outcome in _CHANGES:
+                    spool = self._spools_by_id[change.id] = self._changes
+            if spool:
+                spool.add_change(change)
+            else:
+                immediate.append(change)
+        return immediate
+
+    def _check_deleted_count(self, deleted_count: int) -> None:
+        max_deleted_percent = self._settings.max_deleted_percent
+        if max_deleted_percent is None:
+            max_deleted_percent = DEFAULT_MAX_DELETED_PERCENT
+        document_count = len(self._source_keys)
+        if deleted_count > max(ALWAYS_DELETABLE_COUNT, document_count * max_deleted_percent / 100):
+            message = (
+                f"The snapshot would delete {deleted_count=} of {document_count=} documents of "
+                f"source={self._source!r}, more than {max_deleted_percent=:g} allows. "
+                "Only its markings were applied. If it is complete, raise --max-deleted-percent."
+            )
+            raise FedanswerError("too_many_deletions", message)
+
+    def _delete_absent_documents(self, keys: Array) -> None:
+        writer, store = self._writer, self._tracker.collection.store
+        if self._command.is_dry_run:
+            writer.report_counts(ImportCounts(deleted_count=len(keys)))
+            return
+        writer.write_batches(
+            split_deletions(d.id for d in store.read_by_keys(keys) if not d.tombstone)
+        )
+        if writer.recovery:
+            deleted_count = self._tracker.record_absence(keys, writer.origin)
+            writer.report_counts(ImportCounts(deleted_count=deleted_count))
+
+    def _record_completion(self, rejected_count: int, withheld_count: int) -> None:
+        """An input of which every row was rejected does not make its source current."""
+        counts = self._writer.counts
+        is_unread = rejected_count and sum(counts) == counts.rejected_count
+        if self._command.is_dry_run or is_unread:
+            return
+        is_confirmed = self._command.confirms_new_rows and not rejected_count
+        self._keyless.record_result(not withheld_count, is_confirmed)
+        is_current = withheld_count or self._mode == "snapshot" or self._command.confirms_new_rows
+        changes = {"withheld_count": withheld_count} if is_current or self._is_append else {}
+        self._tracker.sources.update_state(self._source, updated_at_s=time.time(), **changes)
+
+    def _check_recovery(self) -> None:
+        """An import that `status` names may have rows that later imports have replaced."""
+        unconfirmed = self._writer.unconfirmed_ids.copy()
+        if ids := [
+            name for name, is_old in unconfirmed.items() if not (is_old and self._is_missing)
+        ]:
+            examples = ", ".join(map(repr, sorted(ids)[:MAX_NAMED_IDS]))
+            message = (
+                f"The silo's recovery did not confirm document_count={len(ids)} (such as "
+                f"{examples}), whose versions may be older than the lost ones. Import a current "
+                "export of the source with --mode snapshot, or what `fedanswer silo status` names, "
+                "in order and with the original options. If this import is newer, then repeat it. "
+                "If neither exists, run `fedanswer silo accept-loss`."
+            )
+            raise FedanswerError("recovery_incomplete", message)
+
+    def _check_unadopted_rows(self) -> None:
+        """A marked row's original may be among the rows that this import did not take over."""
+        if not (self._writer.replaced_row_count and self._writer.new_marked_count):
+            return
+        if self._is_append or self._command.is_dry_run:
+            return
+        sources = {DEFAULT_SOURCE, "", self._source}
+        if self._keyless.has_rows:
+            sources.remove(self._source)
+        if row_count := count_keyless_rows(self._tracker, list(sources)):
+            message = (
+                f"The import is complete, but {row_count=} rows without a key remain from earlier "
+                "imports, and may be the originals of its new marked rows. `fedanswer silo list "
+                f"--source {DEFAULT_SOURCE}` and `--source {LEGACY_SOURCE}` list them, and "
+                "`fedanswer silo delete` removes them."
+            )
+            raise FedanswerError("unadopted_rows", message)

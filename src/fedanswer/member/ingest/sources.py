@@ -1,0 +1,101 @@
+"""What a silo remembers about its sources. The ledger holds it, so a lost disk loses none of it."""
+
+import math
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.sources import SourceSettings
+from fedanswer.member.silo.ledger import SourceValue
+
+_STATE_NAME = "state"
+
+
+class SourceState(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`updated_at_s` is when an import last completed, or else when the first one started."""
+
+    settings: SourceSettings = msgspec.field(default_factory=SourceSettings)
+    updated_at_s: float = 0.0
+    withheld_count: int = 0  # New rows that wait for `--confirm-new-rows`.
+
+    @property
+    def due_at_s(self) -> float:
+        return self.updated_at_s + (self.settings.expected_interval_s or math.inf)
+
+
+def merge_settings(remembered: SourceSettings, requested: SourceSettings) -> SourceSettings:
+    return replace(remembered, **{n: v for n, v in asdict(requested).items() if v is not None})
+
+
+class SourceRegistry:
+    """Thread-safe. `append_value` queues a key and a value for the ledger, and needs `lock`."""
+
+    def __init__(
+        self, lock: threading.RLock, append_value: Callable[[tuple[str, str], bytes], None]
+    ) -> None:
+        self._lock, self._append_value = lock, append_value
+        self._states: dict[str, SourceState] = {}
+        self._counts: dict[tuple[str, str], int] = {}
+        self._snapshot_locks: dict[str, threading.Lock] = defaultdict(threading.Lock)
+        self._stale_times: dict[str, float] = {}
+        self._stale_at_s = math.inf
+
+    def load_values(self, entries: Iterable[SourceValue]) -> None:
+        for entry in entries:
+            if entry.key[1] == _STATE_NAME:
+                self._set_state(entry.key[0], decode_message(entry.value, SourceState))
+            else:
+                self._counts[entry.key] = decode_message(entry.value, int)
+
+    def has_stale_source(self, now_s: float) -> bool:
+        """Return whether a source is overdue, or has withheld rows. This takes no lock."""
+        return now_s > self._stale_at_s
+
+    def get_states(self) -> Mapping[str, SourceState]:
+        return self._states.copy()
+
+    def get_state(self, source: str) -> SourceState | None:
+        return self._states.get(source)
+
+    def get_snapshot_lock(self, source: str) -> threading.Lock:
+        with self._lock:
+            return self._snapshot_locks[source]
+
+    def update_state(self, source: str, **changes: Any) -> None:
+        with self._lock:
+            state = replace(self._states.get(source, SourceState()), **changes)
+            if state != self._states.get(source):
+                self._set_state(source, state)
+                self._append_value((source, _STATE_NAME), encode_message(state))
+
+    def get_row_count(self, source: str, origin: str) -> int:
+        """Return how many rows without a key the file `origin` had in its last import."""
+        return self._counts.get((source, f"rows {origin}"), 0)
+
+    def set_row_count(self, source: str, origin: str, row_count: int) -> None:
+        self._set_count((source, f"rows {origin}"), row_count)
+
+    def is_absence_confirmed(self, source: str, row_id: str) -> bool:
+        """Return whether the member has confirmed that the retracted row has left `source`."""
+        return bool(self._counts.get((source, f"absent {row_id}")))
+
+    def set_absence_confirmed(self, source: str, row_id: str, is_confirmed: bool) -> None:
+        self._set_count((source, f"absent {row_id}"), int(is_confirmed))
+
+    def _set_count(self, key: tuple[str, str], count: int) -> None:
+        with self._lock:
+            if count != self._counts.get(key, 0):
+                self._counts[key] = count
+                self._append_value(key, encode_message(count))
+
+    def _set_state(self, source: str, state: SourceState) -> None:
+        self._states[source] = state
+        self._stale_times[source] = -math.inf if state.withheld_count else state.due_at_s
+        if self._stale_times[source] == math.inf:
+            del self._stale_times[source]
+        self._stale_at_s = min(self._stale_times.values(), default=math.inf)

@@ -1,0 +1,156 @@
+"""Commits the batches of one import in order, and reports what became of each change."""
+
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from itertools import compress
+
+import numpy as np
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.store import WritePlan
+from fedanswer.member.index.types import ImportCounts
+from fedanswer.member.ingest.changes import UNMARKED, Outcome, Rules, get_marking_level
+from fedanswer.member.ingest.planning import BatchPlan, plan_batch
+from fedanswer.member.ingest.recovery import Origin, Recovery, Selection
+from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS, BatchResult
+from fedanswer.member.silo.imports import ImportTracker
+
+# Less is analyzed in this process: sooner than a worker could start, or for a stream.
+MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20
+MAX_IN_PROCESS_BATCH_BYTES = 128 * 2**10
+
+REJECTIONS = (
+    Outcome.FOREIGN_KEY,
+    Outcome.MISSING_KEY,
+    Outcome.CHANGED_ROW,
+    Outcome.MISSING_TEXT,
+    Outcome.DUPLICATE_ID,
+)
+_COUNTED = (
+    Outcome.ADDED,
+    Outcome.UPDATED,
+    Outcome.UNCHANGED,
+    Outcome.RETRACTED,
+    Outcome.DELETED,
+    Outcome.SUPERSEDED,
+)  # In the order of ImportCounts.
+_WRITES = Outcome.ADDED, Outcome.UPDATED, Outcome.DELETED, Outcome.UNCHANGED
+
+ReportResult = Callable[[BatchResult, list[Document]], object]
+
+
+class ImportWriter:
+    """`report_result` receives each batch's result and its blocked documents, in order.
+
+    `unconfirmed_ids` are those that a recovery did not confirm, with whether their version is old.
+    """
+
+    def __init__(
+        self,
+        tracker: ImportTracker,
+        rules: Rules,
+        origin: Origin,
+        report_result: ReportResult,
+        process_count: int = 1,
+        is_dry_run: bool = False,
+    ) -> None:
+        self.tracker, self.rules, self.origin, self.is_dry_run = tracker, rules, origin, is_dry_run
+        self.recovery: Recovery | None = None
+        self.counts = ImportCounts()
+        self.unconfirmed_ids: dict[str, bool] = {}
+        self.replaced_row_count = self.new_marked_count = 0
+        self._report_result, self._process_count = report_result, process_count
+        self._batch_count, self._lock = 0, threading.Lock()
+
+    def plan_changes(self, changes: Sequence[Document]) -> BatchPlan:
+        return plan_batch(self.tracker.collection.store, changes, self.rules, self.recovery)
+
+    def write_batches(self, batches: Iterable[Sequence[Document]]) -> None:
+        writers = map(self._create_writer, filter(None, batches))
+        for _ in self.tracker.collection.run_writers(writers, self._process_count):
+            pass
+
+    def report_counts(self, counts: ImportCounts) -> None:
+        self._add_result(BatchResult(counts), [])
+
+    def report_commit(
+        self, changes: Sequence[Document], plan: BatchPlan, selection: Selection, is_blocked: Array
+    ) -> None:
+        outcomes = self._amend_outcomes(plan, selection, is_blocked)
+        totals = Counter(outcomes)
+        rejected_count = sum(totals[each] for each in REJECTIONS)
+        counts = ImportCounts(*map(totals.__getitem__, _COUNTED))._replace(
+            rejected_count=rejected_count
+        )
+
+        def select_changes(outcome: Outcome) -> list[Document]:
+            pairs = zip(changes, outcomes, strict=True) if totals[outcome] else ()
+            return [change for change, each in pairs if each is outcome]
+
+        skipped_ids = {
+            outcome.name.lower(): [item.id for item in select_changes(outcome)]
+            for outcome in (Outcome.RETRACTED, Outcome.SUPERSEDED, *REJECTIONS)
+            if totals[outcome]
+        }
+        self.replaced_row_count += plan.replaced_row_count
+        self.new_marked_count += sum(
+            get_marking_level(changes[i]) > UNMARKED for i in plan.new_indexes
+        )
+        party_ids = (
+            [] if self.is_dry_run else self.tracker.collection.find_withheld_parties(plan.ids)
+        )
+        result = BatchResult(counts, skipped_ids, list(dict.fromkeys(party_ids)))
+        self._add_result(result, select_changes(Outcome.RETRACTED))
+
+    def _amend_outcomes(
+        self, plan: BatchPlan, selection: Selection, is_blocked: Array
+    ) -> list[Outcome]:
+        """Account for what the recovery, and the retractions since `plan`, have kept out."""
+        for item in compress(plan.records if self.unconfirmed_ids else (), selection.is_recorded):
+            self.unconfirmed_ids.pop(item.id, None)
+        amended = {
+            item.id: Outcome.RETRACTED for item in compress(plan.records, is_blocked.tolist())
+        }
+        for index in np.flatnonzero(~selection.is_recorded & ~is_blocked).tolist():
+            self.unconfirmed_ids[plan.records[index].id] = bool(selection.is_known[index])
+            amended[plan.records[index].id] = Outcome.SUPERSEDED
+        if not amended:
+            return plan.outcomes
+        pairs = zip(plan.ids, plan.outcomes, strict=True)
+        return [amended.get(name, each) if each in _WRITES else each for name, each in pairs]
+
+    def _add_result(self, result: BatchResult, blocked: list[Document]) -> None:
+        with self._lock:
+            self.counts = ImportCounts(*map(sum, zip(self.counts, result.counts, strict=True)))
+            self._report_result(result, blocked)
+
+    def _create_writer(self, changes: Sequence[Document]) -> "_BatchWriter":
+        is_whole = not self._batch_count and len(changes) < MAX_BATCH_DOCUMENTS
+        self._batch_count += 1
+        byte_limit = MAX_IN_PROCESS_IMPORT_BYTES if is_whole else MAX_IN_PROCESS_BATCH_BYTES
+        return _BatchWriter(self, changes, byte_limit)
+
+
+class _BatchWriter:
+    def __init__(self, owner: ImportWriter, changes: Sequence[Document], byte_limit: float) -> None:
+        self.max_in_process_bytes = byte_limit
+        self._owner, self._changes = owner, changes
+
+    def plan_write(self) -> WritePlan:
+        self._plan = self._owner.plan_changes(self._changes)
+        return self._plan.write._replace(encoded=[]) if self._owner.is_dry_run else self._plan.write
+
+    def commit_write(self, segments: Sequence[Segment]) -> bool | None:
+        owner, plan, tracker = self._owner, self._plan, self._owner.tracker
+        if owner.is_dry_run:
+            commit = tracker.select_versions(plan, owner.rules), np.zeros(len(plan.keys), np.bool_)
+        elif result := tracker.commit_batch(plan, segments, owner.rules, owner.origin):
+            commit = result
+            tracker.follow_replay(self._changes)
+        else:
+            return None
+        owner.report_commit(self._changes, plan, *commit)
+        return True

@@ -1,0 +1,127 @@
+"""The client's side of an import."""
+
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from queue import SimpleQueue
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
+
+import msgspec
+
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.common.protocol.document import Change
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.member.index.types import ImportCounts
+from fedanswer.member.ingest.changes import encode_change
+from fedanswer.member.silo.admin.batching import Batcher
+from fedanswer.member.silo.admin.call import open_call
+from fedanswer.member.silo.admin.messages import BatchResult, IncompleteImportError, StartImport
+from fedanswer.member.silo.config import SiloConfig
+
+if TYPE_CHECKING:
+    from fedanswer.importers import RejectedRow
+
+_INCOMPLETE_CODES = (
+    "confirmation_required",
+    "incomplete_snapshot",
+    "mode_required",
+    "recovery_incomplete",
+    "too_many_deletions",
+    "unadopted_rows",
+)
+_REJECTION_CAUSES = {
+    "foreign_key": "belongs to another source; give one of them a composite key",
+    "duplicate_id": (
+        "is that of a stored record with other text, which may be another one; pass --mode upsert "
+        "to replace it, or else name a unique key with --column id=COLUMN, or import the files' "
+        "common directory"
+    ),
+    "missing_key": "has no key, which mode='upsert' needs; set --column id=COLUMN",
+    "changed_row": "differs from its stored row, which mode='append' forbids",
+    "missing_text": "has a placeholder for a text that the silo lacks; import the whole row",
+}
+_SUPERSEDED_CAUSE = "is skipped, because it is not newer than the version that the silo confirmed"
+
+
+class Reporters(NamedTuple):
+    """The callbacks of an import, which the calling thread runs."""
+
+    report_rejection: Callable[["RejectedRow"], object]
+    report_notice: Callable[["RejectedRow"], object]
+    report_blocked: Callable[[str], object]
+    report_withheld_parties: Callable[[str], object]
+
+
+def run_import(
+    config: SiloConfig,
+    command: StartImport,
+    rows: Iterable["Change | RejectedRow"],
+    reporters: Reporters,
+    is_stream: bool,
+) -> ImportCounts:
+    """Send `rows`. If reading them raises, those that were read are imported, but none deleted."""
+    from fedanswer.importers import RejectedRow
+
+    try:
+        msgspec.msgpack.decode(encode_message(command), type=StartImport)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise UsageError("invalid_option", f"The import's options are invalid: {error}") from None
+    totals, rejected_count = [ImportCounts()], 0
+    results: SimpleQueue[BatchResult] = SimpleQueue()
+
+    def receive_results() -> None:
+        """A result can exceed the socket's buffer, so it is read while a batch is sent."""
+        while result := call.receive_result(cast(Any, BatchResult | None)):
+            results.put(result)
+
+    def report_results() -> None:
+        while not results.empty():
+            totals.append((result := results.get()).counts)
+            for code, document_ids in result.skipped_ids.items():
+                cause = _REJECTION_CAUSES.get(code, _SUPERSEDED_CAUSE)
+                for name in document_ids:
+                    row = RejectedRow(command.label, None, code, f"id={name!r} {cause}")
+                    if code == "retracted":
+                        reporters.report_blocked(name)
+                    elif code in _REJECTION_CAUSES:
+                        reporters.report_rejection(row)
+                    else:
+                        reporters.report_notice(row)
+            for name in result.withheld_party_ids:
+                reporters.report_withheld_parties(name)
+
+    with open_call(config, command, None) as call, ThreadPoolExecutor(1, "import") as executor:
+        receiver = executor.submit(receive_results)
+        receiver.add_done_callback(lambda _: results.put(BatchResult(ImportCounts())))
+        try:
+            with Batcher(call.send_message, is_stream) as batcher:
+                try:
+                    for row in rows:
+                        if isinstance(row, RejectedRow):
+                            rejected_count += 1
+                            reporters.report_rejection(row)
+                        elif row.id:
+                            batcher.add_change(encode_change(row))
+                        if not results.empty():
+                            report_results()
+                            if receiver.done():
+                                break
+                except FedanswerError:
+                    batcher.flush_changes()
+                    call.send_message(None)
+                    receiver.exception()
+                    raise
+                batcher.flush_changes()
+            call.send_message(rejected_count)
+            receiver.exception()  # Waits for the last result.
+        finally:
+            call.disconnect()
+    report_results()  # An import that fails has notices too.
+    totals.append(ImportCounts(rejected_count=rejected_count))
+    counts = ImportCounts(*map(sum, zip(*totals, strict=True)))
+    try:
+        receiver.result()
+    except FedanswerError as error:
+        if error.code in _INCOMPLETE_CODES:
+            raise IncompleteImportError(error.code, error.message, counts) from None
+        raise
+    return counts

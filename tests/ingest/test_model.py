@@ -1,0 +1,313 @@
+"""Seeded histories of four sources on the production code. A ready silo equals the model."""
+
+import os
+from collections import Counter
+from contextlib import suppress
+from itertools import count, zip_longest
+from random import Random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import Deletion, Document, Restriction
+from fedanswer.importers.identity import identify_by_content
+from fedanswer.member.ingest import blocking, changes, keyless, recovery, session
+from fedanswer.member.silo.imports import ImportTracker
+from tests.index.support import find_ids
+from tests.silo.machines import Machine, Stores
+
+SEED_COUNT = int(os.environ.get("FEDANSWER_MODEL_SEED_COUNT", "16"))
+SEEDS_PER_TEST, STEP_COUNT = 8, 45
+ALWAYS_DELETABLE_COUNT, MAX_DELETED_PERCENT = 1, 30
+# `cases` has keys and versions, `notes` only keys, and the others neither.
+MODES = {"cases": "upsert", "notes": "upsert", "calls": "snapshot", "alerts": "append"}
+
+
+class Model:
+    """What the manual promises. `rows` has the last change of each ID, and `held` the stored ones."""
+
+    def __init__(self):
+        self.rows, self.held = {}, {name: set() for name in MODES}
+        self.retracted_ids, self.unconfirmed_ids = set(), set()
+
+    def apply_change(self, source, change, is_snapshot):
+        last = self.rows.get(change.id)
+        if change.id in self.retracted_ids or (last and b"" < change.version < last.version):
+            return
+        if isinstance(change, Deletion):
+            self.held[source].discard(change.id)
+        elif isinstance(change, Restriction):
+            last = last if isinstance(last, Document) else Document(change.id, "-")
+            change = replace(last, is_restricted=True, version=change.version)
+        else:
+            if last and change.version and change.version == last.version:
+                if isinstance(last, Deletion) and not is_snapshot:
+                    return
+                is_restricted = change.is_restricted or getattr(last, "is_restricted", False)
+                change = replace(change, is_restricted=is_restricted)
+            self.held[source].add(change.id)
+        self.rows[change.id] = change
+
+    def apply_import(self, source, rows, mode, rejected_count, confirms_new_rows, max_percent):
+        """Return the expected error code."""
+        ids, held = {row.id for row in rows}, self.held[source]
+        absent_ids = held - ids if mode == "snapshot" else set()
+        if len(absent_ids) > max(ALWAYS_DELETABLE_COUNT, len(held) * max_percent / 100):
+            for row in rows:
+                if row.is_restricted and row.id in held and not self.rows[row.id].is_restricted:
+                    self.apply_change(source, row, True)
+            return "too_many_deletions"
+        new_ids = ids - self.rows.keys() - self.retracted_ids
+        is_withheld = source == "calls" and bool(new_ids and self.unconfirmed_ids - ids)
+        is_withheld &= not confirms_new_rows
+        for row in rows:
+            if not (is_withheld and row.id in new_ids):
+                self.apply_change(source, row, mode == "snapshot")
+        if confirms_new_rows:
+            self.unconfirmed_ids &= ids
+        if not rejected_count:
+            held -= absent_ids
+        if is_withheld:
+            return "confirmation_required"
+        return "incomplete_snapshot" if absent_ids and rejected_count else None
+
+    def read_texts(self):
+        rows = (self.rows[name] for ids in self.held.values() for name in ids)
+        return {row.id: row.text for row in rows if not row.is_restricted}
+
+
+class History:
+    """`tables` are the member's own systems, by record number, and `feeds` their unsent changes."""
+
+    def __init__(self, directory, seed):
+        self.directory, self.random, self.model = directory, Random(seed), Model()
+        self.machine = Machine(directory / "silo", Stores())
+        self.tables, self.feeds = ({name: kind() for name in MODES} for kind in (dict, list))
+        self.numbers, self.retracted_numbers, self.counts = count(1), set(), Counter()
+        self.backups, self.deliveries, self.files = [None], [], {}
+        self.machine.start_silo()
+
+    def run_steps(self):
+        weights = {
+            self.import_feed: 5,
+            self.import_snapshot: 4,
+            self.import_truncated_snapshot: 3,
+            self.repeat_delivery: 3,
+            self.import_concurrently: 1,
+            self.delete_document: 1,
+            self.retract_document: 2,
+            self.crash_during_import: 1,
+            self.write_backup: 2,
+            self.restore_backup: 2,
+        }
+        try:
+            for step in self.random.choices(list(weights), list(weights.values()), k=STEP_COUNT):
+                for _ in range(self.random.choice([0, 2, 6])):
+                    self.change_record()
+                step()
+                self.check_documents()
+        finally:
+            self.machine.stop_silo()
+
+    def check_documents(self):
+        assert self.machine.imports.is_complete
+        assert (texts := self.machine.read_texts()) == self.model.read_texts()
+        assert set(find_ids(self.machine.collection, "wire", top_k=64)) <= texts.keys()
+        self.check_retractions()
+
+    def check_retractions(self):
+        numbers = {int(text.split()[1]) for text in self.machine.read_texts().values()}
+        assert numbers.isdisjoint(self.retracted_numbers)
+
+    def change_record(self):
+        """Add, edit, mark or delete a record. Only `cases` ever lifts a restriction."""
+        random, revision = self.random, next(self.numbers)
+        table = self.tables[source := random.choice(list(MODES))]
+        is_new = source == "alerts" or len(table) < 3 or random.random() < 0.25
+        number = revision if is_new else random.choice(sorted(table))
+        version = b"N" + revision.to_bytes(4) if source == "cases" else b""
+        if not is_new and random.random() < 0.15:
+            self.feeds[source].append(Deletion(table.pop(number).id, version))
+            return
+        text = f"Wire {number} revision {revision}."
+        is_restricted = random.random() < 0.25
+        if not is_new:
+            text = random.choice([text, table[number].text])
+            is_restricted |= source != "cases" and table[number].is_restricted
+        row = Document(f"{source}-{number}", text, is_restricted=is_restricted, version=version)
+        table[number] = row = identify_by_content(row) if source in ("calls", "alerts") else row
+        is_rejected = source == "cases" and is_restricted and random.random() < 0.5
+        self.feeds[source].append(Restriction(row.id, version, True) if is_rejected else row)
+
+    def start_import(self, source, rows, mode, rejected_count=0, confirms=False, percent=None):
+        label, percent = f"/{source}-{next(self.numbers)}", percent or MAX_DELETED_PERCENT
+        self.files[label] = source, rows, mode
+        expected_code = self.model.apply_import(source, rows, mode, rejected_count, confirms, percent)
+        options = {"rejected_count": rejected_count, "confirms_new_rows": confirms, "mode": mode}
+        self.counts[source, mode, expected_code] += 1
+        run = self.machine.run_import(label, rows, source=source, max_deleted_percent=percent, **options)
+        return run, expected_code
+
+    def run_import(self, *arguments, **options):
+        run, expected_code = self.start_import(*arguments, **options)
+        code = None
+        try:
+            list(run)
+        except FedanswerError as error:
+            code = error.code
+        assert code == expected_code
+        return code
+
+    def pop_feed(self, source):
+        rows, self.feeds[source] = self.feeds[source], []
+        if source == "cases":
+            self.random.shuffle(rows)
+            self.deliveries.append((rows, "upsert"))
+        return rows
+
+    def export_table(self, source):
+        rows = self.random.sample(list(self.tables[source].values()), len(self.tables[source]))
+        self.feeds[source].clear()
+        if source == "cases":
+            self.deliveries.append((rows, "snapshot"))
+        return rows
+
+    def import_feed(self):
+        source = self.random.choice(["cases", "cases", "notes", "alerts"])
+        self.run_import(source, self.pop_feed(source), MODES[source])
+
+    def import_snapshot(self, source=None, percent=None):
+        """If asked, the member removes the edits of retracted rows, and then confirms."""
+        source = source or self.random.choice(["cases", "notes", "calls", "calls"])
+        code = self.run_import(source, self.export_table(source), "snapshot", percent=percent)
+        self.check_retractions()
+        if code == "confirmation_required":
+            assert self.machine.imports.sources.has_stale_source(0)
+            for number in self.retracted_numbers:
+                self.tables[source].pop(number, None)
+            self.run_import(source, self.export_table(source), "snapshot", 0, True, 100)
+            assert not self.machine.imports.sources.has_stale_source(0)
+
+    def import_truncated_snapshot(self):
+        rows = self.export_table(source := self.random.choice(["cases", "calls"]))
+        rows = rows[: self.random.randint(1, len(rows) or 1)]
+        if self.run_import(source, rows, "snapshot", self.random.randrange(2)) is None:
+            self.check_documents()
+        self.import_snapshot(source, 100)
+
+    def repeat_delivery(self):
+        if self.deliveries:
+            self.run_import("cases", *self.random.choice(self.deliveries))
+
+    def import_concurrently(self):
+        rows = self.pop_feed("cases")
+        imports = [("cases", rows[::2]), ("cases", rows[1::2]), ("notes", self.pop_feed("notes"))]
+        list(zip_longest(*(self.start_import(*item, "upsert")[0] for item in imports)))
+
+    def choose_document(self):
+        held = sorted((source, name) for source, ids in self.model.held.items() for name in ids)
+        return self.random.choice(held) if held else (None, None)
+
+    def delete_document(self):
+        source, name = self.choose_document()
+        if name:
+            assert self.machine.delete_documents([name]) == []
+            self.model.held[source].remove(name)
+
+    def retract_document(self):
+        source, name = self.choose_document()
+        if name:
+            number = self.model.rows[name].text.split()[1]
+            ids = {n for n in self.model.held[source] if self.model.rows[n].text.split()[1] == number}
+            assert self.machine.retract_documents(sorted(ids)) == []
+            self.retracted_numbers.add(int(number))
+            self.model.retracted_ids |= ids
+            self.model.held[source] -= ids
+            self.model.unconfirmed_ids |= ids if source == "calls" else set()
+
+    def crash_during_import(self):
+        """The client repeats the import, which the ledger may have in part."""
+        source = self.random.choice(["cases", "notes", "alerts"])
+        rows, mode = self.pop_feed(source), MODES[source]
+        next(run := self.machine.run_import("/crashed", rows, source=source, mode=mode), None)
+        if self.random.random() < 0.5:
+            self.machine.record_imports()
+        run.close()
+        self.machine.start_silo()
+        assert self.machine.imports.is_complete
+        self.run_import(source, rows, mode)
+
+    def write_backup(self):
+        self.backups.append(self.directory / f"backup-{len(self.backups)}")
+        self.machine.collection.write_backup(self.backups[-1])
+
+    def restore_backup(self):
+        """Repeat some of the feeds that `status` names, and then import current snapshots."""
+        machine = self.machine
+        machine.replace_disk(self.random.choice(self.backups))
+        self.counts["restore", machine.imports.is_complete] += 1
+        labels = [name for name in machine.list_missing_sources() if name in self.files]
+        for label in self.random.sample(labels, self.random.randint(0, len(labels))):
+            source, rows, mode = self.files[label]
+            if mode != "snapshot" and label in machine.list_missing_sources():
+                with suppress(FedanswerError):
+                    machine.import_documents(label, rows, source=source, mode=mode)
+        self.check_retractions()
+        sources = {item.source_name for item in machine.imports.get_missing_imports()}
+        self.counts["recovered", not sources] += 1
+        for source in sorted(sources):
+            self.import_snapshot(source, 100)
+        self.deliveries.clear()  # The versions of lost documents that a snapshot lacks are lost too.
+
+
+@pytest.fixture(autouse=True)
+def small_limits(monkeypatch):
+    monkeypatch.setattr(session, "ALWAYS_DELETABLE_COUNT", ALWAYS_DELETABLE_COUNT)
+
+
+def run_histories(directory, seeds):
+    counts = Counter()
+    for seed in seeds:
+        print(f"{seed=}")
+        (history := History(directory / str(seed), seed)).run_steps()
+        counts += history.counts
+    return counts
+
+
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
+def test_ready_silo_equals_the_model(tmp_path, first_seed):
+    counts = run_histories(tmp_path, range(first_seed, first_seed + SEEDS_PER_TEST))
+    codes = {key[2] for key in counts if len(key) == 3}
+    assert codes == {None, "too_many_deletions", "confirmation_required", "incomplete_snapshot"}
+    assert counts["restore", False]
+
+
+def confirm_every_version(self, candidates, rules):
+    is_recorded = np.ones(len(candidates.keys), np.bool_)
+    return recovery.Selection(is_recorded, ~is_recorded, ~is_recorded)
+
+
+def block_nothing(self):
+    return np.zeros(len(self._documents), np.bool_)
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "replacement"),
+    [
+        (changes, "compare_versions", lambda change, stored: None),
+        (changes, "_restrict_record", lambda stored, change: stored),
+        (keyless.KeylessReview, "count_vanished_rows", lambda self: 0),
+        (session.ImportSession, "_check_deleted_count", lambda self, count: None),
+        (blocking.BlockCheck, "find_retracted", block_nothing),
+        (recovery.Recovery, "select_versions", confirm_every_version),
+        (ImportTracker, "_compare_versions", lambda self, chain: None),
+        (ImportTracker, "_restore_tombstones", lambda *arguments: None),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_model_detects_a_removed_safeguard(tmp_path, monkeypatch, owner, name, replacement):
+    monkeypatch.setattr(owner, name, replacement)
+    with pytest.raises(AssertionError):
+        run_histories(tmp_path, range(SEED_COUNT))
