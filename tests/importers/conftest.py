@@ -1,6 +1,7 @@
 import pytest
 
 from fedanswer.importers import ImportOptions, RejectedRow, parse_column_map, read_documents
+from fedanswer.importers.files import list_files, read_files
 
 
 @pytest.fixture
@@ -18,5 +19,19 @@ def read_file(tmp_path):
             assert name in str(rejection)
             assert "canary" not in repr(rejection).lower()
         return [row for row in rows if not isinstance(row, RejectedRow)], rejections
+
+    return write_and_read
+
+
+@pytest.fixture
+def read_changes(tmp_path):
+    """Return a function that writes a file and returns its rows. It keeps the last `notices`."""
+
+    def write_and_read(name, content, columns=(), **options):
+        (path := tmp_path / name).parent.mkdir(exist_ok=True)
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
+        options = ImportOptions(column_map=parse_column_map(columns), **options)
+        write_and_read.notices = notices = []
+        return list(read_files(list_files([path]), options, report_notice=notices.append))
 
     return write_and_read

@@ -9,12 +9,12 @@ from functools import partial
 import pytest
 from openpyxl.styles import Color, Font, GradientFill, PatternFill
 
-from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.importers import read_documents
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.records import parse_records
 from tests.importers import writers
+from tests.importers.documents import create_keyed_document, get_legacy_id
 from tests.support import expect_error
 
 A, B, C = TOKENS = ["71100050", "71100061", "71100072"]
@@ -384,7 +384,7 @@ def test_other_keys_of_a_comment_are_named_and_not_stored(tmp_path):
     (path := tmp_path / "a.jsonl").write_text(json.dumps(record))
     notices = []
     assert list(read_documents([path], report_notice=notices.append)) == [
-        Document("1", f"{A}\n\n{B}")
+        create_keyed_document("1", f"{A}\n\n{B}")
     ]
     assert "author" in notices[0].cause
 
@@ -398,7 +398,7 @@ def test_other_keys_of_a_comment_are_named_and_not_stored(tmp_path):
     ],
 )
 def test_warnings_and_attachment_lists_are_no_records(read_file, content):
-    assert read_file("a.json", json.dumps(content)) == ([Document("1", A)], [])
+    assert read_file("a.json", json.dumps(content)) == ([create_keyed_document("1", A)], [])
 
 
 @pytest.mark.parametrize("separator", ["\n", "\n\n"])
@@ -440,7 +440,7 @@ def test_rows_keep_their_ids_in_a_reordered_or_repeated_export(tmp_path):
     for name, each in (("a.csv", rows), ("b.csv", sorted(rows, reverse=True))):
         (tmp_path / name).write_text("\n".join(["Notes,Description", *each]))
     first = {(each.id, each.text) for each in read_documents([tmp_path / "a.csv"])}
-    assert len(first) == 3
+    assert len(first) == 2
     assert {
         (each.id, each.text) for each in read_documents([tmp_path, tmp_path / "a.csv"])
     } == first
@@ -459,7 +459,8 @@ def test_identifier_that_is_held_as_a_number_keeps_its_digits_or_is_rejected(rea
         rows = [[name, "SSN"], ["Ann Lee", 78051121]]
         [document], _ = read_file("a.xlsx", writers.edit_workbook(rows, format_tax_id), columns)
         assert " 078051121." in (document.title or document.text)
-        assert document.id == read_file("b.xlsx", writers.write_xlsx(rows), columns)[0][0].id
+        [unformatted], _ = read_file("b.xlsx", writers.write_xlsx(rows), columns)
+        assert get_legacy_id(document) == get_legacy_id(unformatted)
     content = writers.write_parquet({"text": ["Paid."], "dda": [float(A)]})
     assert read_file("a.parquet", content, ["account=dda"])[0][0].title == f"account {A}."
     documents, [rejection] = read_file("a.csv", "text,dda\nPaid.,5.511E+11", ["account=dda"])

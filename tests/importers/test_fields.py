@@ -74,7 +74,10 @@ def test_default_type_does_not_override_a_type():
     assert parse_document({"id": 1, "text": "A", "Type": "SAR"}, options).type == "sar"
 
 
-@pytest.mark.parametrize("assignments", [["text"], ["body=Notes"], ["id=A", "id=B"]])
+@pytest.mark.parametrize(
+    "assignments",
+    [["text"], ["body=Notes"], ["title=A", "title=B"], ["id=A", "id="], ["id=", "id=A"]],
+)
 def test_invalid_column_map(assignments):
     with pytest.raises(UsageError):
         parse_column_map(assignments)

@@ -7,6 +7,7 @@ import pytest
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
 from fedanswer.importers import get_total_bytes, read_documents
+from tests.importers.documents import create_keyed_document
 
 LINE = b'{"id": "1", "text": "First"}\n'
 
@@ -33,7 +34,7 @@ def test_pipe_yields_a_row_before_it_is_closed():
     os.write(write_descriptor, LINE)
     rows = read_documents(paths)
     assert get_total_bytes(paths) is None
-    assert next(rows) == Document("1", "First")
+    assert next(rows) == create_keyed_document("1", "First")
     os.close(write_descriptor)
     assert list(rows) == []
     os.close(read_descriptor)

@@ -3,8 +3,8 @@ import json
 
 import pytest
 
-from fedanswer.common.protocol.document import Document
 from fedanswer.importers import source
+from tests.importers.documents import create_keyed_document, get_legacy_id
 
 SUBJECT = """
 <Party><ActivityPartyTypeCode>30</ActivityPartyTypeCode>
@@ -85,7 +85,10 @@ def test_json_lines_rejects_only_invalid_lines(read_file, monkeypatch):
         b'{"ID": 3, "Text": "Last", "Type": "sar", "branch": 7}',
     ]
     documents, rejections = read_file("notes.jsonl", b"\n".join(lines))
-    assert documents == [Document("1", "First"), Document("3", "Last", "sar")]
+    assert documents == [
+        create_keyed_document("1", "First"),
+        create_keyed_document("3", "Last", "sar"),
+    ]
     assert [rejection.row for rejection in rejections] == [3, 4, 5, 6, 7]
 
 
@@ -107,15 +110,18 @@ def test_transcript_formats_give_the_same_text(read_file):
 
 def test_transcribe_without_segments(read_file):
     content = json.dumps({"jobName": "job", "results": {"transcripts": [{"transcript": "Hi."}]}})
-    assert read_file("a.json", content) == ([Document("job", "Hi.", "call_transcript")], [])
+    assert read_file("a.json", content) == (
+        [create_keyed_document("job", "Hi.", "call_transcript")],
+        [],
+    )
 
 
-def test_text_files_with_the_same_name_have_distinct_ids(read_file):
+def test_text_files_with_the_same_name_keep_their_distinct_legacy_ids(read_file):
     [first], _ = read_file("a/note.txt", "First\n")
     [second], _ = read_file("b/note.txt", "Second\n")
     [moved], _ = read_file("c/note.txt", "First\r\n")
-    assert first.id.startswith("note-")
-    assert first.id == moved.id != second.id
+    assert get_legacy_id(first).startswith("note-")
+    assert get_legacy_id(first) == get_legacy_id(moved) != get_legacy_id(second)
 
 
 def test_json_lines_fast_path_agrees_with_full_validation(read_file):

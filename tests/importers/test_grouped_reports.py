@@ -3,8 +3,8 @@
 import pytest
 
 from tests.importers import writers
+from tests.importers.documents import get_legacy_id
 
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError)
 UP, DOWN = "\u2191", "\u2193"
 
 
@@ -22,7 +22,9 @@ UP, DOWN = "\u2191", "\u2193"
         ("Restricted", "Yes||Yes|", [1, 0, 1, 0]),
         (f"Owner,Restricted {DOWN}", "Ann,Yes|Bo,", [1, 0]),
         (f"Owner {UP},Restricted", "Ann,Yes|,", [1, 0]),
-        pytest.param("Case,Restricted", "C-1,Y|,|C-2,N|,", [1, 1, 0, 0], marks=KNOWN_ISSUE),
+        ("Case,Restricted", "C-1,Y|,|C-2,N|,", [1, 1, 0, 0]),
+        ("Case,Restricted", "C-1,Y|,N|C-2,|,", [1, 0, 0, 0]),
+        (",Owner,Case Type,Privileged", ",Ann,SAR,|,,,|,Bo,Scam,|,,,", [1, 1, 0, 0]),
     ],
 )
 @pytest.mark.parametrize("suffix", ["csv", "xlsx"])
@@ -36,9 +38,9 @@ def test_group_value_marks_all_its_rows(read_file, suffix, names, values, expect
     assert [each.is_restricted or each.type == "sar" for each in documents] == expected
 
 
-def test_group_value_changes_no_derived_id(read_file):
+def test_group_value_changes_no_legacy_id(read_file):
     content = "{},Date{},Notes\nY,2026-03-14,First note.\n,,Second note.\n"
     grouped, [] = read_file("a.csv", content.format(f"Restricted {UP}", f" {UP}"))
     plain, [] = read_file("a.csv", content.format("Restricted", ""))
-    assert [each.id for each in grouped] == [each.id for each in plain]
+    assert [*map(get_legacy_id, grouped)] == [*map(get_legacy_id, plain)]
     assert grouped[1].created_at == grouped[0].created_at

@@ -193,12 +193,12 @@ def test_shadow_root_is_named(read_file):
 @pytest.mark.parametrize(
     ("name", "expected_ids"),
     [
-        ("a.html", {"a-f46a57b3e226e69ff6f6877c", "a-1604487d171d64823b378574"}),
-        ("a.eml", {"mail-b9088d91aa05588fc43d0662", "mail-eba072def51d89ead4b1ebcb"}),
+        ("a.html", {"a-f46a57b3e226e69ff6f6877c", "a-72661468b0e1fe11ea12ca0f"}),
+        ("a.eml", {"mail-b9088d91aa05588fc43d0662", "mail-7a63babd955cbfccceee1830"}),
     ],
 )
 def test_ids_of_earlier_readings_are_aliases(read_file, name, expected_ids):
-    """`expected_ids` are those of 0.3.0 and of the first builds of 0.4.0."""
+    """`expected_ids` are those of releases 0.3.0 and 0.4.0."""
     markup = f"{LINK}<p>77310045<sup>1</sup></p>{PAGES['roles']}"
     content = (
         markup if name == "a.html" else bytes(create_mail(attachments={"b.html": markup.encode()}))

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.importers import writers
+from tests.importers.documents import get_legacy_id
 
 BLOCKS = ["Funds were wired.", [["Name", "PIN"], ["Ana Ruiz", "7294"]]]
 FILES = {
@@ -24,7 +25,7 @@ EXPECTED_IDS = {
 @pytest.mark.parametrize("name", FILES)
 def test_file_keeps_its_id(read_file, name):
     [document], _ = read_file(name, FILES[name]())
-    assert document.id == EXPECTED_IDS[name]
+    assert get_legacy_id(document) == EXPECTED_IDS[name]
 
 
 LINK = '<a href="https://a.example/b">case</a>'
@@ -60,18 +61,3 @@ def test_file_that_is_now_read_otherwise_has_its_id_of_release_0_3_0(read_file, 
     create_content, expected_id = MISREAD_FILES[name]
     [document], _ = read_file(name, create_content())
     assert expected_id in (document.id, *document.alias_ids)
-
-
-@pytest.mark.parametrize(
-    ("name", "header", "expected_id"),
-    [
-        ("a.html", "", "a-bac4502dc6a5495486a93e36"),
-        ("a.eml", "Subject: A\nContent-Type: text/html\n\n", "mail-b5017de91bc2c1f1d2d5a779"),
-    ],
-)
-def test_file_has_its_id_of_the_second_prerelease(read_file, name, header, expected_id):
-    markup = (
-        f'<p>7<sup>1</sup> {LINK}<p style="transform: scale(0)">A'
-        "<table><tr><td>Name<td>Bo<tr><td>Note<td>Paid.</table><p>1<s>2222</s>"
-    )
-    assert expected_id in read_file(name, header + markup)[0][0].alias_ids

@@ -8,12 +8,12 @@ from openpyxl.formatting.rule import ColorScaleRule, FormulaRule
 from openpyxl.styles import Color, Font, PatternFill
 from openpyxl.worksheet.table import Table, TableStyleInfo
 
+from fedanswer.importers import read_documents
 from fedanswer.importers.markings import UNMARKED, get_marking
 from tests.importers import writers
 from tests.importers.test_marking_spellings import RESTRICTED, ROWS, SAR, TEXT, read_marking
 
 FORM_NAME = "Suspicious Activity Report"
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
 @pytest.mark.parametrize(
@@ -54,7 +54,6 @@ KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError)
         ("Thanks|Privileged and Confidential Information is in this message.", UNMARKED),
         ('The letter was headed|"PRIVILEGED AND CONFIDENTIAL" and demanded $4,000.', UNMARKED),
         ("Case 14|Privileged and Confidential Review of Branch 12", RESTRICTED),
-        pytest.param(f"Case 14|Close account|{FORM_NAME}|Monitor", UNMARKED, marks=KNOWN_ISSUE),
     ],
 )
 def test_first_lines_of_a_note(read_file, lines, expected):
@@ -116,7 +115,7 @@ def test_stamp_or_sar_in_a_subject(read_file, subject, expected):
             for value in ("", "Not Filed", "Not Submitted", "Not Required", "N/A", "No SAR")
         ),
         *(("", name, "Submitted", UNMARKED) for name in ("Status", "DSAR Status", "CTR Status")),
-        pytest.param("", "Restricted Chemicals", "Y", UNMARKED, marks=KNOWN_ISSUE),
+        ("", "Restricted Chemicals", "N", UNMARKED),
     ],
 )  # fmt: skip
 def test_flag_or_filing_date_of_a_row(read_file, above, names, values, expected):
@@ -205,13 +204,31 @@ def test_uneven_trailing_delimiters_shift_no_marking(read_file, flags):
     assert (list(map(get_marking, documents)), rejections) == ([UNMARKED, UNMARKED], [])
 
 
-@pytest.mark.parametrize("value", ["26/03/25", "26.03.25 09:30"])
-def test_slashed_date_has_its_year_last(read_file, value):
-    documents, _ = read_file("a.csv", f"ID,Notes,Date\n1,{TEXT},{value}\n")
-    assert [each.created_at.date() for each in documents] == [date(2025, 3, 26)]
+@pytest.mark.parametrize("value", ["25/03/24", "25.03.24 09:30"])
+def test_slashed_date_with_its_year_first_is_not_misdated(read_file, value):
+    content = f"ID,Notes,Date\n1,{TEXT},{value}\n"
+    documents, [rejection] = read_file("a.csv", content)
+    assert (documents, rejection.code) == ([], "ambiguous_date")
+    for date_order, expected in (("ymd", date(2025, 3, 24)), ("dmy", date(2024, 3, 25))):
+        [document], [] = read_file("a.csv", content, date_order=date_order)
+        assert document.created_at.date() == expected
 
 
-@KNOWN_ISSUE
-def test_slashed_date_with_its_year_first_is_not_misdated(read_file):
-    documents, _ = read_file("a.csv", f"ID,Notes,Date\n1,{TEXT},25/03/24\n")
-    assert all(each.created_at.year == 2025 for each in documents)
+@pytest.mark.parametrize("name", ["Restricted Chemicals", "is_restricted_firearm"])
+def test_flag_of_an_unknown_subject_needs_a_declaration(read_file, name):
+    content = f"ID,Notes,{name}\n1,{TEXT},Y\n"
+    documents, [rejection] = read_file("a.csv", content)
+    assert (documents, rejection.code) == ([], "ambiguous_column")
+    for column, expected in ((name, RESTRICTED), ("", UNMARKED)):
+        [document], [] = read_file("a.csv", content, [f"is_restricted={column}"])
+        assert get_marking(document) == expected
+
+
+def test_form_name_that_may_be_a_list_item_marks_the_note_with_a_notice(tmp_path):
+    (path := tmp_path / "a.txt").write_text(
+        f"Case 14\nClose account\n{FORM_NAME}\nMonitor\n\n{TEXT}"
+    )
+    notices = []
+    [document] = read_documents([path], report_notice=notices.append)
+    assert get_marking(document) == SAR
+    assert [(each.path, each.code) for each in notices] == [(str(path), "marked_sar")]

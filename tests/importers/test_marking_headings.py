@@ -118,7 +118,7 @@ def test_cover_sheet_marks_the_other_sheets(read_file, first_rows, expected):
     ],
 )
 def test_legend_beside_the_header(read_file, names, values, expected):
-    assert read_marking(read_file, "a.csv", f"ID,Notes,{names}\n1,{TEXT},{values}") == expected
+    assert read_marking(read_file, "a.csv", f"ID,Notes,{names}\n1,{TEXT},{values}\n") == expected
 
 
 @pytest.mark.parametrize(

@@ -140,7 +140,7 @@ def test_container_marks_its_content(read_file, name):
 def test_column_marks_its_row_despite_a_stated_type(
     read_file, column, marking, marking_values, other_values
 ):
-    rows = [[TEXT, "note", value] for value in marking_values + other_values]
+    rows = [[f"{TEXT} {value}", "note", value] for value in marking_values + other_values]
     documents, _ = read_file("a.csv", write_csv([["text", "type", column], *rows]))
     expected = [marking] * len(marking_values) + [UNMARKED] * len(other_values)
     assert list(map(get_marking, documents)) == expected

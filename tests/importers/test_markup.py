@@ -287,8 +287,35 @@ def test_word_text_without_a_fill_is_not_imported(read_file):
     assert document.text == TEXT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no page is laid out")
-def test_text_below_a_positioned_cover_is_not_imported(read_file):
-    style = 'b {position: relative} b::after {content: ""; position: absolute; inset: 0; '
-    markup = f"<style>{style}background: black}}</style><p>{TEXT}<p><b>CANARY</b>"
-    assert read_file("a.html", markup)[0][0].text == TEXT
+@pytest.mark.parametrize(
+    ("rules", "box"),
+    [
+        ('b::after {content: ""; position: absolute; inset: 0; background: black}', ""),
+        ("b:before {content: ''; position: absolute; width: 100%; height: 1em} b:before {background: #fff}", ""),
+        ("i {position: absolute; left: 9px; top: 40px; width: 90px; height: 18px; background-color: #111}", "<i></i>"),
+        (":root {--ink: #000} i {position: absolute; top: 40px; background: var(--ink)}", "<i>[REDACTED]</i>"),
+        ("", "<div style='position: relative; top: -20px; width: 6em; height: 20px; background: black'></div>"),
+    ],
+)  # fmt: skip
+def test_text_below_a_positioned_cover_is_not_imported(read_file, rules, box):
+    markup = f"<style>b {{position: relative}} {rules}</style><p>{TEXT}<p><b>CANARY</b>{box}"
+    documents, [rejection] = read_file("a.html", markup)
+    assert (documents, rejection.code) == ([], "ambiguous_layout")
+    assert "PDF" in rejection.cause
+
+
+@pytest.mark.parametrize(
+    ("rules", "box"),
+    [
+        ("nav {position: fixed; top: 0; width: 100%; height: 40px}", "<nav>Cases</nav>"),
+        ("p::before {content: ''; position: absolute; width: 12px; height: 12px}", ""),
+        ("p::before {content: ''; position: absolute; left: 0; right: 0; height: 2px}", ""),
+        ("p::before {content: ''; position: absolute; inset: 0; z-index: -1}", ""),
+        ("nav {position: fixed; inset: 0; display: none}", "<nav></nav>"),
+        ("nav {position: fixed; inset: 0; background: rgba(0, 0, 0, .3)}", "<nav></nav>"),
+    ],
+)
+def test_positioned_banner_or_decoration_is_no_cover(read_file, rules, box):
+    markup = f"<style>nav, p::before {{background: navy}} {rules}</style><p>{TEXT}</p>{box}"
+    [document], [] = read_file("a.html", markup)
+    assert TEXT in document.text

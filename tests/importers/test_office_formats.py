@@ -8,7 +8,7 @@ import pypdf
 import pytest
 from pypdf.generic import DecodedStreamObject, DictionaryObject, NameObject
 
-from fedanswer.common.protocol.document import Document
+from tests.importers.documents import create_keyed_document
 from tests.importers.writers import create_zip, serialize
 
 TEXT = "Funds went to account 71100050."
@@ -75,7 +75,7 @@ def test_mailbox_gives_each_message_and_names_unread_attachments(read_file):
 def test_parquet_rows_and_mapped_party_fields(read_file):
     table = pyarrow.table({"id": [7], "Notes": [TEXT], "Who": ["Ana Ruiz"], "DDA": ["48392017"]})
     content = serialize(lambda buffer: pyarrow.parquet.write_table(table, buffer))
-    expected = Document("7", TEXT, title="Ana Ruiz; account 48392017.")
+    expected = create_keyed_document("7", TEXT, title="Ana Ruiz; account 48392017.")
     assert read_file("a.parquet", content, ["name=Who", "account=DDA"]) == ([expected], [])
 
 

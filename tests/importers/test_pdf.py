@@ -10,6 +10,7 @@ from reportlab.lib.utils import ImageReader
 from reportlab.pdfbase.pdfmetrics import stringWidth
 
 from fedanswer.member.disclosure import disclose_document
+from tests.importers.documents import get_legacy_id
 from tests.importers.writers import draw_pdf, serialize, write_pdf
 
 VISIBLE = (72, 700, "The tip came from")
@@ -214,7 +215,7 @@ def test_form_fields_follow_their_printed_labels_or_their_names(read_file):
 def test_filled_copies_of_one_form_have_distinct_ids(read_file):
     [first], _ = read_file("a/form.pdf", create_form("71100050"))
     [second], _ = read_file("b/form.pdf", create_form("71100061"))
-    assert first.id != second.id
+    assert get_legacy_id(first) != get_legacy_id(second)
 
 
 def test_comments_and_link_targets_are_read(read_file):

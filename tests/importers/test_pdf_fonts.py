@@ -79,15 +79,3 @@ def test_id_of_release_0_3_is_an_alias_whatever_file_preceded(tmp_path):
     _, legacy_text = run_in_new_process(read_texts, contents, Reading.RELEASE_0_3)
     (path := tmp_path / "a.pdf").write_bytes(contents[1])
     assert derive_id("a", legacy_text, None, None) in run_in_new_process(list_ids, path)
-
-
-def test_id_from_before_the_kept_spaces_is_an_alias(read_file):
-    def draw_form(canvas):
-        canvas.setFont("Times-Italic", 11)
-        canvas.drawString(50, 700, "FRAUD CLAIM FORM", charSpace=3)
-        canvas.drawString(50, 600, "The customer sent proof of funds and a copy of jewelry bills.")
-        canvas.acroForm.textfield(name="Account", value="5501288170", x=50, y=500)
-
-    content = draw_pdf([draw_form])
-    [document], [] = read_file("claim.pdf", content)
-    assert "claim-e700e1cf8bd9c73d2d2f3ebc" in document.alias_ids  # As commit 98b0bd9 derived it.

@@ -36,7 +36,7 @@ def read_attached_table(
             others = map(read_cell_marking, map(str, header), row)
             marking = marking.combine(read_nested_marking(list(row)), *others)
             tables[marking].append(texts)
-            links[marking] += list_links(row) if source.reading > Reading.PRERELEASE_0_4 else []
+            links[marking] += list_links(row) if source.reading > Reading.RELEASE_0_3 else []
     for marking in list(tables) or [UNMARKED]:
         paragraphs = convert_table(tables[marking], source.reading)
         text = append_texts(join_paragraphs([*titles, *paragraphs]), links[marking])

@@ -1,17 +1,18 @@
 """Decide which columns or JSON keys hold a document's fields."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
 
+from fedanswer.importers.change_columns import find_change_columns
 from fedanswer.importers.marking_cells import read_cell_marking, read_nested_marking
 from fedanswer.importers.marking_columns import MarkingColumns, find_marking_columns
 from fedanswer.importers.marking_words import UNMARKED, normalize_name
 from fedanswer.importers.numbers import format_number
-from fedanswer.importers.options import ColumnMap
-from fedanswer.importers.parties import PARTY_FIELDS, format_party
+from fedanswer.importers.options import CONTENT_FIELDS, OPTIONAL_FIELDS, ColumnMap
+from fedanswer.importers.parties import PARTY_FIELDS, find_attribute_columns, format_party
 from fedanswer.importers.source import InputError
 from fedanswer.labels.grids import CellKind, classify_cell, format_record, has_heading_words
 
@@ -87,6 +88,8 @@ class Layout(NamedTuple):
         `unread_keys` receives the keys of objects in those columns that are not text.
         """
         fields = {field: cells[indexes[0]] for field, indexes in self.indexes.items()}
+        if len(key_indexes := self.indexes.get("id", ())) > 1:
+            fields["key"] = [cells[index] for index in key_indexes]
         text_indexes = self.indexes.get("text", ())
         if len(text_indexes) > 1:
             fields["text"] = _join_paragraphs([cells[index] for index in text_indexes])
@@ -112,6 +115,11 @@ class Layout(NamedTuple):
             )
             fields["shown_title"] = _join_paragraphs([fields.get("title"), shown_party])
             fields["title"] = _join_paragraphs([fields.get("title"), party])
+        return fields | self.read_markings(cells)
+
+    def read_markings(self, cells: Sequence[object]) -> dict[str, object]:
+        """Return the row's `type` and `is_restricted`, if it states them."""
+        fields = {"type": cells[self.indexes["type"][0]]} if "type" in self.indexes else {}
         fields |= self.markings.read_markings(cells, fields.get("type"))
         headings = self.other_headings
         markings = [read_cell_marking(name, cells[index]) for index, name in headings.items()]
@@ -163,7 +171,7 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     """Return the best columns for each field. `check_layout` reports ties and absent columns."""
     names = [normalize_name(cell) for cell in header]
     indexes: dict[str, list[int]] = {}
-    for field, column in column_map:
+    for field, column in (pair for pair in column_map if pair[0] in CONTENT_FIELDS):
         matches = [i for i, name in enumerate(names) if column and name == normalize_name(column)]
         indexes.setdefault(field, []).extend(matches)
     mapped_indexes = {index for matches in indexes.values() for index in matches}
@@ -179,9 +187,9 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     indexes = {field: matches for field, matches in indexes.items() if matches}
     id_name = names[indexes["id"][0]] if "id" in indexes and "id" not in dict(column_map) else None
     markings = find_marking_columns(header, column_map)
-    labels = (
-        {} if "text" in indexes else _find_labels(header, {*chain(*indexes.values(), *markings)})
-    )
+    labels = {}
+    if "text" not in indexes:
+        labels = _find_labels(header, {*chain(*indexes.values(), *markings)}, column_map)
     id_name = None if id_name == "id" else id_name
     flag_indexes = markings.sar_flags + markings.prohibitions + markings.permissions
     used_indexes = {*chain(*indexes.values(), flag_indexes, other_text_indexes, labels)}
@@ -197,29 +205,46 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     )
 
 
-def _find_labels(header: Sequence[object], used_indexes: set[int]) -> dict[int, str]:
-    """Return the unused columns if all are known, because an unknown one may be private."""
+def _find_labels(
+    header: Sequence[object], used_indexes: set[int], column_map: ColumnMap
+) -> dict[int, str]:
+    """Return the declared fields, or else the unused columns if all are known.
+
+    An unknown one may be private.
+    """
     labels = {
         i: format_cell(cell).replace("_", " ")
         for i, cell in enumerate(header)
         if cell and i not in used_indexes
     }
-    kinds = set(map(classify_cell, labels.values()))
-    is_known = all(map(has_heading_words, labels.values())) and CellKind.LABEL in kinds
-    return labels if len(labels) > 1 and is_known and min(kinds) >= CellKind.HEADING else {}
+    if names := {normalize_name(name) for field, name in column_map if field == "field" and name}:
+        return {index: label for index, label in labels.items() if normalize_name(label) in names}
+    if not _are_known_labels(labels.values()):
+        changes = find_change_columns(header, column_map).list_indexes()
+        attributes = find_attribute_columns([*map(normalize_name, header)], column_map).values()
+        labels = {i: label for i, label in labels.items() if i not in (*changes, *attributes)}
+    return labels if _are_known_labels(labels.values()) else {}
+
+
+def _are_known_labels(labels: Collection[str]) -> bool:
+    kinds = set(map(classify_cell, labels))
+    is_known = all(map(has_heading_words, labels)) and CellKind.LABEL in kinds
+    return len(labels) > 1 and is_known and min(kinds) >= CellKind.HEADING
 
 
 def format_cell(cell: object) -> str:
     return "" if cell is None else " ".join(str(cell).removesuffix(" 00:00:00").split())
 
 
-def check_layout(layout: Layout, column_map: ColumnMap) -> Layout:
+def check_layout(layout: Layout, column_map: ColumnMap, is_object: bool = False) -> Layout:
     """Return `layout` unless a mapped column is absent or a field's column is ambiguous."""
     for field, column in column_map:
-        if column and normalize_name(column) not in layout.names:
+        is_optional = is_object and field in OPTIONAL_FIELDS
+        if column and not is_optional and normalize_name(column) not in layout.names:
             raise InputError("missing_column", f"column {column!r} for {field} does not exist")
     for field, indexes in layout.indexes.items():
-        if len(indexes) > 1 and field != "text":
+        declared_count = sum(name == field for name, _ in column_map)
+        if len(indexes) > max(declared_count, 1) and field != "text":
             names = ", ".join(layout.names[index] for index in indexes)
             raise InputError(
                 "ambiguous_column",

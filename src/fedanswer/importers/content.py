@@ -95,7 +95,7 @@ def convert_table(
     if has_nested_table and CellKind.LABEL not in map(classify_cell, cells):
         return cells  # The table only lays out a page.
     paragraphs, length = [], 0
-    for paragraph in format_table(rows, is_legacy=reading <= Reading.PRERELEASE_0_4):
+    for paragraph in format_table(rows, is_legacy=reading == Reading.RELEASE_0_3):
         check_text_length(length := length + len(paragraph))
         paragraphs.append(paragraph)
     return paragraphs
@@ -103,11 +103,7 @@ def convert_table(
 
 def is_joined_number(left: str, right: str, reading: Reading) -> bool:
     """Return whether two texts that are drawn apart would form one value. `1st` is one word."""
-    if (
-        reading > Reading.PRERELEASE_0_4
-        and _PUNCTUATED_END.search(left[-2:])
-        and right[:1].isdigit()
-    ):
+    if reading > Reading.RELEASE_0_3 and _PUNCTUATED_END.search(left[-2:]) and right[:1].isdigit():
         return not (len(right) == 2 and _AMOUNT_END.search(left[-20:]))  # Raised cents.
     ends = left[-1:] + right[:1]
     is_ordinal = right.rstrip() in ("st", "nd", "rd", "th")
@@ -181,10 +177,9 @@ def _list_earlier_ids(
     with suppress(InputError), use_earlier_labels(Reading.RELEASE_0_3):
         text = read_content(Reading.RELEASE_0_3).format_text()
         ids.append(_build_file_document(source, text, flat_text).id)
-    for reading in list(Reading)[1:-1]:
-        with suppress(InputError), use_earlier_labels(reading):
-            if current_id not in ids:
-                ids.append(_identify_content(source, read_content(reading), flat_text).id)
+    with suppress(InputError), use_earlier_labels(Reading.RELEASE_0_4):
+        if current_id not in ids:
+            ids.append(_identify_content(source, read_content(Reading.RELEASE_0_4), flat_text).id)
     return ids
 
 

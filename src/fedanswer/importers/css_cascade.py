@@ -20,7 +20,7 @@ _PROPERTIES = """display visibility opacity font-size color background height ma
 background-image overflow left top text-indent margin-left padding-left vertical-align
 margin-right padding-right filter animation text-decoration grid-template-columns
 clip clip-path color-scheme content-visibility margin-top overflow-y position
-scale transform -webkit-text-fill-color -webkit-text-security"""
+scale transform -webkit-text-fill-color -webkit-text-security bottom content inset right z-index"""
 _PROPERTY_NAMES = frozenset(_PROPERTIES.split())
 _PIXELS_BY_UNIT = {"": 1, "px": 1, "pt": 4 / 3, "em": 16, "rem": 16, "in": 96, "cm": 37.8}
 _LENGTH = re.compile(r"(-?(?:\d+\.?\d*|\.\d+))([a-z]*)")
@@ -54,11 +54,23 @@ class Cascade:
         if len(rules) * tag_count > MAX_SELECTOR_TESTS:
             raise InputError("too_large", f"style rules times tags exceed {MAX_SELECTOR_TESTS}")
         self._matches: dict[int, Declarations] = defaultdict(lambda: Declarations({}, {}))
+        self._pseudo_elements: dict[int, dict[str, dict[str, str]]] = defaultdict(dict)
         for _, selector, declarations in sorted(rules, key=lambda rule: rule[0]):
+            pseudo_element = _PSEUDO_ELEMENT.search(selector)
             with suppress(SelectolaxError):  # A browser also ignores an invalid selector.
-                for node in tree.css(selector):
-                    self._matches[node.mem_id].normal.update(declarations.normal)
-                    self._matches[node.mem_id].important.update(declarations.important)
+                for node in tree.css(_PSEUDO_ELEMENT.sub("", selector) or "*"):
+                    if pseudo_element:
+                        boxes = self._pseudo_elements[node.mem_id]
+                        properties = boxes.setdefault(pseudo_element[0].lstrip(":"), {})
+                        properties |= declarations.normal | declarations.important
+                    else:
+                        self._matches[node.mem_id].normal.update(declarations.normal)
+                        self._matches[node.mem_id].important.update(declarations.important)
+
+    def list_pseudo_elements(self, node: LexborNode) -> list[dict[str, str]]:
+        """Return the properties of the `::before` and `::after` boxes that `node` generates."""
+        boxes = self._pseudo_elements.get(node.mem_id, {}).values()
+        return [each for each in boxes if each.get("content", "none") not in ("none", "normal")]
 
     def get_properties(self, node: LexborNode) -> dict[str, str]:
         inline = _parse_style(node.attributes.get("style") or "")

@@ -6,16 +6,16 @@ from datetime import UTC, date, datetime, timedelta, tzinfo
 
 from dateutil import parser, tz
 
-from fedanswer.importers.options import DateOrder
-from fedanswer.importers.source import InputError
+from fedanswer.importers.options import RecordDateOrder
+from fedanswer.importers.source import InputError, Source
 
 _YEAR_LAST = re.compile(r"(\d{1,2})[-/.](\d{1,2})[-/.](\d{4})(?!\d)")
 _YEAR_FIRST = re.compile(r"^(?:[A-Za-z]{3,9},? )?\d{4}")  # After any weekday.
 SPREADSHEET_SERIAL = re.compile(r"[2-6]\d{4}(\.\d+)?")  # Up to 2091.
 _MIN_SERIAL = 32_874  # 1990. A smaller number may count the days since 1970, or be YYDDD.
 _SHORT_DATE = re.compile(r"(\d\d)(-?)(\d\d)\2(\d\d)(?!\d)")  # Its year may be first or last.
-_SLASHED_DATE = re.compile(r"(\d\d)([/.])(\d\d)\2(\d\d)(?!\d)")  # Its year is usually last.
-_MAX_YEAR_GAP = 10  # Between its two readings, for the year to count as last.
+_SLASHED_DATE = re.compile(r"(\d\d)([/.])(\d\d?)\2(\d\d?)(?!\d)")
+_DATE_IN_PATH = re.compile(r"(?<!\d)((?:19|20)\d\d)([-_./]?)(\d\d)\2(\d\d)(?=\D|$|\d{6}(?!\d))")
 _UNIX_SECONDS = re.compile(r"1\d{9}(\.\d+)?")  # 2001 to 2033.
 _UNIX_MILLISECONDS = re.compile(r"1\d{12}")
 _SPREADSHEET_EPOCH = datetime(1899, 12, 30, tzinfo=UTC)
@@ -38,7 +38,7 @@ _PREFIXED_OFFSET = re.compile(r"(?:GMT|UTC) ?([+-][\d:]+)(?: \(.*\))?")
 
 
 def parse_timestamp(
-    value: object, date_order: DateOrder | None, is_recent: bool = False
+    value: object, date_order: RecordDateOrder | None, is_recent: bool = False
 ) -> datetime:
     """Return `value` in UTC. A value with no time zone is UTC. A birth date is not `is_recent`."""
     try:
@@ -49,8 +49,9 @@ def parse_timestamp(
             if is_recent and SPREADSHEET_SERIAL.fullmatch(text) and float(text) < _MIN_SERIAL:
                 raise ValueError
             value = _parse_text(text, date_order)
-            if is_recent and not date_order and _has_later_reading(text, value):
-                raise ValueError
+            if is_recent and not date_order and _has_year_first_reading(text, value):
+                cause = "created_at may have its year first or last; set --date-order to dmy or ymd"
+                raise InputError("ambiguous_date", cause)
         return value.astimezone(UTC) if value.tzinfo else value.replace(tzinfo=UTC)
     except (ValueError, ArithmeticError, KeyError):
         raise InputError(
@@ -60,7 +61,21 @@ def parse_timestamp(
         ) from None
 
 
-def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
+def find_default_date(source: Source) -> datetime | None:
+    """Return the date that the option `default_date` gives the undated records of `source`."""
+    origin = source.options.default_date
+    if origin == "modified":
+        time_s = source.modified_at_s
+        return None if time_s is None else datetime.fromtimestamp(int(time_s), UTC)
+    if origin != "path":
+        return parse_timestamp(origin, None)
+    for year, _, month, day in reversed(_DATE_IN_PATH.findall(source.path)):
+        with suppress(ValueError):
+            return datetime(int(year), int(month), int(day), tzinfo=UTC)
+    return None
+
+
+def _parse_text(text: str, date_order: RecordDateOrder | None) -> datetime:
     if len(text) > 100:
         raise ValueError
     if SPREADSHEET_SERIAL.fullmatch(text):
@@ -70,6 +85,11 @@ def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
     if _UNIX_MILLISECONDS.fullmatch(text):
         return datetime.fromtimestamp(int(text) / 1000, UTC)
     text = _PREFIXED_OFFSET.sub(r"\1", _DATABASE_TIME.sub(r" \1:\2:\3", text))
+    if date_order == "ymd":
+        date_order = None
+        if match := _SLASHED_DATE.match(text) or _SHORT_DATE.match(text):
+            year = parser.parserinfo().convertyear(int(match[1]))
+            text = f"{year}-{int(match[3]):02}-{int(match[4]):02}{text[match.end() :]}"
     if match := _YEAR_LAST.match(text):
         month, day = _order_month_and_day(int(match[1]), int(match[2]), date_order)
         text = f"{match[3]}-{month:02}-{day:02}{text[match.end() :]}"
@@ -91,17 +111,17 @@ def _parse_text(text: str, date_order: DateOrder | None) -> datetime:
     return first
 
 
-def _has_later_reading(text: str, result: datetime) -> bool:
-    """Return whether `text`, such as 26/03/14, is a much later past date with its year first."""
+def _has_year_first_reading(text: str, result: datetime) -> bool:
+    """Return whether `text`, such as 25/03/24, is another past date with its year first."""
     with suppress(ValueError):
         if match := _SLASHED_DATE.match(text):
             other = date(2000 + int(match[1]), int(match[3]), int(match[4]))
-            return other.year - result.year > _MAX_YEAR_GAP and other <= datetime.now(UTC).date()
+            return other != result.date() and other <= datetime.now(UTC).date()
     return False
 
 
 def _check_year_position(
-    first: int, second: int, third: int, result: datetime, date_order: DateOrder | None
+    first: int, second: int, third: int, result: datetime, date_order: RecordDateOrder | None
 ) -> None:
     """Raise if the three numbers are also a date with its year first, unless told their order."""
     stated = (second, first) if date_order == "dmy" else (first, second)
@@ -111,7 +131,9 @@ def _check_year_position(
         raise ValueError
 
 
-def _order_month_and_day(first: int, second: int, date_order: DateOrder | None) -> tuple[int, int]:
+def _order_month_and_day(
+    first: int, second: int, date_order: RecordDateOrder | None
+) -> tuple[int, int]:
     if date_order is None and first != second and max(first, second) <= 12:
         raise InputError(
             "ambiguous_date",

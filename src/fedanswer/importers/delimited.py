@@ -15,8 +15,15 @@ from fedanswer.importers.identity import add_former_ids, derive_id
 from fedanswer.importers.marking_columns import is_flag_value
 from fedanswer.importers.markings import UNMARKED, get_marking, read_whole_marking
 from fedanswer.importers.plain_text import build_text_document, has_own_content
-from fedanswer.importers.source import MAX_LINE_LENGTH, InputError, Rows, Source, check_line_length
-from fedanswer.importers.tables import NumberedRow, read_table
+from fedanswer.importers.source import (
+    MAX_LINE_LENGTH,
+    InputError,
+    RowError,
+    Rows,
+    Source,
+    check_line_length,
+)
+from fedanswer.importers.tables import NumberedRow, PartialRow, read_table
 
 _MAX_FRAGMENT_COUNT = 1000
 
@@ -106,7 +113,7 @@ def _reject_fragments(layout: Layout, rows: Iterable[NumberedRow]) -> Iterator[N
     """
     marking_indexes, column_count = [*chain(*layout.markings)], len(layout.names)
     break_indexes = {i for i in layout.list_text_indexes() if i < max(marking_indexes, default=0)}
-    error = InputError("malformed_row", "a cell has a line break and no quotes")
+    cause = "a cell has a line break and no quotes"
     pieces: list[tuple[int, Cells]] = []
     joined: list[object] = []
     for number, row in rows:
@@ -131,6 +138,7 @@ def _reject_fragments(layout: Layout, rows: Iterable[NumberedRow]) -> Iterator[N
             is_whole = len(row) == column_count
             is_broken = is_marked or (not is_whole and any(map(is_flag_value, flags)))
             for index, cells in pieces:
+                error = RowError("malformed_row", cause, *[joined] * (index == pieces[0][0]))
                 yield index, error if is_broken and 0 < len(cells) < column_count else cells
             pieces, joined = [], []
         elif len(pieces) > _MAX_FRAGMENT_COUNT:
@@ -155,7 +163,10 @@ def _reject_shifted_rows(layout: Layout, rows: Iterator[NumberedRow]) -> Iterato
             markings = map(layout.markings.read_marking, (cells, row))
             has_fragment = any(c and not is_flag_value(c) for c in row[start : start + surplus])
             if has_fragment and any(map(_is_marking_value, flags)) and any(map(gt, *markings)):
-                yield number, InputError("malformed_row", "a cell has a delimiter and no quotes")
+                yield (
+                    number,
+                    RowError("malformed_row", "a cell has a delimiter and no quotes", cells),
+                )
                 continue
         yield number, row
 
@@ -207,6 +218,14 @@ def _split_rows(
         if cells is None:
             last_number = header_line_number + reader.line_num
             cause = f"unbalanced quotes in lines {line_number} to {last_number}"
-            yield line_number, InputError("malformed_row", cause)
+            rows = (_split_unbalanced_line(line, delimiter) for line in record_lines)
+            yield (
+                line_number,
+                RowError("malformed_row", cause, *(r for r in rows if len(r) == column_count)),
+            )
         else:
-            yield line_number, cells
+            yield line_number, cells if record_lines[-1].endswith("\n") else PartialRow(cells)
+
+
+def _split_unbalanced_line(line: str, delimiter: str) -> list[str]:
+    return [cell.strip().strip('"') for cell in line.split(delimiter)]

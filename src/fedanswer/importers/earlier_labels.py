@@ -41,14 +41,10 @@ texted tfn the therapy ticket time tin tins title total totp tpin trace tracking
 transit treated treatment txn type unlock url us usc uscis user username utr value vat vendor
 verbal verificacion verification victim visa voter wallet wallets was web website whatsapp with
 word words worker yob zip"""
-_ADDED_WORDS = "he she use uses"
+_WORDS_OF_0_4 = "bankgiro cav2 ccv cdl he psw pswd pword rsa securid she token use uses"
 _WORDS_BY_READING = {
     Reading.RELEASE_0_3: frozenset(_WORDS.split()),
-    Reading.PRERELEASE_0_4: frozenset([*_WORDS.split(), *_ADDED_WORDS.split()]),
-    Reading.SECOND_PRERELEASE_0_4: frozenset(f"{_WORDS} {_ADDED_WORDS} bankgiro cdl".split()),
-    Reading.THIRD_PRERELEASE_0_4: frozenset(
-        f"{_WORDS} {_ADDED_WORDS} bankgiro cdl cav2 ccv psw pswd pword rsa securid token".split()
-    ),
+    Reading.RELEASE_0_4: frozenset(f"{_WORDS} {_WORDS_OF_0_4}".split()),
 }
 
 

@@ -1,17 +1,15 @@
 """Validate field values and build documents. All formats and the SDK use these rules."""
 
 import math
-import os
-from collections.abc import Mapping
-from datetime import datetime
+from collections.abc import Mapping, Sequence
+from datetime import date, datetime
 from decimal import Decimal
-from functools import lru_cache
 from itertools import accumulate, chain, permutations, repeat
-from pathlib import Path
-from typing import Any, cast
+from typing import cast
 from uuid import UUID
 
-from msgspec.structs import replace
+import msgspec
+from msgspec.structs import asdict, replace
 
 from fedanswer.common.protocol.document import (
     DERIVED_ID_SUFFIX,
@@ -19,20 +17,21 @@ from fedanswer.common.protocol.document import (
     MAX_DOCUMENT_ID_LENGTH,
     MAX_DOCUMENT_LENGTH,
     NO_PARTY,
-    PLACEHOLDER_ID_NAME,
-    SHARED_ID_NAMES,
+    Disposition,
     Document,
     DocumentType,
+    Field,
+    Identity,
+    Role,
 )
-from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.importers.columns import Layout, check_layout, find_layout
+from fedanswer.importers.columns import check_layout, find_layout
 from fedanswer.importers.dates import parse_timestamp
-from fedanswer.importers.identity import add_former_ids, derive_id
+from fedanswer.importers.identity import add_former_ids, derive_id, join_key
 from fedanswer.importers.marking_columns import UNCERTAIN_TYPE, ImpliedValue
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.numbers import ROUNDED_NUMBER, FormattedNumber
-from fedanswer.importers.options import DEFAULT_OPTIONS, ColumnMap, ImportOptions
-from fedanswer.importers.source import InputError, Rows, Source
+from fedanswer.importers.options import DEFAULT_OPTIONS, ImportOptions
+from fedanswer.importers.source import InputError
 
 _MAX_PERMUTED_COLUMNS = 3
 _NULL_DATES = ("NULL", "null", "(null)", "\\N", "N/A", "NaT", "None")
@@ -49,6 +48,16 @@ _TYPE_BY_NAME: dict[str, DocumentType] = {
 }
 
 
+class _Extras(msgspec.Struct):
+    fields: tuple[Field, ...]
+    role: Role | None
+    disposition: Disposition | None
+    identity: Identity
+    version: bytes
+    keeps_text: bool
+    alias_ids: tuple[str, ...]
+
+
 def parse_document(record: object, options: ImportOptions = DEFAULT_OPTIONS) -> Document:
     """Validate one mapping or Document, which must have an ID.
 
@@ -56,20 +65,30 @@ def parse_document(record: object, options: ImportOptions = DEFAULT_OPTIONS) -> 
         FedanswerError: with a message that names the field and never its value.
     """
     if isinstance(record, Document):
-        document = parse_document({name: getattr(record, name) for name in INPUT_FIELDS}, options)
-        if record.alias_ids or document.has_own_id:  # A reader may have derived its ID.
-            return replace(document, alias_ids=record.alias_ids, has_own_id=record.has_own_id)
-        return document
+        return _check_document(record, options)
     if not isinstance(record, Mapping):
         raise InputError("invalid_document", f"expected an object, got {type(record).__name__}")
-    layout = get_layout(tuple(record), options.column_map)
+    layout = check_layout(find_layout(tuple(record), options.column_map), options.column_map)
     id_prefix = "row" if ("id", "") in options.column_map else None
     return build_document(layout.select_fields(tuple(record.values())), options, id_prefix)
 
 
-@lru_cache(maxsize=64)
-def get_layout(keys: tuple[Any, ...], column_map: ColumnMap) -> Layout:
-    return check_layout(find_layout(keys, column_map), column_map)
+def _check_document(record: Document, options: ImportOptions) -> Document:
+    """The fields that a reader set, such as a derived ID's aliases, are kept."""
+    values = {name: getattr(record, name) for name in INPUT_FIELDS}
+    document = build_document(values, options)
+    try:
+        extras = msgspec.convert(
+            {name: getattr(record, name) for name in _Extras.__struct_fields__}, _Extras
+        )
+    except msgspec.ValidationError:
+        raise InputError(
+            "invalid_document", "fields, role, disposition or version is invalid"
+        ) from None
+    for field in extras.fields:
+        parse_string("a field", f"{field.label}: {field.value}", MAX_DOCUMENT_LENGTH)
+    has_own_id = record.has_own_id if record.alias_ids or document.has_own_id else False
+    return replace(document, has_own_id=has_own_id, **asdict(extras))
 
 
 def build_document(
@@ -79,20 +98,16 @@ def build_document(
     main_text, other_text = fields.get("text"), fields.get("other_text")
     if is_blank(main_text):
         main_text, other_text = other_text, None
-    text = _parse_string("text", main_text, MAX_DOCUMENT_LENGTH)
+    text = parse_string("text", main_text, MAX_DOCUMENT_LENGTH)
     title = created_at = None
     former_ids: list[str] = []
     id_column = ""
     if not is_blank(value := fields.get("title")):
-        title = _parse_string("title", _format_key(value), MAX_DOCUMENT_LENGTH)
+        title = parse_string("title", _format_key(value), MAX_DOCUMENT_LENGTH)
     if not is_blank(value := fields.get("created_at")) and value not in _NULL_DATES:
         created_at = parse_timestamp(value, options.date_order, is_recent=True)
     if id_prefix is None:
-        if isinstance(fields.get("id"), FormattedNumber):
-            cause = "id is a number whose cell format displays other text; store it as text"
-            raise InputError("invalid_document", cause)
-        document_id = _parse_string("id", _format_key(fields.get("id")), MAX_DOCUMENT_ID_LENGTH)
-        check_document_id(document_id)
+        document_id = parse_key(cast(list[object], fields.get("key")) or [fields.get("id")])
     else:
         document_id = derive_id(id_prefix, text, title, created_at)
         id_column = NO_PARTY if fields.get("lacks_party") else ""
@@ -105,14 +120,14 @@ def build_document(
         )
     # Added after `derive_id`, so that an edited comment column cannot undo a retraction.
     if "shown_text" in fields:
-        text = _parse_string("text", fields["shown_text"], MAX_DOCUMENT_LENGTH)
+        text = parse_string("text", fields["shown_text"], MAX_DOCUMENT_LENGTH)
     if title and "shown_title" in fields:
-        title = _parse_string("title", fields["shown_title"], MAX_DOCUMENT_LENGTH)
+        title = parse_string("title", fields["shown_title"], MAX_DOCUMENT_LENGTH)
     columns = [*cast(list[str], fields.get("text_columns") or [text])]
     if other_text:
         columns.append(str(other_text))
-        text = _parse_string("text", f"{text}\n\n{other_text}", MAX_DOCUMENT_LENGTH)
-    document_type = _parse_type(fields.get("type"), options)
+        text = parse_string("text", f"{text}\n\n{other_text}", MAX_DOCUMENT_LENGTH)
+    document_type = parse_type(fields.get("type"), options)
     is_restricted = bool(fields.get("is_restricted"))
     document = Document(
         document_id, text, document_type, title, created_at, is_restricted, id_column=id_column
@@ -151,6 +166,21 @@ def _list_former_ids(
     return [derive_id(prefix, each, other, created_at) for each in texts for other in titles]
 
 
+def parse_key(cells: Sequence[object]) -> str:
+    """Return the ID of a row's key, which is composite if it has several `cells`."""
+    values = []
+    for cell in cells or [None]:
+        if isinstance(cell, FormattedNumber):
+            cause = "id is a number whose cell format displays other text; store it as text"
+            raise InputError("invalid_document", cause)
+        value = str(cell) if isinstance(cell, date) and len(cells) > 1 else _format_key(cell)
+        values.append(parse_string("id", value, MAX_DOCUMENT_ID_LENGTH))
+        check_document_id(values[-1])
+    if len(values) == 1:
+        return values[0]
+    return parse_string("id", join_key(values), MAX_DOCUMENT_ID_LENGTH)
+
+
 def check_document_id(document_id: str) -> None:
     # `silo resolve` prints one ID per line, and an invisible character would defeat retraction.
     if not document_id.isprintable():
@@ -158,83 +188,6 @@ def check_document_id(document_id: str) -> None:
     if ROUNDED_NUMBER.fullmatch(document_id):
         cause = "id is a number that a spreadsheet has rounded; export the column as text"
         raise InputError("invalid_document", cause)
-
-
-def register_document(source: Source, layout: Layout, document: Document) -> Document:
-    """Return `document` with an ID that replaces no other record of this import by accident."""
-    if "id" not in layout.indexes:
-        table = f"{source.table_number}.{source.sheet_number}"
-        row_id = source.id_registry.assign_row_id(table, document)
-        # Its file tells an edited row from a distinct one.
-        origin = (
-            _compute_path_digest(source.path)
-            if layout.other_text_indexes or document.column_spans
-            else ""
-        )
-        return replace(document, id=row_id, id_column=origin + document.id_column)
-    if document.id in PLACEHOLDER_IDS:
-        if _is_distinct(source, ("placeholder", document.id), "", document):
-            cause = "id is a placeholder that an earlier row has; fill it in, or set --column id="
-            raise InputError("duplicate_id", cause)
-        return replace(document, id_column=PLACEHOLDER_ID_NAME)
-    if name := layout.inferred_id_name:
-        return register_inferred_id(source, name, document)
-    return document
-
-
-def report_replacement(source: Source, row_number: int, document: Document) -> Rows:
-    """Yield `document`, and a rejection if it replaces a record of another table of its file.
-
-    The later record is kept, because it may restrict the earlier one.
-    """
-    yield document
-    if not source.section or document.id_column or "id" in dict(source.options.column_map):
-        return
-    key = ("section", source.table_number, document.id)
-    is_derived = DERIVED_ID_SUFFIX.search(document.id) and not document.has_own_id
-    if not is_derived and _is_distinct(source, key, source.section, document):
-        cause = (
-            "the row replaces the record with its id in another table of the file; set "
-            "--column id= to keep both under derived IDs, or --column id=COLUMN to confirm"
-        )
-        yield source.reject_row(row_number, InputError("duplicate_id", cause))
-
-
-def _is_distinct(source: Source, key: object, section: str, document: Document) -> bool:
-    """Return whether the first record of `key` has other content, and is outside `section`."""
-    content = str(hash((document.text, document.title, document.created_at)))
-    _, first = source.id_registry.add_occurrence(key, f"{content} {section}")
-    first_content, _, first_section = str(first).partition(" ")
-    return first_content != content and not (section and section == first_section)
-
-
-@lru_cache(maxsize=1)
-def _compute_path_digest(path: str) -> str:
-    return compute_digest(os.fsencode(Path(path).absolute())).hex()[:16]
-
-
-def register_inferred_id(source: Source, name: str, document: Document) -> Document:
-    """Return `document` unless its ID, from the column `name`, is that of another record.
-
-    A later file may update a note. But a case's ID recurs with each of its notes, and notes and
-    calls are numbered separately.
-    """
-    registry, content = (
-        source.id_registry,
-        hash((document.text, document.title, document.created_at)),
-    )
-    _, first = registry.add_occurrence(("inferred", document.id), f"{name} {content}")
-    first_name, _, first_content = str(first).partition(" ")
-    is_update = name == first_name and name not in SHARED_ID_NAMES
-    scope = ("file", source.table_number, document.id)
-    is_repeated = registry.add_occurrence(scope, content)[1] != content
-    if is_repeated or (first_content != str(content) and not is_update):
-        raise InputError(
-            "duplicate_id",
-            f"the inferred ID column {name!r} repeats an earlier row's value; set "
-            "--column id=COLUMN to keep the last row of each ID, or --column id= to derive IDs",
-        )
-    return replace(document, id_column=name)
 
 
 def is_blank(value: object) -> bool:
@@ -247,7 +200,7 @@ def _format_key(value: object) -> object:
     return str(value) if type(value) is int or isinstance(value, UUID) else value
 
 
-def _parse_string(field: str, value: object, max_length: int) -> str:
+def parse_string(field: str, value: object, max_length: int) -> str:
     if is_blank(value):
         raise InputError("invalid_document", f"{field} is missing or empty")
     if not isinstance(value, str):
@@ -271,7 +224,7 @@ def get_transcript_type(options: ImportOptions) -> DocumentType:
     return "sar" if options.default_type == "sar" else "call_transcript"
 
 
-def _parse_type(value: object, options: ImportOptions) -> DocumentType:
+def parse_type(value: object, options: ImportOptions) -> DocumentType:
     if value in ("case_note", "sar", "call_transcript"):
         return value
     if value is UNCERTAIN_TYPE and not options.default_type:

@@ -9,7 +9,8 @@ import zipfile
 import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, closing, suppress
-from functools import partial
+from datetime import UTC, datetime
+from functools import lru_cache, partial
 from importlib import import_module
 from pathlib import Path, PurePath
 from typing import BinaryIO, get_args
@@ -17,9 +18,17 @@ from typing import BinaryIO, get_args
 from msgspec.structs import replace
 
 from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.document import Document, remove_import_fields
+from fedanswer.common.protocol.document import Document, Restriction, remove_import_fields
+from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.importers.compression import open_gzip, open_zip_member, reread_content, spool_stream
-from fedanswer.importers.identity import IdRegistry
+from fedanswer.importers.dates import find_default_date
+from fedanswer.importers.identity import (
+    IdRegistry,
+    get_path_id,
+    identify_by_content,
+    identify_by_path,
+)
+from fedanswer.importers.keys import is_distinct
 from fedanswer.importers.markings import (
     UNMARKED,
     Marking,
@@ -41,13 +50,20 @@ from fedanswer.importers.source import (
     mark_rows,
     report_damage,
 )
+from fedanswer.importers.table_formats import (
+    create_table_error,
+    find_archived_tables,
+    find_table_format,
+)
 
 MAX_ARCHIVE_DEPTH = 3
 MIN_MEMBER_BYTES = 4096  # What a member costs of the expansion budget, even if it is empty.
 
 _STANDARD_INPUT = Path("-")
+_DESCRIPTOR_DIRECTORIES = (Path("/dev"), Path("/dev/fd"))
 _ROWS_PER_PROGRESS_REPORT = 1000
 _RANDOM_ACCESS_SUFFIXES = (".zip", ".docx", ".xlsx", ".parquet")
+_SHARED_PATH_CAUSE = "an earlier file has the same relative path; import the directory of both"
 _UNTYPED_FORMATS = ("docx", "eml", "html", "mbox", "pdf", "txt", "vtt")
 # Each module defines `read_rows(source)`, and is imported on first use to keep start-up short.
 _MODULE_BY_FORMAT: dict[FileFormat, str] = {
@@ -79,8 +95,8 @@ def read_documents(
     options: ImportOptions = DEFAULT_OPTIONS,
     report_progress: Callable[[int], object] = lambda byte_count: None,
     report_notice: ReportNotice = lambda notice: None,
-) -> Rows:
-    """Yield every record of `paths` as a Document or a RejectedRow, in a deterministic order.
+) -> Iterator[Document | RejectedRow]:
+    """Yield every live record of `paths` as a Document or a RejectedRow, in a deterministic order.
 
     A path is a file, a directory, a pipe, or `-` for standard input. `report_progress` receives
     increments in bytes that sum to `get_total_bytes(paths)`. `report_notice` receives each column
@@ -91,7 +107,11 @@ def read_documents(
         OSError: if a directory cannot be listed.
     """
     rows = read_files(list_files(paths), options, report_progress, report_notice)
-    return (_get_input_form(row) if isinstance(row, Document) else row for row in rows)
+    return (
+        _get_input_form(row) if isinstance(row, Document) else row
+        for row in rows
+        if isinstance(row, Document | RejectedRow)
+    )
 
 
 def _get_input_form(document: Document) -> Document:
@@ -110,19 +130,46 @@ def read_files(
 ) -> Rows:
     """Read the result of `list_files`, with the fields that guide an import.
 
+    A row that is flagged as deleted yields a Deletion. A marked row that is rejected also yields a
+    Restriction.
+
     A file of `skipped_formats` is rejected unread. `find_known_ids` selects the IDs that the
     silo has stored or retracted, where a record has too many former IDs to send.
     """
     with closing(IdRegistry()) as id_registry:
+        find_format, refused_directories = lru_cache(maxsize=1024)(find_table_format), set[Path]()
         for root, path in files:
-            # A file name may hold bytes that are not UTF-8, which a report could not encode.
-            name = str(path).encode(errors="replace").decode()
-            marking = read_path_marking(root, path)
+            if directory := next(filter(find_format, _list_table_candidates(root, path)), None):
+                report_progress(path.stat().st_size if path.is_file() else 0)
+                if directory not in refused_directories:
+                    refused_directories.add(directory)
+                    error = create_table_error(str(find_format(directory)))
+                    yield RejectedRow(_format_path(directory), None, error.code, error.message)
+                continue
+            name, marking = _format_path(path), read_path_marking(root, path)
             source = Source(name, io.BytesIO(), options, id_registry, marking=marking)
             source.skipped_formats, source.report_notice = skipped_formats, report_notice
             source.find_known_ids = find_known_ids
-            rows = _read_file(path, source, report_progress)
-            yield from _report_failure(name, rows)
+            if path.is_file() and path.parent not in _DESCRIPTOR_DIRECTORIES:
+                source.relative_path = (
+                    path.name if path == root else path.relative_to(root).as_posix()
+                )
+                source.modified_at_s = path.stat().st_mtime
+            for row in _report_failure(name, _read_file(path, source, report_progress)):
+                if not isinstance(row, Restriction) or row.is_restricted or row.is_sar:
+                    yield row
+
+
+def _format_path(path: Path) -> str:
+    """A file name may hold bytes that are not UTF-8, which a report could not encode."""
+    return str(path).encode(errors="replace").decode()
+
+
+def _list_table_candidates(root: Path, path: Path) -> Iterable[Path]:
+    """A data file belongs to its table even if the command names only it, or its partition."""
+    if _get_suffix(path.name) == ".parquet":
+        return path.absolute().parents
+    return (directory.absolute() for directory in path.parents if directory.is_relative_to(root))
 
 
 def read_file_markings(root: Path, path: Path) -> set[Marking | None]:
@@ -135,7 +182,11 @@ def read_file_markings(root: Path, path: Path) -> set[Marking | None]:
         source = Source(str(path), io.BytesIO(), options, id_registry, is_attachment=True)
         source.marking = read_path_marking(root, path)
         rows = _report_failure(source.path, _read_file(path, source, lambda byte_count: None))
-        return {get_marking(row) if isinstance(row, Document) else None for row in rows}
+        return {
+            get_marking(row) if isinstance(row, Document) else None
+            for row in rows
+            if isinstance(row, Document | RejectedRow)
+        }
 
 
 def _report_failure(name: str, rows: Rows) -> Rows:
@@ -250,9 +301,9 @@ def _read_source(source: Source) -> Rows:
     source.table_number = next(source.id_registry.table_numbers)
     rows = import_module(f"{__package__}.{_MODULE_BY_FORMAT[file_format]}").read_rows(source)
     restricted_count = sar_count = 0
-    for row in mark_rows(rows, source.marking):
-        if isinstance(row, Document) and not source.is_attachment:
-            row = source.id_registry.combine_markings(row)
+    if not source.is_attachment:
+        rows = _identify_files(source, rows)
+    for row in _combine_markings(source, mark_rows(rows, source.marking)):
         restricted_count += isinstance(row, Document) and row.is_restricted
         sar_count += isinstance(row, Document) and row.type == "sar"
         yield row
@@ -264,7 +315,55 @@ def _read_source(source: Source) -> Rows:
         source.add_notice("restricted", f"{restricted_count=} records are never searched")
 
 
-def read_member(container: Source, name: str, stream: BinaryIO) -> Rows:
+def _combine_markings(source: Source, rows: Rows) -> Rows:
+    for row in rows:
+        if isinstance(row, Document) and not source.is_attachment:
+            yield from source.id_registry.combine_markings(row)
+        else:
+            yield row
+
+
+def _identify_files(source: Source, rows: Rows) -> Rows:
+    """Give a document that has no identity yet its file's path, and an undated one its date."""
+    path = source.relative_path
+    is_one_record = path and source.options.file_format in _UNTYPED_FORMATS
+    # The marking of its path applies to a file's stored document even if the file is unreadable.
+    restrictions = [UNMARKED.create_restriction(get_path_id(path))] if is_one_record else []
+    try:
+        for row in rows:
+            if isinstance(row, Document):
+                restrictions.clear()
+                if row.identity == "legacy":
+                    row = identify_by_path(row, path) if path else identify_by_content(row)
+                if row.identity == "path" and is_distinct(source, ("path", row.id), "", row):
+                    yield source.reject_row(None, InputError("duplicate_id", _SHARED_PATH_CAUSE))
+                    continue
+                if row.identity == "path":  # It tells files of one name apart.
+                    row = replace(row, id_column=_compute_directory_digest(source.path))
+                if source.options.default_date and not row.created_at and row.identity != "content":
+                    row = _add_default_date(source, row)
+            yield row
+    except (InputError, UnicodeError) as error:
+        yield from mark_rows(iter(restrictions), getattr(error, "marking", UNMARKED))
+        raise
+    yield from restrictions
+
+
+def _compute_directory_digest(path: str) -> str:
+    return compute_digest(str(Path(path).absolute().parent).encode(errors="replace")).hex()[:16]
+
+
+def _add_default_date(source: Source, document: Document) -> Document:
+    if (created_at := find_default_date(source)) is None:
+        source.add_notice_once(
+            "no_date", "--date finds no date for it, so no date filter matches it"
+        )
+    return replace(document, created_at=created_at)
+
+
+def read_member(
+    container: Source, name: str, stream: BinaryIO, modified_at_s: float | None = None
+) -> Rows:
     """Read the file `name` of an archive or a message, under the marking of `container`."""
     if container.depth >= MAX_ARCHIVE_DEPTH:
         raise InputError("too_large", f"containers are nested more than {MAX_ARCHIVE_DEPTH} deep")
@@ -276,8 +375,16 @@ def read_member(container: Source, name: str, stream: BinaryIO) -> Rows:
         options=replace(container.options, file_format=None),
         marking=container.marking.combine(marking),
         depth=container.depth + 1,
+        relative_path=container.relative_path and f"{container.relative_path}/{name}",
+        modified_at_s=modified_at_s,
     )
     return _report_failure(source.path, _read_source(source))
+
+
+def _get_modification_time(member: zipfile.ZipInfo) -> float | None:
+    with suppress(ValueError):
+        return datetime(*member.date_time, tzinfo=UTC).timestamp()
+    return None
 
 
 def _measure_archive(archive: zipfile.ZipFile) -> int:
@@ -303,14 +410,20 @@ def _read_archive(source: Source) -> Rows:
             needs_seeks = member.filename.lower().endswith(_RANDOM_ACCESS_SUFFIXES)
             if needs_seeks and member.file_size <= MAX_BUFFERED_BYTES:
                 stream = io.BufferedReader(io.BytesIO(stream.read()))
-            yield from read_member(source, member.filename, stream)
+            yield from read_member(source, member.filename, stream, _get_modification_time(member))
 
     with report_damage("zip"), zipfile.ZipFile(source.open_random_access()) as archive:
         members = sorted(archive.infolist(), key=lambda member: member.filename)
         _check_expansion(archive, copy.copy(source.budget), source.depth + 1)
         source.budget.charge_bytes(_measure_archive(archive))
+        tables = find_archived_tables(each.filename.replace("\\", "/") for each in members)
+        for directory, format_name in tables.items():
+            error = create_table_error(format_name)
+            yield RejectedRow(f"{source.path}/{directory}", None, error.code, error.message)
         for member in members:
             name = member.filename.replace("\\", "/")
+            if not tables.keys().isdisjoint(PurePath(name).parents):
+                continue
             if not (name.endswith("/") or any(map(_is_hidden, PurePath(name).parts))):
                 yield from _report_failure(f"{source.path}/{member.filename}", read_rows(member))
 

@@ -10,6 +10,7 @@ from fedanswer.labels.grids import CellKind, classify_cell
 
 MAX_INVISIBLE_OPACITY = 0.02  # A watermark has more.
 MIN_DISPLACEMENT_PIXELS = 2000
+MIN_COVER_PIXELS = {"width": 24, "height": 8}  # A smaller box is a bullet or a rule.
 
 ZERO = re.compile(r"(?:0+\.?0*|\.0+)[a-z%]*")
 
@@ -17,6 +18,8 @@ _EMPTY_CLIP = re.compile(r"rect\((?:[01](?:px)?[ ,]*){4}\)|inset\((?:50|100)%\)|
 _ZERO_FUNCTION = re.compile(r"\b(?:opacity|scale[xy]?)\(0(?:%|, ?0)?\)")
 _TRANSLATION = re.compile(r"translate[xy]?\(([^,)]*)")
 _OPACITY = re.compile(r"0?\.\d+")
+_ABSOLUTE_LENGTH = re.compile(r"[\d.]+(?:px|pt|r?em|in|cm)?")
+_COVER_TEXT = re.compile(r"\W{0,40}(?:redacted|removed|withheld|x{3,40})?\W{0,40}", re.IGNORECASE)
 _LABEL_TAGS = ("caption", "dt", "label", "legend", "th", "thead", "tr")
 
 GetProperty = Callable[[str], str]
@@ -35,6 +38,28 @@ def is_out_of_sight(node: LexborNode, get: GetProperty) -> bool:
         or (is_clipped and not _is_label(node))
         or (get("animation") in ("", "none") and _is_transformed_away(get))
     )
+
+
+def may_cover_text(get: GetProperty, get_text: Callable[[], str]) -> bool:
+    """Return whether a box is positioned over the page, with room for a word and none of its own.
+
+    A menu, a badge or a fixed banner has its own text.
+    """
+    position = get("position")
+    is_shifted = position == "relative" and any(parse_length(get(n)) < 0 for n in ("left", "top"))
+    if not (is_shifted or position in ("absolute", "fixed")) or get("z-index").startswith("-"):
+        return False
+    if get("display") == "none" or get("visibility") == "hidden" or ZERO.fullmatch(get("opacity")):
+        return False
+    if not _COVER_TEXT.fullmatch(text := get_text().strip()):
+        return False
+
+    def has_extent(name: str, *sides: str) -> bool:
+        if (size := get(name)) in ("", "auto"):
+            return bool(len(text) > 2 or get("inset") or all(map(get, sides)))
+        return not _ABSOLUTE_LENGTH.fullmatch(size) or parse_length(size) >= MIN_COVER_PIXELS[name]
+
+    return has_extent("width", "left", "right") and has_extent("height", "top", "bottom")
 
 
 def _is_collapsed(get: GetProperty) -> bool:

@@ -112,7 +112,7 @@ def parse_html(markup: str | bytes) -> LexborHTMLParser:
 
 def read_html(tree: LexborHTMLParser, reading: Reading) -> Content:
     content = _TreeReader(tree, reading).read_content()
-    if reading > Reading.PRERELEASE_0_4:
+    if reading > Reading.RELEASE_0_3:
         properties = (node.attributes for node in tree.css("meta[name][content]"))
         content.marking = read_property_marking(
             ((each["name"] or "").rpartition(".")[2], each["content"] or "") for each in properties
@@ -176,14 +176,13 @@ class _TreeReader:
 
     def __init__(self, tree: LexborHTMLParser, reading: Reading) -> None:
         self._content, self._reading = Content(may_differ=True), reading
-        self._is_legacy = is_legacy = reading == Reading.RELEASE_0_3
+        self._is_current = reading > Reading.RELEASE_0_3
         tag_count = tree.raw_html.count(b"<")
         self._styles = (
-            LegacyStyleSheet(tree, tag_count) if is_legacy else StyleSheet(tree, tag_count, reading)
+            StyleSheet(tree, tag_count) if self._is_current else LegacyStyleSheet(tree, tag_count)
         )
         self._flows = [_Flow(self._content.paragraphs)]
         self._tables: list[_Table] = []
-        self._is_current = reading > Reading.PRERELEASE_0_4
         self._labels = FieldLabels(tree)
         self._cell_rows: dict[int, int] = {}  # Of the cells that are no table tags, by node.
         self._table_ends: set[int] = set()
@@ -212,10 +211,18 @@ class _TreeReader:
             self._add_text(text if is_preformatted else _WHITESPACE.sub(" ", text))
         elif node.is_element_node and node.tag not in _SKIPPED_TAGS:
             style = self._styles.compute_style(node, parent)
+            if style and style.is_shown and self._reading == Reading.CURRENT:
+                self._check_cover(node, style)
             if style and self._open_element(node, style) and node.first_child:
                 is_preformatted |= node.tag in ("pre", "textarea")
                 visit = partial(self._visit_node, node.first_child, style, is_preformatted)
                 self._pending.append(visit)
+
+    def _check_cover(self, node: LexborNode, style: TextStyle) -> None:
+        """No page is laid out, so the text below a cover is unknown."""
+        if isinstance(self._styles, StyleSheet) and self._styles.has_cover(node, style):
+            cause = "a positioned opaque box may cover text; print the page to PDF, and import that"
+            raise InputError("ambiguous_layout", cause)
 
     def _add_text(self, text: str) -> None:
         self._content.count_text(text.strip())
@@ -232,7 +239,7 @@ class _TreeReader:
         flow, tag, attributes = self._flows[-1], node.tag, node.attributes
         is_struck = self._is_current and tag in _STRUCK_TAGS
         is_struck = is_struck and len(node.text(deep=False)) >= _MIN_STRUCK_LENGTH
-        if style.is_separate or is_struck or (tag in ("sup", "sub") and not self._is_legacy):
+        if style.is_separate or is_struck or (tag in ("sup", "sub") and self._is_current):
             flow.mark_boundary()
             self._pending.append(flow.mark_boundary)
         if self._is_current:
@@ -246,7 +253,7 @@ class _TreeReader:
             self._pending.append(self._close_table)
         elif tag in ("tr", "td", "th", "dt", "dd") and self._tables:
             self._open_table_part(node, tag, self._tables[-1])
-        elif tag in _BLOCK_TAGS or (tag == "dialog" and not self._is_legacy):
+        elif tag in _BLOCK_TAGS or (tag == "dialog" and self._is_current):
             flow.end_paragraph()
             if tag in ("header", "footer") and _is_page_margin(node):
                 self._pending.append(partial(self._close_margin, flow, len(flow.paragraphs)))

@@ -2,16 +2,21 @@
 
 import re
 from collections import ChainMap
-from functools import lru_cache
+from collections.abc import Callable, Mapping
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from selectolax.lexbor import LexborHTMLParser, LexborNode
-from tinycss2 import color3, color4  # type: ignore[import-untyped]
+from tinycss2 import color4  # type: ignore[import-untyped]
 
 from fedanswer.importers.colors import BLACK, WHITE, Color, has_contrast
 from fedanswer.importers.css_cascade import Cascade, parse_length
-from fedanswer.importers.html_concealment import MIN_DISPLACEMENT_PIXELS, ZERO, is_out_of_sight
-from fedanswer.importers.source import Reading
+from fedanswer.importers.html_concealment import (
+    MIN_DISPLACEMENT_PIXELS,
+    ZERO,
+    is_out_of_sight,
+    may_cover_text,
+)
 
 MIN_OFF_SCREEN_PIXELS = 100
 MIN_BLUR_PIXELS = 2
@@ -54,9 +59,8 @@ class TextStyle(NamedTuple):
 
 
 class StyleSheet:
-    def __init__(self, tree: LexborHTMLParser, tag_count: int, reading: Reading) -> None:
-        self._cascade, self._is_current = Cascade(tree, tag_count), reading > Reading.PRERELEASE_0_4
-        self._reading = reading
+    def __init__(self, tree: LexborHTMLParser, tag_count: int) -> None:
+        self._cascade = Cascade(tree, tag_count)
 
     def compute_style(self, node: LexborNode, parent: TextStyle) -> TextStyle | None:
         """Return the style of `node`, or None if neither it nor its descendants are displayed."""
@@ -68,29 +72,20 @@ class StyleSheet:
         variables = ChainMap[str, str]() if parent.variables is None else parent.variables
         if own := {name: value for name, value in properties.items() if name.startswith("--")}:
             variables = variables.new_child(own)
-
-        def get(name: str) -> str:
-            value = properties.get(name, "")
-            for _ in range(MAX_VARIABLE_DEPTH if "var(" in value else 0):
-                value = _VARIABLE.sub(
-                    lambda m: variables.get(m[1], m[2] or ""), value[:MAX_VALUE_LENGTH]
-                )
-            return value.strip()
-
+        get = partial(_get_property, properties, variables)
         is_collapsed = any(ZERO.fullmatch(get(name)) for name in ("height", "max-height", "width"))
         # A list item's negative indent only takes back its margin.
         indent = sum(parse_length(get(n)) for n in ("text-indent", "margin-left", "padding-left"))
-        is_animated = self._is_current and not self._cascade.fade_in_names.isdisjoint(
+        is_animated = not self._cascade.fade_in_names.isdisjoint(
             get("animation").replace(",", " ").split()
         )
-        blur = _BLUR.search(get("filter")) if self._is_current else None
-        is_latest = self._reading >= Reading.THIRD_PRERELEASE_0_4
+        blur = _BLUR.search(get("filter"))
         # An element that stays in the flow may overlap the one before it.
-        is_in_flow = is_latest and get("position") not in ("absolute", "fixed")
+        is_in_flow = get("position") not in ("absolute", "fixed")
         min_offset = MIN_DISPLACEMENT_PIXELS if is_in_flow else MIN_OFF_SCREEN_PIXELS
         if (
             "hidden" in attributes
-            or (is_latest and is_out_of_sight(node, get))
+            or is_out_of_sight(node, get)
             or get("display") == "none"
             or (ZERO.fullmatch(get("opacity")) and not is_animated)
             or (blur and parse_length(blur[1]) >= MIN_BLUR_PIXELS)
@@ -100,7 +95,7 @@ class StyleSheet:
         ):
             return None
         background = parent.background
-        if is_latest and get("color-scheme") in ("dark", "only dark"):
+        if get("color-scheme") in ("dark", "only dark"):
             background = None
         fill = get("background") or self._get_color_attribute(node, "bgcolor")
         if fill and fill not in ("transparent", "none", "inherit", "initial"):
@@ -108,10 +103,9 @@ class StyleSheet:
         if "(" in get("background-image") or "background" in attributes:
             background = None
         color, size = get("color") or self._get_color_attribute(node, "color"), get("font-size")
-        if is_latest:
-            color = get("-webkit-text-fill-color") or color
-            color = color or self._get_color_attribute(node, "text") * (node.tag == "body")
-            size = "0" if _TINY_SIZE.fullmatch(size) else size
+        color = get("-webkit-text-fill-color") or color
+        color = color or self._get_color_attribute(node, "text") * (node.tag == "body")
+        size = "0" if _TINY_SIZE.fullmatch(size) else size
         is_inherited = color in _INHERITED_COLORS
         own_color = parent.color if is_inherited else self._parse_color(color, background)
         has_margin, has_padding = (
@@ -123,7 +117,7 @@ class StyleSheet:
         has_gap = has_margin or is_badge or "line-through" in get("text-decoration")
         return TextStyle(
             own_color,
-            own_color if fill == "currentcolor" and self._is_current else background,
+            own_color if fill == "currentcolor" else background,
             not ZERO.fullmatch(size)
             and (parent.has_size or bool(size and not _RELATIVE_SIZE.fullmatch(size))),
             get("visibility") not in ("hidden", "collapse")
@@ -133,17 +127,28 @@ class StyleSheet:
             parent.has_items
             or get("display") not in _INLINE_DISPLAYS
             or get("vertical-align") == "super"
-            or (has_gap and self._is_current),
+            or has_gap,
             _count_columns(get("grid-template-columns")) if get("display").endswith("grid") else 0,
         )
 
-    def _get_color_attribute(self, node: LexborNode, name: str) -> str:
-        value = node.attributes.get(name) or ""
-        return (
-            _BARE_HEX_COLOR.sub("#", value)
-            if self._reading >= Reading.THIRD_PRERELEASE_0_4
-            else value
+    def has_cover(self, node: LexborNode, style: TextStyle) -> bool:
+        """Return whether `node`, or a box that it generates, is opaque and may lie over text."""
+
+        def is_cover(properties: dict[str, str], get_text: Callable[[], str]) -> bool:
+            if "position" not in properties:
+                return False
+            get = partial(_get_property, properties, style.variables or {})
+            fill = get("background")
+            is_opaque = fill == "currentcolor" or bool(self._parse_background(fill, None))
+            return is_opaque and may_cover_text(get, get_text)
+
+        return is_cover(self._cascade.get_properties(node), node.text) or any(
+            is_cover(each, partial(each["content"].strip, "\"'"))
+            for each in self._cascade.list_pseudo_elements(node)
         )
+
+    def _get_color_attribute(self, node: LexborNode, name: str) -> str:
+        return _BARE_HEX_COLOR.sub("#", node.attributes.get(name) or "")
 
     def _parse_background(self, text: str, backdrop: Color | None) -> Color | None:
         """Return the color of the `background` shorthand, or None if it has an image."""
@@ -152,16 +157,19 @@ class StyleSheet:
 
     def _parse_color(self, text: str, backdrop: Color | None) -> Color | None:
         """Return the color that `text` has over `backdrop`."""
-        color = (
-            _parse_rgba(text)
-            if self._reading >= Reading.THIRD_PRERELEASE_0_4
-            else color3.parse_color(text)
-        )
-        if not isinstance(color, tuple) or (color[3] < 1 and backdrop is None):
+        color = _parse_rgba(text)
+        if color is None or (color[3] < 1 and backdrop is None):
             return None
         pairs = zip(color[:3], backdrop or WHITE, strict=True)
         channels = (255 * own * color[3] + behind * (1 - color[3]) for own, behind in pairs)
         return bytes(min(max(round(channel), 0), 255) for channel in channels)
+
+
+def _get_property(properties: Mapping[str, str], variables: Mapping[str, str], name: str) -> str:
+    value = properties.get(name, "")
+    for _ in range(MAX_VARIABLE_DEPTH if "var(" in value else 0):
+        value = _VARIABLE.sub(lambda m: variables.get(m[1], m[2] or ""), value[:MAX_VALUE_LENGTH])
+    return value.strip()
 
 
 @lru_cache(maxsize=256)

@@ -14,6 +14,7 @@ from fedanswer.common.protocol.document import (
     MAX_DOCUMENT_ID_LENGTH,
     Document,
     Identity,
+    Restriction,
 )
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.importers.marking_words import UNMARKED, Marking, get_marking
@@ -139,7 +140,8 @@ class IdRegistry:
         self._connection = sqlite3.connect("", check_same_thread=False)
         self._connection.executescript(
             "PRAGMA cache_size = -65536; PRAGMA journal_mode = OFF;"
-            "CREATE TABLE ids (key BLOB PRIMARY KEY, count INTEGER, value) WITHOUT ROWID"
+            "CREATE TABLE ids (key BLOB PRIMARY KEY, count INTEGER, value) WITHOUT ROWID;"
+            "CREATE TABLE copies (key BLOB, id TEXT, PRIMARY KEY (key, id)) WITHOUT ROWID"
         )
         self.table_numbers = count(1)
         self._has_marked_document = False
@@ -153,42 +155,27 @@ class IdRegistry:
         )
         return cursor.fetchone()  # type: ignore[no-any-return]
 
-    def assign_row_id(self, table: object, document: Document) -> str:
-        """Return the derived ID of `document`, with a suffix if another row has that ID.
+    def combine_markings(self, document: Document) -> list[Document | Restriction]:
+        """Return `document` with the markings of its earlier copies, and give them its own.
 
-        The nth copy of a row gets one ID in every `table`, whatever the order of the rows.
+        The copies of a row have its ID. Those of a file have other paths, but its first alias.
         """
-        base_id, content = document.id, hash(" ".join(normalize("NFC", document.text).split()))
-        copy_count, _ = self.add_occurrence(("copy", table, base_id, content))
-        marking = get_marking(document)
-        value = f"{table} {content} {bytes(marking).hex()}"
-        row_count, first = self.add_occurrence(("row", base_id), value)
-        first_table, first_content, flags = str(first).split()
-        first_marking = Marking(*map(bool, bytes.fromhex(flags)))
-        if first_table == str(table):
-            row_id = base_id if row_count == 1 else f"{base_id}-{row_count}"
-        elif first_marking.combine(marking) != first_marking and (
-            self.add_occurrence(("marked", base_id))[0] == 1
-        ):
-            row_id = base_id  # An edited row must not leave its unmarked version searchable.
-        else:
-            row_id = derive_variant_id(base_id, document.text, copy_count)
-        if (copy_count, str(content)) == (1, first_content):
-            return base_id
-        return str(self.add_occurrence(("id", base_id, content, copy_count), row_id)[1])
-
-    def combine_markings(self, document: Document) -> Document:
-        """Return `document` with the markings of its earlier copies, which it replaces."""
-        marking = get_marking(document)
-        if marking == UNMARKED and not self._has_marked_document:
-            return document
-        self._has_marked_document = True
-        key = _hash_key(("marking", document.id, hash(document.text)))
+        marking, is_file = get_marking(document), document.identity == "path"
+        if marking == UNMARKED and not (self._has_marked_document or is_file):
+            return [document]
+        self._has_marked_document |= marking != UNMARKED
+        name = document.alias_ids[0] if is_file else document.id
+        key = _hash_key(("marking", name, hash((document.text, document.version))))
         row = self._connection.execute("SELECT value FROM ids WHERE key = ?", (key,)).fetchone()
-        combined = marking.combine(Marking(*map(bool, row[0]))) if row else marking
-        if marking != UNMARKED:
+        earlier = Marking(*map(bool, row[0])) if row else UNMARKED
+        combined, restrictions = marking.combine(earlier), []
+        if combined != earlier:
             self._connection.execute("REPLACE INTO ids VALUES (?, 1, ?)", (key, bytes(combined)))
-        return combined.mark_document(document)
+            paths = self._connection.execute("SELECT id FROM copies WHERE key = ?", (key,))
+            restrictions = [combined.create_restriction(path) for (path,) in paths]
+        if is_file:
+            self._connection.execute("REPLACE INTO copies VALUES (?, ?)", (key, document.id))
+        return [combined.mark_document(document), *restrictions]
 
     def close(self) -> None:
         self._connection.close()

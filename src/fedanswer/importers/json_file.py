@@ -5,22 +5,16 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Change, Document
 from fedanswer.importers.columns import find_layout
 from fedanswer.importers.content import get_id_prefix
-from fedanswer.importers.fields import (
-    build_document,
-    get_transcript_type,
-    is_blank,
-    register_document,
-    register_inferred_id,
-    report_replacement,
-)
-from fedanswer.importers.identity import add_former_ids
+from fedanswer.importers.fields import build_document, get_transcript_type, is_blank
+from fedanswer.importers.identity import add_former_ids, identify_by_content, identify_by_key
 from fedanswer.importers.json_envelopes import list_records
 from fedanswer.importers.json_lines import convert_object, decode_json
+from fedanswer.importers.keys import register_key, report_replacement
 from fedanswer.importers.marking_cells import read_nested_marking
-from fedanswer.importers.source import InputError, Rows, Source
+from fedanswer.importers.source import InputError, Rows, Source, mark_rows
 from fedanswer.importers.turns import join_turns
 
 MAX_JSON_FILE_LENGTH = 128 * 2**20
@@ -53,20 +47,23 @@ def read_rows(source: Source) -> Rows:
         content = decode_json(source.read_text(MAX_JSON_FILE_LENGTH))
     except InputError as error:
         raise InputError(error.code, f"{error}; for JSON Lines, set --format jsonl") from None
-    for number, (record, marking, section) in enumerate(list_records(content, source), 1):
+    records = list_records(content, source)
+    for number, (record, marking, section) in enumerate(records, 1):
         source.section = section
         try:
-            document = marking.mark_document(_convert_record(record, source))
-            yield from report_replacement(source, number, document)
+            change = _convert_record(record, source)
+            if isinstance(change, Document) and change.identity == "legacy" and len(records) > 1:
+                change = identify_by_content(change)
+            yield from mark_rows(report_replacement(source, number, change), marking)
         except InputError as error:
-            yield source.reject_row(number, error)
+            yield from mark_rows(source.report_rejection(number, error), marking)
         except msgspec.ValidationError as error:
             # The structs above have no enum or mapping, so the message has only types and fields.
             cause = f"invalid Amazon Transcribe output: {error}"
             yield source.reject_row(number, InputError("invalid_document", cause))
 
 
-def _convert_record(record: Any, source: Source) -> Document:
+def _convert_record(record: Any, source: Source) -> Change | None:
     match record:
         case {"results": {"transcripts": _} as content}:
             results = msgspec.convert(content, _Results)
@@ -92,9 +89,10 @@ def _build_transcript(source: Source, record: Any, job_name: object, text: str) 
     is_named = job_name and ("id", "") not in column_map
     fields = {"id": job_name, "text": text, "type": get_transcript_type(options)}
     document = build_document(fields, options, None if is_named else get_id_prefix(source.path))
-    if is_named and "id" not in dict(column_map):
-        document = register_inferred_id(source, "jobname", document)
-    elif job_name and not is_named:
+    if is_named:
+        name = None if "id" in dict(column_map) else "jobname"
+        document = register_key(source, name, identify_by_key(document))
+    elif job_name:
         document = add_former_ids(document, [str(job_name)])
     properties = {key: each for key, each in record.items() if key not in ("results", "Transcript")}
     layout, values = find_layout(list(properties), column_map), list(properties.values())
@@ -104,6 +102,6 @@ def _build_transcript(source: Source, record: Any, job_name: object, text: str) 
         document = replace(document, title=stated.title, created_at=stated.created_at)
         if not job_name and stated.id != document.id:
             document = replace(document, id=stated.id, alias_ids=(document.id,))
-            document = register_document(source, layout, document)
+            document = register_key(source, layout.inferred_id_name, identify_by_key(document))
     marking = layout.markings.read_marking(values).combine(read_nested_marking(properties))
     return marking.mark_document(document)

@@ -17,6 +17,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC
 from email.message import EmailMessage
+from email.parser import BytesHeaderParser
 from itertools import count
 from typing import Any
 
@@ -30,7 +31,16 @@ from fedanswer.importers.fields import build_document
 from fedanswer.importers.files import FORMAT_BY_SUFFIX, read_member
 from fedanswer.importers.flat_text import flatten_message, list_fragment_ids, list_message_ids
 from fedanswer.importers.html_file import parse_html, read_html
-from fedanswer.importers.identity import add_former_ids, derive_id, derive_prefix_ids
+from fedanswer.importers.identity import (
+    add_former_ids,
+    derive_id,
+    derive_prefix_ids,
+    get_path_id,
+    identify_by_content,
+    identify_by_message_id,
+    identify_by_path,
+)
+from fedanswer.importers.keys import is_distinct
 from fedanswer.importers.marking_columns import find_marking_columns
 from fedanswer.importers.markings import (
     UNMARKED,
@@ -51,12 +61,14 @@ from fedanswer.importers.source import (
     Rows,
     Source,
     check_text_length,
+    keep_marking,
     report_damage,
 )
 
 MAX_MESSAGE_LINES = 2_000_000
 MAX_MESSAGE_PARTS = 1000
 MAX_HEADER_LENGTH = 50_000
+MAX_HEADER_BYTES = 2**20  # In which a Message-ID is found.
 
 _ADDRESS_HEADERS = ("From", "Sender", "Reply-To", "To", "Cc", "Bcc", "Resent-From", "Resent-To")
 _MARKING_HEADER = re.compile(r"classification|keywords|marking|sensitivity", re.I)
@@ -82,12 +94,55 @@ def read_rows(source: Source) -> Rows:
         for index, (message, number) in enumerate(zip(group, numbers, strict=False)):
             merged_ids = whole_ids + [name for name, size in prefix_counts.items() if index < size]
             try:
+                documents = []
                 for row in _convert_message(source, number, message.content):
-                    if merged_ids and isinstance(row, Document):
-                        row = (add_former_ids if index else _add_merged_ids)(row, merged_ids)
-                    yield row
+                    if not isinstance(row, Document):
+                        yield row
+                    elif merged_ids:
+                        documents.append(
+                            (add_former_ids if index else _add_merged_ids)(row, merged_ids)
+                        )
+                    else:
+                        documents.append(row)
+                yield from _identify_documents(source, _read_message_id(message.content), documents)
             except InputError as error:
                 yield source.reject_row(number, error)
+                name = _read_message_id(message.content) or _get_message_path(source)
+                yield from [error.marking.create_restriction(get_path_id(name))] if name else []
+
+
+def _identify_documents(source: Source, message_id: str, documents: list[Document]) -> Rows:
+    """A sender chooses its Message-ID, so one that recurs with other text identifies nothing."""
+    if (
+        message_id
+        and not source.is_attachment
+        and is_distinct(source, ("message", message_id), "", documents[0])
+    ):
+        message_id = ""
+    for document in documents:
+        markings = zip(
+            ("sar", "restricted"), get_marking(document), get_marking(documents[0]), strict=True
+        )
+        part = "-".join(name for name, is_marked, is_common in markings if is_marked != is_common)
+        if message_id:
+            yield identify_by_message_id(document, message_id, part)
+        elif path := _get_message_path(source):
+            yield identify_by_path(document, path + f"#{part}" * bool(part))
+        else:
+            yield identify_by_content(document)
+
+
+def _get_message_path(source: Source) -> str:
+    return source.relative_path if source.options.file_format == "eml" else ""
+
+
+def _read_message_id(content: bytes) -> str:
+    """The library's own parser of this header fails on many IDs that mail servers write."""
+    header = _BLANK_LINE.split(content.removeprefix(b"\xef\xbb\xbf").lstrip(), 1)[0][
+        :MAX_HEADER_BYTES
+    ]
+    value = BytesHeaderParser().parsebytes(header)["Message-ID"]
+    return "".join(str(value or "").split()).strip("<>")
 
 
 def _read_messages(source: Source) -> Iterable[list[Message]]:
@@ -193,8 +248,11 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
     for marking, texts in sorted(reader.texts.items()):
         if text := "\n\n".join(filter(None, map(str.strip, texts))) or title:
             fields = {"text": text, "title": title, "created_at": date and (date.datetime or date)}
-            document = build_document(fields, source.options, "mail")
-            check_text_length(len(text := append_texts(document.text, reader.additions[marking])))
+            with keep_marking(min(reader.texts)):
+                document = build_document(fields, source.options, "mail")
+                check_text_length(
+                    len(text := append_texts(document.text, reader.additions[marking]))
+                )
             documents.append(marking.mark_document(document))
             full_texts.append(text if source.is_attachment else _MARKED_BREAK.sub("", text))
     if not documents:
@@ -400,13 +458,14 @@ class _MessageReader:
             self._source,
             options=ImportOptions(date_order=date_order, encoding=encoding),
             marking=marking,
+            relative_path="",
             is_attachment=True,
         )
         stream = io.BufferedReader(io.BytesIO(payload))
         for row in read_member(source, f"attachment{suffix}", stream) if payload.strip() else ():
             if isinstance(row, Document):
                 self._add_texts(get_marking(row), row.title or "", row.text)
-            else:
+            elif isinstance(row, RejectedRow):
                 location = f"row {row.row}: " if row.row else ""
                 self._reject_part(part_number, row.code, location + row.cause)
 

@@ -33,6 +33,9 @@ MAX_LEGEND_VALUE_LENGTH = 80
 _RECORD_NOUN = re.compile(
     r"(?:alert|call|case|comment|document|file|investigation|matter|memo|note|record|report)s?"
 )
+_RESTRICTION_CAUSE = re.compile(
+    "at|because|cd|code|details?|due|in|item|narratives|per|tickets?|under|until"
+)
 _RESTRICTED_GOODS = re.compile("restricted (?:items|weapons)")
 _OTHER_SUBJECT = re.compile(
     r"acc(?:oun)?t|ach$|address|agent|agreement|amount|amt|atm|balance|banking|business|caller|card"
@@ -71,7 +74,7 @@ _FILING_STATUS_NAME = re.compile(r"sar(?:filing|submission)?status")
 _FILED_STATUSES = ("accepted", "acknowledged", "amended", "efiled", "filed", "submitted")
 _FILING_VALUE = re.compile(r".*\d.*[1-9]")
 # A database's null date has a year such as 0001, 1900, 1970 or 9999, in which no SAR was filed.
-_NULL_DATE = re.compile(
+NULL_DATE = re.compile(
     r"(?![^:]*(?:199|20\d)\d)(?:\d{8}\b|(?:\w+[-/., ]+){0,2}\d{4}\b)|\w+\W\w+\W(?:00|69|70|99)\b"
 )
 _NAME_KEYS = ("name", "key", "label", "field", "title", "fieldname", "displayname", "attributename")
@@ -127,6 +130,16 @@ def _find_mention(name: str) -> MarkingColumns | None:
     return columns._replace(possible_permissions=[0]) if is_permission else None
 
 
+def is_unclear_prohibition(name: str) -> bool:
+    """Return whether `name` may be a marking or name goods, as `Restricted Chemicals` does."""
+    columns, words = _find_mention(name), list_name_words(name[:MAX_NAME_LENGTH])
+    if not (columns and columns.possible_prohibitions and "restricted" in words[:-1]):
+        return False
+    subject = words[words.index("restricted") + 1 :]
+    is_known = subject[0] in RECORD_WORDS or _RESTRICTION_CAUSE.fullmatch(subject[0])
+    return not (is_known or any(map(_is_record, subject)))
+
+
 @lru_cache(maxsize=4096)
 def _is_access_name(name: str) -> bool:
     return _search_own_word(_ACCESS_NAME, name)
@@ -144,7 +157,7 @@ def _is_filing_status_name(name: str) -> bool:
 
 
 def _is_filing_value(name: str, value: str) -> bool:
-    is_null_date = "tracking" not in name.lower() and _NULL_DATE.match(value)
+    is_null_date = "tracking" not in name.lower() and NULL_DATE.match(value)
     return bool(_FILING_VALUE.match(value)) and not is_null_date
 
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Document, Restriction
 
 SAR_VALUE = re.compile(
     r"(?<![a-z])(?:sar[sx]?|s\.a\.r)(?=[^a-z]|$|data|export|filing|narrative|report)"
@@ -68,6 +68,9 @@ class Marking(NamedTuple):
             type="sar" if self.is_sar else document.type,
             is_restricted=self.is_restricted or document.is_restricted,
         )
+
+    def create_restriction(self, document_id: str, version: bytes = b"") -> Restriction:
+        return Restriction(document_id, version, self.is_restricted, self.is_sar)
 
 
 UNMARKED = Marking()

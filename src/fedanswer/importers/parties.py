@@ -1,6 +1,12 @@
-"""The one layout of a party's structured fields, so that an excerpt does not reveal its format."""
+"""The columns that describe a row's party.
 
-from collections.abc import Iterable
+Its structured fields have one layout, so that an excerpt does not reveal its format.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+
+from fedanswer.importers.marking_words import normalize_name
 
 # The labels tell the analyzer and the masking rules what a number is.
 PARTY_FIELDS = {
@@ -14,6 +20,42 @@ PARTY_FIELDS = {
     "identity_document": "ID ",
     "ip_address": "",
 }
+_SPELLINGS = {
+    "role": {
+        "suspect": "fraudster mule moneymule offender perpetrator",
+        "victim": "",
+        "other": "witness thirdparty",
+    },
+    "disposition": {
+        "confirmed": "confirmedfraud fraudconfirmed truepositive",
+        "suspected": "suspectedfraud fraudsuspected suspicious",
+        "cleared": "falsepositive legitimate nofraud notfraud",
+    },
+}
+# The value of each attribute by its normalized spelling.
+ATTRIBUTE_VALUES = {
+    name: {each: value for value, others in values.items() for each in (value, *others.split())}
+    for name, values in _SPELLINGS.items()
+}
+_ATTRIBUTE_PREFIX = re.compile(r"^(?:party|subject)")
+
+
+def find_attribute_columns(
+    names: Sequence[str], column_map: Iterable[tuple[str, str]]
+) -> dict[str, int]:
+    """Return the index of the role and of the disposition among the normalized `names`."""
+    declared = {field: normalize_name(column) for field, column in column_map}
+    return {
+        field: index
+        for index, name in reversed(list(enumerate(names)))
+        for field in ATTRIBUTE_VALUES
+        if name
+        and (
+            name == declared[field]
+            if field in declared
+            else field == _ATTRIBUTE_PREFIX.sub("", name)
+        )
+    }
 
 
 def format_party(fields: Iterable[tuple[str, object]]) -> str:

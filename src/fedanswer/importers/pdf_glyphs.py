@@ -104,12 +104,10 @@ def read_glyphs(text_page: Any, reading: Reading) -> Glyphs:
     follows_space = np.diff(np.searchsorted(spaces[is_drawn], indexes), prepend=-1) > 0
     is_leader = np.fromiter(map(_LEADERS.__contains__, characters), np.bool_, len(characters))
     is_leader &= np.roll(is_leader, 1)
-    joins_spaced_letters = reading >= Reading.THIRD_PRERELEASE_0_4
-    spacings = (
-        _measure_letter_spacing(boxes, angles, follows_space | is_leader) * joins_spaced_letters
-    )
+    is_current = reading > Reading.RELEASE_0_3
+    spacings = _measure_letter_spacing(boxes, angles, follows_space | is_leader) * is_current
     boxes[2] += spacings
-    if reading == Reading.CURRENT:
+    if is_current:
         _remove_overhangs(handle, indexes, spaces[is_drawn], boxes)
     starts_word = follows_space.copy()
     starts_word[1:] |= ~_continues_word(boxes, angles)

@@ -86,7 +86,7 @@ def list_margin_texts(lines: list[Line]) -> list[str]:
 
 def read_paragraphs(lines: list[Line], reading: Reading) -> Iterator[str | int]:
     """Yield the paragraphs of `lines`, and the number of each page that has an unclear row."""
-    index, is_legacy = 0, reading <= Reading.PRERELEASE_0_4
+    index, is_legacy = 0, reading == Reading.RELEASE_0_3
     lines = lines if is_legacy else merge_header_lines(lines)
     header, table_end, table_columns = None, 0, Columns()  # Of the last table without rules.
     while index < len(lines):

@@ -40,7 +40,7 @@ Gap = tuple[Word, Word]  # The words on its sides.
 
 
 def find_page_lines(page: PageText, page_number: int, reading: Reading) -> list[Line]:
-    if reading <= Reading.PRERELEASE_0_4:
+    if reading == Reading.RELEASE_0_3:
         return find_lines(page.words, page.box, page_number)
     words, ruled_rows = _mark_cell_starts(page, page_number), []
     for rules in group_rules(page.rules):

@@ -329,7 +329,7 @@ def read_page_text(page: Any, redactions: list[Box], reading: Reading) -> PageTe
         has_unread_image or (not visible and rendering.has_drawing()),
         _list_faint_texts(glyphs, is_kept, is_shown),
         rendering.may_differ or glyphs.has_letter_spacing,
-        rendering.find_rules(angle) if reading > Reading.PRERELEASE_0_4 else Rules([], []),
+        rendering.find_rules(angle) if reading > Reading.RELEASE_0_3 else Rules([], []),
     )
 
 

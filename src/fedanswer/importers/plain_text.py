@@ -13,7 +13,7 @@ from fedanswer.importers.marking_cells import is_record_list
 from fedanswer.importers.marking_columns import MarkingColumns, find_marking_columns
 from fedanswer.importers.marking_words import normalize_name
 from fedanswer.importers.markings import Marking, read_legends
-from fedanswer.importers.source import Rows, Source
+from fedanswer.importers.source import Rows, Source, keep_marking
 from fedanswer.labels.grids import is_header
 
 _DATE_OR_TIME = re.compile(r"\b(?:\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\d\d?:\d\d(?::\d\d)?)\b")
@@ -31,8 +31,10 @@ def read_rows(source: Source) -> Rows:
 
 def build_text_document(source: Source, text: str) -> Document:
     text = text.strip()
-    document = build_document({"text": text}, source.options, get_id_prefix(source.path))
-    return read_legends((), text).combine(*set(_list_row_markings(text))).mark_document(document)
+    marking = read_legends((), text).combine(*set(_list_row_markings(text)))
+    with keep_marking(marking):
+        document = build_document({"text": text}, source.options, get_id_prefix(source.path))
+    return marking.mark_document(document)
 
 
 def has_own_content(text: str) -> bool:

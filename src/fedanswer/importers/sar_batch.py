@@ -12,6 +12,7 @@ from defusedxml import DefusedXmlException
 from defusedxml.ElementTree import iterparse
 
 from fedanswer.importers.fields import build_document
+from fedanswer.importers.identity import identify_by_content
 from fedanswer.importers.parties import format_party
 from fedanswer.importers.source import MAX_REPORTED_COLUMNS, InputError, Rows, Source
 
@@ -38,7 +39,7 @@ def read_rows(source: Source) -> Rows:
                 fields = _get_fields(activity, subjects)
                 if len(unread_names) < MAX_REPORTED_COLUMNS:
                     unread_names |= dict.fromkeys(_list_unread_names(activity, set(subjects)))
-                yield build_document(fields, source.options, id_prefix="sar")
+                yield identify_by_content(build_document(fields, source.options, id_prefix="sar"))
             except InputError as error:
                 yield source.reject_row(number, error)
         if names := list(unread_names)[:MAX_REPORTED_COLUMNS]:

@@ -2,7 +2,7 @@
 
 import io
 import json
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -12,7 +12,7 @@ from typing import BinaryIO, TextIO, cast
 import msgspec
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
+from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Change, Document, Restriction
 from fedanswer.importers.identity import IdRegistry
 from fedanswer.importers.markings import UNMARKED, Marking
 from fedanswer.importers.options import ImportOptions
@@ -34,15 +34,24 @@ MAX_REPORTED_COLUMNS = 1000  # Of one file.
 class InputError(FedanswerError):
     """A row or a file cannot be imported. The message never contains a value from the input."""
 
+    restriction: Restriction | None = None  # Of a rejected row. It applies all the same.
+    marking = UNMARKED  # Of a rejected file or message, whose ID its reader does not know.
+
+
+class RowError(InputError):
+    """A table's row that is rejected before its conversion. `rows` has its readable cells."""
+
+    def __init__(self, code: str, message: str, *rows: Sequence[object]) -> None:
+        super().__init__(code, message)
+        self.rows = rows
+
 
 class Reading(IntEnum):
     """A version of the readers. Earlier ones only compute the IDs that their texts had."""
 
     RELEASE_0_3 = 0
-    PRERELEASE_0_4 = 1
-    SECOND_PRERELEASE_0_4 = 2
-    THIRD_PRERELEASE_0_4 = 3
-    CURRENT = 4
+    RELEASE_0_4 = 1  # It differs from CURRENT only in the labels that it knew.
+    CURRENT = 2
 
 
 class RejectedRow(msgspec.Struct, frozen=True):
@@ -59,7 +68,7 @@ class RejectedRow(msgspec.Struct, frozen=True):
         return f"{location}: {self.cause} ({self.code})"
 
 
-Rows = Iterator[Document | RejectedRow]
+Rows = Iterator[Change | RejectedRow]
 ReportNotice = Callable[[RejectedRow], object]
 FindKnownIds = Callable[[list[str]], Collection[str]]
 
@@ -67,7 +76,15 @@ FindKnownIds = Callable[[list[str]], Collection[str]]
 def mark_rows(rows: Rows, marking: Marking) -> Rows:
     if marking == UNMARKED:
         return rows
-    return (marking.mark_document(row) if isinstance(row, Document) else row for row in rows)
+    return (_mark_row(row, marking) for row in rows)
+
+
+def _mark_row(row: Change | RejectedRow, marking: Marking) -> Change | RejectedRow:
+    if isinstance(row, Restriction):
+        return marking.combine(Marking(row.is_sar, row.is_restricted)).create_restriction(
+            row.id, row.version
+        )
+    return marking.mark_document(row) if isinstance(row, Document) else row
 
 
 class ExpansionBudget:
@@ -89,7 +106,8 @@ class Source:
     """A byte stream with the `path` and `sheet_number` that rejections name.
 
     All sources of one import share `id_registry`, and those of one file share `budget`. `marking`
-    and `depth` come from the containers around the stream.
+    and `depth` come from the containers around the stream. `relative_path` identifies a file of
+    one record, and is empty for a pipe.
     """
 
     path: str
@@ -100,6 +118,8 @@ class Source:
     budget: ExpansionBudget = field(default_factory=ExpansionBudget)
     marking: Marking = UNMARKED
     depth: int = 0
+    relative_path: str = ""
+    modified_at_s: float | None = None
     is_attachment: bool = False
     reading: Reading = Reading.CURRENT
     skipped_formats: Collection[str] = ()
@@ -109,6 +129,7 @@ class Source:
     table_number: int = 0  # Distinguishes two readings of one path.
     section: str = ""  # Names the table or array, in a file that has several.
     reported_columns: set[str] = field(default_factory=set)
+    reported_causes: set[str] = field(default_factory=set)
 
     @cached_property
     def first_bytes(self) -> bytes:
@@ -155,8 +176,19 @@ class Source:
         path = f"{self.path} (sheet {self.sheet_number})" if self.sheet_number else self.path
         return RejectedRow(path, row, error.code, error.message)
 
+    def report_rejection(self, row: int | None, error: InputError) -> Rows:
+        """Yield the rejection, and the record's restriction, which its containers may yet mark."""
+        yield self.reject_row(row, error)
+        if error.restriction:
+            yield error.restriction
+
     def add_notice(self, code: str, cause: str) -> None:
         self.report_notice(self.reject_row(None, InputError(code, cause)))
+
+    def add_notice_once(self, code: str, cause: str) -> None:
+        if cause not in self.reported_causes and len(self.reported_causes) < MAX_REPORTED_COLUMNS:
+            self.reported_causes.add(cause)
+            self.add_notice(code, cause)
 
     def report_unused_columns(self, names: Iterable[str]) -> None:
         """Name each column once. Importing it unasked could disclose a member's own customers."""
@@ -164,7 +196,7 @@ class Source:
         if new_names and len(self.reported_columns) < MAX_REPORTED_COLUMNS:
             self.reported_columns.update(new_names)
             cause = (
-                f"columns {new_names} are not imported; to search one, set --column FIELD=COLUMN"
+                f"columns {new_names} are not imported; to search one, set --column field=COLUMN"
             )
             if len(self.reported_columns) >= MAX_REPORTED_COLUMNS:
                 cause += "; further unused columns of this file are not named"
@@ -183,6 +215,16 @@ def report_damage(format_name: str) -> Iterator[None]:
             f"the file is not valid {format_name}: it is damaged, encrypted or of another format"
         )
         raise InputError("malformed_file", cause) from None
+
+
+@contextmanager
+def keep_marking(marking: Marking) -> Iterator[None]:
+    """Have the rejection of a file's document carry the `marking` that the file states."""
+    try:
+        yield
+    except InputError as error:
+        error.marking = marking
+        raise
 
 
 def check_text_length(length: int) -> None:

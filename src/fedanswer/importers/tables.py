@@ -5,16 +5,11 @@ from itertools import chain, islice, takewhile, zip_longest
 
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Change, Document, Restriction
 from fedanswer.importers.attached_tables import read_attached_table
 from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.content import LinkedText, append_texts, list_links
-from fedanswer.importers.fields import (
-    build_document,
-    is_blank,
-    register_document,
-    report_replacement,
-)
+from fedanswer.importers.fields import is_blank
 from fedanswer.importers.headers import (
     MAX_HEADER_ROW,
     Cells,
@@ -23,7 +18,9 @@ from fedanswer.importers.headers import (
     has_narrative,
     merge_subheadings,
 )
-from fedanswer.importers.marking_columns import ImpliedValue
+from fedanswer.importers.keys import report_replacement
+from fedanswer.importers.marking_cells import read_cell_marking
+from fedanswer.importers.marking_columns import ImpliedValue, is_flag_value, unwrap_value
 from fedanswer.importers.markings import (
     OWN_LABEL,
     UNMARKED,
@@ -34,12 +31,26 @@ from fedanswer.importers.markings import (
     read_footer_marking,
     read_row_marking,
 )
+from fedanswer.importers.rows import RowLayout, convert_row, find_row_layout, read_restriction
 from fedanswer.importers.source import InputError, Rows, Source, check_text_length, mark_rows
 
 __all__ = ["MAX_HEADER_ROW", "Cells"]
 
 NumberedRow = tuple[int, Cells | InputError]
 CheckHeader = Callable[[Cells], object]
+
+_MARKING_VALUES = (
+    "attorney-client",
+    "do not share",
+    "privileged",
+    "restricted",
+    "sar",
+    "suspicious activity report",
+)
+
+
+class PartialRow(list[object]):
+    """The cells of a last line that has no line break, so that its file may be cut off."""
 
 
 def read_table(
@@ -210,15 +221,18 @@ def _read_records(
     column_map, remaining_rows = source.options.column_map, iter(rows)
     section = source.section
     while header:
-        layout = check_layout(find_layout(header, column_map), column_map)
-        source.report_unused_columns(layout.unused_names)
+        columns = find_row_layout(header, column_map)
+        layout = check_layout(columns.layout, column_map)
+        source.report_unused_columns(columns.unused_names)
         source.section = section and f"{section} {hash(tuple(layout.names))}"
         names, header = _trim_cells(header), ()
         group_values = dict.fromkeys(_list_group_indexes(names))
+        group = None if group_values else _MarkedGroup(source, layout)
         unnamed_indexes, tracker = layout.list_unnamed_indexes(), HeaderTracker(layout, column_map)
         for row_number, row in remaining_rows:
             if isinstance(row, InputError):
                 yield source.reject_row(row_number, row)
+                yield from _list_restrictions(source, columns, getattr(row, "rows", ()))
             elif tracker.advance_to_row(cells := _trim_cells(row)) and cells != names:
                 check_header(header := row)
                 source.add_notice("further_header", f"row {row_number} is read as a header")
@@ -229,10 +243,54 @@ def _read_records(
                 try:
                     cells += row[len(cells) : len(layout.names)]
                     _fill_group_cells(cells, group_values)
-                    document = _convert_row(source, layout, cells)
-                    yield from report_replacement(source, row_number, document)
+                    _check_width(source, columns, cells, isinstance(row, PartialRow))
+                    cells += [None] * (len(layout.names) - len(cells))
+                    if group:
+                        group.fill_markings(cells)
+                    change = _convert_row(source, columns, cells)
+                    yield from report_replacement(source, row_number, change)
                 except InputError as error:
-                    yield source.reject_row(row_number, error)
+                    yield from source.report_rejection(row_number, error)
+
+
+def _list_restrictions(
+    source: Source, columns: RowLayout, rows: Iterable[Cells]
+) -> Iterator[Restriction]:
+    for row in rows:
+        cells = _trim_cells(row)
+        cells += [None] * (len(columns.header) - len(cells))
+        if restriction := read_restriction(source, columns, cells[: len(columns.header)]):
+            yield restriction
+
+
+class _MarkedGroup:
+    """A report without arrows may also show its first column and its marking only once a group."""
+
+    def __init__(self, source: Source, layout: Layout) -> None:
+        self._source, self._layout = source, layout
+        self._indexes = sorted({*chain(*layout.markings)})
+        self._first_index = next((i for i, name in enumerate(layout.names) if name), 0)
+        self._first_row: list[object] = []
+
+    def __bool__(self) -> bool:
+        return bool(self._indexes) and self._first_index not in self._indexes
+
+    def fill_markings(self, cells: list[object]) -> None:
+        if not is_blank(cells[self._first_index]):
+            self._first_row = cells
+        elif self._first_row and all(_is_empty(cells[index]) for index in self._indexes):
+            markings = self._layout.markings
+            if markings.read_marking(self._first_row) != markings.read_marking(cells) and any(
+                markings.read_marking(self._first_row)
+            ):
+                for index in self._indexes:
+                    cells[index] = ImpliedValue(unwrap_value(self._first_row[index]))
+                cause = "a row whose first cell and marking are empty has the marking of its group"
+                self._source.add_notice_once("marked_group", cause)
+
+
+def _is_empty(cell: object) -> bool:
+    return is_blank(cell) and not isinstance(cell, ImpliedValue)
 
 
 def _list_group_indexes(header: Cells) -> list[int]:
@@ -272,22 +330,43 @@ def _trim_cells(row: Cells) -> list[object]:
     return cells
 
 
-def _convert_row(source: Source, layout: Layout, cells: list[object]) -> Document:
-    column_count = len(layout.names)
-    if len(cells) > column_count:
-        raise InputError(
-            "malformed_row", f"the row has {len(cells)} cells and the header has {column_count}"
-        )
-    unread_keys: list[str] = []
+def _check_width(source: Source, columns: RowLayout, cells: list[object], is_partial: bool) -> None:
+    """`cells` has no more empty cells than its line. Those that are too many are taken for text."""
+    column_count, layout = len(columns.header), columns.layout
+    if (surplus := len(cells) - column_count) > 0:
+        cause = f"the row has {len(cells)} cells and the header has {column_count}"
+        start = min(layout.list_text_indexes(), default=0) + 1
+        cells = cells[:start] + cells[start + surplus :]
+    elif is_partial and _may_lack_end(columns, cells):
+        cause = "the file may end inside this row; if the row is whole, add a line break after it"
+    else:
+        return
+    error = InputError("malformed_row", cause)
+    error.restriction = next(_list_restrictions(source, columns, [cells]), None)
+    raise error
+
+
+def _may_lack_end(columns: RowLayout, cells: list[object]) -> bool:
+    """Many programs write no last line break, so a row that shows all its flags is whole."""
+    last_index = len(_trim_cells(columns.header)) - 1
+    if len(cells) <= last_index:
+        return True
+    flag_indexes = {*chain(*columns.layout.markings), *columns.changes.list_indexes()}
+    value = str(cells[last_index]).lower()
+    is_flag = last_index in flag_indexes or any(
+        read_cell_marking(str(columns.header[last_index]), "yes")
+    )
+    is_prefix = any(word.startswith(value) and word != value for word in _MARKING_VALUES)
+    return is_flag and is_prefix and not is_flag_value(value)
+
+
+def _convert_row(source: Source, columns: RowLayout, cells: list[object]) -> Change | None:
     links = []
     if LinkedText in map(type, cells):
-        links = list_links(cells[i] for i in layout.list_text_indexes() if i < len(cells))
+        links = list_links(cells[i] for i in columns.layout.list_text_indexes())
         cells = [str(cell) if isinstance(cell, LinkedText) else cell for cell in cells]
-    fields = layout.select_fields(cells + [None] * (column_count - len(cells)), unread_keys)
-    source.report_unused_columns(unread_keys)
-    document = build_document(fields, source.options, None if "id" in fields else "row")
-    document = register_document(source, layout, document)
-    if links:
-        check_text_length(len(text := append_texts(document.text, links)))
-        return replace(document, text=text)
-    return document
+    change = convert_row(source, columns, cells)
+    if links and isinstance(change, Document):
+        check_text_length(len(text := append_texts(change.text, links)))
+        return replace(change, text=text)
+    return change

@@ -211,11 +211,11 @@ class _PackageReader:
             yield element.text or ""
         elif name in _CHARACTERS:
             yield _CHARACTERS[name]
-        elif name == "checkBox" and self._reading > Reading.PRERELEASE_0_4:
+        elif name == "checkBox" and not self._is_legacy:
             state = get_value(element, "checked")
             state = get_value(element, "default") if state is None else state
             yield " [ ] " if state in (None, "0", "false", "off") else " [x] "
-        elif name == "sym" and self._reading >= Reading.THIRD_PRERELEASE_0_4:
+        elif name == "sym" and not self._is_legacy:
             code = element.get(f"{W}char", "")[-2:].upper()
             yield _BOX_BY_SYMBOL.get((element.get(f"{W}font"), code), "")
         elif name == "instrText":

@@ -39,7 +39,8 @@ from fedanswer.importers.markings import (
 )
 from fedanswer.importers.numbers import FormattedNumber
 from fedanswer.importers.properties import read_office_marking
-from fedanswer.importers.source import InputError, Rows, Source, mark_rows, report_damage
+from fedanswer.importers.rows import find_row_layout
+from fedanswer.importers.source import InputError, RowError, Rows, Source, mark_rows, report_damage
 from fedanswer.importers.tables import read_table
 from fedanswer.importers.workbook_styles import (
     CellStyles,
@@ -342,20 +343,27 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
         ):
             preamble.append([])  # Above an empty row, the label heads no column.
     incomplete_numbers = _find_incomplete_rows(source, header, view, first_rows[index][0])
-    for number in sorted(incomplete_numbers):
-        yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))
     epoch = worksheet.parent.epoch
-    layout = find_layout(header, source.options.column_map)
+    columns = find_row_layout(header, source.options.column_map)
+    layout = columns.layout
     date_indexes = layout.indexes.get("created_at", []) if epoch != WINDOWS_EPOCH else []
-    text_indexes = range(len(header)) if source.is_attachment else layout.list_text_indexes()
+    text_indexes = range(len(header)) if source.is_attachment else columns.searched_indexes
+    hidden_indexes = {i for each in columns.fields if not each.is_quotable for i in each.indexes}
+    hidden_indexes = set(filter(view.is_column_hidden, hidden_indexes))
+    if not source.is_attachment:
+        source.report_unused_columns(f"{header[i]} (hidden)" for i in sorted(hidden_indexes))
+
+    def convert_cells(number: int, cells: Cells) -> Cells | InputError:
+        if cells and number in incomplete_numbers:
+            incomplete_numbers.remove(number)
+            return RowError("malformed_row", _FORMULA_CAUSE, cells)
+        if cells and (error := _find_concealment(view, number, cells, text_indexes)):
+            return error
+        cells = [None if i in hidden_indexes else cell for i, cell in enumerate(cells)]
+        return _convert_serials(cells, date_indexes, epoch)
+
     body = (
-        (
-            number,
-            (cells and _find_concealment(view, number, text_indexes))
-            or _convert_serials(cells, date_indexes, epoch),
-        )
-        for number, cells in _mark_gaps(chain(first_rows[index + 1 :], rows))
-        if number not in incomplete_numbers
+        (n, convert_cells(n, row)) for n, row in _mark_gaps(chain(first_rows[index + 1 :], rows))
     )
     reread_rows = _mark_gaps(islice(read_cells(worksheet), index + 1, None))
     margins = [*_MARGIN_CODE.split("".join(view.margin_texts)), *text_boxes]
@@ -364,15 +372,21 @@ def _read_worksheet(source: Source, worksheet: Any) -> Rows:
     check_header = partial(_check_hidden_columns, source, view=view)
     documents = read_table(source, header, body, preamble, reread_rows, check_header)
     yield from mark_rows(documents, marking)
+    for number in sorted(incomplete_numbers):  # These have no other value.
+        yield source.reject_row(number, InputError("malformed_row", _FORMULA_CAUSE))
 
 
-def _find_concealment(view: SheetView, number: int, indexes: Iterable[int]) -> InputError | None:
+def _find_concealment(
+    view: SheetView, number: int, cells: Cells, indexes: Iterable[int]
+) -> InputError | None:
     """Return the rejection of row `number` if the sheet hides it or its cells at `indexes`."""
     if number in view.hidden_row_numbers:
-        return InputError("hidden_cells", "the row is hidden or filtered; show it to import it")
+        return RowError(
+            "hidden_cells", "the row is hidden or filtered; show it to import it", cells
+        )
     if not view.concealed_indexes.pop(number, set()).isdisjoint(indexes):
         cause = "a cell's color or format conceals its text; show it, or delete it"
-        return InputError("hidden_cells", cause)
+        return RowError("hidden_cells", cause, cells)
     return None
 
 
@@ -415,9 +429,9 @@ def _find_incomplete_rows(
     source: Source, header: Cells, view: SheetView, header_number: int
 ) -> set[int]:
     """Return the rows that lack a formula's result in a column that is imported or marks them."""
-    layout = find_layout(header, source.options.column_map)
-    unused = {index for index, cell in enumerate(header) if str(cell) in layout.unused_names}
-    ignored = set() if source.is_attachment else unused.difference(*layout.markings)
+    columns = find_row_layout(header, source.options.column_map)
+    unused = {index for index, cell in enumerate(header) if str(cell) in columns.unused_names}
+    ignored = set() if source.is_attachment else unused.difference(*columns.layout.markings)
     return {
         number
         for number, indexes in view.formula_indexes.items()

@@ -6,7 +6,8 @@ from typing import Annotated
 import typer
 
 from fedanswer.common.protocol.document import DocumentType
-from fedanswer.importers import DateOrder, FileFormat, ImportOptions, parse_column_map
+from fedanswer.importers import FileFormat, ImportOptions, parse_column_map
+from fedanswer.importers.options import RecordDateOrder
 
 FilesArgument = Annotated[list[Path], typer.Argument(help="Files, directories, or - for stdin.")]
 FormatOption = Annotated[
@@ -16,7 +17,7 @@ ColumnOption = Annotated[list[str] | None, typer.Option(metavar="FIELD=COLUMN", 
 TypeOption = Annotated[
     DocumentType | None, typer.Option("--type", help="For rows that state no type.")
 ]
-DateOrderOption = Annotated[DateOrder | None, typer.Option(help="For dates like 03/04/26.")]
+DateOrderOption = Annotated[RecordDateOrder | None, typer.Option(help="For dates like 03/04/26.")]
 EncodingOption = Annotated[str | None, typer.Option(help="Of text files that are not Unicode.")]
 
 
@@ -24,7 +25,7 @@ def create_import_options(
     file_format: FileFormat | None,
     columns: list[str] | None,
     default_type: DocumentType | None,
-    date_order: DateOrder | None,
+    date_order: RecordDateOrder | None,
     encoding: str | None,
 ) -> ImportOptions:
     return ImportOptions(
