@@ -54,7 +54,7 @@ def start_cluster(corpus_directory: Path, **settings: object) -> Iterator[LocalC
         tempfile.TemporaryDirectory(prefix="fedanswer-") as directory,
         LocalCluster(directory, report_progress) as cluster,
     ):
-        defaults = {"gateway": False, "daily_limit": DEFAULT_DAILY_LIMIT}
+        defaults = {"gateway": False, "daily_limit": DEFAULT_DAILY_LIMIT, "sar": "excerpt"}
         cluster.up(corpus_directory, ClusterSettings(**defaults | settings))
         try:
             yield cluster

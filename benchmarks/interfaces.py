@@ -98,7 +98,8 @@ class Benchmark:
         for index, name in enumerate(self.consortium.silo_names):
             documents = self.consortium.generate_documents(index, DOCUMENTS_PER_SILO)
             write_documents(corpus / f"{name}.jsonl", documents)
-        self.measure_command("up", "cluster", "up", self.cluster.directory, "--corpus", corpus)
+        options = "--corpus", corpus, "--sar", "excerpt"
+        self.measure_command("up", "cluster", "up", self.cluster.directory, *options)
         self.measure_command("down", "cluster", "down", self.cluster.directory)
         self.measure_command("reopen", "cluster", "up", self.cluster.directory)
 

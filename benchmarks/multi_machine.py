@@ -67,6 +67,7 @@ def provision_directory(
         settings=ClusterSettings(
             daily_limit=daily_limit,
             gateway=False,
+            sar="excerpt",
             population=population,
             word_vector_directory=word_vector_directory,
         ),

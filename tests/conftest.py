@@ -53,7 +53,8 @@ def open_cluster_factory(tmp_path_factory, image_file):
                 lines = [json.dumps(document) + "\n" for document in documents]
                 (corpus / f"{silo}.jsonl").write_text("".join(lines))
         cluster = clusters.enter_context(LocalCluster(tmp_path_factory.mktemp("cluster")))
-        cluster.up(corpus, ClusterSettings(**{"gateway": False} | settings), image_file)
+        defaults = {"gateway": False, "sar": "excerpt"}  # Generated corpora have SARs.
+        cluster.up(corpus, ClusterSettings(**defaults | settings), image_file)
         return cluster
 
     with ExitStack() as clusters:

@@ -73,7 +73,7 @@ class Cluster:
         for silo, texts in self._history.texts.items():
             lines = [json.dumps(document) + "\n" for document in add_withheld_text(texts)]
             (self.corpus_directory / f"{silo}.jsonl").write_text("".join(lines))
-        options = ["--no-gateway", "--replicas", replica_count]
+        options = ["--no-gateway", "--sar", "excerpt", "--replicas", replica_count]
         options += ["--daily-limit", self._history.daily_limit]
         if has_archives:
             options += [f"--archive={archive}" for archive in self.archives]

@@ -47,7 +47,9 @@ def prepare_cluster(cluster: Cluster, options: argparse.Namespace) -> Consortium
 def create_cluster(cluster: Cluster, consortium: Consortium, options: argparse.Namespace) -> None:
     document_count = sum(consortium.document_counts)
     arguments = ["--replicas", options.replica_count, "--aggregators", options.aggregator_count]
-    if "--population" in cluster.run_command("up", "--help"):
+    usage = cluster.run_command("up", "--help")
+    arguments += ["--sar", "excerpt"] if "--sar" in usage else []
+    if "--population" in usage:
         arguments += ["--population", options.population or document_count]
     with tempfile.TemporaryDirectory() as corpus_directory:
         for name in consortium.silo_names:

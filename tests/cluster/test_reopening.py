@@ -15,6 +15,7 @@ from fedanswer.common.config import read_config
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.governance.changes import PolicyChanges
+from fedanswer.member.silo.config import SiloConfig
 from fedanswer.platform.config import ReplicaConfig
 from tests.consortium import MEASUREMENT
 from tests.governance.commands import invoke_command
@@ -48,6 +49,22 @@ def test_voted_quorum_changes_only_if_it_is_given(layout, topology):
     assert reopen_cluster(layout, topology, quorum=2).quorum == 2
 
 
+def test_sars_are_excluded_until_a_mode_is_given_which_keeps_a_members_rules(layout, topology):
+    config_file = layout.get_config_file(Node("a", "silo"))
+
+    def read_disclosure():
+        return read_config(config_file, SiloConfig).disclosure
+
+    assert (read_disclosure().excluded_types, read_disclosure().mode) == ({"sar"}, "excerpt")
+    edited = replace(read_disclosure(), sar="excerpt", withhold_phrases=("Project Elm",))
+    provisioning._set_config_field(config_file, "disclosure", edited)
+    reopen_cluster(layout, topology, quorum=1)
+    assert read_disclosure() == edited
+    reopen_cluster(layout, topology, sar="match_only")
+    assert (read_disclosure().excluded_types, read_disclosure().mode) == (set(), "match_only")
+    assert read_disclosure().withhold_phrases == edited.withhold_phrases
+
+
 def test_failed_archive_leaves_the_policy_unchanged(layout, topology, tmp_path):
     (tmp_path / "file").touch()
     archives = [str(tmp_path / "file/first"), str(tmp_path / "second")]
@@ -70,7 +87,7 @@ def test_edited_archives_survive_another_change(layout, topology, tmp_path):
 def test_moved_file_and_restored_version_are_imported(layout, tmp_path, monkeypatch):
     admin = mock.Mock(**{"get_status.return_value.missing_imports": []})
     monkeypatch.setattr(corpus.SiloAdmin, "from_config", lambda _: admin)
-    monkeypatch.setattr(corpus, "_import_source", import_source := mock.Mock(return_value=1))
+    monkeypatch.setattr(corpus, "_import_entry", import_source := mock.Mock(return_value=1))
     (source := tmp_path / "corpus/a").mkdir(parents=True)
     (source / "notes.jsonl").touch()
     (source.parent / "removed-member.jsonl").touch()

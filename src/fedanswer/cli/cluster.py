@@ -12,6 +12,7 @@ from fedanswer.cli.application import create_app
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
 from fedanswer.cluster.status import NodeStatus
+from fedanswer.common.protocol.document import Disclosure
 from fedanswer.operator.archive.locations import normalize_locations
 
 app = create_app("Run a whole consortium on this machine, every node in its own process.")
@@ -29,6 +30,9 @@ def start_cluster(
     replicas: Annotated[int | None, Option(help="Enclave replicas. Default: 3.")] = None,
     quorum: Annotated[int | None, Option(help="Silos per answer. Default: two thirds.")] = None,
     daily_limit: Annotated[int | None, Option(help="Passages per investigator and silo.")] = None,
+    sar: Annotated[
+        Disclosure | None, Option(help="Default: exclude. match_only applies to all types.")
+    ] = None,
     aggregators: Annotated[int | None, Option(help="Aggregators per replica. Default: 1.")] = None,
     coordinators: Annotated[int | None, Option(help="Default: 2.")] = None,
     quote_latency_ms: Annotated[float | None, Option(help="Delay of each quote.")] = None,
@@ -55,6 +59,7 @@ def start_cluster(
         "coordinator_count": coordinators,
         "quorum": quorum,
         "daily_limit": daily_limit,
+        "sar": sar,
         "quote_latency_ms": quote_latency_ms,
         "evidence_lifetime_s": evidence_lifetime_s,
         "population": population,
@@ -66,6 +71,8 @@ def start_cluster(
     }
     changes = {name: value for name, value in options.items() if value is not None}
     settings = cluster.topology.settings if cluster.exists else ClusterSettings()
+    if corpus and not cluster.exists and sar is None:
+        print("SARs are stored but not searched. --sar changes that.", file=sys.stderr)
     cluster.up(corpus, msgspec.structs.replace(settings, **changes), image, changes)
 
     nodes = cluster.get_status().nodes

@@ -1,8 +1,10 @@
 """Map a corpus directory to silos, and import it into them."""
 
 import os
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -14,8 +16,9 @@ from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.protocol.policy import MemberName, PolicyChain
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.admin.messages import IncompleteImportError
 
-MAX_REPORTED_ROWS = 10  # Per source.
+MAX_REPORTED_ROWS = 10  # Of each kind, for one entry of the corpus.
 _SAMPLE_BYTES = 1 << 20
 _STORED_BYTES_PER_DOCUMENT = 1500
 
@@ -73,26 +76,33 @@ def estimate_population(layout: Layout, corpus: Path | None) -> int:
     return max(line_count, stored_bytes // _STORED_BYTES_PER_DOCUMENT, 1)
 
 
-def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
-    """Import the sources that are new, changed or lost.
+def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> list[FedanswerError]:
+    """Import the entries that are new, changed or lost, and return the silos' refusals.
 
-    An unchanged source is skipped, because importing it again would undo later updates.
+    An unchanged entry is skipped, because importing it again would undo later updates. The source
+    is the default one, so that `silo import` may update the same records.
     """
-    record = read_corpus_record(layout)
+    record, refusals = read_corpus_record(layout), []
 
     def import_silo(silo: str, paths: list[Path]) -> int:
-        admin = SiloAdmin.from_config(layout.get_config_file(Node(silo, "silo")))
-        document_count = 0
+        config_file = layout.get_config_file(Node(silo, "silo"))
+        admin, document_count = SiloAdmin.from_config(config_file), 0
         for path in paths:
             fingerprint = _compute_fingerprint(path)
             if path.name in record.last_fingerprints:
                 is_changed = fingerprint != record.last_fingerprints[path.name]
             else:
                 is_changed = _compute_fingerprint(path, has_paths=False) not in record.fingerprints
-            if is_changed:
-                document_count += _import_source(admin, path, report)
-            elif admin.get_status().missing_imports:
-                document_count += _repeat_source(admin, path, report)
+            try:
+                if is_changed or admin.get_status().missing_imports:
+                    document_count += _import_entry(admin, path, report)
+            except IncompleteImportError as error:
+                # Documents that later imports have replaced are skipped, which is no failure here.
+                if is_changed or error.code != "recovery_incomplete":
+                    command = f"fedanswer silo import --config {config_file} {path}"
+                    message = f"{error.message}\nAdd that option to `{command}`."
+                    refusals.append(FedanswerError(error.code, message))
+                    return document_count
             record.last_fingerprints[path.name] = fingerprint
         if not document_count:  # The corpus says that this member has no more documents.
             admin.accept_empty_collection()
@@ -107,34 +117,35 @@ def import_corpus(layout: Layout, corpus: Path, report: Reporter) -> None:
     finally:
         write_json(layout.corpus_file, record)
     report(f"Imported {document_count:,} documents.")
+    return refusals
 
 
-def _repeat_source(admin: SiloAdmin, path: Path, report: Reporter) -> int:
-    """Documents that later imports have replaced are skipped, which is no failure here."""
-    try:
-        return _import_source(admin, path, report)
-    except FedanswerError as error:
-        if error.code != "recovery_incomplete":
-            raise
-        return 0
+def _import_entry(admin: SiloAdmin, path: Path, report: Reporter) -> int:
+    message_counts = Counter[str]()
 
+    def report_message(kind: str, message: object) -> None:
+        message_counts[kind] += 1
+        if message_counts[kind] <= MAX_REPORTED_ROWS:
+            report(f"{kind}: {message}")
 
-def _import_source(admin: SiloAdmin, path: Path, report: Reporter) -> int:
-    rejected_count = 0
-
-    def report_rejection(row: object) -> None:
-        nonlocal rejected_count
-        rejected_count += 1
-        if rejected_count <= MAX_REPORTED_ROWS:
-            report(f"Rejected: {row}")
-
-    counts = admin.import_files([path], report_rejection=report_rejection)
-    if rejected_count > MAX_REPORTED_ROWS:
-        report(f"Rejected {rejected_count:,} rows of {path}; `fedanswer silo import` reports all.")
-    if rejected_count and not sum(counts):
+    counts = admin.import_files(
+        [path],
+        report_rejection=partial(report_message, "Rejected"),
+        report_notice=partial(report_message, "Notice"),
+        report_blocked=lambda name: report_message("Retracted", f"{path}: id={name!r} is skipped"),
+        report_withheld_parties=lambda name: report_message(
+            "Notice", f"{path}: id={name!r} names its parties only in withheld text"
+        ),
+    )
+    if max(message_counts.values(), default=0) > MAX_REPORTED_ROWS:
+        report(
+            f"Rejected {counts.rejected_count:,} rows of {path}, with "
+            f"{message_counts['Notice']:,} notices; `fedanswer silo import` reports all."
+        )
+    if counts.rejected_count and sum(counts) == counts.rejected_count:
         # An empty silo would answer "no match" on behalf of documents that it never read.
         raise FedanswerError("import_failed", f"Every row of {path} was rejected")
-    return sum(counts) - counts.retracted_count
+    return counts.added_count + counts.updated_count + counts.unchanged_count
 
 
 def _compute_fingerprint(source: Path, has_paths: bool = True) -> bytes:

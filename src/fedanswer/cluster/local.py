@@ -141,14 +141,17 @@ class LocalCluster:
                 provision_cluster(self.layout, topology, measurement, previous, given_settings)
                 write_json(self.layout.topology_file, topology)
                 self._start_all_nodes(fork_server)
-                if corpus:
-                    corpora.import_corpus(self.layout, corpus, self._report)
+                refusals = (
+                    corpora.import_corpus(self.layout, corpus, self._report) if corpus else []
+                )
                 self._wait_until_settled()
             except BaseException:
                 if self.exists and not was_running:
                     self._stop_all_nodes()
                     self._delete_images()
                 raise
+        if refusals:  # The nodes keep running, because the remedy needs them.
+            raise refusals[0]
 
     def down(self) -> None:
         """Stop every node gracefully. All data is kept."""

@@ -9,6 +9,7 @@ import stat
 import time
 from collections.abc import Collection
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -23,6 +24,7 @@ from fedanswer.common.config import (
 )
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.members import sign_policy
+from fedanswer.common.protocol.document import Disclosure
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import Member, PolicyChain
 from fedanswer.common.protocol.policy_rules import find_key_exposure
@@ -152,7 +154,9 @@ def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str)
                     name=node.name,
                     contact=f"fraud-desk@{node.name}.example",
                     registered_until_s=expires_at_s,
-                    disclosure=Disclosures(sar="excerpt"),
+                    disclosure=Disclosures(
+                        **_get_disclosure_modes(topology.settings.sar or "exclude")
+                    ),
                     data_directory=os.path.relpath(layout.get_data_directory(node), directory),
                     **{name: getattr(topology.settings, name) for name in _SILO_SETTINGS},
                 )
@@ -162,6 +166,12 @@ def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str)
     policy = replace(policy, enclave_addresses=_list_enclave_addresses(topology))
     signed_policy = sign_policy(policy, _read_member_keys(layout, topology))
     PolicyChain.from_genesis([signed_policy]).write(layout.policy_file)
+
+
+def _get_disclosure_modes(sar: Disclosure) -> dict[str, Any]:
+    """All searched types have one mode, since a citation would otherwise reveal a SAR."""
+    other = "excerpt" if sar == "exclude" else sar
+    return {"sar": sar, "case_note": other, "call_transcript": other}
 
 
 def _get_policy_values(topology: Topology) -> dict[str, int | str | None]:
@@ -210,7 +220,10 @@ def _configure_member(
     for name in _SILO_SETTINGS:
         if previous and getattr(topology.settings, name) != getattr(previous.settings, name):
             _set_config_field(config_file, name, getattr(topology.settings, name))
-    config = read_config(config_file, SiloConfig)
+    config, sar = read_config(config_file, SiloConfig), topology.settings.sar
+    if sar and previous and sar != previous.settings.sar:
+        disclosure = replace(config.disclosure, **_get_disclosure_modes(sar))
+        _set_config_field(config_file, "disclosure", disclosure)
     if not profile_file.exists():
         membership.join_service(config_file, chain, topology.coordinator_urls)
         issue_profile(

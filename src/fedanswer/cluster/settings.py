@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedanswer.common.protocol.document import Disclosure
 from fedanswer.member.governance.changes import compute_default_quorum
 from fedanswer.platform.attester import DEFAULT_LIFETIME_S
 from fedanswer.platform.config import (
@@ -26,6 +27,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     coordinator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 2
     quorum: Annotated[int, msgspec.Meta(ge=1)] | None = None
     daily_limit: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    sar: Disclosure | None = None  # None excludes SARs from a new cluster, and changes no other.
     quote_latency_ms: QuoteLatency = 0
     evidence_lifetime_s: EvidenceLifetime = DEFAULT_LIFETIME_S
     population: Annotated[int, msgspec.Meta(ge=1)] | None = None  # `up` estimates a missing one.

@@ -27,6 +27,8 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "metrics": diagnostics.print_metrics,
     "import": importing.import_files,
     "preview": preview.preview_files,
+    "list": documents.list_documents,
+    "delete": documents.delete_documents,
     "retract": documents.retract_documents,
     "resolve": documents.resolve_references,
     "usage": releases.print_usage,

@@ -19,6 +19,13 @@ TypeOption = Annotated[
 ]
 DateOrderOption = Annotated[RecordDateOrder | None, typer.Option(help="For dates like 03/04/26.")]
 EncodingOption = Annotated[str | None, typer.Option(help="Of text files that are not Unicode.")]
+DateOption = Annotated[
+    str | None,
+    typer.Option("--date", help="For undated records: YYYY-MM-DD, or the file's path or modified."),
+]
+SourceOption = Annotated[
+    str | None, typer.Option(metavar="NAME", help="It remembers its mode and options.")
+]
 
 
 def create_import_options(
@@ -27,6 +34,7 @@ def create_import_options(
     default_type: DocumentType | None,
     date_order: RecordDateOrder | None,
     encoding: str | None,
+    default_date: str | None,
 ) -> ImportOptions:
     return ImportOptions(
         file_format=file_format,
@@ -34,4 +42,5 @@ def create_import_options(
         default_type=default_type,
         date_order=date_order,
         encoding=encoding,
+        default_date=default_date,
     )

@@ -10,10 +10,12 @@ import typer
 
 from fedanswer.cli.silo.file_options import (
     ColumnOption,
+    DateOption,
     DateOrderOption,
     EncodingOption,
     FilesArgument,
     FormatOption,
+    SourceOption,
     TypeOption,
     create_import_options,
 )
@@ -24,6 +26,7 @@ from fedanswer.importers import (
     RejectedRow,
     read_documents,
 )
+from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.spreadsheets import escape_for_terminal
 
@@ -50,11 +53,13 @@ class _Preview(NamedTuple):
 def preview_files(
     config: ConfigPath,
     files: FilesArgument,
+    source: SourceOption = None,
     file_format: FormatOption = None,
     column: ColumnOption = None,
     default_type: TypeOption = None,
     date_order: DateOrderOption = None,
     encoding: EncodingOption = None,
+    default_date: DateOption = None,
     show_removed: Annotated[
         bool, typer.Option("--show-removed", help="Also print the text that each rule removed.")
     ] = False,
@@ -65,7 +70,8 @@ def preview_files(
     """Print each document as other members could see it, and each rule that applied.
 
     A line after `~` is never quoted, and a column after `?` is quoted only if it matched.
-    Nothing is imported, and the silo need not run. The exit code is 1 if a row is rejected.
+    Nothing is imported, and the silo need run only for --source. The exit code is 1 if a row is
+    rejected.
     """
     from fedanswer.member.disclosure import disclose_document
 
@@ -88,7 +94,11 @@ def preview_files(
         unquoted_text = "\n".join(line for prefix, line in lines if prefix == _UNQUOTED)
         return _Preview(document.id, mode, text, unquoted_text, applied), lines
 
-    options = create_import_options(file_format, column, default_type, date_order, encoding)
+    options = create_import_options(
+        file_format, column, default_type, date_order, encoding, default_date
+    )
+    if source is not None:
+        options = SiloAdmin.from_config(config).get_reader_options(source).override_with(options)
     exit_code = 0
     for row in read_documents(files, options, report_notice=partial(print, file=sys.stderr)):
         if isinstance(row, RejectedRow):
