@@ -308,3 +308,11 @@ def test_given_options_override_the_remembered_ones_by_field():
     result = remembered.override_with(ImportOptions(column_map=(("id", "D"),), encoding="cp1252"))
     column_map = (("text", "C"), ("id", "D"))
     assert result == ImportOptions(column_map=column_map, date_order="dmy", encoding="cp1252")
+
+
+@pytest.mark.parametrize(("name", "value"), [("Restricted", "false"), ("Shareable", "true")])
+def test_no_cut_of_the_last_row_adds_a_marking(read_changes, name, value):
+    content = f"id,version,text,{name}\n2,7,{TEXT},{value}\n"
+    for length in range(content.index("\n2") + 2, len(content)):
+        [row] = read_changes("a.csv", content[:length])
+        assert isinstance(row, RejectedRow) or not row.is_restricted

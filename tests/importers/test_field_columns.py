@@ -110,3 +110,9 @@ def test_document_of_a_reader_is_valid_input(read_changes):
         "a.csv", f"id,text,Account,role,version\n1,{TEXT},{ACCOUNT},victim,3\n"
     )
     assert parse_document(document) == document
+
+
+@pytest.mark.parametrize("account", ["5501288170.0", '"5,501,288,170"'])
+def test_number_that_is_written_as_a_quantity_keeps_its_value(read_changes, account):
+    [document] = read_changes("a.csv", f"id,Account,Amount,text\n1,{account},1.9805E+03,{TEXT}\n")
+    assert [field.value for field in document.fields] == [ACCOUNT, "1980.50"]

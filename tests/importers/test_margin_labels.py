@@ -5,6 +5,7 @@ import json
 import pytest
 
 from fedanswer.importers.markings import UNMARKED
+from fedanswer.member.disclosure import disclose_document
 from tests.importers import writers
 from tests.importers.test_marking_spellings import RESTRICTED, SAR, TEXT, read_marking
 
@@ -24,16 +25,35 @@ from tests.importers.test_marking_spellings import RESTRICTED, SAR, TEXT, read_m
         ("Account status\nRestricted", UNMARKED),
         ("Restricted     No", UNMARKED),
         ("Do not share passwords with anyone.", UNMARKED),
-        pytest.param(
-            "The information in this fax is confidential and/or privileged.",
-            UNMARKED,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError),
-        ),
+        ("The information in this fax is confidential and/or privileged.", UNMARKED),
+        ("This document is privileged and confidential.", RESTRICTED),
+        ("The information in this fax is privileged attorney work product.", RESTRICTED),
+        ("The information in this fax or e-mail is privileged.", RESTRICTED),
     ],
 )
 def test_footer_of_a_word_file(read_file, footer, expected):
     content = writers.write_docx([TEXT], lambda d: d.sections[0].footer.add_paragraph(footer))
     assert read_marking(read_file, "a.docx", content) == expected
+
+
+@pytest.mark.parametrize(
+    "footer",
+    [
+        "The information in this fax is confidential and/or privileged.",
+        "This transmission contains privileged and confidential data. Do not copy it.",
+        "This document and its enclosures are strictly confidential and legally privileged.",
+    ],
+)
+@pytest.mark.parametrize("name", ["a.docx", "a.pdf"])
+def test_file_with_a_stock_footer_is_found_and_not_quoted(read_file, name, footer):
+    content = writers.write_docx([TEXT], lambda d: d.sections[0].footer.add_paragraph(footer))
+    if name == "a.pdf":
+        content = writers.draw_pdf([(72, 700, TEXT), (72, 40, footer)])
+    [document], [] = read_file(name, content)
+    disclosed = disclose_document(document)
+    assert not document.is_restricted
+    assert TEXT in disclosed.text
+    assert any(TEXT in disclosed.text[span.start : span.end] for span in disclosed.unquoted_spans)
 
 
 @pytest.mark.parametrize(

@@ -291,10 +291,12 @@ def test_word_text_without_a_fill_is_not_imported(read_file):
     ("rules", "box"),
     [
         ('b::after {content: ""; position: absolute; inset: 0; background: black}', ""),
-        ("b:before {content: ''; position: absolute; width: 100%; height: 1em} b:before {background: #fff}", ""),
-        ("i {position: absolute; left: 9px; top: 40px; width: 90px; height: 18px; background-color: #111}", "<i></i>"),
-        (":root {--ink: #000} i {position: absolute; top: 40px; background: var(--ink)}", "<i>[REDACTED]</i>"),
-        ("", "<div style='position: relative; top: -20px; width: 6em; height: 20px; background: black'></div>"),
+        ("b:before {content: ''; position: absolute; width: 100%; height: 1em} "
+         "b:before {background: #fff}", ""),
+        ("i {position: absolute; width: 90px; height: 18px; background-color: #111}", "<i></i>"),
+        (":root {--a: #000} i {position: absolute; background: var(--a)}", "<i>[REDACTED]</i>"),
+        ("div {position: relative; top: -20px; width: 6em; height: 20px; background: black}",
+         "<div></div>"),
     ],
 )  # fmt: skip
 def test_text_below_a_positioned_cover_is_not_imported(read_file, rules, box):

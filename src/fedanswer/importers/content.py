@@ -20,6 +20,7 @@ from fedanswer.importers.markings import (
     has_own_label,
     is_restricting_legend,
     read_legends,
+    remove_stock_claim,
 )
 from fedanswer.importers.source import (
     InputError,
@@ -149,7 +150,9 @@ def convert_content(
     if full_text or not content.unread_parts:
         for margin in content.margins:
             content.add_margin_label(margin.split("  "))
-        marking = read_legends([*content.margins, *content.legends], full_text)
+        is_file = source.relative_path and not source.is_attachment
+        margins = map(remove_stock_claim, content.margins) if is_file else content.margins
+        marking = read_legends([*margins, *content.legends], full_text)
         flat_text = "" if source.is_attachment else read_flat_text()
         document = _identify_content(source, content, flat_text)
         if not source.is_attachment and (content.may_differ or document.alias_ids or not flat_text):

@@ -9,6 +9,7 @@ from dateutil import parser, tz
 from fedanswer.importers.options import RecordDateOrder
 from fedanswer.importers.source import InputError, Source
 
+_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d(?:$|[T ]\d\d:\d\d:)")
 _YEAR_LAST = re.compile(r"(\d{1,2})[-/.](\d{1,2})[-/.](\d{4})(?!\d)")
 _YEAR_FIRST = re.compile(r"^(?:[A-Za-z]{3,9},? )?\d{4}")  # After any weekday.
 SPREADSHEET_SERIAL = re.compile(r"[2-6]\d{4}(\.\d+)?")  # Up to 2091.
@@ -78,6 +79,9 @@ def find_default_date(source: Source) -> datetime | None:
 def _parse_text(text: str, date_order: RecordDateOrder | None) -> datetime:
     if len(text) > 100:
         raise ValueError
+    if _ISO_DATE.match(text):
+        with suppress(ValueError):
+            return datetime.fromisoformat(text)
     if SPREADSHEET_SERIAL.fullmatch(text):
         return _SPREADSHEET_EPOCH + timedelta(seconds=round(float(text) * 86_400))
     if _UNIX_SECONDS.fullmatch(text):

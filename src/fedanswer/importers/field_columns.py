@@ -11,7 +11,7 @@ from fedanswer.importers.columns import format_cell
 from fedanswer.importers.fields import PLACEHOLDER_IDS, parse_string
 from fedanswer.importers.marking_columns import is_flag_value
 from fedanswer.importers.marking_words import normalize_name, split_name
-from fedanswer.importers.numbers import format_number
+from fedanswer.importers.numbers import ROUNDED_NUMBER, format_number
 from fedanswer.importers.options import ColumnMap
 from fedanswer.importers.source import InputError
 from fedanswer.labels.grids import MAX_LABEL_LENGTH
@@ -26,6 +26,7 @@ _SHAREABLE_KINDS = ("account", "phone", "identifier", "address", "amount", "name
 _SYSTEM_AFFIX = re.compile(r"^(?:u|x|cf)_|__c$|\s*[(\[].*", re.S)
 _AMOUNT = re.compile(r"\b(?:amount|amt)(?: [a-z]{3})?$", re.I)
 _DEVICE = re.compile(r"\b(?:device (?:fingerprint|hash|serial)|imei)$", re.I)
+_QUANTITY = re.compile(r"(\d+|\d{1,3}(?:,\d{3})+)(?:\.0+)?")
 _NAME_PART = re.compile(r"(?:first|given|middle|last|family|fore|sur) ?(?:names?|initial)?$", re.I)
 _NUMBER_SUFFIX = re.compile(r"(?: ?(?:numbers?|num|nbr|nos?|nr|ids?|\d+)\.?)*$", re.I)
 # Such a column describes the member's own staff or systems, and no party.
@@ -114,6 +115,17 @@ def read_fields(
     return tuple(fields)
 
 
+def _format_value(cell: object, kind: str | None) -> str:
+    """A spreadsheet or a data frame may have written an identifier as a quantity."""
+    if kind == "amount":
+        has_exponent = isinstance(cell, str) and ROUNDED_NUMBER.fullmatch(cell) and len(cell) < 24
+        return f"{float(str(cell).replace(',', '.')):.2f}" if has_exponent else format_cell(cell)
+    value = format_cell(format_number(cell))
+    if kind in ("account", "phone") and (match := _QUANTITY.fullmatch(value)):
+        return match[1].replace(",", "")
+    return value
+
+
 def _list_values(
     label: str, cell: object, is_declared: bool, unread_names: list[str], depth: int
 ) -> Iterator[tuple[str, str]]:
@@ -131,7 +143,7 @@ def _list_values(
             yield from _list_values(label, child, is_declared, unread_names, depth + 1)
     elif not (cell is None or (isinstance(cell, float) and math.isnan(cell))):
         try:
-            value = format_cell(format_number(cell))
+            value = _format_value(cell, _classify_heading(label)[1])
         except InputError:
             if is_declared:
                 raise

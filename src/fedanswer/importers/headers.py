@@ -218,21 +218,22 @@ class HeaderTracker:
         if not self._has_record:
             self._has_record, self._is_double_spaced = True, follows_gap
         self._is_double_spaced &= follows_gap
-        if not any(_names_text(cell, self._column_map) for cell in names):
+        layout = self.layout
+        keys = [*layout.indexes.get("id", ()), *layout.indexes.get("text", ())[:1]]
+        has_id = any(_DIGIT.search(str(cells[i])) for i in keys if i < len(cells))
+        if has_id or not any(_names_text(cell, self._column_map) for cell in names):
             return False
-        layout, other = self.layout, find_layout(cells, self._column_map)
+        other = find_layout(cells, self._column_map)
         if "text" not in other.indexes or not all(map(_is_heading, names)):
             return False
         # A record's type or channel may be `Note` too, but not its ID and its text together.
-        keys = [*layout.indexes.get("id", ()), *layout.indexes.get("text", ())[:1]]
         roles = [(field, i) for field in ("id", "text") for i in layout.indexes.get(field, ())[:1]]
         repeats_roles = bool(keys) and all(i in other.indexes.get(field, ()) for field, i in roles)
         repeats_name = any(a and a == b for a, b in zip(layout.names, other.names, strict=False))
         repeats_name |= other.names[other.indexes["text"][0]] in layout.names
         has_fields = len(other.indexes) > 1 or repeats_name or any(other.markings)
         is_apart = follows_gap and not self._is_double_spaced
-        has_id = any(_DIGIT.search(str(cells[i])) for i in keys if i < len(cells))
-        if is_header := has_fields and not has_id and (is_apart or repeats_roles):
+        if is_header := has_fields and (is_apart or repeats_roles):
             self.layout, self._has_record = other, False
         return bool(is_header)
 

@@ -27,15 +27,22 @@ def register_key(
         return replace(document, id_column=PLACEHOLDER_ID_NAME)
     if inferred_name is None:
         return document
-    registry, content = source.id_registry, _hash_content(document)
-    _, first = registry.add_occurrence(("inferred", document.id), f"{inferred_name} {content}")
-    first_name, _, first_content = str(first).partition(" ")
+    registry, content = source.id_registry, str(_hash_content(document))
+    table = str(source.table_number)
+    value = f"{inferred_name} {table} {content}"
+    occurrence_count, first = registry.add_occurrence(("inferred", document.id), value)
+    if occurrence_count == 1:
+        return replace(document, id_column=inferred_name)
+    first_name, first_table, first_content = str(first).split()
     is_update = inferred_name == first_name and inferred_name not in SHARED_ID_NAMES
-    scope = ("file", source.table_number, document.id)
-    is_repeated = (
-        not (is_update and is_feed) and registry.add_occurrence(scope, content)[1] != content
-    )
-    if is_repeated or (first_content != str(content) and not is_update):
+    if not is_update:
+        is_other_record = first_content != content
+    elif first_table == table:
+        is_other_record = not is_feed and first_content != content
+    else:
+        scope = ("file", table, document.id)
+        is_other_record = not is_feed and registry.add_occurrence(scope, content)[1] != content
+    if is_other_record:
         raise InputError(
             "duplicate_id",
             f"the inferred ID column {inferred_name!r} repeats an earlier row's value; set "

@@ -69,7 +69,7 @@ class ListFile:
 
         with workbook.open_worksheets(source) as worksheets:
             for worksheet in worksheets:
-                self._add_table(workbook.read_cells(worksheet))
+                self._add_table(workbook.read_cells(worksheet, keeps_errors=True))
                 workbook.check_formulas(view := workbook.read_sheet_view(worksheet))
                 hidden = view.hidden_row_numbers.intersection(n for n, _ in self.tables[-1])
                 self.hidden_rows.update((len(self.tables), number) for number in hidden)

@@ -75,6 +75,16 @@ _PRIVILEGE_WORD = re.compile("privilege|product|communication", re.I)
 _DISCLAIMER = re.compile(
     r"\b(?:if|might|may,? (?:\w+,? )?(?:be|comprise|constitute|contain|have|hold|include))\b", re.I
 )
+# A file's stock footer, which the disclosure rules also recognize. One about a mail covers no file.
+_STOCK_CLAIM = re.compile(
+    r"(\bthis (?:communication|correspondence|document|facsimile|fax|transmission|transmittal)\b"
+    r"[^.!?\n]{0,100}? (?:is|are|contains?) (?:\w+ly )?(?:confidential,? (?:[\w/]+,? ){0,2})?)"
+    r"privileged\b",
+    re.I,
+)
+_UNCLEAR_FOOTER = re.compile(
+    r"\b(?:e-?mail|message)|\b(?:can|could|may|might)\b[^.]*privileged", re.I
+)
 _SPACED_LETTERS = re.compile(r"(?<!\S)(?:\S {1,3}){5,200}\S(?!\S)")
 _LEGEND_WORD = re.compile(
     "privileged|restricted|confidential|attorney.?client|workproduct|donot(?:share|disclose)", re.I
@@ -161,6 +171,16 @@ def _read_margin_marking(text: str) -> Marking:
         for previous, each in pairwise(sentences)
     )
     return read_title_marking(title).combine(Marking(is_restricted=is_restricted))
+
+
+def remove_stock_claim(margin: str) -> str:
+    """Return `margin` without a stock claim of privilege, under which a file is found but unquoted.
+
+    A claim that is all of its margin is a legend, which restricts the file.
+    """
+    if _UNCLEAR_FOOTER.search(margin) or is_restricting_legend(margin):
+        return margin
+    return _STOCK_CLAIM.sub(r"\1", margin)
 
 
 def has_own_label(cells: Iterable[object], max_cell_count: int = 3) -> bool:

@@ -105,8 +105,10 @@ def read_restriction(
         document_id = _read_key(source, layout, cells)
     except InputError:
         return None
-    with suppress(InputError):
-        version = columns.changes.read_version(cells, source.options.date_order)
+    # The same version must be able to lift a marking that a declaration shows to be none.
+    if not any(_is_set(cells[index]) for index in columns.unclear_indexes):
+        with suppress(InputError):
+            version = columns.changes.read_version(cells, source.options.date_order)
     markings = layout.read_markings(cells)
     with suppress(InputError):
         is_sar = parse_type(markings.get("type"), source.options) == "sar"
@@ -172,10 +174,12 @@ def _build_row_document(source: Source, columns: RowLayout, cells: Sequence[obje
     return register_key(source, layout.inferred_id_name, document, is_feed)
 
 
+def _is_set(cell: object) -> bool:
+    return is_flag_value(cell) and not is_false_value(cell)
+
+
 def _check_unclear_flag(source: Source, name: str, cell: object) -> None:
-    if "is_restricted" not in dict(source.options.column_map) and (
-        is_flag_value(cell) and not is_false_value(cell)
-    ):
+    if "is_restricted" not in dict(source.options.column_map) and _is_set(cell):
         raise InputError(
             "ambiguous_column",
             f"column {name!r} may restrict the record or describe its subject; set "

@@ -42,10 +42,13 @@ CheckHeader = Callable[[Cells], object]
 _MARKING_VALUES = (
     "attorney-client",
     "do not share",
+    "false",
     "privileged",
     "restricted",
     "sar",
     "suspicious activity report",
+    "true",
+    "yes",
 )
 
 
@@ -161,7 +164,7 @@ def _read_legend(layout: Layout, row: Cells) -> Marking:
         keys = [values.get(index, "") for index in (key_indexes if has_fields else values)]
         if any(" " in key and is_restricting_legend(key) for key in keys):
             return Marking(is_restricted=True)
-        values = {index: text for index, text in values.items() if not is_print_detail(text)}
+        values = dict(islice((pair for pair in values.items() if not is_print_detail(pair[1])), 2))
     if len(values) != 1:
         return UNMARKED
     [(index, text)] = values.items()
@@ -339,6 +342,11 @@ def _check_width(source: Source, columns: RowLayout, cells: list[object], is_par
         cells = cells[:start] + cells[start + surplus :]
     elif is_partial and _may_lack_end(columns, cells):
         cause = "the file may end inside this row; if the row is whole, add a line break after it"
+        cells = cells[:-1] if _is_cut_value(cells[-1]) else cells
+        permissions = layout.markings.permissions  # A cell that is cut off denies nothing.
+        cells = cells + [
+            "yes" if i in permissions else None for i in range(len(cells), column_count)
+        ]
     else:
         return
     error = InputError("malformed_row", cause)
@@ -352,12 +360,16 @@ def _may_lack_end(columns: RowLayout, cells: list[object]) -> bool:
     if len(cells) <= last_index:
         return True
     flag_indexes = {*chain(*columns.layout.markings), *columns.changes.list_indexes()}
-    value = str(cells[last_index]).lower()
     is_flag = last_index in flag_indexes or any(
         read_cell_marking(str(columns.header[last_index]), "yes")
     )
+    return is_flag and _is_cut_value(cells[last_index])
+
+
+def _is_cut_value(cell: object) -> bool:
+    value = str(cell).lower()
     is_prefix = any(word.startswith(value) and word != value for word in _MARKING_VALUES)
-    return is_flag and is_prefix and not is_flag_value(value)
+    return is_prefix and not is_flag_value(value)
 
 
 def _convert_row(source: Source, columns: RowLayout, cells: list[object]) -> Change | None:

@@ -141,10 +141,13 @@ def open_worksheets(source: Source) -> Iterator[list[Any]]:
             yield book.worksheets
 
 
-def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[int, Cells]]:
+def read_cells(
+    worksheet: Any, view: SheetView | None = None, *, keeps_errors: bool = False
+) -> Iterator[tuple[int, Cells]]:
     """Yield the rows that are not empty, with their numbers.
 
     With `view`, errors and the lower cells of a merge are an ImpliedValue instead of None.
+    If `keeps_errors`, an error is its text, such as #REF!.
     """
     # Some exporters declare dimensions that omit rows.
     worksheet.reset_dimensions()
@@ -152,7 +155,9 @@ def read_cells(worksheet: Any, view: SheetView | None = None) -> Iterator[tuple[
     styles = CellStyles(view.filled_ranges if view else ())
     for number, row in enumerate(map(_trim_row, worksheet.iter_rows()), 1):
         cells = [
-            ImpliedValue(cell.value) if view and cell.data_type == "e" else _get_value(cell)
+            ImpliedValue(cell.value)
+            if view and cell.data_type == "e"
+            else _get_value(cell, keeps_errors)
             for cell in row
         ]
         if view and (
@@ -451,9 +456,9 @@ def _check_hidden_columns(source: Source, header: Cells, view: SheetView) -> Non
             raise InputError("hidden_cells", cause)
 
 
-def _get_value(cell: Any) -> str | date | None:
+def _get_value(cell: Any, keeps_errors: bool = False) -> str | date | None:
     """Return a date, or the text that the spreadsheet displays. An error such as #N/A is empty."""
-    value = None if cell.data_type == "e" else cell.value
+    value = None if cell.data_type == "e" and not keeps_errors else cell.value
     if value is None or isinstance(value, date):
         return value
     if isinstance(value, str):
