@@ -22,6 +22,8 @@ TEXT, ACCOUNT = "Funds left after a payroll deposit.", "5501288170"
         ("Acct #", "Acct"),
         ("Account ID 2", "Account"),
         ("Contact Number", "Contact phone"),
+        ("Caller ID", "Caller phone"),
+        ("Merchant", "Merchant"),
         ("txn_amt", "txn Amount"),
         ("Amount (USD)", "Amount"),
         *((name, name) for name in ("Payee", "E-mail", "Mailing Address", "Device ID", "IP")),

@@ -27,6 +27,8 @@ _SYSTEM_AFFIX = re.compile(r"^(?:u|x|cf)_|__c$|\s*[(\[].*", re.S)
 _AMOUNT = re.compile(r"\b(?:amount|amt)(?: [a-z]{3})?$", re.I)
 _DEVICE = re.compile(r"\b(?:device (?:fingerprint|hash|serial)|imei)$", re.I)
 _QUANTITY = re.compile(r"(\d+|\d{1,3}(?:,\d{3})+)(?:\.0+)?")
+_CALLER_NUMBER = re.compile(r"ani|call(?:er|ing) (?:id|number)", re.I)
+_PARTY_NOUNS = ("caller", "fraudster", "merchant", "vendor", "victim")
 _NAME_PART = re.compile(r"(?:first|given|middle|last|family|fore|sur) ?(?:names?|initial)?$", re.I)
 _NUMBER_SUFFIX = re.compile(r"(?: ?(?:numbers?|num|nbr|nos?|nr|ids?|\d+)\.?)*$", re.I)
 # Such a column describes the member's own staff or systems, and no party.
@@ -59,6 +61,10 @@ def _classify_heading(heading: str) -> tuple[str, str | None]:
         return _AMOUNT.sub("Amount", label) if label.lower().endswith("amt") else label, "amount"
     if _DEVICE.search(label):
         return label, "identifier"
+    if _CALLER_NUMBER.fullmatch(label):
+        return "Caller phone", "phone"
+    if label.lower() in _PARTY_NOUNS:
+        return label, "name"
     if kind in ("account", "phone"):
         stem = _NUMBER_SUFFIX.sub("", label)
         if stem.lower().rpartition(" ")[2] not in get_label_words(kind):
