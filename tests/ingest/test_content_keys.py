@@ -46,10 +46,6 @@ def collection(machine):
     return machine.collection
 
 
-
-
-
-
 def list_blocked_ids(collection, *documents):
     (tracker := ImportTracker(collection)).load_ledger(LedgerState(), 1)
     results, command = [], StartImport("import")
@@ -95,8 +91,6 @@ def test_stored_record_with_the_same_hash_can_be_marked_but_gets_no_retracted_te
     assert list_blocked_ids(collection, replace(sibling, type="sar")) == []
     restricted = replace(sibling, text="The caller ordered more checks.", is_restricted=True)
     assert list_blocked_ids(collection, restricted) == []
-
-
 
 
 def test_new_row_that_shares_only_its_first_text_column_is_imported(collection):

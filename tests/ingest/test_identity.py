@@ -1,27 +1,21 @@
 """Across commands, distinct records do not replace each other, and retracted ones do not return."""
 
-from contextlib import nullcontext, suppress
-from random import Random
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers import ImportOptions, parse_column_map
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.identity import derive_id
 from fedanswer.member.silo.ledger import encode_entry
 from tests.importers import writers
-from tests.silo.machines import Machine, Stores, create_legacy_entry
+from tests.silo.machines import create_legacy_entry
 from tests.support import expect_error
 
 FIRST, SECOND = "Account 71100050 got a wire.", "The caller ordered checks."
 MAIL = f"From: ann@bank.example\nSubject: Wire\n\n{FIRST}\n"
-
-
-
-
 
 
 @pytest.mark.parametrize("columns", [("Case ID", "Case ID"), ("Note ID", "Call ID")])
@@ -62,8 +56,6 @@ def test_rows_that_differ_in_a_further_column_are_kept_and_recovered(machine, im
     machine.replace_disk()
     assert [import_file(*file) for file in files.items()][-1] == stored
     assert machine.list_missing_sources() == []
-
-
 
 
 @pytest.mark.parametrize(
@@ -167,8 +159,6 @@ def test_retracted_row_without_a_party_blocks_no_stored_row_with_one(machine, im
     assert import_file("a.csv", f"{header}{row},yes\n", "account=Account") == {}
 
 
-
-
 def test_rows_with_one_hash_are_recovered_in_the_other_order(machine, import_file):
     files = [
         (f"{n}.csv", f"Notes,Comments\nRule fired.,{text}\n")
@@ -239,8 +229,6 @@ def store_legacy_import(machine, source, *documents):
 def store_row_of_earlier_release(machine):
     row_id = derive_id("row", "Call logged", None, None)
     store_legacy_import(machine, "a.csv", Document(row_id, f"Call logged\n\n{FIRST}"))
-
-
 
 
 def test_row_of_another_file_replaces_no_row_of_an_earlier_release(machine, import_file):

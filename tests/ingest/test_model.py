@@ -144,10 +144,14 @@ class History:
     def start_import(self, source, rows, mode, rejected_count=0, confirms=False, percent=None):
         label, percent = f"/{source}-{next(self.numbers)}", percent or MAX_DELETED_PERCENT
         self.files[label] = source, rows, mode
-        expected_code = self.model.apply_import(source, rows, mode, rejected_count, confirms, percent)
+        expected_code = self.model.apply_import(
+            source, rows, mode, rejected_count, confirms, percent
+        )
         options = {"rejected_count": rejected_count, "confirms_new_rows": confirms, "mode": mode}
         self.counts[source, mode, expected_code] += 1
-        run = self.machine.run_import(label, rows, source=source, max_deleted_percent=percent, **options)
+        run = self.machine.run_import(
+            label, rows, source=source, max_deleted_percent=percent, **options
+        )
         return run, expected_code
 
     def run_import(self, *arguments, **options):
@@ -207,7 +211,8 @@ class History:
         list(zip_longest(*(self.start_import(*item, "upsert")[0] for item in imports)))
 
     def choose_document(self):
-        held = sorted((source, name) for source, ids in self.model.held.items() for name in ids)
+        source = self.random.choice([*MODES, "calls", "calls"])
+        held = [(source, name) for name in sorted(self.model.held[source])]
         return self.random.choice(held) if held else (None, None)
 
     def delete_document(self):
@@ -220,7 +225,9 @@ class History:
         source, name = self.choose_document()
         if name:
             number = self.model.rows[name].text.split()[1]
-            ids = {n for n in self.model.held[source] if self.model.rows[n].text.split()[1] == number}
+            ids = {
+                n for n in self.model.held[source] if self.model.rows[n].text.split()[1] == number
+            }
             assert self.machine.retract_documents(sorted(ids)) == []
             self.retracted_numbers.add(int(number))
             self.model.retracted_ids |= ids
@@ -244,10 +251,16 @@ class History:
         self.machine.collection.write_backup(self.backups[-1])
 
     def restore_backup(self):
-        """Repeat some of the feeds that `status` names, and then import current snapshots."""
+        """Repeat old feeds and some that `status` names, and then import current snapshots."""
         machine = self.machine
         machine.replace_disk(self.random.choice(self.backups))
         self.counts["restore", machine.imports.is_complete] += 1
+        for source, rows, mode in self.random.choices(
+            list(self.files.values()) or [[None] * 3], k=4
+        ):
+            if source == "notes" and mode == "upsert" and not machine.imports.is_complete:
+                with suppress(FedanswerError):
+                    machine.import_documents("/old", rows, source=source, mode=mode)
         labels = [name for name in machine.list_missing_sources() if name in self.files]
         for label in self.random.sample(labels, self.random.randint(0, len(labels))):
             source, rows, mode = self.files[label]

@@ -54,8 +54,6 @@ def import_files(machine, files, sources=None):
         machine.import_documents(source, files[source])
 
 
-
-
 def index_documents(documents):
     return {item.id: replace(item, source="", identity="legacy") for item in documents}
 
@@ -205,8 +203,6 @@ def test_accept_loss_lets_no_running_import_write_an_older_version(primary):
     assert_recovery(primary, {}, [], EXPORT[:-1] + first)
 
 
-
-
 def test_crash_between_commit_and_append_needs_no_recovery_and_loses_no_repetition(primary):
     primary.import_documents("export", EXPORT)
     next(primary.run_import("fix", CORRECTION))
@@ -239,8 +235,6 @@ def test_correction_during_an_import_is_recorded_after_the_batch_that_it_replace
     primary.replace_disk()
     import_files(primary, {"fix": CORRECTION, "bulk": EXPORT})
     assert_recovery(primary, {}, [], CURRENT_EXPORT)
-
-
 
 
 def test_current_export_stays_required_after_accept_loss(primary, standby):
@@ -277,8 +271,6 @@ def test_copy_without_its_marking_replaces_nothing(primary, marking):
         with expect_error("recovery_incomplete"):
             primary.import_documents(source, EXPORT)
     assert_recovery(primary, files, ["export"], files["export"])
-
-
 
 
 def test_missing_import_is_replaced_by_its_versions_in_any_grouping_and_by_no_others(primary):
@@ -380,8 +372,6 @@ def test_correction_of_a_stored_document_needs_no_confirmed_ones(primary):
     assert_recovery(primary, files, ["later"], CURRENT_EXPORT + files["later"])
 
 
-
-
 def test_row_that_its_own_batch_replaced_is_no_correction(primary):
     import_files(primary, files := {"both": [EXPORT[1], *CORRECTION]})
     primary.replace_disk()
@@ -407,8 +397,6 @@ def test_document_that_was_given_up_does_not_return_in_a_replaced_version(primar
     primary.accept_loss()
     standby.replace_disk(backup)
     assert_recovery(standby, files, ["fix"], CURRENT_EXPORT)
-
-
 
 
 def test_confirmed_record_is_recovered_although_a_retracted_one_has_its_keys(primary):
@@ -468,8 +456,6 @@ def test_earlier_imports_that_cannot_be_repeated_give_the_remedy(primary, has_ba
     assert_recovery(primary, files, ["export"], files["export"])
 
 
-
-
 def test_partly_stored_baseline_counts_for_nothing(primary, standby, monkeypatch):
     monkeypatch.setattr(imports, "MAX_ENTRY_PAIRS", 2)
     upgrade_silo(primary, {"export": EXPORT})
@@ -497,10 +483,6 @@ def test_outdated_document_is_recovered_as_this_release_reads_it(
     assert {n: item.text for n, item in primary.read_documents().items()} == {"flat": "Structured."}
 
 
-
-
-
-
 def test_restricted_outdated_document_needs_no_recovery(primary, standby):
     upgrade_silo(primary, {"file": [Document("flat", "Flat.", outdated_source="file")]})
     assert primary.imports.restrict_outdated_documents() == 1
@@ -509,8 +491,6 @@ def test_restricted_outdated_document_needs_no_recovery(primary, standby):
     standby.replace_disk(backup)
     import_files(standby, files)
     assert standby.imports.is_complete
-
-
 
 
 @pytest.mark.parametrize("is_unchanged", [False, True])

@@ -47,19 +47,34 @@ def test_command_without_a_source_repeats_no_snapshot(machine):
 
 @pytest.mark.parametrize(
     ("row_count", "kept_count", "percent", "is_refused"),
-    [(200, 100, None, False), (200, 99, None, True), (1200, 1080, None, False), (300, 150, 50, False), (300, 149, 50, True)],
+    [
+        (200, 100, None, False),
+        (200, 99, None, True),
+        (1200, 1080, None, False),
+        (300, 150, 50, False),
+        (300, 149, 50, True),
+    ],
 )
-def test_short_snapshot_applies_only_its_markings(machine, row_count, kept_count, percent, is_refused):
+def test_short_snapshot_applies_only_its_markings(
+    machine, row_count, kept_count, percent, is_refused
+):
     options = SNAPSHOT | {"batch_size": 500, "max_deleted_percent": percent}
     machine.import_documents("a", rows := create_rows(range(row_count)), **options)
-    changes = replace(rows[0], is_restricted=True), replace(rows[1], text="New."), Document("X", "New.")
+    changes = (
+        replace(rows[0], is_restricted=True),
+        replace(rows[1], text="New."),
+        Document("X", "New."),
+    )
     if is_refused:
         with expect_error("too_many_deletions"):
             machine.import_documents("a", [*changes, *rows[2:kept_count]], **options)
         assert machine.read_texts() == {row.id: row.text for row in rows[1:]}
     else:
         counts = machine.import_documents("a", [*changes, *rows[2:kept_count]], **options)
-        assert (counts.deleted_count, len(machine.read_texts())) == (row_count - kept_count, kept_count)
+        assert (counts.deleted_count, len(machine.read_texts())) == (
+            row_count - kept_count,
+            kept_count,
+        )
 
 
 def test_snapshot_with_a_rejected_row_or_without_an_end_deletes_nothing(machine):
@@ -73,13 +88,20 @@ def test_snapshot_with_a_rejected_row_or_without_an_end_deletes_nothing(machine)
 
 def test_dry_run_predicts_the_counts_and_changes_nothing(machine):
     machine.import_documents("a", create_rows(range(3)), **SNAPSHOT)
-    rows, state = [*create_rows([0]), *create_rows([1, 5], "New.")], machine.imports.sources.get_states()
-    predicted = machine.import_documents("a", rows, is_dry_run=True, expected_interval_s=5, **SNAPSHOT)
+    rows, state = (
+        [*create_rows([0]), *create_rows([1, 5], "New.")],
+        machine.imports.sources.get_states(),
+    )
+    predicted = machine.import_documents(
+        "a", rows, is_dry_run=True, expected_interval_s=5, **SNAPSHOT
+    )
     assert (list_ids(machine), machine.imports.sources.get_states()) == (["C0", "C1", "C2"], state)
     assert predicted == machine.import_documents("a", rows, **SNAPSHOT) == (1, 1, 1, 0, 1, 0, 0, 0)
 
 
-OLD, NEW = (Document("C", text, version=version) for text, version in [("Old.", b"N1"), ("New.", b"N2")])
+OLD, NEW = (
+    Document("C", text, version=version) for text, version in [("Old.", b"N1"), ("New.", b"N2")]
+)
 
 
 @pytest.mark.parametrize("batch_size", [1, 3])
@@ -110,7 +132,11 @@ def test_order_of_versions(machine, changes, expected, batch_size):
 
 def test_key_of_another_source_is_rejected_but_its_marking_applies(machine):
     machine.import_documents("a", create_rows(range(3)), source="notes")
-    rows = [*create_rows([0], "Call."), *create_rows([1], "Call.", is_restricted=True), Deletion("C2")]
+    rows = [
+        *create_rows([0], "Call."),
+        *create_rows([1], "Call.", is_restricted=True),
+        Deletion("C2"),
+    ]
     for source in ("calls", None):
         assert machine.import_documents("b", rows, source=source).rejected_count == 3
     assert machine.read_texts() == {"C0": "A wire.", "C2": "A wire."}
@@ -121,7 +147,10 @@ def test_modes_reject_the_rows_that_contradict_them(machine, import_file):
     assert len(machine.list_skipped_ids("missing_key")) == len(ROWS)
     for text in ("First.", "Second."):
         machine.import_documents("b", create_rows([0], text), source="b", mode="append")
-    assert (machine.list_skipped_ids("changed_row"), machine.read_texts()) == (["C0"], {"C0": "First."})
+    assert (machine.list_skipped_ids("changed_row"), machine.read_texts()) == (
+        ["C0"],
+        {"C0": "First."},
+    )
 
 
 def test_deletion_is_reversible_and_retraction_is_not(machine):

@@ -4,12 +4,12 @@ import asyncio
 import shutil
 from functools import partial
 
-
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.sources import SourceSettings
 from fedanswer.importers import ImportOptions, RejectedRow, parse_column_map
 from fedanswer.importers.files import read_files
 from fedanswer.importers.identity import compute_fingerprint
+from fedanswer.member.compat.legacy_imports import compute_batch_digest
 from fedanswer.member.index.retraction_items import find_records
 from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.ingest.changes import encode_change
@@ -27,7 +27,6 @@ from fedanswer.member.silo.ledger import (
     decode_entry,
     encode_entry,
 )
-from fedanswer.member.compat.legacy_imports import compute_batch_digest
 from tests.index.support import open_collection
 
 BATCH_DOCUMENT_COUNT = 3

@@ -19,7 +19,6 @@ from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.sources import SourceSettings
 from fedanswer.importers import read_documents
 from fedanswer.importers.files import list_files, read_files
@@ -31,10 +30,9 @@ from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo import upgrade
 from fedanswer.member.silo.config import Disclosures, SiloConfig
-from fedanswer.member.silo.ledger import LedgerState
 from tests.importers.writers import create_mail, create_zip, write_csv, write_docx
 from tests.index.support import create_plan, find_ids, search_plans
-from tests.silo.machines import import_into, create_legacy_entry
+from tests.silo.machines import create_legacy_entry, import_into
 
 
 def create_note(number, **fields):
@@ -360,8 +358,6 @@ def test_repeated_import_of_a_listed_file_lifts_no_later_restriction(member):
     with member.open_upgraded() as collection:
         import_into(collection, read_files(list_files([path])))
         assert (find_notes(collection), collection.outdated_count) == ([1], 0)
-
-
 
 
 def test_listed_paths_keep_their_marking_and_add_no_files(member):

@@ -11,14 +11,17 @@ import msgspec
 
 from fedanswer.common.protocol.document import (
     FINGERPRINT_BYTES,
+    INPUT_FIELDS,
     MAX_DOCUMENT_ID_LENGTH,
     Document,
     Identity,
     Restriction,
+    shorten_header,
 )
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.importers.marking_words import UNMARKED, Marking, get_marking
 
+_LEGACY_FIELDS = (*INPUT_FIELDS, "alias_ids", "flat_fingerprint")
 _DIGEST_LENGTH = 32  # No ID of an earlier release ends with this many hexadecimal digits.
 
 
@@ -115,9 +118,16 @@ def _normalize_text(text: str) -> str:
     return " ".join(normalize("NFC", text).split())
 
 
+def get_legacy_form(document: Document) -> Document:
+    """Return an imported `document` with the ID and the fields that earlier releases stored."""
+    document = restore_legacy_id(document)
+    return Document(**{name: getattr(document, name) for name in _LEGACY_FIELDS})
+
+
 def compute_fingerprint(document: Document) -> bytes:
-    """Return the value by which a silo's ledger knows this version of `document`."""
-    return compute_digest(encode_message(document))[:FINGERPRINT_BYTES]
+    """Return the value by which the ledger of a release before 0.4.0 knows this version."""
+    encoded = shorten_header(encode_message(get_legacy_form(document)))
+    return compute_digest(encoded)[:FINGERPRINT_BYTES]
 
 
 def add_former_ids(document: Document, ids: Iterable[str]) -> Document:

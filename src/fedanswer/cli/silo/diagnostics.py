@@ -11,6 +11,7 @@ from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import print_json
 from fedanswer.common.config import read_config
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.admin.messages import SourceStatus
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.spreadsheets import escape_for_terminal
 
@@ -19,6 +20,18 @@ def _print_fields(fields: dict[str, object]) -> None:
     for name, value in fields.items():
         if value not in ("", None):
             print(escape_for_terminal(f"  {name.replace('_', ' '):<28} {value}"))
+
+
+def _describe_source(source: SourceStatus) -> str:
+    updated_at = datetime.fromtimestamp(source.updated_at_s, UTC)
+    details = (
+        f"{source.document_count:,} documents",
+        source.mode,
+        source.updated_at_s and f"updated {updated_at:%Y-%m-%d %H:%M} UTC",
+        source.is_overdue and "overdue",
+        source.withheld_count and f"{source.withheld_count:,} new rows need --confirm-new-rows",
+    )
+    return ", ".join(str(item) for item in details if item)
 
 
 def print_status(config: ConfigPath, as_json: JsonFlag = False) -> None:
@@ -33,6 +46,7 @@ def print_status(config: ConfigPath, as_json: JsonFlag = False) -> None:
             "waiting for": status.waiting_for,
             "last batch failed": status.batch_error,
             "documents": f"{status.document_count:,} ({status.disk_bytes / 2**20:,.1f} MiB)",
+            **{f"source {item.name}": _describe_source(item) for item in status.sources},
             "retracted": f"{status.retracted_count:,}",
             "daily limit": f"{status.daily_limit:,} passages per investigator",
             "policy version": status.policy_version,

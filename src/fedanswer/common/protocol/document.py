@@ -107,6 +107,15 @@ class Restriction(msgspec.Struct, frozen=True, gc=False):
 Change = Document | Deletion | Restriction
 
 
+def shorten_header(encoded: bytes) -> bytes:
+    """Return an encoded Document as earlier releases encoded it, so that its digests are theirs.
+
+    msgspec writes a 3-byte map header for a struct of over 15 fields, even if it omits most.
+    """
+    is_padded = encoded[:2] == b"\xde\x00" and encoded[2] < 16
+    return bytes([0x80 | encoded[2]]) + encoded[3:] if is_padded else encoded
+
+
 def remove_import_fields(document: Document) -> Document:
     if document.merged_ids:
         alias_ids = tuple(name for name in document.alias_ids if name not in document.merged_ids)

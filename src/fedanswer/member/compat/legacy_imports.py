@@ -5,14 +5,12 @@ from collections.abc import Collection, Sequence
 from itertools import groupby
 from pathlib import Path
 
-from fedanswer.common.protocol.document import FINGERPRINT_BYTES, INPUT_FIELDS, Document
-from fedanswer.common.protocol.encoding import compute_digest, encode_message
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
+from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.protocol.sources import MAX_SOURCE_LENGTH
-from fedanswer.importers.identity import restore_legacy_id
+from fedanswer.importers.identity import compute_fingerprint
 from fedanswer.member.silo.admin.messages import MissingImport
 from fedanswer.member.silo.ledger import Import
-
-_RELEASE_0_3_FIELDS = (*INPUT_FIELDS, "alias_ids", "flat_fingerprint")
 
 
 def list_source_roots(source: str) -> list[Path]:
@@ -24,20 +22,13 @@ def list_source_roots(source: str) -> list[Path]:
     return roots
 
 
-def get_legacy_form(document: Document) -> Document:
-    """Return an imported `document` with the ID and the fields that earlier releases stored."""
-    document = restore_legacy_id(document)
-    return Document(**{name: getattr(document, name) for name in _RELEASE_0_3_FIELDS})
-
-
 def compute_batch_digest(fingerprints: list[bytes]) -> bytes:
     return compute_digest(b"".join(sorted(fingerprints)))
 
 
 def list_fingerprints(documents: Sequence[Document]) -> tuple[list[bytes], list[bytes]]:
     """Return the fingerprints that 0.3.0 gave `documents`, and those of the releases before it."""
-    copies = map(get_legacy_form, documents)
-    values = [compute_digest(encode_message(item))[:FINGERPRINT_BYTES] for item in copies]
+    values = list(map(compute_fingerprint, documents))
     return values, [d.flat_fingerprint or value for d, value in zip(documents, values, strict=True)]
 
 

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from fedanswer.common.protocol.document import Document, DocumentType
+from fedanswer.common.protocol.document import Document, DocumentType, shorten_header
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.index.analysis import (
     ANALYZER_VERSION,
@@ -76,7 +76,7 @@ def _compute_digest(encoded: bytes) -> int:
     if b"id_column" in encoded[-40:]:
         document = msgspec.structs.replace(_decode_document(encoded), id_column="")
         encoded = msgspec.msgpack.encode(document)
-    return xxh3_64_intdigest(encoded)
+    return xxh3_64_intdigest(shorten_header(encoded))
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE
-from fedanswer.member.compat.legacy_imports import get_legacy_form
+from fedanswer.importers.identity import get_legacy_form
 from fedanswer.member.compat.retraction_keys import encode_item
 from fedanswer.member.index.arrays import get_prefixes, pack_references
 from fedanswer.member.index.building import compute_digests

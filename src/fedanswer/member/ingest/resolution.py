@@ -55,7 +55,9 @@ class Resolver:
             keys += (compute_content_alias(item) for item in changes if not item.tombstone)
             self._copies = store.read_by_aliases(snapshot, np.array(keys, np.uint64))
             stored |= {item.id: item for group in self._copies.values() for item in group}
-        ids = {n for d in changes if d.identity == "path" and get_marking_level(d) for n in d.alias_ids}
+        ids = {
+            n for d in changes if d.identity == "path" and get_marking_level(d) for n in d.alias_ids
+        }
         if store.count_by_source().keys() & {0, KEYLESS_FLAG}:  # Of earlier releases.
             ids |= {n for d in changes for n in (*d.alias_ids, *adoption.list_merged_ids(d))}
         stored |= store.read_by_ids(snapshot, ids)
@@ -109,8 +111,7 @@ class Resolver:
         return [
             item
             for item in self._copies.get(compute_content_alias(change), ())
-            if item.text == change.text
-            and item.fields in ((), change.fields)
+            if item.text == change.text and item.fields in ((), change.fields)
         ]
 
     def _adopt_record(self, change: Document) -> str:

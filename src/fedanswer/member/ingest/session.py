@@ -84,6 +84,8 @@ class ImportSession:
             self._source_keys = self._list_source_keys()
             missing = tracker.get_missing_imports()
             self._is_missing = any(item.source == self._command.label for item in missing)
+            # The ledger of a release before 0.4.0 cannot tell that these rows are not new.
+            self._is_replay = self._is_missing and tracker.replay is not None
             if not self._command.is_dry_run:
                 times = {} if tracker.sources.get_state(source) else {"updated_at_s": time.time()}
                 tracker.sources.update_state(source, settings=self._remembered, **times)
@@ -169,7 +171,8 @@ class ImportSession:
         """Return the changes to commit now, and spool the others."""
         keyless, is_guarded = self._keyless, len(self._source_keys) > 0
         keyless.count_rows(changes)
-        is_reviewed = not self._is_append and any(map(keyless.is_suspect, changes))
+        is_declared = self._is_append or self._is_replay
+        is_reviewed = not is_declared and any(map(keyless.is_suspect, changes))
         if not (is_guarded or is_reviewed or self._spools_by_id):
             return changes
         plan, immediate = self._writer.plan_changes(changes), []

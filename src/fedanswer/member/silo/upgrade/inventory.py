@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_digest
 
-from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
+from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document, shorten_header
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.importers.identity import derive_id
 from fedanswer.importers.markings import Marking
@@ -66,7 +66,7 @@ class Inventory:
                 if has_merged_messages(document):
                     index = len(fingerprints) // FINGERPRINT_BYTES
                     self._merged_indexes[document.alias_ids[0]].append(index)
-                fingerprints += compute_digest(encoded)[:FINGERPRINT_BYTES]
+                fingerprints += compute_digest(shorten_header(encoded))[:FINGERPRINT_BYTES]
                 text_keys += _compute_text_key(document)
                 markings.extend(
                     (

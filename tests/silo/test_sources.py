@@ -1,0 +1,69 @@
+"""Sources on a running cluster: an idle stream, an overdue source, deletion, and a lost disk."""
+
+import asyncio
+import shutil
+import time
+
+import pytest
+
+from fedanswer import AsyncSiloAdmin, Client, SiloAdmin
+from tests.support import expect_error, wait_until
+
+
+def create_note(number, **fields):
+    return {"id": f"N{number}", "text": f"Account 582041773{number} received a wire.", **fields}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    corpus = {name: [create_note(0)] for name in ("alder", "birch")}
+    return start_cluster(corpus, coordinator_count=1, replica_count=1, word_vectors=False, quorum=1)
+
+
+def ask_account(cluster, number):
+    with Client.from_profile(cluster.get_profile_path("alder")) as client:
+        return client.ask(f"account 582041773{number}", investigator="ann", wait_for_all=True)
+
+
+def list_holders(cluster, number):
+    return sorted(match.silo for match in ask_account(cluster, number).matches)
+
+
+async def test_idle_generator_commits_what_it_has_delivered(cluster):
+    async def generate_notes():
+        yield create_note(1)
+        yield create_note(0, is_restricted=True)
+        await asyncio.to_thread(wait_until, lambda: list_holders(cluster, 0) == ["alder"])
+        assert await asyncio.to_thread(list_holders, cluster, 1) == ["birch"]
+
+    async with AsyncSiloAdmin.from_config(cluster.get_silo_config_path("birch")) as admin:
+        assert (await admin.import_documents(generate_notes()))[:2] == (1, 1)
+        with expect_error("invalid_document"):
+            await admin.import_documents([{"id": "N1", "is_restricted": True}])
+        assert await asyncio.to_thread(list_holders, cluster, 1) == []
+
+
+def test_source_outlasts_its_disk_and_is_stale_while_it_is_overdue(cluster):
+    admin = SiloAdmin.from_config(cluster.get_silo_config_path("birch"))
+    notes = list(map(create_note, range(3)))
+    admin.import_documents(notes, source="cases", mode="snapshot", expected_interval_s=0.01)
+    with expect_error("foreign_key"):
+        admin.import_documents(notes[:1], source="calls")
+    assert admin.delete_documents(["N1", "N9"]) == ["N9"]
+    assert (sorted(admin.list_documents("cases")), list_holders(cluster, 1)) == (["N0", "N2"], [])
+    wait_until(lambda: list(ask_account(cluster, 2).stale_silos) == ["birch"])
+    cluster.stop_node("birch")
+    shutil.rmtree(admin.config.data_directory)
+    cluster.start_node("birch")
+    assert admin.get_status().state == "recovering"
+    admin.import_documents(notes[:2], source="cases", expected_interval_s=3600)
+    wait_until(lambda: admin.get_status().state == "ready")
+    answer = ask_account(cluster, 1)
+    assert (len(answer.citations), list(answer.stale_silos), list_holders(cluster, 2)) == (
+        1,
+        [],
+        [],
+    )
+    [status] = [item for item in admin.get_status().sources if item.name == "cases"]
+    assert (status.mode, status.document_count, status.is_overdue) == ("snapshot", 2, False)
+    assert status.updated_at_s <= time.time()
