@@ -52,7 +52,8 @@ def list_blocked_ids(collection, *documents):
     with ImportSession(tracker, command, lambda result, _: results.append(result)) as session:
         session.import_batches([documents])
     [result] = results
-    assert result.counts.retracted_count == len(ids := result.skipped_ids.get("retracted", []))
+    ids = result.skipped_ids.get("retracted", [])
+    assert result.counts.retracted_count == len(ids)
     return ids
 
 

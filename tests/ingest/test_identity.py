@@ -307,7 +307,7 @@ def test_backup_with_merged_messages_quotes_no_retracted_one(
     if is_restarted:
         machine.start_silo()
     assert (machine.imports.is_complete, machine.read_texts()) == (True, {})
-    assert len(import_file("a.mbox", "\n".join(MESSAGES[:2]))) == 1
+    assert len(import_file("a.mbox", "\n".join(MESSAGES[:2]), mode="append")) == 1
     assert machine.collection.outdated_count == 0
 
 

@@ -26,7 +26,7 @@ MODES = {"cases": "upsert", "notes": "upsert", "calls": "snapshot", "alerts": "a
 
 
 class Model:
-    """What the manual promises. `rows` has the last change of each ID, and `held` the stored ones."""
+    """What the manual promises. `rows` has each ID's last change, and `held` the stored IDs."""
 
     def __init__(self):
         self.rows, self.held = {}, {name: set() for name in MODES}
@@ -272,7 +272,7 @@ class History:
         self.counts["recovered", not sources] += 1
         for source in sorted(sources):
             self.import_snapshot(source, 100)
-        self.deliveries.clear()  # The versions of lost documents that a snapshot lacks are lost too.
+        self.deliveries.clear()  # A lost document that a snapshot lacks loses its version.
 
 
 @pytest.fixture(autouse=True)

@@ -24,7 +24,7 @@ from fedanswer.importers import read_documents
 from fedanswer.importers.files import list_files, read_files
 from fedanswer.importers.flat_text import list_fragment_ids
 from fedanswer.importers.html_styles import StyleSheet
-from fedanswer.importers.identity import derive_id
+from fedanswer.importers.identity import derive_id, get_legacy_form
 from fedanswer.member.index import store
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.collection import Collection
@@ -93,6 +93,7 @@ class Member:
         return self._open(excluded_types=frozenset(["sar"]), upgrade_store=upgrade_store)
 
     def import_documents(self, name, documents):
+        documents = list(map(get_legacy_form, documents))
         with self.open_legacy() as collection:
             collection.add_documents(documents)
         token, source = bytes([len(self.entries)]), str(self.directory / name)

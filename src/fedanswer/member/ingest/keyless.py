@@ -55,7 +55,8 @@ class KeylessReview:
         """
         if change.identity != "content":  # Its table may have gained a key.
             is_file_row = change.identity == "key" and bool(change.origin)
-            return is_file_row and self._has_earlier_rows and bool(self._retracted_ids)
+            has_rows = self._has_earlier_rows or self._replaces_rows
+            return is_file_row and has_rows and bool(self._retracted_ids)
         can_wait = bool(change.origin) or get_marking_level(change) != UNMARKED
         is_undeclared = not self._has_mode and self._has_earlier_rows and can_wait
         return is_undeclared or bool(self._retracted_ids)

@@ -228,8 +228,9 @@ class ImportSession:
             return
         is_confirmed = self._command.confirms_new_rows and not rejected_count
         self._keyless.record_result(not withheld_count, is_confirmed)
-        is_current = withheld_count or self._mode == "snapshot" or self._command.confirms_new_rows
-        changes = {"withheld_count": withheld_count} if is_current or self._is_append else {}
+        is_resolved = is_confirmed or self._is_append or not self._keyless.count_vanished_rows()
+        is_current = withheld_count or is_resolved or self._mode == "snapshot"
+        changes = {"withheld_count": withheld_count} if is_current else {}
         self._tracker.sources.update_state(self._source, updated_at_s=time.time(), **changes)
 
     def _check_recovery(self) -> None:
