@@ -257,5 +257,5 @@ async def test_asynchronous_import_streams_and_passes_on_errors(cluster):
             await admin.import_documents(generate_documents(BrokenPipeError()))
         with pytest.raises(FedanswerError, match=r"documents\[1\]"):
             await admin.import_documents([{"id": "A", "text": "Valid."}, {"id": "B", "text": ""}])
-        assert (await admin.import_documents(generate_documents())).added_count == 1500
-        assert (await admin.get_status()).document_count == 1501
+        assert (await admin.import_documents(generate_documents())).unchanged_count == 1500
+        assert (await admin.get_status()).document_count == 1502

@@ -146,9 +146,9 @@ def test_command_changes_nothing_for_a_silo_of_another_release(cluster, tmp_path
             SiloAdmin(config).set_paused(True)
     assert not (tmp_path / "controls.json").exists()
     earlier_request = b"\x82\xa7command\x81\xa4type\xa9GetStatus\xb0protocol_version"
-    assert decode_message(earlier_request + b"\6", messages.Request)
+    assert decode_message(earlier_request + b"\7", messages.Request)
     with expect_error("malformed_message"):
-        decode_message(earlier_request + b"\5", messages.Request)
+        decode_message(earlier_request + b"\6", messages.Request)
 
 
 def test_running_silo_restores_its_deleted_controls(cluster):

@@ -10,11 +10,11 @@ import pytest
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.index import merging
+from fedanswer.member.ingest.session import ImportSession
+from fedanswer.member.silo.admin.messages import StartImport
 from fedanswer.member.silo.durable_ledger import DurableLedger
 from fedanswer.member.silo.import_journal import ImportJournal
-from fedanswer.member.silo.import_session import open_session
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.retraction_groups import RetractionGroups
 from fedanswer.member.silo.retraction_replay import RetractionReplayer
@@ -59,10 +59,10 @@ class Silo:
         self._resources.close()
 
     async def import_documents(self, source, documents):
-        with open_session(self.imports, source) as session:
-            self.collection.import_batch(session.create_batch(encode_message(documents), list))
+        with ImportSession(self.imports, StartImport(source), lambda *_: None) as session:
+            session.import_batches([documents])
+            session.finish_import(0)
         await self._journal.append_pending_entries()
-        session.check_result()
 
     async def compact_documents(self):
         await asyncio.to_thread(self.collection.compact)

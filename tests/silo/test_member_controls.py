@@ -1,6 +1,7 @@
 """A member's retractions, controls and records across rollbacks, failovers and new keys."""
 
 import csv
+import json
 import os
 import resource
 import shutil
@@ -167,15 +168,19 @@ def test_lost_imports_in_the_wrong_order_reinstate_no_replaced_text(cluster, tmp
 
     def import_month(month):
         texts = {"NOTE": f"In {month}, 2125550111 called.", month: "The branch opened late."}
-        documents = [{"id": name, "text": text} for name, text in texts.items()]
-        admin.import_documents(documents, source=month)
-        return [missing.source for missing in admin.get_status().missing_imports]
+        lines = (json.dumps({"id": name, "text": text}) + "\n" for name, text in texts.items())
+        (path := tmp_path / f"{month}.jsonl").write_text("".join(lines))
+        admin.import_files([path], report_rejection=pytest.fail)
+        return list_missing_months()
+
+    def list_missing_months():
+        return [Path(missing.source).stem for missing in admin.get_status().missing_imports]
 
     assert import_month("March") == import_month("April") == []
     cluster.stop_node("alder")
     run_silo_command(cluster, "alder", "restore", tmp_path / "backup")
     cluster.start_node("alder")
-    assert [missing.source for missing in admin.get_status().missing_imports] == ["March", "April"]
+    assert list_missing_months() == ["March", "April"]
     assert import_month("April") == ["March"]
     assert find_cited_ids(cluster, "alder") == "recovering"
     assert import_month("March") == []

@@ -133,7 +133,7 @@ def test_retracted_text_stays_blocked_without_its_id_after_an_old_disk(cluster, 
     admin.write_backup(tmp_path / "old")
     admin.import_documents(notes[:1])
     admin.retract_documents([note["id"] for note in notes[:2]])
-    assert admin.import_files([path], report_rejection=pytest.fail)[:] == (1, 0, 0, 2)
+    assert admin.import_files([path], report_rejection=pytest.fail)[:4] == (1, 0, 0, 2)
     cluster.kill_node("wipe")
     shutil.rmtree(admin.config.data_directory)
     shutil.copytree(tmp_path / "old", admin.config.data_directory)

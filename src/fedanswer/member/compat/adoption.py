@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import count, takewhile
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -10,6 +10,8 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.importers.identity import restore_legacy_id
 from fedanswer.member.compat.retraction_keys import ROW_ID
 from fedanswer.member.compat.row_text import normalize_words
+
+MAX_COPY_COUNT = 1000  # Bounds the work for a large table whose rows all have one label.
 
 
 def has_merged_messages(stored: Document) -> bool:
@@ -38,7 +40,9 @@ def list_legacy_ids(document: Document, is_known: Callable[[str], bool]) -> Iter
         if name not in document.merged_ids and is_known(name):
             yield name
         if ROW_ID.fullmatch(name):
-            yield from takewhile(is_known, (f"{name}-{number}" for number in count(2)))
+            yield from takewhile(
+                is_known, (f"{name}-{number}" for number in range(2, MAX_COPY_COUNT))
+            )
 
 
 def is_earlier_form(stored: Document, document: Document) -> bool:

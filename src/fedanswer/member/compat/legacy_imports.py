@@ -68,10 +68,18 @@ class BatchReplay:
         self._variant = 0  # Which of `list_fingerprints` started `_run`.
 
     def add_documents(self, documents: Sequence[Document]) -> None:
-        for variants in zip(*list_fingerprints(documents), strict=True):
-            if self.remaining and self._add_document(self.remaining[0], variants):
+        """A batch may also be completed by earlier `documents` that no later one has replaced."""
+        rows = list(zip(*list_fingerprints(documents), strict=True))
+        last_indexes = {item.id: index for index, item in enumerate(documents)}
+        for index, variants in enumerate(rows):
+            is_complete = bool(self.remaining) and self._add_document(self.remaining[0], variants)
+            while is_complete:
                 self.remaining, self._run = self.remaining[1:], []
                 self._listed = set().union(*map(split_fingerprints, self.remaining[:1]))
+                earlier = (rows[i] for i in sorted(last_indexes.values()) if i <= index)
+                is_complete = bool(self.remaining) and any(
+                    self._add_document(self.remaining[0], row) for row in earlier
+                )
 
     def _add_document(self, entry: Import, variants: tuple[bytes, bytes]) -> bool:
         """Return whether `entry` is now complete."""

@@ -6,7 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.index.arrays import find_sorted
+from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
 from fedanswer.member.ingest.changes import Rules
@@ -77,6 +80,13 @@ class Recovery:
     def is_id_missing(self, document_id: str | None) -> bool:
         row = None if document_id is None else self._find_row(document_id)
         return row is not None and bool(self._is_missing[row])
+
+    def is_version_missing(self, document: Document) -> bool:
+        row = self._find_row(document.id)
+        digest = compute_digests([encode_message(document)])[0]
+        return row is not None and bool(
+            self._is_missing[row] and self._expected.digests[row] == digest
+        )
 
     def list_missing_keys(self, is_selected: Callable[[Origin], bool] = bool) -> Array:
         rows = np.flatnonzero(self._is_missing)

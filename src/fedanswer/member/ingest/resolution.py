@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH, Document
+from fedanswer.importers.identity import get_legacy_form
 from fedanswer.member.compat import adoption
 from fedanswer.member.index.identity_keys import (
     compute_content_alias,
@@ -18,7 +19,13 @@ from fedanswer.member.index.identity_keys import (
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.store import DocumentStore
 from fedanswer.member.index.types import KEYLESS_FLAG
-from fedanswer.member.ingest.changes import UNMARKED, Rules, extract_restriction, get_marking_level
+from fedanswer.member.ingest.changes import (
+    UNMARKED,
+    Rules,
+    extract_restriction,
+    get_marking_level,
+    get_stored_form,
+)
 from fedanswer.member.ingest.recovery import Recovery
 
 _SHARED_IDENTITIES = ("content", "message_id")  # Two sources that have one hold the same record.
@@ -162,11 +169,20 @@ class Resolver:
             *adoption.list_legacy_ids(change, recovery.is_id_known),
             self._get_shared_id(change),
         ]
-        for name in filter(None, names):
-            is_free = name not in self._claimed_ids and name not in self.stored
-            if is_free and recovery.is_id_missing(name):
-                return name
-        return change.id
+        free_ids = [n for n in names if n and n not in self._claimed_ids and n not in self.stored]
+        free_ids = list(filter(recovery.is_id_missing, free_ids))
+        if change.identity == "content" and len(free_ids) > 1:
+            forms = get_legacy_form(change), get_stored_form(change, str(self._rules.source))
+            forms = forms[0], replace(forms[1], alias_ids=(change.id,))
+            copies = [
+                name
+                for name in free_ids
+                if any(recovery.is_version_missing(replace(item, id=name)) for item in forms)
+            ]
+            for name in () if change.fields else copies[1:]:  # Identical rows are now one record.
+                self._add_link(name, copies[:1])
+            free_ids = copies or free_ids
+        return free_ids[0] if free_ids else change.id
 
     def _add_link(self, stored_id: str, linked_ids: list[str]) -> None:
         self._claimed_ids.add(stored_id)

@@ -105,7 +105,7 @@ def run_import(
                             report_results()
                             if receiver.done():
                                 break
-                except FedanswerError:
+                except Exception:
                     batcher.flush_changes()
                     call.send_message(None)
                     receiver.exception()
