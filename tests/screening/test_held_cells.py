@@ -1,8 +1,10 @@
 """A cell that may be a note or a password waits for a selection, and an error is no subject."""
 
+import openpyxl
 import pytest
 
 from fedanswer import Candidate
+from fedanswer.member.screening.subject_list import create_subject_list
 from tests.screening.test_cell_boundaries import REJECTED, read_single_cell
 from tests.screening.test_subject_list import list_notices, list_values, read_content
 from tests.support import expect_error
@@ -58,3 +60,14 @@ def test_selection_of_no_candidate_is_refused(select):
 @pytest.mark.parametrize("error", ["#N/A", "#REF!", "#DIV/0!", "#NAME?", "#BEZUG!", "########"])
 def test_spreadsheet_error_is_rejected(heading, error):
     assert read_single_cell(heading, error) == ([], REJECTED)
+
+
+def test_error_cell_of_a_workbook_is_rejected(tmp_path):
+    workbook = openpyxl.Workbook()
+    for row in [["Name", "Account"], ["#N/A", "#REF!"], ["Ana Ruiz", "#N/A"], ["Devon Pike"]]:
+        workbook.active.append(row)
+    assert workbook.active["A2"].data_type == "e"
+    workbook.save(tmp_path / "list.xlsx")
+    subject_list = create_subject_list(tmp_path / "list.xlsx")
+    assert list_values(subject_list) == ["Ana Ruiz", "Devon Pike"]
+    assert list_notices(subject_list) == [(2, "rejected"), (2, "rejected"), (3, "rejected")]
