@@ -13,7 +13,8 @@ def test_dry_run_reports_an_id_that_the_import_refuses(start_cluster, tmp_path):
     config = cluster.get_silo_config_path("bank")
     (path := tmp_path / "a.csv").write_text("Case ID,Notes\n7,The caller ordered checks.\n")
     dry_run, actual = (run_command("import", path, *each) for each in (["--dry-run"], []))
-    assert (dry_run.returncode, dry_run.stderr) == (actual.returncode, actual.stderr)
+    assert dry_run.returncode == actual.returncode == 1
+    assert dry_run.stderr.partition("The import would give")[0] == actual.stderr
     assert "duplicate_id" in dry_run.stderr
 
     run_command("retract", "9", "--allow-unknown")
