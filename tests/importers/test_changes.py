@@ -316,3 +316,17 @@ def test_no_cut_of_the_last_row_adds_a_marking(read_changes, name, value):
     for length in range(content.index("\n2") + 2, len(content)):
         [row] = read_changes("a.csv", content[:length])
         assert isinstance(row, RejectedRow) or not row.is_restricted
+
+
+def test_operation_that_may_be_a_debit_needs_a_declaration(read_changes):
+    content = f"id,text,Operation\n1,{TEXT},D\n2,Paid.,DELETE\n"
+    assert summarize(read_changes("a.csv", content)) == ["ambiguous_column", (Deletion, "2")]
+    assert read_changes("a.csv", content, ["is_deleted=Operation"])[0] == Deletion("1")
+    assert read_changes("a.csv", content, ["is_deleted="])[0].text == TEXT
+
+
+def test_rejected_row_without_a_key_restricts_its_content(read_changes):
+    rows = [["text", "Account", "restricted"], [TEXT, "7702938841", "Y"]]
+    [document] = read_changes("a.xlsx", writers.write_xlsx(rows))
+    content = writers.edit_workbook(rows, lambda s: setattr(s.row_dimensions[2], "hidden", True))
+    assert read_changes("a.xlsx", content)[1:] == [Restriction(document.id, b"", True)]

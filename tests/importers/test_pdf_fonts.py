@@ -11,7 +11,7 @@ from reportlab.pdfbase.pdfmetrics import getFont
 
 from fedanswer.importers import pdf, read_documents
 from fedanswer.importers.identity import derive_id
-from fedanswer.importers.source import Reading
+from fedanswer.importers.source import ReaderVersion
 from tests.importers.writers import draw_pdf, serialize
 
 TEXT = "The address of jill@mail.example is new, if you pay off 5501288170 for joe."
@@ -70,12 +70,12 @@ def run_in_new_process(function, *arguments):
 
 def test_text_does_not_depend_on_the_previous_file():
     contents = write_unembedded_pdf("Courier", 11), write_unembedded_pdf("Helvetica", 8)
-    assert run_in_new_process(read_texts, contents, Reading.CURRENT) == [THIN_TEXT] * 2
+    assert run_in_new_process(read_texts, contents, ReaderVersion.CURRENT) == [THIN_TEXT] * 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_id_of_release_0_3_is_an_alias_whatever_file_preceded(tmp_path):
     contents = write_unembedded_pdf("Courier", 11), write_unembedded_pdf("Helvetica", 8)
-    _, legacy_text = run_in_new_process(read_texts, contents, Reading.RELEASE_0_3)
+    _, legacy_text = run_in_new_process(read_texts, contents, ReaderVersion.RELEASE_0_3)
     (path := tmp_path / "a.pdf").write_bytes(contents[1])
     assert derive_id("a", legacy_text, None, None) in run_in_new_process(list_ids, path)

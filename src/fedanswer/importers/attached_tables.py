@@ -11,7 +11,7 @@ from fedanswer.importers.marking_cells import read_cell_marking, read_nested_mar
 from fedanswer.importers.marking_columns import find_marking_columns
 from fedanswer.importers.markings import UNMARKED, Marking
 from fedanswer.importers.numbers import restore_digits
-from fedanswer.importers.source import InputError, Reading, Rows, Source, check_text_length
+from fedanswer.importers.source import InputError, ReaderVersion, Rows, Source, check_text_length
 from fedanswer.labels.grids import join_paragraphs
 
 
@@ -36,8 +36,10 @@ def read_attached_table(
             others = map(read_cell_marking, map(str, header), row)
             marking = marking.combine(read_nested_marking(list(row)), *others)
             tables[marking].append(texts)
-            links[marking] += list_links(row) if source.reading > Reading.RELEASE_0_3 else []
+            links[marking] += (
+                list_links(row) if source.reader_version > ReaderVersion.RELEASE_0_3 else []
+            )
     for marking in list(tables) or [UNMARKED]:
-        paragraphs = convert_table(tables[marking], source.reading)
+        paragraphs = convert_table(tables[marking], source.reader_version)
         text = append_texts(join_paragraphs([*titles, *paragraphs]), links[marking])
         yield marking.mark_document(build_document({"text": text}, source.options, "table"))

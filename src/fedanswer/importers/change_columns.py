@@ -52,6 +52,7 @@ _OPERATION_NAME = re.compile(
     _CONNECTOR + r"(?:op|operation)(?:type)?|metadataaction|metaop|rowkind"
     r"|(?:sys|header)?change(?:type|op|oper|operation)"
 )
+_UNCLEAR_OPERATION = re.compile(r"operation(?:[ _]?type)?", re.I)
 _SQL_SERVER_OPERATION = "__$operation"
 _SQL_SERVER_CODES = {"1": "delete", "3": "updatepreimage"}
 _SNOWFLAKE_UPDATE_NAME = "metadataisupdate"
@@ -83,6 +84,7 @@ class ChangeColumns(NamedTuple):
     operations: list[int]
     coded_operations: list[int]
     update_flags: list[int]
+    unclear_operations: list[int]  # Those of `operations` that may be a payment's.
 
     def list_indexes(self) -> list[int]:
         flags = [*self.deletion_flags, *self.operations, *self.coded_operations, *self.update_flags]
@@ -91,6 +93,12 @@ class ChangeColumns(NamedTuple):
     def read_operation(self, cells: Sequence[object]) -> Operation:
         if not (self.deletion_flags or self.operations or self.coded_operations):
             return Operation.WRITE
+        if any(read_flag(cells[index]) == "d" for index in self.unclear_operations):
+            cause = (
+                "the operation D may be a deletion or a debit; set --column is_deleted=COLUMN "
+                "if it deletes, and --column is_deleted= if not"
+            )
+            raise InputError("ambiguous_column", cause)
         names = [
             "updatebefore" if cells[i] == "-U" else read_flag(cells[i]) for i in self.operations
         ]
@@ -146,13 +154,17 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
     _, version_index, version_kind = min(candidates, default=(0, None, b""))
     operations = [index for index, name in enumerate(names) if _OPERATION_NAME.fullmatch(name)]
     flags = [index for index, name in enumerate(names) if _DELETION_NAME.fullmatch(name)]
+    unclear = [index for index in operations if _UNCLEAR_OPERATION.fullmatch(str(header[index]))]
     if "is_deleted" in declared:
+        unclear = []
         indexes = _find_indexes(names, declared["is_deleted"])
         operations = [index for index in indexes if index in operations]
         flags = [index for index in indexes if index not in operations]
     coded = [index for index in operations if header[index] == _SQL_SERVER_OPERATION]
     update_flags = _find_indexes(names, _SNOWFLAKE_UPDATE_NAME) if operations else []
-    return ChangeColumns(version_index, version_kind, flags, operations, coded, update_flags)
+    return ChangeColumns(
+        version_index, version_kind, flags, operations, coded, update_flags, unclear
+    )
 
 
 def _find_indexes(names: list[str], column: str) -> list[int]:

@@ -24,7 +24,7 @@ from fedanswer.importers.markings import (
 )
 from fedanswer.importers.source import (
     InputError,
-    Reading,
+    ReaderVersion,
     Rows,
     Source,
     check_cell_count,
@@ -53,7 +53,7 @@ class Content:
     legends: list[str] = field(default_factory=list)
     additions: list[str] = field(default_factory=list)
     has_fields: bool = False
-    may_differ: bool = False  # From an earlier Reading, in its words.
+    may_differ: bool = False  # From an earlier ReaderVersion, in its words.
     marking: Marking = UNMARKED  # Of the file's properties.
     _length: int = 0
 
@@ -87,7 +87,9 @@ class Content:
 
 
 def convert_table(
-    rows: Sequence[Sequence[str | None]], reading: Reading, has_nested_table: bool = False
+    rows: Sequence[Sequence[str | None]],
+    reader_version: ReaderVersion,
+    has_nested_table: bool = False,
 ) -> list[str]:
     """Return the paragraphs of `format_table`, within the limits of a document."""
     check_cell_count(len(rows) * max(map(len, rows), default=0))
@@ -96,15 +98,19 @@ def convert_table(
     if has_nested_table and CellKind.LABEL not in map(classify_cell, cells):
         return cells  # The table only lays out a page.
     paragraphs, length = [], 0
-    for paragraph in format_table(rows, is_legacy=reading == Reading.RELEASE_0_3):
+    for paragraph in format_table(rows, is_legacy=reader_version == ReaderVersion.RELEASE_0_3):
         check_text_length(length := length + len(paragraph))
         paragraphs.append(paragraph)
     return paragraphs
 
 
-def is_joined_number(left: str, right: str, reading: Reading) -> bool:
+def is_joined_number(left: str, right: str, reader_version: ReaderVersion) -> bool:
     """Return whether two texts that are drawn apart would form one value. `1st` is one word."""
-    if reading > Reading.RELEASE_0_3 and _PUNCTUATED_END.search(left[-2:]) and right[:1].isdigit():
+    if (
+        reader_version > ReaderVersion.RELEASE_0_3
+        and _PUNCTUATED_END.search(left[-2:])
+        and right[:1].isdigit()
+    ):
         return not (len(right) == 2 and _AMOUNT_END.search(left[-20:]))  # Raised cents.
     ends = left[-1:] + right[:1]
     is_ordinal = right.rstrip() in ("st", "nd", "rd", "th")
@@ -138,14 +144,16 @@ def get_id_prefix(path: str) -> str:
 
 
 def convert_content(
-    source: Source, read_content: Callable[[Reading], Content], read_flat_text: Callable[[], str]
+    source: Source,
+    read_content: Callable[[ReaderVersion], Content],
+    read_flat_text: Callable[[], str],
 ) -> Rows:
     """Yield a rejection for each unread part, and then the document."""
-    content = read_content(source.reading)
+    content = read_content(source.reader_version)
     for page_number, error in content.unread_parts:
         yield source.reject_row(page_number, error)
     text = content.format_text()
-    is_legacy = source.reading == Reading.RELEASE_0_3
+    is_legacy = source.reader_version == ReaderVersion.RELEASE_0_3
     full_text = text if is_legacy else append_texts(text, content.additions)
     if full_text or not content.unread_parts:
         for margin in content.margins:
@@ -174,15 +182,20 @@ def _identify_content(source: Source, content: Content, flat_text: str) -> Docum
 
 
 def _list_earlier_ids(
-    source: Source, read_content: Callable[[Reading], Content], flat_text: str, current_id: str
+    source: Source,
+    read_content: Callable[[ReaderVersion], Content],
+    flat_text: str,
+    current_id: str,
 ) -> list[str]:
     ids = []
-    with suppress(InputError), use_earlier_labels(Reading.RELEASE_0_3):
-        text = read_content(Reading.RELEASE_0_3).format_text()
+    with suppress(InputError), use_earlier_labels(ReaderVersion.RELEASE_0_3):
+        text = read_content(ReaderVersion.RELEASE_0_3).format_text()
         ids.append(_build_file_document(source, text, flat_text).id)
-    with suppress(InputError), use_earlier_labels(Reading.RELEASE_0_4):
+    with suppress(InputError), use_earlier_labels(ReaderVersion.RELEASE_0_4):
         if current_id not in ids:
-            ids.append(_identify_content(source, read_content(Reading.RELEASE_0_4), flat_text).id)
+            ids.append(
+                _identify_content(source, read_content(ReaderVersion.RELEASE_0_4), flat_text).id
+            )
     return ids
 
 

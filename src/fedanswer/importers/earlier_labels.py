@@ -5,7 +5,7 @@ Retractions are by ID, so these lists must not change. See journal/import-identi
 
 from contextlib import AbstractContextManager
 
-from fedanswer.importers.source import Reading
+from fedanswer.importers.source import ReaderVersion
 from fedanswer.labels.grids import limit_known_words
 
 _WORDS = """
@@ -42,11 +42,11 @@ transit treated treatment txn type unlock url us usc uscis user username utr val
 verbal verificacion verification victim visa voter wallet wallets was web website whatsapp with
 word words worker yob zip"""
 _WORDS_OF_0_4 = "bankgiro cav2 ccv cdl he psw pswd pword rsa securid she token use uses"
-_WORDS_BY_READING = {
-    Reading.RELEASE_0_3: frozenset(_WORDS.split()),
-    Reading.RELEASE_0_4: frozenset(f"{_WORDS} {_WORDS_OF_0_4}".split()),
+_WORDS_BY_VERSION = {
+    ReaderVersion.RELEASE_0_3: frozenset(_WORDS.split()),
+    ReaderVersion.RELEASE_0_4: frozenset(f"{_WORDS} {_WORDS_OF_0_4}".split()),
 }
 
 
-def use_earlier_labels(reading: Reading) -> AbstractContextManager[None]:
-    return limit_known_words(_WORDS_BY_READING[reading])
+def use_earlier_labels(reader_version: ReaderVersion) -> AbstractContextManager[None]:
+    return limit_known_words(_WORDS_BY_VERSION[reader_version])

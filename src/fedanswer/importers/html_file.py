@@ -35,7 +35,7 @@ from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
     MAX_MARKUP_BYTES,
     InputError,
-    Reading,
+    ReaderVersion,
     Rows,
     Source,
     check_cell_count,
@@ -110,9 +110,9 @@ def parse_html(markup: str | bytes) -> LexborHTMLParser:
     return tree
 
 
-def read_html(tree: LexborHTMLParser, reading: Reading) -> Content:
-    content = _TreeReader(tree, reading).read_content()
-    if reading > Reading.RELEASE_0_3:
+def read_html(tree: LexborHTMLParser, reader_version: ReaderVersion) -> Content:
+    content = _TreeReader(tree, reader_version).read_content()
+    if reader_version > ReaderVersion.RELEASE_0_3:
         properties = (node.attributes for node in tree.css("meta[name][content]"))
         content.marking = read_property_marking(
             ((each["name"] or "").rpartition(".")[2], each["content"] or "") for each in properties
@@ -174,9 +174,9 @@ class _Table:
 class _TreeReader:
     """Visits the nodes in order. `_pending` replaces recursion, which deep pages would exhaust."""
 
-    def __init__(self, tree: LexborHTMLParser, reading: Reading) -> None:
-        self._content, self._reading = Content(may_differ=True), reading
-        self._is_current = reading > Reading.RELEASE_0_3
+    def __init__(self, tree: LexborHTMLParser, reader_version: ReaderVersion) -> None:
+        self._content, self._reader_version = Content(may_differ=True), reader_version
+        self._is_current = reader_version > ReaderVersion.RELEASE_0_3
         tag_count = tree.raw_html.count(b"<")
         self._styles = (
             StyleSheet(tree, tag_count) if self._is_current else LegacyStyleSheet(tree, tag_count)
@@ -211,7 +211,7 @@ class _TreeReader:
             self._add_text(text if is_preformatted else _WHITESPACE.sub(" ", text))
         elif node.is_element_node and node.tag not in _SKIPPED_TAGS:
             style = self._styles.compute_style(node, parent)
-            if style and style.is_shown and self._reading == Reading.CURRENT:
+            if style and style.is_shown and self._reader_version == ReaderVersion.CURRENT:
                 self._check_cover(node, style)
             if style and self._open_element(node, style) and node.first_child:
                 is_preformatted |= node.tag in ("pre", "textarea")
@@ -229,7 +229,7 @@ class _TreeReader:
         flow = self._flows[-1]
         previous = "".join(flow.pieces[-3:]) if flow.is_at_boundary else ""  # Some are empty.
         is_boxed = self._is_current and len(text) == 1 and _ends_with_box(flow.pieces)
-        if is_joined_number(previous, text, self._reading) and not is_boxed:
+        if is_joined_number(previous, text, self._reader_version) and not is_boxed:
             text = f" {text}"
         flow.is_at_boundary &= not text
         flow.pieces.append(text)
@@ -375,7 +375,7 @@ class _TreeReader:
             flow.end_paragraph()
         self._content.add_table_legends(table.rows)
         start = len(flow.paragraphs)
-        flow.paragraphs += convert_table(table.rows, self._reading, table.has_nested_table)
+        flow.paragraphs += convert_table(table.rows, self._reader_version, table.has_nested_table)
         is_header_only = len(rows) == 1 and _is_header_row(rows[0])
         flow.header = (rows[0], slice(start, len(flow.paragraphs))) if is_header_only else None
 

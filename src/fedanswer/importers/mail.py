@@ -56,7 +56,7 @@ from fedanswer.importers.options import ImportOptions
 from fedanswer.importers.source import (
     MAX_LOGO_BYTES,
     InputError,
-    Reading,
+    ReaderVersion,
     RejectedRow,
     Rows,
     Source,
@@ -154,13 +154,21 @@ def _read_messages(source: Source) -> Iterable[list[Message]]:
     return group_messages(source.stream)
 
 
-def _copy_as_legacy(source: Source, reading: Reading = Reading.RELEASE_0_3) -> Source:
-    return dataclasses.replace(source, reading=reading, report_notice=lambda notice: None)
+def _copy_as_legacy(
+    source: Source, reader_version: ReaderVersion = ReaderVersion.RELEASE_0_3
+) -> Source:
+    return dataclasses.replace(
+        source, reader_version=reader_version, report_notice=lambda notice: None
+    )
 
 
 def _list_merged_ids(source: Source, group: list[Message]) -> list[str]:
     """Return the ID of the one document in which release 0.3.0 stored the texts of `group`."""
-    with suppress(InputError), report_damage("e-mail"), use_earlier_labels(Reading.RELEASE_0_3):
+    with (
+        suppress(InputError),
+        report_damage("e-mail"),
+        use_earlier_labels(ReaderVersion.RELEASE_0_3),
+    ):
         if len(group) > 1 and not _parse_message(group[0].content).is_multipart():
             content = group[0].content + b"".join(m.missed_separator + m.content for m in group[1:])
             content = content.replace(b"\n", b"\r") if group[0].has_cr_lines else content
@@ -177,7 +185,11 @@ def _find_prefix_ids(source: Source, group: list[Message]) -> dict[str, int]:
     if not source.find_known_ids or len(group) < 3:
         return {}
     ids: list[str] = []
-    with suppress(InputError), report_damage("e-mail"), use_earlier_labels(Reading.RELEASE_0_3):
+    with (
+        suppress(InputError),
+        report_damage("e-mail"),
+        use_earlier_labels(ReaderVersion.RELEASE_0_3),
+    ):
         if not (first := _parse_message(group[0].content)).is_multipart():
             title, date = str(first["Subject"] or ""), first["Date"]
             fields = {"text": "-", "title": title, "created_at": date and (date.datetime or date)}
@@ -279,7 +291,7 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
             derive_id("mail", " ".join(reader.all_texts), flat.title, flat.created_at)
         )
     earlier_ids: list[list[str]] = []
-    if source.reading == Reading.CURRENT and reader.has_layout:
+    if source.reader_version == ReaderVersion.CURRENT and reader.has_layout:
         is_single = len(documents) == 1 and flat_text and not is_fragmented
         identified = [assign_flat_id(documents[0], flat)] if is_single else documents
         earlier_ids = _list_earlier_ids(source, number, content, [each.id for each in identified])
@@ -302,12 +314,12 @@ def _convert_message(source: Source, number: int, content: bytes) -> Rows:
 def _list_earlier_ids(
     source: Source, number: int, content: bytes, current_ids: list[str]
 ) -> list[list[str]]:
-    """Return the IDs of a message's documents for each earlier Reading that may differ."""
+    """Return the IDs of a message's documents for each earlier ReaderVersion that may differ."""
     results: list[list[str]] = []
-    for reading in list(Reading)[:-1]:
-        with suppress(InputError), use_earlier_labels(reading):
+    for reader_version in list(ReaderVersion)[:-1]:
+        with suppress(InputError), use_earlier_labels(reader_version):
             if current_ids not in results:
-                rows = _convert_message(_copy_as_legacy(source, reading), number, content)
+                rows = _convert_message(_copy_as_legacy(source, reader_version), number, content)
                 results.append([row.id for row in rows if isinstance(row, Document)])
     return results
 
@@ -419,7 +431,7 @@ class _MessageReader:
             is_split = parameters == ["flowed", "yes"]
             return _SPLIT_WORD.sub(rf"\1{_JOIN_MARKER}", text) if is_split else text
         tree = parse_html(payload.decode(encoding) if encoding else payload)
-        content, self.has_layout = read_html(tree, self._source.reading), True
+        content, self.has_layout = read_html(tree, self._source.reader_version), True
         for _, error in content.unread_parts:
             self._reject_part(self._part_count, error.code, error.message)
         self._legends += content.legends

@@ -33,7 +33,7 @@ from fedanswer.importers.pdf_words import (
     rotate_box,
 )
 from fedanswer.importers.properties import read_property_marking
-from fedanswer.importers.source import InputError, Reading, Rows, Source, report_damage
+from fedanswer.importers.source import InputError, ReaderVersion, Rows, Source, report_damage
 from fedanswer.labels.grids import CellKind, classify_cell, format_record, is_header
 
 MAX_PAGES = 2000
@@ -57,11 +57,11 @@ def read_rows(source: Source) -> Rows:
     )
 
 
-def _read_content(reader: Any, data: bytes, reading: Reading) -> Content:
+def _read_content(reader: Any, data: bytes, reader_version: ReaderVersion) -> Content:
     content = Content()
     with report_damage("PDF"):
         with PDFIUM_LOCK, closing(pypdfium2.PdfDocument(data)) as document:
-            _read_pages(reader, document, content, reading)
+            _read_pages(reader, document, content, reader_version)
         _report_embedded_content(reader, content)
         properties = (reader.metadata or {}).items()
         content.marking = read_property_marking((k[1:], _convert_text(v)) for k, v in properties)
@@ -79,7 +79,9 @@ def _report_embedded_content(reader: Any, content: Content) -> None:
         content.add_unread_part("unsupported_format", cause)
 
 
-def _read_pages(reader: Any, document: Any, content: Content, reading: Reading) -> None:
+def _read_pages(
+    reader: Any, document: Any, content: Content, reader_version: ReaderVersion
+) -> None:
     pages: list[list[Line]] = []
     notes: list[str] = []
     for number, page in enumerate(reader.pages, 1):
@@ -88,7 +90,7 @@ def _read_pages(reader: Any, document: Any, content: Content, reading: Reading) 
         redactions = [box for item in annotations for box in _list_redactions(item)]
         try:
             with closing(document[number - 1]) as rendered_page:
-                text = read_page_text(rendered_page, redactions, reading)
+                text = read_page_text(rendered_page, redactions, reader_version)
             content.may_differ |= text.may_differ
             for annotation in annotations:
                 is_hidden = (_get_entry(annotation, "/F") or 0) & _HIDDEN_ANNOTATION_FLAGS
@@ -100,7 +102,7 @@ def _read_pages(reader: Any, document: Any, content: Content, reading: Reading) 
                     cause = "an attached file is not read; save and import it as a file"
                     content.add_unread_part("unsupported_format", cause, number)
             content.margins += text.stamps
-            pages.append(find_page_lines(text, number, reading))
+            pages.append(find_page_lines(text, number, reader_version))
             content.legends += [*text.faint_texts, *_list_edge_legends(pages[-1])]
             content.add_cell_legends(cell for line in pages[-1] for cell in line.ruled_cells)
         except InputError as error:
@@ -112,11 +114,11 @@ def _read_pages(reader: Any, document: Any, content: Content, reading: Reading) 
             content.add_unread_part("no_text_layer", cause, number)
     first_header, margins, footnotes = remove_margins(pages)
     body = [line for each in pages for line in each]
-    items = [*list_margin_texts(first_header), *read_paragraphs(body, reading)]
+    items = [*list_margin_texts(first_header), *read_paragraphs(body, reader_version)]
     for number in sorted({item for item in items if isinstance(item, int)}):
         cause = "a row is not read, because its cells do not line up with its table's columns"
         content.add_unread_part("ambiguous_layout", cause, number)
-    items += read_paragraphs(footnotes, reading)
+    items += read_paragraphs(footnotes, reader_version)
     content.paragraphs = [item for item in items if isinstance(item, str)]
     content.paragraphs += dict.fromkeys(notes)
     content.margins += list_margin_texts(margins)

@@ -9,7 +9,7 @@ import numpy as np
 import pypdfium2.raw as pdfium  # type: ignore[import-untyped]
 from numpy.typing import NDArray
 
-from fedanswer.importers.source import InputError, Reading
+from fedanswer.importers.source import InputError, ReaderVersion
 
 MAX_PAGE_CHARACTERS = 100_000
 # In ems. Such a gap ends a word, unless five letters in a row are as far apart.
@@ -84,7 +84,7 @@ def _convert_character(handle: Any, index: int, character: str) -> str:
     return "-" if is_hyphen else "\ufffd"
 
 
-def read_glyphs(text_page: Any, reading: Reading) -> Glyphs:
+def read_glyphs(text_page: Any, reader_version: ReaderVersion) -> Glyphs:
     """Return the glyphs of `text_page`. The caller holds PDFIUM_LOCK."""
     if (count := text_page.count_chars()) > MAX_PAGE_CHARACTERS:
         raise InputError("too_large", f"the page exceeds {MAX_PAGE_CHARACTERS} characters")
@@ -104,7 +104,7 @@ def read_glyphs(text_page: Any, reading: Reading) -> Glyphs:
     follows_space = np.diff(np.searchsorted(spaces[is_drawn], indexes), prepend=-1) > 0
     is_leader = np.fromiter(map(_LEADERS.__contains__, characters), np.bool_, len(characters))
     is_leader &= np.roll(is_leader, 1)
-    is_current = reading > Reading.RELEASE_0_3
+    is_current = reader_version > ReaderVersion.RELEASE_0_3
     spacings = _measure_letter_spacing(boxes, angles, follows_space | is_leader) * is_current
     boxes[2] += spacings
     if is_current:

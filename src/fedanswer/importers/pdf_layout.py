@@ -12,7 +12,7 @@ from statistics import median
 from fedanswer.importers.pdf_lines import MAX_LINE_PITCH, Line, is_code, is_prose, join_wrapped_text
 from fedanswer.importers.pdf_tables import merge_header_lines
 from fedanswer.importers.pdf_words import Word, join_words
-from fedanswer.importers.source import Reading
+from fedanswer.importers.source import ReaderVersion
 from fedanswer.labels.grids import (
     CellKind,
     classify_cell,
@@ -84,9 +84,9 @@ def list_margin_texts(lines: list[Line]) -> list[str]:
     return [line.text for line in lines if not _PAGE_NUMBER.fullmatch(line.text)]
 
 
-def read_paragraphs(lines: list[Line], reading: Reading) -> Iterator[str | int]:
+def read_paragraphs(lines: list[Line], reader_version: ReaderVersion) -> Iterator[str | int]:
     """Yield the paragraphs of `lines`, and the number of each page that has an unclear row."""
-    index, is_legacy = 0, reading == Reading.RELEASE_0_3
+    index, is_legacy = 0, reader_version == ReaderVersion.RELEASE_0_3
     lines = lines if is_legacy else merge_header_lines(lines)
     header, table_end, table_columns = None, 0, Columns()  # Of the last table without rules.
     while index < len(lines):

@@ -20,7 +20,7 @@ from fedanswer.importers.pdf_lines import (
 )
 from fedanswer.importers.pdf_rules import group_rules
 from fedanswer.importers.pdf_words import PageText, Word, join_words
-from fedanswer.importers.source import Reading
+from fedanswer.importers.source import ReaderVersion
 from fedanswer.labels.grids import (
     GENERIC_HEADING,
     CellKind,
@@ -39,8 +39,8 @@ _MAX_MISALIGNMENT = 0.02  # Points.
 Gap = tuple[Word, Word]  # The words on its sides.
 
 
-def find_page_lines(page: PageText, page_number: int, reading: Reading) -> list[Line]:
-    if reading == Reading.RELEASE_0_3:
+def find_page_lines(page: PageText, page_number: int, reader_version: ReaderVersion) -> list[Line]:
+    if reader_version == ReaderVersion.RELEASE_0_3:
         return find_lines(page.words, page.box, page_number)
     words, ruled_rows = _mark_cell_starts(page, page_number), []
     for rules in group_rules(page.rules):

@@ -19,7 +19,7 @@ from fedanswer.importers.colors import MIN_CONTRAST
 from fedanswer.importers.markings import MAX_LEGEND_LENGTH
 from fedanswer.importers.pdf_glyphs import Boxes, Glyphs, Indexes, read_glyphs, rotate_boxes
 from fedanswer.importers.pdf_rules import Rules, find_rules
-from fedanswer.importers.source import InputError, Reading
+from fedanswer.importers.source import InputError, ReaderVersion
 
 PDFIUM_LOCK = threading.Lock()  # PDFium is not thread-safe, even across documents.
 MAX_PAGE_PIXELS = 8_000_000
@@ -269,10 +269,10 @@ def _join_glyphs(glyphs: Glyphs, is_selected: Flags) -> dict[int, Word]:
     return dict(zip(word_indexes.tolist(), words, strict=True))
 
 
-def read_page_text(page: Any, redactions: list[Box], reading: Reading) -> PageText:
+def read_page_text(page: Any, redactions: list[Box], reader_version: ReaderVersion) -> PageText:
     """Return the visible text of `page` outside `redactions`. The caller holds PDFIUM_LOCK."""
-    glyphs = read_glyphs(page.get_textpage(), reading)
-    rendering = _Rendering(page, glyphs, reading == Reading.RELEASE_0_3)
+    glyphs = read_glyphs(page.get_textpage(), reader_version)
+    rendering = _Rendering(page, glyphs, reader_version == ReaderVersion.RELEASE_0_3)
     image_area = sum((box[2] - box[0]) * (box[3] - box[1]) for box in rendering.images)
     has_large_image = image_area > MAX_LOGO_SHARE * rendering.area
     is_kept, is_on_image = ~rendering.find_covered(glyphs), np.zeros_like(glyphs.angles, np.bool_)
@@ -329,7 +329,9 @@ def read_page_text(page: Any, redactions: list[Box], reading: Reading) -> PageTe
         has_unread_image or (not visible and rendering.has_drawing()),
         _list_faint_texts(glyphs, is_kept, is_shown),
         rendering.may_differ or glyphs.has_letter_spacing,
-        rendering.find_rules(angle) if reading > Reading.RELEASE_0_3 else Rules([], []),
+        rendering.find_rules(angle)
+        if reader_version > ReaderVersion.RELEASE_0_3
+        else Rules([], []),
     )
 
 

@@ -18,7 +18,7 @@ from fedanswer.importers.change_columns import (
 from fedanswer.importers.columns import Layout, check_layout, find_layout
 from fedanswer.importers.field_columns import FieldColumn, find_field_columns, read_fields
 from fedanswer.importers.fields import build_document, is_blank, parse_key, parse_type
-from fedanswer.importers.identity import identify_by_content
+from fedanswer.importers.identity import compute_content_id, identify_by_content
 from fedanswer.importers.keys import register_key
 from fedanswer.importers.marking_cells import is_unclear_prohibition
 from fedanswer.importers.marking_columns import is_false_value, is_flag_value
@@ -99,10 +99,10 @@ def convert_row(source: Source, columns: RowLayout, cells: Sequence[object]) -> 
 def read_restriction(
     source: Source, columns: RowLayout, cells: Sequence[object]
 ) -> Restriction | None:
-    """Return the marking of a rejected row, even an empty one, or None if the row has no key."""
+    """Return the marking of a rejected row, even an empty one, or None if its ID is unreadable."""
     layout, version, is_sar = columns.layout, b"", False
     try:
-        document_id = _read_key(source, layout, cells)
+        document_id = _read_id(source, columns, cells)
     except InputError:
         return None
     # The same version must be able to lift a marking that a declaration shows to be none.
@@ -121,12 +121,14 @@ def _build_deletion(source: Source, columns: RowLayout, cells: Sequence[object])
         names = [str(columns.header[index]) for index in sorted(indexes)]
         cause = f"columns {names} delete records; --column is_deleted= ignores them"
         source.add_notice_once("deleted_rows", cause)
+    return Deletion(_read_id(source, columns, cells), _read_version(source, columns, cells))
+
+
+def _read_id(source: Source, columns: RowLayout, cells: Sequence[object]) -> str:
+    layout = columns.layout
     if not columns.is_keyed:
-        return Deletion(_build_row_document(source, columns, cells).id)
-    return Deletion(_read_key(source, columns.layout, cells), _read_version(source, columns, cells))
-
-
-def _read_key(source: Source, layout: Layout, cells: Sequence[object]) -> str:
+        document = build_document(layout.select_fields(cells), source.options, "row")
+        return compute_content_id(replace(document, fields=read_fields(columns.fields, cells, [])))
     indexes, column_map = layout.indexes.get("id", ()), source.options.column_map
     if len(indexes) != max(sum(field == "id" for field, _ in column_map), 1):
         check_layout(layout, column_map, is_object=True)

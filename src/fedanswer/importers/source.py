@@ -46,7 +46,7 @@ class RowError(InputError):
         self.rows = rows
 
 
-class Reading(IntEnum):
+class ReaderVersion(IntEnum):
     """A version of the readers. Earlier ones only compute the IDs that their texts had."""
 
     RELEASE_0_3 = 0
@@ -121,7 +121,7 @@ class Source:
     relative_path: str = ""
     modified_at_s: float | None = None
     is_attachment: bool = False
-    reading: Reading = Reading.CURRENT
+    reader_version: ReaderVersion = ReaderVersion.CURRENT
     skipped_formats: Collection[str] = ()
     report_notice: ReportNotice = lambda notice: None
     find_known_ids: FindKnownIds | None = None  # Of the silo that will store the documents.

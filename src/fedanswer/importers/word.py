@@ -23,7 +23,7 @@ from fedanswer.importers.properties import read_office_marking
 from fedanswer.importers.source import (
     MAX_MARKUP_BYTES,
     InputError,
-    Reading,
+    ReaderVersion,
     Rows,
     Source,
     check_cell_count,
@@ -72,9 +72,9 @@ def read_rows(source: Source) -> Rows:
         source.budget.charge_bytes(size)
         check_markup_size(markup := b"".join(map(archive.read, parts)))
 
-    def read_content(reading: Reading) -> Content:
+    def read_content(reader_version: ReaderVersion) -> Content:
         with report_damage("docx"), zipfile.ZipFile(stream) as archive:
-            content = _PackageReader(archive, reading).read_content()
+            content = _PackageReader(archive, reader_version).read_content()
             content.marking = read_office_marking(archive)
         content.may_differ = any(each in markup for each in (b"superscript", b"textFill", b":sym "))
         return content
@@ -96,9 +96,9 @@ def _find_children(parent: Any, *names: str) -> Iterator[Any]:
 
 
 class _PackageReader:
-    def __init__(self, archive: zipfile.ZipFile, reading: Reading) -> None:
-        self._archive, self._content, self._reading = archive, Content(), reading
-        self._is_legacy = reading == Reading.RELEASE_0_3
+    def __init__(self, archive: zipfile.ZipFile, reader_version: ReaderVersion) -> None:
+        self._archive, self._content, self._reader_version = archive, Content(), reader_version
+        self._is_legacy = reader_version == ReaderVersion.RELEASE_0_3
         self._links: dict[str, str] = {}
         self._text_boxes: list[str] = []
         [self._main_path] = self._list_parts("", "officeDocument")
@@ -147,10 +147,10 @@ class _PackageReader:
             if text and all("\t" in line.strip() for line in text.split("\n")):
                 tabbed_rows += [re.split("\t+", line.strip()) for line in text.split("\n")]
             elif text or is_table:
-                paragraphs += convert_table(tabbed_rows, self._reading)
+                paragraphs += convert_table(tabbed_rows, self._reader_version)
                 paragraphs += self._read_table(block) if is_table else [text]
                 tabbed_rows = []
-        return paragraphs + convert_table(tabbed_rows, self._reading)
+        return paragraphs + convert_table(tabbed_rows, self._reader_version)
 
     def _read_paragraph(self, paragraph: Any) -> str:
         instructions: list[str] = []
@@ -158,7 +158,7 @@ class _PackageReader:
         if _BOUNDARY in text:
             pieces = ["", *filter(None, text.split(_BOUNDARY))]
             text = "".join(
-                " " * is_joined_number(a, b, self._reading) + b for a, b in pairwise(pieces)
+                " " * is_joined_number(a, b, self._reader_version) + b for a, b in pairwise(pieces)
             )
         text = text.strip()
         if entries := [
@@ -198,7 +198,7 @@ class _PackageReader:
                 row += [text, *[None] * (column_count - 1)]
             rows.append(row)
         self._content.add_table_legends(rows)
-        return convert_table(rows, self._reading, table.find(f".//{W}tbl") is not None)
+        return convert_table(rows, self._reader_version, table.find(f".//{W}tbl") is not None)
 
     def _read_inline(self, element: Any, instructions: list[str]) -> Iterator[str]:
         """Yield the visible text of `element`, and add its field codes to `instructions`."""
