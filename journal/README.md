@@ -29,6 +29,7 @@ In each area, entries about replaced designs come last.
 | | [crash-forfeits](crash-forfeits.md) | Smaller reservations after crashes, and a silo that is ready only if it can contribute |
 | | [outbound-connections](outbound-connections.md) | Redirects, proxies and supervised tasks |
 | | [stable-pages](stable-pages.md) | Detecting records that move between two pages |
+| | [readers-and-changes](readers-and-changes.md) | Versions, deletions, cut files, searched columns, and ambiguous files |
 | | [stored-formats](stored-formats.md) | What documents, sources and writes store from 0.5.0 on |
 | | [name-dictionary](name-dictionary.md) | Looking names up without reading records, and when a typing error is another name |
 | | [best-sentence](best-sentence.md) | Finding a record that short or scattered passages outrank |
