@@ -18,7 +18,7 @@ from fedanswer.member.index.kernels.scoring import (
     rescore_results,
     score_passage,
 )
-from fedanswer.member.index.kernels.sentences import weigh_best_sentence
+from fedanswer.member.index.kernels.sentences import add_count_bits, weigh_best_sentence
 
 
 @numba.njit(_nrt=False)
@@ -120,6 +120,7 @@ def add_to_page(segments, workspace, passage, top_k):
 @numba.njit(_nrt=False)
 def promote_partial_passages(segments, saturations, workspace, top_k, scattered_passage):
     query, collector, best_passage = workspace.query, workspace.collector, ABSENT
+    add_count_bits(query)
     best_weight, count = weigh_results(segments, workspace, top_k)
     if not 3 <= query.term_count <= MAX_RANKING_TERMS or count >= query.term_count - 1:
         return

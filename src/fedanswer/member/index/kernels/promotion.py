@@ -29,6 +29,7 @@ from fedanswer.member.index.kernels.scanning import search_segment, start_scan
 from fedanswer.member.index.kernels.scoring import score_passage
 from fedanswer.member.index.kernels.sentences import (
     MIN_SENTENCE_TERMS,
+    add_count_bits,
     weigh_best_sentence,
     weigh_terms,
 )
@@ -219,7 +220,7 @@ def _choose_rank_among_cues(workspace: Struct, segments: Array, passage: int, ra
     _load_passage(workspace, segments, passage)
     weight, count = weigh_best_sentence(workspace)
     _load_passage(workspace, segments, workspace.collector.results[0].passage)
-    if weight >= weigh_terms(workspace, 0, count_tokens(workspace.passage))[0]:
+    if weight >= weigh_terms(workspace, 0, count_tokens(workspace.passage)):
         return 0
     return rank if count == workspace.query.term_count - 1 else ABSENT
 
@@ -232,6 +233,7 @@ def _promote_partial_passages(
     collector, top_k = workspace.collector, get_fields(batch).top_k
     if not MIN_SENTENCE_TERMS < workspace.query.term_count <= MAX_RANKING_TERMS:
         return
+    add_count_bits(workspace.query)
     weight, count, is_last_best, has_partial = _weigh_page(workspace, segments, top_k)
     if count >= workspace.query.term_count - 1:
         return
