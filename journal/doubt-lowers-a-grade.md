@@ -27,7 +27,7 @@ The last four close their bugs at no measured cost, and with no measured gain.
 ## Forms
 
 Five routines for boxes, dashes, colons and denied questions became one rule: a label is negated unless its value affirms it. The code is no shorter, because it
-must still find the label. No pattern set lost a holder.
+must still find the label.
 
 "Only `Yes` or a marked box affirms" was rejected unmeasured: `Romance scam: member wired ...` is how notes begin. So two words affirm too.
 An empty box after a pattern stays a possible match. White space is normalized before analysis, so nothing shows whose box it is.
@@ -49,5 +49,6 @@ in `variants`, true records say `posing as` for `fake`, and the rule demoted mos
 | That, if instead the sentence has no other word | 91 / 97 | 99 / 93 | 75 / 88 | |
 
 The last two rows were chosen together, on these sets, so their figures are not held out. The first of them removes 15% of the wrong matches in `variants`, and one in
-the investigators' questions. The second has no measured gain. It is kept because such a record cannot be a paraphrase, and its member stays listed.
+the investigators' questions. The second gains nothing on fraud. In `intents`, both together lower the recall of matches from 53 to 46, and raise the right answers
+from 22% to 24%. It is kept because such a record cannot be a paraphrase, and its member stays listed.
 Any other record that lacks a word can still be a full match, and `missing_terms` names the word.
