@@ -182,7 +182,7 @@ def test_lookup_refusal_names_the_number_and_its_remedy(page):
     )
 
 
-@pytest.mark.parametrize("question", ["512447799"])
+@pytest.mark.parametrize("question", ["512447799", "account 512-44-7798"])
 def test_remedy_of_a_lookup_refusal_finds_the_account(page, cluster, investigator, question):
     number = question.split()[-1].replace("-", "")
     import_text(cluster, "bank-b", f"Refunds were redirected to account {number}.")

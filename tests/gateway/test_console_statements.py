@@ -336,15 +336,7 @@ def test_masked_value_typed_with_its_label_is_found(page, cluster, text):
     expect_heading(page, ONE_MATCH)
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        "SSN 219-09-9997",
-        pytest.param(
-            "card 4111 1111 1111 1111", marks=pytest.mark.xfail(strict=True, raises=AssertionError)
-        ),
-    ],
-)
+@pytest.mark.parametrize("text", ["SSN 219-09-9997", "card 4111 1111 1111 1111"])
 def test_typed_account_with_a_masked_shape_is_found(page, cluster, text):
     import_text(cluster, "bank-b", f"The applicant gave {text} on the form.")
     open_editor(page, "account 9988776655")

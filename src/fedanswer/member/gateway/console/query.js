@@ -9,8 +9,6 @@ const NUMBER_IN_NAME = /\d{5}|(\d[ ./-]?){7}|\w@\w|^\P{L}*\d\P{L}*$/u;
 const COMPANY_NUMBER =
   /\b(\d{5,8}|\d{4}-\d{4})\b(?=.*\b(inc|ltd|limited|llc|corp|corporation|co|lp)\W*$)/i;
 const MASKED_LABEL = /^\s*(ssn|tin|ein|card)(\W+(number|no))?\W+(?=\d)/i;
-// A record masks an account that looks like an SSN, and an "identifier" finds both.
-const MASKED_SHAPE = /^\d{3}-\d\d-\d{4}$/;
 const LABELLED_KINDS = ["identifier", "card", "tax_id"];
 const REPLACED = "The asker replaced it.";
 const MASKED_KINDS = ["card", "tax_id", "identity_document"];
@@ -63,8 +61,7 @@ export function createSubject({ parts, is_partial }) {
     } else if (kind === "birth_date" && isValidDay(value) && !subject.birth_date) {
       subject.birth_date = value;
     } else {
-      const isMasked = kind === "account" && MASKED_SHAPE.test(value);
-      subject.identifiers.push({ kind: isMasked ? "identifier" : kind, value });
+      subject.identifiers.push({ kind, value });
     }
   }
   return filledParts.length ? subject : null;
