@@ -43,6 +43,7 @@ The six further wrong matches hold the asker's own customer, a town or a message
 - **That towns and banks are roles too.** Without that cue, `Priya Raghunathan from Edison NJ` searched the town. It tells a name from a description, so it stayed. With `all`, such a candidate gives only possible matches.
 - **That any pronoun suggests a victim.** It made `Lamar Tibbets. His DOB is ...` need a selection. Only one just before a value counts.
 - **That the relations of a short question survive.** With `all`, `Our customer X wired to Y` asked for records with both, which demoted Y's holders. A case's candidates are alternatives.
+- **That `all` suits a narrative that asks for its pattern.** It sends every company and place, and cut the match precision of `retellings` from 95% to 55%. Those benchmarks select `none`.
 - The first triggers searched the whole text for each span, in quadratic time.
 
 ## What remains

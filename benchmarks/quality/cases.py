@@ -49,6 +49,7 @@ class Dataset(NamedTuple):
     cases: list[Case]
     targets: Targets = MappingProxyType({})
     population: int | None = None  # Of the policy. By default the cluster derives it from `silos`.
+    default_select: Literal["all", "none"] = "all"  # For the questions that need a selection.
 
     @property
     def silo_names(self) -> list[str]:

@@ -16,6 +16,7 @@ from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query, validate_query
 from fedanswer.common.protocol.replies import PlanBatch, Records, get_reply_dtype
+from fedanswer.common.selection import Selection
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.answers.citations import read_citations
 from fedanswer.member.index.collection import Collection
@@ -45,9 +46,13 @@ class SearchResults(NamedTuple):
     document_ids: dict[bytes, str]
 
 
-def read_question(question: str | Query) -> Query:
+def read_question(question: str | Query, default_select: Selection = "all") -> Query:
     """Return the query that the SDK would send, or raise its refusal."""
-    query = parse_question(question, select="all") if isinstance(question, str) else question
+    query = (
+        parse_question(question, default_select=default_select)
+        if isinstance(question, str)
+        else question
+    )
     validate_query(query)
     return query
 
@@ -57,7 +62,7 @@ def read_questions(dataset: Dataset) -> list[Query | str]:
     results: list[Query | str] = []
     for case in dataset.cases:
         try:
-            results.append(read_question(case.question))
+            results.append(read_question(case.question, dataset.default_select))
         except (RefusalError, UsageError) as error:
             results.append(error.code)
     return results

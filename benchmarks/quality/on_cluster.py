@@ -29,13 +29,12 @@ async def _observe_answers(cluster: LocalCluster, dataset: Dataset) -> list[Obse
     names = dataset.silo_names
     results: list[Answer | FedanswerError] = []
     async with AsyncClient.from_profile(cluster.get_profile_path(names[0])) as client:
+        client.default_select = dataset.default_select
         for index, case in enumerate(dataset.cases):
             investigator = f"evaluator-{index // QUESTIONS_PER_INVESTIGATOR}"
             try:
                 results.append(
-                    await client.ask(
-                        case.question, investigator=investigator, select="all", wait_for_all=True
-                    )
+                    await client.ask(case.question, investigator=investigator, wait_for_all=True)
                 )
             except (RefusalError, UsageError) as error:
                 results.append(error)

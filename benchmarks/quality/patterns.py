@@ -80,6 +80,7 @@ def list_datasets(options: Options, seed: int = 0) -> Builders:
         }
 
     def build_dataset(name: str) -> Dataset:
-        return builders[name]()._replace(targets=TARGETS.get(name, {}))
+        # Their narratives ask for a pattern, and not for the companies and places in them.
+        return builders[name]()._replace(targets=TARGETS.get(name, {}), default_select="none")
 
     return {name: partial(build_dataset, name) for name in builders}

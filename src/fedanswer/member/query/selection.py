@@ -19,7 +19,7 @@ from fedanswer.member.text.words import compact_text
 
 Mentions = list[Span]  # Of one candidate. The first is its fullest.
 
-MIN_CODE_LENGTH = 4
+MIN_CODE_LENGTH = 5
 MAX_LIST_WORDS = 8
 
 
@@ -94,9 +94,12 @@ def _may_continue_list(token: Token) -> bool:
 
 def _may_identify(span: Span) -> bool:
     if not span.is_name:
-        is_term = span.kind == "identifier" and len(span.value) < MIN_CODE_LENGTH  # "P2P", "W2"
+        is_term = span.kind == "identifier" and len(span.value) < MIN_CODE_LENGTH  # "P2P", "2024"
+        is_term &= not any(
+            "label" in token.tags or "case" in token.tags for token in span.before[:2]
+        )
         is_quotation = span.kind == "phrase" and not span.partial_reading
-        return not (span.kind == "amount" or is_quotation or (is_term and not span.value.isdigit()))
+        return not (span.kind == "amount" or is_quotation or is_term)
     words = [token.word for token in span.tokens]
     is_place = span.cue.role is Role.SETTING and span.cue.position != "form"
     if is_place and not words[0].is_given_name:
