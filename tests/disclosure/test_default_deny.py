@@ -90,6 +90,11 @@ def test_telephone_that_is_dictated_in_part_is_found():
     assert is_match("phone", "+44 7700 900418", "It's a British one, plus four four, 7700 900418.")
 
 
+@pytest.mark.parametrize("name", ["SMITH J", "ANN WU", "JOHN KIM", "CVS", "KESTREL LLC"])
+def test_name_beside_a_masked_number_is_shown(name):
+    assert disclose_text(f"ACH {name} 4411").text == f"ACH {name} ****"
+
+
 def test_visible_letters_do_not_make_a_guessable_number_free():
     text = "RSA 48392017"
     assert disclose_text(text).text == "RSA ********"

@@ -12,6 +12,11 @@ from fedanswer.member.index.collection import Collection
 REFERENCE_KEY = bytes(range(32))
 
 
+def create_word(index):
+    """Return a distinct word without a digit, which masking would hide."""
+    return "item" + str(index).translate(str.maketrans("0123456789", "bcdfghjkmp")) + "x"
+
+
 def open_collection(directory, **options):
     return Collection(directory, REFERENCE_KEY, **options)
 

@@ -15,6 +15,7 @@ from fedanswer.member.index.segment import Segment
 from tests.damage import damage_file, flip_bit, list_nonempty_files
 from tests.index.support import (
     create_plan,
+    create_word,
     find_ids,
     get_document_ids,
     get_text,
@@ -24,11 +25,15 @@ from tests.index.support import (
 from tests.support import expect_error, wait_until
 
 IMPORTS = {
-    b"first": [Document(f"D{index}", f"Item{index} received 1,500 dollars.") for index in range(8)],
-    b"second": [Document(f"D{index}", f"Item{index} was cleared.") for index in range(7, 16)],
+    b"first": [
+        Document(f"D{index}", f"{create_word(index)} received 1,500 dollars.") for index in range(8)
+    ],
+    b"second": [
+        Document(f"D{index}", f"{create_word(index)} was cleared.") for index in range(7, 16)
+    ],
 }
 RETRACTED_IDS = ["D12"]
-PLANS = [create_plan(f"item{index}") for index in range(16)]
+PLANS = [create_plan(create_word(index)) for index in range(16)]
 DAMAGE_CODES = {
     *("corrupt_segment", "corrupt_catalog", "missing_catalog"),
     *("reference_key_mismatch", "unsupported_version"),
@@ -168,7 +173,7 @@ def test_lost_deletion_is_repeated_although_the_index_is_corrupt(tmp_path):
     slots = Segment(path).columns.reference_slots
     flip_column_bit(path, "reference_slots", slots.tolist().index(2) * slots.itemsize)
     with open_collection(tmp_path) as collection:
-        assert find_ids(collection, "item2 item3") == ["D3"]
+        assert find_ids(collection, f"{create_word(2)} {create_word(3)}") == ["D3"]
 
 
 @pytest.mark.parametrize("is_scrubbed", [False, True], ids=["closed", "scrubbed"])

@@ -15,7 +15,14 @@ from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import ImportBatch, ImportCounts
 from fedanswer.member.text.terms import hash_word
 from tests.index import support
-from tests.index.support import create_plan, find_ids, get_text, open_collection, search_plans
+from tests.index.support import (
+    create_plan,
+    create_word,
+    find_ids,
+    get_text,
+    open_collection,
+    search_plans,
+)
 from tests.support import expect_error, wait_until
 
 
@@ -133,7 +140,8 @@ def test_parallel_batches_commit_in_order(collection):
 def test_compressed_text_survives_merges_and_rebuilds(collection, monkeypatch):
     monkeypatch.setattr(workers, "MAX_IMPORT_SEGMENT_BYTES", 50_000)
     texts = [
-        f"Café item{index}. " + "Routine paperwork done. " * (index % 7) for index in range(1500)
+        f"Café {create_word(index)}. " + "Routine paperwork done. " * (index % 7)
+        for index in range(1500)
     ]
     documents = [Document(str(index), text) for index, text in enumerate(texts)]
     collection.add_documents(documents[:300])
@@ -142,7 +150,7 @@ def test_compressed_text_survives_merges_and_rebuilds(collection, monkeypatch):
     collection.add_documents(documents[300:])
     collection.retract_documents(["1", "700"])
     indexes = range(0, 1500, 13)
-    plans = [create_plan(f"item{index}") for index in indexes]
+    plans = [create_plan(create_word(index)) for index in indexes]
     for operation in collection.compact, collection.rebuild_index:
         operation()
         reply = search_plans(collection, plans)

@@ -207,8 +207,9 @@ class _Finder:
         right = _RIGHT_LETTERS.match(self._remainder, end)
         if left and right and _INITIALS.fullmatch(left[1] + right[1]):
             return left.start(), right.end()
-        first = left.start() if left and _is_code_group(left[1]) else start
-        return first, right.end() if right and _is_code_group(right[1]) else end
+        is_short = _is_short_number(self._text[start:end])
+        first = left.start() if left and _is_code_group(left[1], is_short) else start
+        return first, right.end() if right and _is_code_group(right[1], is_short) else end
 
     def _is_spelled(self, row: _Row) -> bool:
         """Return whether `row` has letters like "K as in kilo", and nothing that is hidden."""
@@ -266,8 +267,11 @@ class _Finder:
         readings = [row.reading for row in rows if row.end <= end]
         for first in {start, core[0]}:
             readings += [self._read_value(tokens, first, last) for last in {end, core[1]}]
-        if sum(map(str.isdigit, self._read_value(tokens, *core))) >= MIN_WHOLE_LENGTH:
-            start, end = core  # The letters beside a complete number may be a bank's name.
+        if not (
+            _is_short_number(self._read_value(tokens, *core))
+            or _SPELLED_LETTER.search(self._text, start, end)
+        ):
+            start, end = core  # The letters beside a searchable value may be a name.
         return create_denied_mask(
             self._text, start, end, self._read_value(tokens, start, end), readings
         )
@@ -281,6 +285,10 @@ def _join_digits(tokens: list[_Token], text: str) -> str:
         digits = digits[:-1] if is_tens and len(token.digits) == 1 else digits
         digits += token.digits or text[token.start : token.end]
     return digits
+
+
+def _is_short_number(value: str) -> bool:
+    return sum(map(str.isdigit, value)) < MIN_WHOLE_LENGTH and not any(map(str.isalpha, value))
 
 
 def _is_count(token: _Token) -> bool:
@@ -300,9 +308,13 @@ def _is_spoken_amount(text: str, start: int, end: int) -> bool:
     return bool(_CURRENCY.match(text, end) or _ROUND_QUANTITY.fullmatch(text, start, end))
 
 
-def _is_code_group(letters: str) -> bool:
+def _is_code_group(letters: str, is_masked: bool) -> bool:
+    """Return whether `letters` are part of a code. If `is_masked`, no name or initial is."""
     word = letters.lower()
-    is_word = word in FUNCTION_WORDS or (len(word) > 2 and get_frequencies(word).is_in_dictionary)
+    frequencies = get_frequencies(word)
+    if is_masked and (len(word) == 1 or frequencies.name or (len(word) > 2 and frequencies.word)):
+        return False
+    is_word = word in FUNCTION_WORDS or (len(word) > 2 and frequencies.is_in_dictionary)
     return not is_word and (letters.isupper() or _CONSONANTS.fullmatch(letters) is not None)
 
 
