@@ -10,7 +10,13 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import store
 from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.catalog import Catalog
-from tests.index.support import find_ids, open_collection
+from tests.index.support import (
+    create_plan,
+    find_ids,
+    get_document_ids,
+    open_collection,
+    search_plans,
+)
 
 TEXT = "Ottoline Varnikova wired the deposit to account 5501288170."
 START_S = int(time.time())
@@ -71,3 +77,20 @@ def test_slow_import_arrives_when_it_ends(tmp_path, clock, monkeypatch, owner, m
     with open_collection(tmp_path) as collection:
         assert find_arrivals(collection, 100) == {"slow"}
         assert not find_arrivals(collection, 101)
+
+
+@pytest.mark.parametrize("query", QUERIES)
+def test_record_is_edited_if_it_first_arrived_before_the_bound(tmp_path, clock, query):
+    def list_edited(elapsed_s):
+        plan = create_plan(*query, imported_since=START_S + elapsed_s)
+        reply = search_plans(collection, [plan])
+        flags = zip(get_document_ids(collection, reply), reply["record_flags"][0], strict=False)
+        return {document_id: bool(flag) for document_id, flag in flags}
+
+    with open_collection(tmp_path) as collection:
+        for clock.elapsed_s, names in [(0, "a"), (10, "b"), (20, "abc")]:
+            collection.add_documents([Document(n, f"{TEXT} {clock.elapsed_s} s.") for n in names])
+        assert list_edited(0) == {"a": False, "b": False, "c": False}
+        assert list_edited(5) == {"a": True, "b": False, "c": False}
+        collection.compact()
+        assert list_edited(15) == {"a": True, "b": True, "c": False}

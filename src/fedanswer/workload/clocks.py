@@ -14,7 +14,6 @@ import aiohttp
 import msgspec
 
 from fedanswer import FedanswerError
-from fedanswer.common.tasks import start_supervised_task
 
 SAMPLE_INTERVAL_S = 1.0
 SAMPLE_TIMEOUT_S = 10.0
@@ -62,10 +61,12 @@ async def record_clock_samples(
     timeout = aiohttp.ClientTimeout(total=SAMPLE_TIMEOUT_S)
     async with create_session(https_proxy, timeout) as session:
         await record_sample()
-        sampler = start_supervised_task(record_samples_forever)
+        sampler = asyncio.create_task(record_samples_forever())
         try:
             yield
         finally:
+            if sampler.done():
+                sampler.result()
             sampler.cancel()
 
 

@@ -2,9 +2,13 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import numpy as np
+
 from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.grades import RecordFlag
 from fedanswer.common.protocol.policy import DEFAULT_PEOPLE_PER_MEMBER
 from fedanswer.member.index.arrays import get_workspace
+from fedanswer.member.index.kernels.layout import INDEX_MASK
 from fedanswer.member.index.kernels.search import (
     CORRUPT_SEGMENT,
     FROM_COSTLIEST,
@@ -22,6 +26,16 @@ from fedanswer.member.vectors.table import load_word_table
 # Queries times passages: about 5 ms. A batch waits for every thread that it uses, and a hypervisor
 # may stop any of them (journal/silo-latency.md).
 PASSAGES_PER_THREAD = 30_000_000
+
+
+def _mark_edited_records(snapshot: Snapshot, search: Search) -> None:
+    since_times = search.get_field("imported_since")
+    for cell in zip(*np.nonzero(search.get_field("kinds") * since_times[:, None]), strict=True):
+        passage = int(search.get_field("passages")[cell])
+        segment = snapshot.views[passage >> 32].segment
+        document = segment.columns.passage_documents[passage & INDEX_MASK]
+        if segment.get_first_arrival_times(document) < since_times[cell[0]]:
+            search.get_field("record_flags")[cell] = RecordFlag.EDITED
 
 
 class Searcher:
@@ -47,6 +61,8 @@ class Searcher:
             self._share_search(search, helper_count)
             self._run_stages(search, LIST_FINDINGS)
         del lookups  # The kernel has read them by address.
+        if search.copy_counts("imported_since").any():
+            _mark_edited_records(snapshot, search)
 
     def close(self) -> None:
         """Stop the shared threads."""

@@ -30,11 +30,13 @@ def _download_file(name: str) -> Path:
 
 def read_model(digest: str, directory: Path | None) -> ModelFiles:
     """Return the model in `directory`, or else HUB_MODEL. Raise unless it has `digest`."""
+    from httpx2 import HTTPError  # Of the hub's client. It is slow to import.
+
     source = directory or f"the Hugging Face model {HUB_MODEL}"
     try:
         paths = [directory / name if directory else _download_file(name) for name in FILE_NAMES]
         files = ModelFiles(*(path.read_bytes() for path in paths))
-    except Exception as error:  # The hub's client and its storage plug-in share no error type.
+    except (OSError, HTTPError, RuntimeError) as error:  # The hub's storage raises the last.
         message = f"The word vectors cannot be read from {source}: {error}"
         raise FedanswerError("word_vectors_unavailable", message) from error
     if (actual_digest := hashlib.sha256(b"".join(files)).hexdigest()) != digest:
