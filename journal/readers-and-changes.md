@@ -60,3 +60,6 @@ Reading costs, in CPU microseconds a row of 730 characters, on one core of a bus
 | JSON Lines with an account and a version, which 0.4.0 ignored | 16 to 18 | 30 to 32 |
 
 The first row cost 151 until a row with a digit in its ID was ruled out as a header before its cells were normalized, and ISO times took a direct path.
+
+A table is read by one process, so reading bounds an unchanged CSV snapshot. With 100,000 rows of the first kind, in one silo on 32 cores under a load average of 39, the first
+import took 25.6 s and its repetition 14.4 s, of which the command's own CPU time was 11.9 s (one run). That misses the goal of a fifth. The profile is flat, so only reading in parallel would meet it.

@@ -101,8 +101,12 @@ PAGES = {
 def test_secrets_are_masked_and_the_account_is_whole(read_file, name, suffix):
     content = PAGES[name] if suffix == "html" else bytes(create_mail("", PAGES[name]))
     [document], rejections = read_file(f"a.{suffix}", content)
-    shown = disclose_document(document).text
-    assert ACCOUNT in [word.strip(".;") for word in shown.split()]
+    disclosed = disclose_document(document)
+    shown = disclosed.text
+    if name in ("method of verification", "section row", "correction"):  # It has no label there.
+        assert ("unlabelled_value", ACCOUNT) in [(r.rule, r.text) for r in disclosed.redactions]
+    else:
+        assert ACCOUNT in [word.strip(".;") for word in shown.split()]
     assert ("4820917" in shown, "7316" in shown, rejections) == (False, False, [])
 
 
