@@ -169,7 +169,7 @@ export const REASONS = {
 };
 
 export const NO_EXCERPT_REASONS = {
-  match_only: () => "This member confirms matches but releases no text.",
+  match_only: () => "The member confirms this match, but does not release its text.",
   common_name: () => "Many people have this name. Add a birth date or an account to get one.",
   duplicate: ({ duplicate_of }) => `The text is the same as in [${duplicate_of}].`,
   excerpt_limit: () => "The answer had no room for it. Narrow the dates or the question.",
