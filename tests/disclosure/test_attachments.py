@@ -36,12 +36,23 @@ def import_mail(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("body", "subject"),
+    [
+        ("Attached is the SAR narrative for your review.", "Pike"),
+        ("Attached is the draft SAR.", "Pike"),
+        ("See attached.", "Draft SAR - Pike"),
+        ("Attached is the subpoena.", "Pike"),
+        ("Our outside counsel advised us as attached.", "Pike"),
+    ],
+)
+def test_attachment_that_a_restricted_sentence_announces_is_withheld(import_mail, body, subject):
+    document = import_mail(f"{body}\n\n{FOOTERS[0]}", ADVICE, subject=subject)
+    assert "5501288170" not in disclose_document(document).text
+
+
+@pytest.mark.parametrize(
     ("body", "subject", "heading"),
     [
-        ("Attached is the SAR narrative for your review.", "Pike", ""),
-        ("Attached is the draft SAR.", "Pike", ""),
-        ("See attached.", "Draft SAR - Pike", ""),
-        ("Attached is the subpoena.", "Pike", ""),
         ("See attached.", "Pike", "LEGAL MEMORANDUM\n\n"),
         ("See attached.", "Pike", "Prepared by: Pat Lee, General Counsel\n\n"),
         ("See attached.\n\nPat Lee\nPartner\nHarlow & Finch, P.C.", "Pike", ""),
@@ -82,7 +93,9 @@ def test_attachment_that_continues_the_footers_sentence_is_unquoted(import_mail)
     ],
 )
 def test_attachment_after_a_claim_is_never_quoted(import_mail, body, attachments):
-    assert "5501288170" not in get_quotable_text(disclose_document(import_mail(body, *attachments)))
+    disclosed = disclose_document(import_mail(body, *attachments))
+    is_legend = body.endswith(tuple(LEGAL_LEGENDS))
+    assert "5501288170" not in (disclosed.text if is_legend else get_quotable_text(disclosed))
 
 
 def test_attachment_of_a_law_firm_is_never_quoted(import_mail):

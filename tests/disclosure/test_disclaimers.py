@@ -4,7 +4,7 @@ import textwrap
 
 import pytest
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Document, Field
 from fedanswer.member.disclosure import (
     DisclosureRules,
     disclose_document,
@@ -23,6 +23,13 @@ LEGAL_LEGENDS = [
     f"This message is an attorney-client privileged communication. {WARNING}",
     "This communication is privileged and confidential attorney work product. Distribution is "
     "prohibited.",
+    f"This email is protected by the attorney-client privilege. {WARNING}",
+    "This email is attorney work product intended only for the addressee.",
+    "This email is attorney-client privileged and intended only for the addressee.",
+    "This email, and any files that may be attached, is protected by attorney-client privilege.",
+    f"{CLAIM} It is protected by the attorney-client privilege. {WARNING}",
+    f"This email is privileged and confidential work-product. {WARNING}",
+    f"PRIVILEGED AND CONFIDENTIAL\nATTORNEY-CLIENT COMMUNICATION {WARNING}",
 ]
 FOOTERS = [
     f"{CLAIM} {WARNING}",
@@ -156,6 +163,14 @@ def test_thread_of_a_lawyer_below_a_footer_is_never_quoted(footer, template):
         f"Attachments and this email are privileged and confidential. {WARNING}",
         "This correspondence is confidential and legally privileged.",
         "The contents are protected by legal privilege and intended solely for the addressee.",
+        "This email is confidential and privileged, so please advise the sender of any error.",
+        "This message is privileged and confidential, and is no investment or tax advice.",
+        "This email is privileged and confidential and may be protected as attorney work product.",
+        "This email is privileged, and its receipt is not a waiver of attorney-client privilege.",
+        "This email is privileged, so notify the sender of a misdelivery as federal law requires.",
+        "This email, which may include attachments, is privileged and confidential.",
+        "This email is a privileged communication intended only for the addressee.",
+        "The contents are privileged. Any unauthorized review, use or disclosure is prohibited.",
     ],
 )
 @pytest.mark.parametrize(
@@ -180,6 +195,8 @@ def test_text_below_a_stock_claim_is_kept_and_unquoted(footer, template, note):
     [
         FOOTERS[-1],
         f"This email may contain confidential and privileged information. {WARNING}",
+        "This email may contain text that is confidential and is protected by legal privilege.",
+        f"This email may be privileged. It is no attorney-client relationship. {WARNING}",
         "This message is privileged access to the wire system, which is prohibited.",
         "The caller said that his instructions were confidential. The wire was sent in error.",
     ],
@@ -214,6 +231,26 @@ def test_footer_of_a_file_covers_all_its_text(footer, identity, is_quoted):
     disclosed = disclose_document(Document("1", f"{NOTE}\n\n{footer}", identity=identity))
     assert NOTE in disclosed.text
     assert (NOTE in get_quotable_text(disclosed)) == is_quoted
+
+
+@pytest.mark.parametrize("party", ["account 4401288171", "Devon Pike"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "The write-up that AML sent the government on {} is privileged. It was sent in error.",
+        "This email is privileged and confidential because we reported {} to the government.",
+        "This email is privileged and confidential\nthe fbi would like {} to stay active a while",
+    ],
+)
+def test_statement_in_the_sentence_of_a_claim_is_withheld(template, party):
+    assert disclose_text(f"Hello Bo.\n{template.format(party)}").text == "Hello Bo."
+
+
+def test_footer_in_a_field_covers_only_that_field():
+    fields = Field("Mail", f"{FOOTERS[0]} {NOTE}", True), Field("Branch", "Northgate", True)
+    disclosed = disclose_document(Document("1", "It was closed.", fields=fields))
+    assert NOTE in disclosed.text
+    assert get_quotable_text(disclosed) == "It was closed. Branch: Northgate"
 
 
 def test_question_withholds_the_text_below_a_claim():

@@ -55,6 +55,18 @@ def test_forty_words_without_punctuation_are_unquoted(text, is_quoted):
     assert bool(get_quotable_text(disclose_text(text))) == is_quoted
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(mark.join(["sent three wires to the payee"] * 9) for mark in (" - ", " | ", "\u2014")),
+        "Mule accounts " + " ".join(map(str, range(5501288170, 5501288220))),
+    ],
+)
+def test_note_with_dashes_or_list_of_numbers_is_quoted(text):
+    disclosed = disclose_text(text)
+    assert disclosed.text and not disclosed.unquoted_spans
+
+
 def test_statement_amid_a_short_complaint_is_withheld():
     text = (
         "my credit report had a debt on it the fbi would like 64400139 to stay active a while "

@@ -3,37 +3,63 @@
 import re
 from bisect import bisect_right
 from collections.abc import Iterator
+from typing import NamedTuple
 
-from fedanswer.member.disclosure.concepts import encode_concepts
-from fedanswer.member.disclosure.sentences import split_sentences
+from fedanswer.member.disclosure.concepts import TOPICAL, encode_concepts
+from fedanswer.member.disclosure.person_names import list_person_names
+from fedanswer.member.disclosure.sentences import extract_features, split_sentences
 from fedanswer.member.disclosure.topics import ScoredSentence
 
 FOOTER_RADIUS = 300  # Characters on each side of the word that claims privilege.
 
-_DISCLAIMER = encode_concepts("disclaimer")
+_DISCLAIMER, _LEGEND = map(encode_concepts, ("disclaimer", "legend"))
 _OTHER_TOPICS = encode_concepts("suspicious_activity_report legal_process")
+# These make a footer's sentence a statement, which may need withholding.
+_STATEMENT = _OTHER_TOPICS | encode_concepts(
+    "own_filing filing report_jargon aml_staff compliance_staff grand_jury keep_open "
+    "federal_investigator own_counsel"
+)
+# Footers have these too ("notify", "disclosure"), so they count only beside a party.
+_WEAK_STATEMENT = TOPICAL & ~encode_concepts("legal_privilege privilege secrecy")
+_ACCOUNT = re.compile(r"(?<![#\d])\d{6}")
 _PRIVILEGE = re.compile(r"(?i)privileg|work product")
 _WAIVER = re.compile(r"(?i)\b(?:not?|without)\b.{0,40}\bwaive")
 _HEDGE = re.compile(r"(?i)\b(?:may|might|could|can)\b(?! not)")
-_LEGAL_TERM = re.compile(r"(?i)attorney.client|work product")
+# A hedge does not reach the main clause's next verb: "may be confidential and is privileged".
+_NEXT_VERB = re.compile(
+    r"(?i)(?:(?!\b(?:that|which)\b).)*?(?:[,)]| and| but) (?:is|are|contains)\b"
+)
+_LEGAL = r"(?:attorney\W{1,3}client(?! relationship)|(?:attorney )?work.product)"
+_LEGAL_TERM = re.compile(f"(?i){_LEGAL}")
 _GAP = r"[^\w.!?\n]+"
 _CLAIM = re.compile(
     rf"(?i)\bprivileged{_GAP}(?:(?:and|or|proprietary|\w+ly|private){_GAP}){{0,4}}confidential"
     rf"|\bconfidential{_GAP}(?:\w+{_GAP}){{0,3}}?privileged\b"
-    r"|\b(?:is|are|contains?) (?:\w+ly )?privileged\b(?! (?:access|accounts?|users?)\b)"
-    r"|\b(?:protected by|subject to|covered by) (?:(?:legal|professional) ){0,2}privilege\b"
+    r"|\b(?:is|are|contains?|constitutes?) (?:an? )?(?:\w+ly )?"
+    rf"(?:privileged\b(?! (?:access|accounts?|users?)\b)|{_LEGAL})"
+    r"|\b(?:protected by|subject to|covered by) (?:the )?"
+    rf"(?:(?:(?:legal|professional|solicitor.client) ){{0,2}}privilege\b|{_LEGAL})"
 )
 _OWN_MESSAGE = re.compile(
     r"(?i)\bthis (?:\w+ ){0,2}(?:e-?mail|mail|message|communication|correspondence|transmission"
     r"|transmittal|fax|facsimile|document)\b|\binformation (?:transmitted|(?:contained )?herein)"
 )
 _OTHER_DOCUMENT = re.compile(r"(?i)\b(?:memo|advice|opinion|counsel|attached|enclosed|below)")
-_ADVICE = re.compile(r"(?i)\b(?:counsel|lawyer|attorney|advi[cs]e|liable|settle)")
+_ATTACHMENT = re.compile(r"(?i)\b(?:attach|enclos)(?:ed|ing)\b|\bsee (?:the )?attachment")
 _WARNING = re.compile(
     r"(?i)\b(?:(?:intended|named|designated) recipient|addressee|misdirected|in error|by mistake"
     r"|intended (?:solely|only|exclusively|for)|prohibited|forbidden|notify the sender)"
 )
 _MAIL = re.compile(r"(?i)\b(?:e-?mail|message)")
+
+
+class Footers(NamedTuple):
+    """The indexes of a text's sentences, by what they say about its privilege."""
+
+    claims: set[int]  # See `find_claims`.
+    legends: set[int]  # They claim the attorney-client privilege or work product outright.
+    disclaimers: set[int]  # Warnings and hedges, which withhold no other sentence.
+    boilerplate: set[int]  # The claims and later warnings that say nothing else, and so remain.
 
 
 def find_claims(text: str) -> Iterator[int]:
@@ -51,8 +77,8 @@ def find_claims(text: str) -> Iterator[int]:
         is_stock = _OWN_MESSAGE.search(sentence) or (
             _WARNING.search(before + after) and not _OTHER_DOCUMENT.search(sentence)
         )
-        hedge = _HEDGE.search(opening + match[0])
-        if is_stock and not hedge and not _is_legal_claim(sentence):
+        is_hedged = _is_hedged(sentence, len(opening) + len(match[0]))
+        if is_stock and not is_hedged and not _is_legal_claim(sentence):
             yield match.start()
 
 
@@ -62,26 +88,54 @@ def is_mail_footer(text: str, offset: int) -> bool:
     return bool(_MAIL.search(before.rpartition("\n")[2] + after))
 
 
-def classify_footers(text: str, sentences: list[ScoredSentence]) -> tuple[set[int], set[int]]:
-    """Return the indexes of the `sentences` with a stock claim, and those of other disclaimers.
-
-    A disclaimer warns other readers, or says that its mail may be privileged. It withholds no
-    other sentence.
-    """
+def classify_footers(text: str, sentences: list[ScoredSentence]) -> Footers:
+    """Sort those `sentences` of `text` that belong to a footer or claim a legal privilege."""
     starts = [sentence.start for sentence in sentences]
+    texts = [text[sentence.start : sentence.end] for sentence in sentences]
     claims = {bisect_right(starts, offset) - 1 for offset in find_claims(text)}
+    legends = {
+        index
+        for index, each in enumerate(texts)
+        if _is_legal_claim(each) and (sentences[index].concepts & _LEGEND or _CLAIM.search(each))
+    }
     disclaimers = {
         index
         for index, each in enumerate(sentences)
         if each.concepts & _DISCLAIMER or _is_notice(text, each)
     }
-    return claims, disclaimers - claims
+    # A claim may be a stock one only because of its warning.
+    first_claim = min(claims, default=len(texts))
+    warnings = {i for i in disclaimers if i > first_claim and _WARNING.search(texts[i])}
+    boilerplate = {index for index in claims | warnings if not _has_statement(texts[index])}
+    return Footers(claims, legends, disclaimers - claims - legends, boilerplate - legends)
 
 
-def is_only_claim(text: str, sentence: ScoredSentence) -> bool:
-    """Return whether a `sentence` with a claim says nothing else that may need withholding."""
-    has_advice = _ADVICE.search(text, sentence.start, sentence.end)
-    return not (has_advice or sentence.concepts & _OTHER_TOPICS)
+def locate_restricted_text(
+    text: str, sentences: list[ScoredSentence], footers: Footers, withheld: set[int]
+) -> int:
+    """Return the index from which the `withheld` sentences restrict all later `sentences`.
+
+    Without its claim, the text below a footer would be quoted. An attachment that a withheld
+    sentence announces, such as a SAR's narrative, is stored below the footer.
+    """
+    announcements = (
+        i for i in withheld if _ATTACHMENT.search(text, sentences[i].start, sentences[i].end)
+    )
+    first_announcement = min(announcements, default=len(sentences))
+    later_claims = {index for index in footers.claims if index > first_announcement}
+    return min(later_claims | (footers.claims | footers.legends) & withheld, default=len(sentences))
+
+
+def _has_statement(sentence: str) -> bool:
+    concepts = extract_features(_CLAIM.sub("", sentence))[0]
+    has_party = _ACCOUNT.search(sentence) or list_person_names(sentence)
+    return bool(concepts & _STATEMENT or (concepts & _WEAK_STATEMENT and has_party))
+
+
+def _is_hedged(sentence: str, stop: int) -> bool:
+    """Return whether a hedge governs the claim that ends at offset `stop` of `sentence`."""
+    hedges = list(_HEDGE.finditer(sentence, 0, stop))
+    return bool(hedges and not _NEXT_VERB.match(sentence, hedges[-1].end(), stop))
 
 
 def _get_surroundings(text: str, offset: int) -> tuple[str, str]:
@@ -90,7 +144,9 @@ def _get_surroundings(text: str, offset: int) -> tuple[str, str]:
 
 def _is_legal_claim(sentence: str) -> bool:
     term = _LEGAL_TERM.search(sentence)
-    return bool(term and not _HEDGE.search(sentence, 0, term.start()))
+    return term is not None and not (
+        _is_hedged(sentence, term.start()) or _WAIVER.search(sentence, 0, term.start())
+    )
 
 
 def _is_notice(text: str, sentence: ScoredSentence) -> bool:

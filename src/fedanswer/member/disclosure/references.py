@@ -49,11 +49,11 @@ def add_references(
     sentences: list[ScoredSentence],
     verdicts: dict[int, str],
     disclaimers: set[int],
-    claims: set[int],
+    boilerplate: set[int],
 ) -> None:
     """Add to `verdicts`, by their index, the `sentences` of `text` that depend on those in it.
 
-    None of `disclaimers` is a legend, and only a legend withholds one of the stock `claims`.
+    None of `disclaimers` is a legend, and only a legend withholds a footer's `boilerplate`.
     """
     texts = [text[sentence.start : sentence.end] for sentence in sentences]
     for first, last in _find_interruptions(texts, sentences):
@@ -77,7 +77,7 @@ def add_references(
                 and _is_dependent(texts[index], sentence, has_speaker, verdicts[index - 1])
             )
             if is_under_legend or (
-                index not in claims
+                index not in boilerplate
                 and (
                     is_under_heading
                     or (follows_withheld and texts[index - 1].endswith(_PROMPT_ENDINGS))

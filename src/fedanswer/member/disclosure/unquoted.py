@@ -13,7 +13,8 @@ from fedanswer.member.disclosure.sentences import Spans
 # The topic model misses a statement whose bounds it does not know.
 RUN_ON_WORDS = 40
 
-_PUNCTUATION = re.compile(r"""[,;:.!?)"] | [("]""")
+_PUNCTUATION = re.compile(r"""[,;:.!?)\]"\u201d] | [(\["\u201c]| [-/|>=\u2013\u2022]+ |\u2014""")
+_WORD = re.compile(r"(?<!\S)[^\W\d]")  # A list of numbers holds no statement.
 
 
 class UnquotedSpan(NamedTuple):
@@ -36,15 +37,20 @@ def locate_privileged_text(text: str, is_file: bool) -> int | None:
 
 
 def list_unquoted_spans(text: str, sentences: Spans, privileged: range) -> list[UnquotedSpan]:
-    """Return the unquoted `sentences` of `text`. A footer covers the offsets `privileged`."""
-    spans = []
+    """Return the unquoted `sentences` of `text`. A footer covers the offsets `privileged`.
+
+    A field is one sentence, which its own footer covers.
+    """
+    spans, has_privilege = [], "privileg" in text.lower()
     for start, end in sentences:
-        if privileged and start < privileged.stop and privileged.start < end:
+        sentence = text[start:end]
+        is_covered = privileged and start < privileged.stop and privileged.start < end
+        if is_covered or (has_privilege and list(find_claims(sentence))):
             spans.append(UnquotedSpan(start, end, "privilege_claim"))
-        elif text.count(" ", start, end) + 1 >= RUN_ON_WORDS and _is_run_on(text[start:end]):
+        elif sentence.count(" ") + 1 >= RUN_ON_WORDS and _is_run_on(sentence):
             spans.append(UnquotedSpan(start, end, "run_on"))
     return spans
 
 
 def _is_run_on(sentence: str) -> bool:
-    return any(run.count(" ") + 1 >= RUN_ON_WORDS for run in _PUNCTUATION.split(sentence))
+    return any(len(_WORD.findall(run)) >= RUN_ON_WORDS for run in _PUNCTUATION.split(sentence))

@@ -6,24 +6,21 @@ from bisect import bisect_right
 from fedanswer.member.disclosure.classifier.scoring import MIN_UNMARKED_LINE_PRIOR
 from fedanswer.member.disclosure.clauses import add_margins, divide_sentences
 from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS, choose_topic, encode_concepts
-from fedanswer.member.disclosure.disclaimers import classify_footers, is_only_claim
+from fedanswer.member.disclosure.disclaimers import classify_footers, locate_restricted_text
 from fedanswer.member.disclosure.form_numbers import find_form_numbers
 from fedanswer.member.disclosure.homonyms import PLACEHOLDER, replace_homonyms
+from fedanswer.member.disclosure.person_names import list_person_names
 from fedanswer.member.disclosure.references import add_references, add_replies
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence, ScoredText, score_text
-from fedanswer.member.names.frequencies import get_frequencies
 
 # Once a sentence reaches this score, less evidence suffices for the other sentences of its text.
 CERTAIN_SCORE = 50
 MAX_PASS_COUNT = 8
-MAX_REPLACED_NAMES = 8
-MIN_NAME_SHARE = 1e-5
 
 _REVEALING_CONCEPTS = TOPICS | TOPICAL | encode_concepts("document_reference anaphor decision")
 _LABEL = re.compile(r"[A-Z][A-Za-z'-]{0,20}(?: [A-Za-z'-]{1,20}){0,2}(?: \d)?: ")
-_CAPITALIZED_PAIR = re.compile(r"\b(?=([A-Z][a-z]+) ([A-Z][a-z]+))")
 
 
 def withhold_sentences(
@@ -109,16 +106,15 @@ def _list_restricted_spans(
         verdicts |= dict.fromkeys(indexes, rule)
     is_certain = bool(verdicts)
     is_staff_text = min([each.prior for each in sentences], default=0) >= MIN_UNMARKED_LINE_PRIOR
-    claims, disclaimers = classify_footers(text, sentences)
-    stock_claims = {index for index in claims if is_only_claim(text, sentences[index])}
+    footers = classify_footers(text, sentences)
     withheld_disclaimers = {}
     for index, sentence in enumerate(sentences):
         score = sentence.score + sentence.prior
         if score >= 0:
             score = _score_without_names(text[sentence.start : sentence.end], sentence)
-        if score < 0 or index in stock_claims:
+        if score < 0 or index in footers.boilerplate:
             continue
-        if index in disclaimers:
+        if index in footers.disclaimers:
             withheld_disclaimers[index] = choose_topic(sentence.concepts)
         else:
             verdicts.setdefault(index, choose_topic(sentence.concepts))
@@ -126,12 +122,12 @@ def _list_restricted_spans(
                 is_staff_text or bool(sentence.concepts & TOPICS)
             )
     if is_certain:
-        add_references(text, sentences, verdicts, disclaimers, stock_claims)
+        add_references(text, sentences, verdicts, footers.disclaimers, footers.boilerplate)
     add_replies(text, sentences, verdicts)
     if verdicts and scored.text != text:
         add_margins(text, scored, verdicts)
-    # Without its claim, the text below a footer would be quoted.
-    for index in range(min(claims & verdicts.keys(), default=len(sentences)), len(sentences)):
+    first_restricted = locate_restricted_text(text, sentences, footers, set(verdicts))
+    for index in range(first_restricted, len(sentences)):
         verdicts.setdefault(index, "back_reference")
     verdicts |= withheld_disclaimers
     return [(sentences[i].start, sentences[i].end, rule) for i, rule in verdicts.items()]
@@ -141,12 +137,10 @@ def _score_without_names(text: str, sentence: ScoredSentence) -> int:
     """Return the score and prior of `sentence`, in which "Virginia Smith" suggests no topic."""
     original, is_named = text, sentence.concepts & TOPICS
     text = replace_homonyms(text) if is_named else text
-    for words in [] if is_named else _CAPITALIZED_PAIR.findall(text)[:MAX_REPLACED_NAMES]:
-        first, last = (get_frequencies(word.lower()) for word in words)
-        if min(first.given_name, last.surname) >= MIN_NAME_SHARE:
-            replaced = text.replace(" ".join(words), PLACEHOLDER)
-            if extract_features(text)[0] & ~extract_features(replaced)[0]:
-                text = replaced
+    for name in [] if is_named else list_person_names(text):
+        replaced = text.replace(name, PLACEHOLDER)
+        if extract_features(text)[0] & ~extract_features(replaced)[0]:
+            text = replaced
     if text == original:
         return sentence.score + sentence.prior
     return max(each.score for each in score_text(text).list_sentences()) + sentence.prior

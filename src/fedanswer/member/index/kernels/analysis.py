@@ -11,7 +11,7 @@ from fedanswer.member.index.kernels.negations import NEGATION_SCOPE_CHUNKS
 from fedanswer.member.text import chunks as flag
 
 MAX_SENTENCE_BYTES = 500
-# How the words of a chunk are indexed.
+# How the words of a chunk are indexed. OMITTED_WORDS overrides LABEL_WORDS.
 SEARCHED_WORDS, LABEL_WORDS, OMITTED_WORDS = range(3)
 _MAX_CHUNK_BYTES = 400
 
@@ -175,7 +175,7 @@ def write_terms(
         for group in range(2):
             for index in range(sentence_offsets[sentence], sentence_offsets[sentence + 1]):
                 row, mode = 2 * sources.entries[index] + group, sources.word_modes[index]
-                if mode == OMITTED_WORDS:
+                if mode & OMITTED_WORDS:
                     continue
                 for source in range(sources.entry_offsets[row], sources.entry_offsets[row + 1]):
                     if group == 0 and sources.is_negated[index] and count - start < 63:
