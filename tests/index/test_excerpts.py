@@ -62,6 +62,16 @@ def test_each_other_word_adds_its_sentence(search):
     assert all(fact in excerpt for fact in facts)
 
 
+@pytest.mark.parametrize(
+    ("words", "subjects"), [("balance", [SUBJECT]), ("", [SUBJECT, "name:Lena Marchetti"])]
+)
+def test_distant_sentence_comes_with_its_denial(search, words, subjects):
+    facts = "Lena Marchetti took the balance. That was not true."
+    assert facts in get_text(
+        search(f"{OPENING} {FILLER * 20}{facts} {FILLER * 20}", words, subjects)
+    )
+
+
 def test_pattern_has_its_words_from_distant_sentences(search):
     text = f"A courier collected the bars. {FILLER * 20}They were gold."
     assert get_text(search(text, "courier bars gold")).endswith(" … They were gold.")
@@ -191,6 +201,13 @@ def test_label_matches_a_pattern_only_if_its_value_affirms_it(search):
 )
 def test_field_is_independent_of_the_end_of_the_text(search, text):
     assert "Mule Account: 5701288170" in get_text(search(text, "", [SUBJECT], FIELDS[:1]))
+
+
+def test_field_with_a_footer_is_found_without_its_words(search):
+    fields = (Field("Courier", MAIL, True),)
+    assert not search("It was closed.", "courier", [], fields)["kinds"].any()
+    reply = search("It was closed.", "", [SUBJECT], fields)
+    assert reply["kinds"][0, 0] == PassageKind.MATCH_ONLY and not reply["texts"].any()
 
 
 def test_fields_are_withheld_and_masked(search):

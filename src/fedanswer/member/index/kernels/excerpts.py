@@ -202,6 +202,16 @@ def _add_relevant_sentences(
 
 
 @subroutine
+def _add_following_sentences(excerpt: Struct, skipped: int, budget: int) -> None:
+    """Add the sentence after each chosen one but `skipped`, which may deny it."""
+    sentences = excerpt.sentences
+    for index in range(excerpt.count - 2, -1, -1):
+        is_last = sentences[index].is_chosen and not sentences[index + 1].is_chosen
+        if is_last and index != skipped and not sentences[index].flags & FIELD:
+            _add_neighbor(excerpt, index, 1, budget)
+
+
+@subroutine
 def _add_quotable_fields(excerpt: Struct, budget: int) -> None:
     for index in range(excerpt.count):
         if excerpt.sentences[index].flags & (FIELD | QUOTED_IF_MATCHED) == FIELD:
@@ -324,6 +334,7 @@ def write_excerpt(
         _add_sentence(excerpt, following, (excerpt.size + budget) // 2)
     rarities = get_pointer(fields.term_rarities, first_column)
     _add_relevant_sentences(excerpt, main, terms, rarities, budget)
+    _add_following_sentences(excerpt, following, budget)
     _add_context(excerpt, main, budget)
     document = get_columns(segment).passage_documents[index]
     record, is_readable = load_record(workspace, segment, document)
