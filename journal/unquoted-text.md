@@ -47,13 +47,26 @@ The share of mail below an outright claim was not measured, for lack of a bank's
 - The first expression for a claim matched across two footers (`confidential.` and `This transmission is privileged`), so the second became a legend.
 - The topic model takes `Any unauthorized review, use or disclosure is prohibited` for a SAR's notice, and its back references then removed the thread. A footer's warning now withholds only itself.
 
+An independent check compared 60 model-written footers with 0.4.0, in up to seven positions each, and found these.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Text below `This email is protected by the attorney-client privilege` was quoted, as in 0.4.0 | Only three phrases were legends, and a warning in the same sentence cancelled those | Any withheld, unhedged claim with a legal term is a legend |
+| `The write-up that AML sent the government on account ... is privileged` could be found | A claim's sentence skipped the topic model unless it named a topic | It skips the model only without a concept of filing or counsel, and without a party beside a weaker concept |
+| A name in the narrative below `Attached is the SAR narrative` and a footer was confirmed | See the rejected legend below | That claim is a legend. Deleting its text keeps P7, as for any back reference. |
+| `... privileged; please advise the sender` lost its thread | A list of words, with `advise` and `attorney`, marked the sentence as legal advice | The list is deleted. A first attempt allowed only a footer's concepts, and rejected 6 of 7 further footers for words such as `notify`. |
+| Text below `The contents are privileged. Any unauthorized disclosure is prohibited.` was quoted | The warning that made it a stock claim was withheld, and the next pass saw none | Warnings below a claim remain, unquoted |
+| A column with a footer was quoted | Claims were located before the columns were appended | Its own claim covers it |
+| Notes with dashes and lists of accounts were unquoted | They have no commas | Dashes count as punctuation, and numbers are no words |
+| An excerpt had a distant balance without `That figure is wrong` | Only the main sentence brought the next one | Each chosen sentence does, before any context |
+
 ## Rejected without a trial
 
 - **Blanking unquoted text in the stored record.** It would stop every text check at once, and so also those of names in lower case and of handles.
 - **A notice on every phrase.** Nearly every silo has some unquoted text, so it would say nothing.
-- **A legend after any earlier statement on legal advice.** The thread's presence would depend on a withheld sentence.
+- **A legend after any earlier statement on legal advice.** It would lose the holders in each such thread, so it applies only if the statement announces an attachment.
 
 ## Tests that changed
 
-Tests that expected text below a stock claim to be withheld now expect it never to be quoted. A guessed name or account in it is confirmed, even in a lawyer's thread or an attached SAR narrative.
+Tests that expected text below a stock claim to be withheld now expect it never to be quoted. A guessed name or account in it is confirmed, even in a lawyer's thread.
 A bare legend, and a claim of attorney-client privilege or work product, still withhold it.

@@ -82,7 +82,7 @@ def test_exactly_the_cuts_are_marked(search, seed):
     generator = random.Random(seed)
     for count in 1, 3, 12, 40, 300:
         sentences = [
-            f"Entry {index} was {'very ' * generator.randrange(12)}late." for index in range(count)
+            f"Fee ${index} was {'very ' * generator.randrange(12)}late." for index in range(count)
         ]
         sentences[generator.randrange(count)] = "The balance was low."
         sentences[generator.randrange(count)] = OPENING
