@@ -76,6 +76,24 @@ def test_case_counts_as_a_fresh_question_does(page, cluster):
         expect(facts).to_have_text(expected_facts)  # A check without a change adds no answer.
 
 
+def test_watch_tells_an_edited_record_from_a_new_one(page, cluster):
+    account = f"44{secrets.randbelow(10**10):010}"
+    card = page.get_by_role("article", name="bank-b")
+    with open_silo(cluster) as admin:
+        import_notes(admin, account, range(2020, 2025))
+        save_watch(page, f"account {account}")
+        import_notes(admin, account, [2020], " It is closed.")  # The answer did not cite it.
+        check_watch(page)
+        expect(card.locator(".badge")).to_have_text("Edited records")
+        expect(page.get_by_role("link", name="Watches")).to_contain_text("1 updated")
+        click_button(page, "Mark as read")
+        import_notes(admin, account, [2021], " It is frozen.")
+        import_notes(admin, account, [2001])
+        check_watch(page)
+    expect(card.locator(".citation")).to_contain_text(["In 2001", "In 2021"])
+    expect(card.locator(".citation", has_text="was edited")).to_contain_text(["In 2021"])
+
+
 @pytest.mark.parametrize(
     ("question", "button", "expected_heading"),
     [
@@ -187,3 +205,29 @@ def test_doubtful_cell_is_sent_only_if_it_is_selected(page, cluster, tmp_path):
     click_button(page, "Screen the list")
     expect(page.get_by_role("row", name="Cash Express")).to_contain_text("bank-b")
     expect(page.locator(".totals")).to_contain_text(re.compile("Subjects2.*Ignored cell1"))
+
+
+def test_stale_member_is_no_all_clear_in_any_view(page, cluster, tmp_path):
+    account, reason = "9988776655", "An import of recent records is overdue"
+    with open_silo(cluster, "bank-c") as admin:
+        admin.import_documents([], source="feed", expected_interval_s=0.001)
+        try:
+            page.get_by_label("Case reference").fill("FR-36")
+            ask_question(page, f"account {account}")
+            expect_heading(page, "No matching records for the part that was searched")
+            expect(page.get_by_label("Summary")).to_contain_text("bank-c may lack recent records")
+            expect(page.get_by_title("bank-c: May lack recent records")).to_be_visible()
+            check_accessibility(page)
+            click_button(page, "Watch")
+            click_button(page, "Save watch")
+            check_watch(page)
+            expect(page.locator(".watch")).to_contain_text("Nothing new in the part that was")
+            expect(page.locator(".watch")).to_contain_text(f"at bank-c. {reason}")
+            page.get_by_role("link", name="Case FR-36").click()
+            expect(page.get_by_role("row", name=account)).to_contain_text("searched at bank-c")
+            expect(page.get_by_label("Case overview")).to_contain_text("bank-c may lack recent")
+            (tmp_path / "list.csv").write_text(f"account\n{account}\n")
+            upload_list(page, tmp_path / "list.csv")
+            expect(page.get_by_role("row", name="everywhere bank-c")).to_contain_text(reason)
+        finally:
+            admin.import_documents([], source="feed", expected_interval_s=0)

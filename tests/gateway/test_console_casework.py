@@ -275,7 +275,10 @@ def test_user_name_has_its_notice_in_each_view_and_no_other_subject_has(page, tm
     expect(page.get_by_role("row", name="mule77")).to_contain_text(reason)
     expect(page.get_by_role("row", name=ACCOUNT).locator("p.muted")).to_have_text("")
     (tmp_path / "list.csv").write_text(f"identifier,account\nmule77,{ACCOUNT}\n,9988776655\n")
-    upload_list(page, tmp_path / "list.csv")
+    page.get_by_role("link", name="Screening").click()
+    page.get_by_label("List, as CSV or xlsx").set_input_files(tmp_path / "list.csv")
+    page.get_by_label("Also compare 1 number with masked values").check()  # Records mask it.
+    click_button(page, "Screen the list")
     rows = page.get_by_role("table", name="Results").locator("tbody tr")
     expect(rows).to_contain_text([ACCOUNT, ACCOUNT, reason])
     expect(rows).to_have_count(3)
