@@ -52,7 +52,8 @@ In each area, entries about replaced designs come last.
 | | [shared-parts](shared-parts.md) | Comparing a passage with the other silos' passages (replaced) |
 | | [monotone-matching](monotone-matching.md) | A match decision that no reply can reverse (replaced) |
 | | [narrative-recall](narrative-recall.md) | Narratives in real text and at scale, and claims (replaced) |
-| Import | [import-identity](import-identity.md) | IDs for records that have none |
+| Import | [sources](sources.md) | Declared identity, snapshots, tombstones and their recovery |
+| | [import-identity](import-identity.md) | The similarity matching of 0.4.0, which sources replaced |
 | | [import-structure](import-structure.md) | Tables, page layout and concealed text in imported files |
 | | [index-upgrade](index-upgrade.md) | Upgrading stored documents while the old release serves |
 | | [import-parsing](import-parsing.md) | Parsing speed, and ambiguous input |

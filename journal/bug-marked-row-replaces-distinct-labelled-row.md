@@ -6,6 +6,6 @@
 
 **Cause:** A marked row replaced one with its hash unless both had identifiers, and other ones.
 
-**Fix:** It replaces only a row that [may be its version](../docs/retrieval.md#rows-without-an-id), as a redacted copy is, and a notice names that row.
+**Fix:** It replaces only a row that may be its version, as a redacted copy is, and a notice names that row.
 
 **Test:** `test_marked_row_keeps_distinct_rows_of_another_file` and `test_marked_row_replaces_and_names_its_possible_version` in `tests/silo/test_row_versions.py`.

@@ -19,7 +19,7 @@ markings, retractions, lost disks and upgrades.
 5. A repeated import changes nothing, and a dry run gives the counts and the error of the import.
 6. After a lost disk, the imports that `status` names restore the same texts under the same IDs.
 
-A reader knows only its command, so the silo decides (`member/index/row_ids.py`), by the table in [docs/retrieval.md](../docs/retrieval.md#rows-without-an-id).
+A reader knows only its command, so the silo decides (`member/index/row_ids.py`), by the table in docs/retrieval.md.
 No text shows for certain whether a row is an edit or another record, so two questions are kept apart (`row_versions.py`):
 
 | Question | Answer | A wrong answer |

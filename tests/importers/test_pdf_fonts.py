@@ -9,8 +9,7 @@ import pytest
 from pypdf.generic import ArrayObject, NameObject, NumberObject
 from reportlab.pdfbase.pdfmetrics import getFont
 
-from fedanswer.importers import pdf, read_documents
-from fedanswer.importers.identity import derive_id
+from fedanswer.importers import pdf
 from fedanswer.importers.source import ReaderVersion
 from tests.importers.writers import draw_pdf, serialize
 
@@ -58,10 +57,6 @@ def read_texts(contents, reading):
     ]
 
 
-def list_ids(path):
-    return [name for each in read_documents([path]) for name in (each.id, *each.alias_ids)]
-
-
 def run_in_new_process(function, *arguments):
     """PDFium keeps the width of the last glyph that its substitute font drew."""
     with ProcessPoolExecutor(1, get_context("spawn")) as executor:
@@ -71,11 +66,3 @@ def run_in_new_process(function, *arguments):
 def test_text_does_not_depend_on_the_previous_file():
     contents = write_unembedded_pdf("Courier", 11), write_unembedded_pdf("Helvetica", 8)
     assert run_in_new_process(read_texts, contents, ReaderVersion.CURRENT) == [THIN_TEXT] * 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_id_of_release_0_3_is_an_alias_whatever_file_preceded(tmp_path):
-    contents = write_unembedded_pdf("Courier", 11), write_unembedded_pdf("Helvetica", 8)
-    _, legacy_text = run_in_new_process(read_texts, contents, ReaderVersion.RELEASE_0_3)
-    (path := tmp_path / "a.pdf").write_bytes(contents[1])
-    assert derive_id("a", legacy_text, None, None) in run_in_new_process(list_ids, path)

@@ -1,0 +1,81 @@
+"""The time and memory of a source's first snapshot, and of later ones, on a local cluster.
+
+python -m benchmarks.snapshot [--document-count 1000000] [--process-count N]
+"""
+
+import argparse
+import re
+import resource
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import msgspec
+
+from fedanswer import SiloAdmin
+from fedanswer.cluster.local import LocalCluster
+from fedanswer.cluster.settings import ClusterSettings
+from fedanswer.common.protocol.sources import SourceSettings
+from fedanswer.workload.corpus import Consortium
+
+SAMPLING_INTERVAL_S = 0.05
+
+
+def read_private_mib(pid: int) -> float:
+    match = re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return int(match[1]) / 1024 if match else 0.0
+
+
+def measure_snapshot(admin: SiloAdmin, name: str, path: Path, process_count: int | None) -> float:
+    def sample_memory() -> None:
+        while not stopped.wait(SAMPLING_INTERVAL_S):
+            samples.append(read_private_mib(pid))
+
+    pid, stopped = admin.get_status().pid, threading.Event()
+    samples, start_time = [read_private_mib(pid)], time.monotonic()
+    threading.Thread(target=sample_memory, daemon=True).start()
+    counts = admin.import_files(
+        [path],
+        source="cases",
+        settings=SourceSettings(mode="snapshot"),
+        report_rejection=print,
+        process_count=process_count,
+    )
+    duration_s = time.monotonic() - start_time
+    stopped.set()
+    client_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
+    print(
+        f"{name}: {duration_s:.1f} s, {counts.added_count} added, {counts.updated_count} updated, "
+        f"{counts.unchanged_count} unchanged; the silo grew by up to "
+        f"{max(samples) - samples[0]:.0f} MiB, and the client's peak is {client_mib:.0f} MiB",
+        flush=True,
+    )
+    return duration_s
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--document-count", type=int, default=1_000_000)
+    parser.add_argument("--process-count", type=int)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name, LocalCluster(Path(name, "cluster")) as cluster:
+        (corpus := Path(name, "corpus")).mkdir()
+        for member in ("alder", "birch"):
+            (corpus / f"{member}.jsonl").write_text('{"id": "first", "text": "A note."}\n')
+        with (path := Path(name, "export.jsonl")).open("wb") as file:
+            for document in Consortium(1, 120).generate_documents(0, arguments.document_count):
+                file.write(msgspec.json.encode(document) + b"\n")
+        print(f"The export has {path.stat().st_size / 2**20:.0f} MiB.", flush=True)
+        cluster.up(corpus, ClusterSettings(replica_count=1, word_vectors=False))
+        admin = SiloAdmin.from_config(cluster.get_silo_config_path("birch"))
+        first_s = measure_snapshot(admin, "First", path, arguments.process_count)
+        unchanged_s = measure_snapshot(admin, "Unchanged", path, arguments.process_count)
+        with path.open("ab") as file:
+            file.write(b'{"id": "last", "text": "Another note."}\n')
+        changed_s = measure_snapshot(admin, "One new row", path, arguments.process_count)
+    print(f"Of the first one's time: {unchanged_s / first_s:.2f} and {changed_s / first_s:.2f}")
+
+
+if __name__ == "__main__":
+    main()

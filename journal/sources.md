@@ -1,0 +1,51 @@
+# Sources: declared identity in place of inference
+
+## Problem
+
+Release 0.4.0 guessed which row replaces which, from text similarity, positions, paths and modification times. That took about 3,300 lines and caused 15 of
+its 64 known issues. It still missed the simplest edit: one corrected letter undid the retraction or the marking of 100 of 100 rows without an ID, with exit code 0.
+Its only deletion was permanent, so no silo could be kept equal to a case system.
+
+## Decision
+
+The caller declares identity and mode, and the silo refuses where an undeclared import is ambiguous. The manual has the [behaviour](../docs/import-formats.md#sources).
+
+| Part | Choice | Why |
+|---|---|---|
+| Deletion | A tombstone is a document without text, in the segments | It keeps the version and the marking, its reference resolves, and the ledger's proof covers it with no second mechanism |
+| A write | A list of encoded documents and tombstones, which holds while the digests that its plan read are unchanged | A standby needs only that list. Concurrent imports plan again, and take no lock during analysis. |
+| Ownership | A segment column with a hash of each document's source | A snapshot finds its absent documents without reading text |
+| A snapshot's changes | Spooled to an unnamed file until the input ends. Markings apply at once. | If they were applied as they arrive, a refused export of another table would add its rows, and the right export would then exceed the deletion limit |
+| Settings, row counts and confirmations | Values in the ledger | A lost disk needs them most |
+| Tombstones in the ledger | Whole, beside their digests | No file repeats `silo delete`, so a restored disk applies them by itself |
+| Recovery | A missing document takes any version provisionally, and stays missing until it has the confirmed one | A feed replayed in order then rebuilds a version that several rows made. A recovering silo answers nothing, so a provisional version is never served. |
+| "A path's rows are gone" | Fewer of its rows are known than it had before | A path in each document would rewrite every row that a dated export repeats. The count misses an edit if the file also gains a row that another file had stored. |
+| Earlier releases' documents | Adopted under their IDs, and found by a column of aliases | References hash the ID. A new ID would make every saved citation a different record. |
+| An older version in a snapshot | Skipped | A nightly export is older than the feed that follows it |
+| A retracted row that vanishes from a snapshot without new rows | Still needs one confirmation later | That snapshot may be truncated, and the next one may have the edit |
+
+## Rejected
+
+- **Settings for commands without `--source`.** One `--mode snapshot` would make the next plain import delete up to 100 documents. Only `append` and the interval apply again.
+- **Deleting a restored disk's documents that the ledger does not know.** It would make a snapshot hold against another disk's failed import, but destroy confirmed documents after a loss of the ledger.
+- **Replacing any file by its name.** `cases/1/notes.txt` and `cases/2/notes.txt` were two documents in 0.4.0. Without a mode, the second is rejected.
+
+## What failed
+
+- The stored formats assumed that omitted fields keep a record's digest. msgspec writes a longer map header once a struct has over 15 fields, so every digest of 0.4.0 changed.
+  The fixtures of the releases showed it, and digests now shorten the header.
+- A snapshot first confirmed no version that the ledger had seen before. The model test showed that this kept a recovering silo from restoring a document after `silo delete`.
+- After `accept-loss`, recovering the accepted version at first ended the loss, so a returning disk with the newer version was reverted.
+- One named snapshot of rows that `default` held escaped their retraction, because it was another source's. Rows without a named source now concern every source.
+
+## Checks
+
+`tests/ingest/test_model.py` runs seeded histories of four sources on the production code, and shows that it fails without each of eight safeguards.
+The tests of similarity and of repeated files were deleted with that code. Their triggers are now refusals, in `tests/ingest/test_sources.py`.
+
+## Limits that no fix can remove
+
+Both follow from erasure: a retraction of an earlier release left only hashes, and the text that would tell records apart is gone.
+
+- The hash of a row's first column, title and time cannot distinguish it from another row with those values. Unblocking that row would unblock the retracted one.
+- The ID of a PDF that 0.3.0 misread depends on the files that the same process had read before, which nothing recorded.
