@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Deletion, Document, Restriction
 from fedanswer.importers.identity import identify_by_content
-from fedanswer.member.ingest import blocking, changes, keyless, recovery, session
+from fedanswer.member.ingest import changes, keyless, planning, recovery, session
 from fedanswer.member.silo.imports import ImportTracker
 from tests.index.support import find_ids
 from tests.silo.machines import Machine, Stores
@@ -297,13 +297,16 @@ def test_ready_silo_equals_the_model(tmp_path, first_seed):
     assert counts["restore", False]
 
 
+FIRST_SEEDS = {"select_versions": 6}  # Earlier ones take seconds to detect nothing.
+
+
 def confirm_every_version(self, candidates, rules):
     is_recorded = np.ones(len(candidates.keys), np.bool_)
     return recovery.Selection(is_recorded, ~is_recorded, ~is_recorded)
 
 
-def block_nothing(self):
-    return np.zeros(len(self._documents), np.bool_)
+def block_nothing(self, check, indexes, stored):
+    return np.zeros(len(indexes), np.bool_)
 
 
 @pytest.mark.parametrize(
@@ -313,7 +316,7 @@ def block_nothing(self):
         (changes, "_restrict_record", lambda stored, change: stored),
         (keyless.KeylessReview, "count_vanished_rows", lambda self: 0),
         (session.ImportSession, "_check_deleted_count", lambda self, count: None),
-        (blocking.BlockCheck, "find_retracted", block_nothing),
+        (planning._Planner, "_find_blocked", block_nothing),
         (recovery.Recovery, "select_versions", confirm_every_version),
         (ImportTracker, "_compare_versions", lambda self, chain: None),
         (ImportTracker, "_restore_tombstones", lambda *arguments: None),
@@ -323,4 +326,4 @@ def block_nothing(self):
 def test_model_detects_a_removed_safeguard(tmp_path, monkeypatch, owner, name, replacement):
     monkeypatch.setattr(owner, name, replacement)
     with pytest.raises(AssertionError):
-        run_histories(tmp_path, range(SEED_COUNT))
+        run_histories(tmp_path, np.roll(range(SEED_COUNT), -FIRST_SEEDS.get(name, 0)).tolist())

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Deletion, Document, Restriction
+from fedanswer.importers.identity import compute_content_id
 from fedanswer.member.ingest.commands import list_document_ids
 from tests.index.support import find_ids
 from tests.support import expect_error
@@ -185,6 +186,14 @@ def test_possible_edit_needs_a_mode_once(machine, import_file, name, content, is
     import_file(name, content, mode="append")
     machine.start_silo()
     assert "Another." in import_file(name, format_table(["Another."])).values()
+
+
+def test_marked_row_that_was_rejected_once_still_needs_a_mode(machine, import_file):
+    import_file("a.csv", format_table(ROWS))
+    row_id = compute_content_id(Document("-", EDITED))
+    machine.import_documents("b", [Restriction(row_id, is_restricted=True)], rejected_count=1)
+    with expect_error("mode_required"):
+        import_file("b.csv", format_table([EDITED], [EDITED]))
 
 
 def test_rows_that_are_no_edits_need_no_mode(machine, import_file):

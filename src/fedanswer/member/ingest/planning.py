@@ -156,7 +156,9 @@ class _Planner:
         outcome = self._outcomes[index] = self._apply_change(
             row, change, resolver.stored, self._rules
         )
-        if stored:
+        if stored and stored.tombstone == "restriction" and outcome is Outcome.ADDED:
+            self._new_indexes.add(index)
+        elif stored:
             if get_marking_level(row) > get_marking_level(stored) and not stored.tombstone:
                 self._marking_indexes.add(index)
         elif outcome in (Outcome.ADDED, Outcome.UNCHANGED) and not row.tombstone:

@@ -21,6 +21,7 @@ from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.ingest.changes import Outcome, Rules, extract_restriction
 from fedanswer.member.ingest.commands import list_source_keys, split_deletions
 from fedanswer.member.ingest.keyless import KeylessReview, count_keyless_rows
+from fedanswer.member.ingest.planning import BatchPlan
 from fedanswer.member.ingest.recovery import Origin
 from fedanswer.member.ingest.sources import SourceState, merge_settings
 from fedanswer.member.ingest.spool import Spool
@@ -97,7 +98,7 @@ class ImportSession:
 
     def import_batches(self, batches: Iterable[Sequence[Document]]) -> None:
         """Return once each change is committed, or waits for `finish_import`."""
-        self._writer.write_batches(map(self._defer_changes, batches))
+        self._writer.write_plans(map(self._defer_changes, batches))
 
     def handle_pause(self) -> None:
         """Note that a stream is alive, and has no more rows for now. It may never finish."""
@@ -167,15 +168,18 @@ class ImportSession:
             keys = np.append(keys, own_keys)
         return keys
 
-    def _defer_changes(self, changes: Sequence[Document]) -> Sequence[Document]:
-        """Return the changes to commit now, and spool the others."""
+    def _defer_changes(
+        self, changes: Sequence[Document]
+    ) -> tuple[Sequence[Document], BatchPlan | None]:
+        """Return the changes to commit now, with their plan if they are all. Spool the others."""
         keyless, is_guarded = self._keyless, len(self._source_keys) > 0
         keyless.count_rows(changes)
         is_declared = self._is_append or self._is_replay
         is_reviewed = not is_declared and any(map(keyless.is_suspect, changes))
         if not (is_guarded or is_reviewed or self._spools_by_id):
-            return changes
+            return changes, None
         plan, immediate = self._writer.plan_changes(changes), []
+        spooled_count = self._changes.change_count + self._new_rows.change_count
         keyless.add_plan(changes, plan)
         if is_guarded:
             self._seen_keys.append(plan.change_keys)
@@ -193,7 +197,8 @@ class ImportSession:
                 spool.add_change(change)
             else:
                 immediate.append(change)
-        return immediate
+        is_whole = spooled_count == self._changes.change_count + self._new_rows.change_count
+        return immediate, plan if is_whole else None
 
     def _check_deleted_count(self, deleted_count: int) -> None:
         max_deleted_percent = self._settings.max_deleted_percent

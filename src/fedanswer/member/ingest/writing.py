@@ -69,7 +69,11 @@ class ImportWriter:
         return plan_batch(self.tracker.collection.store, changes, self.rules, self.recovery)
 
     def write_batches(self, batches: Iterable[Sequence[Document]]) -> None:
-        writers = map(self._create_writer, filter(None, batches))
+        self.write_plans((changes, None) for changes in batches)
+
+    def write_plans(self, batches: Iterable[tuple[Sequence[Document], BatchPlan | None]]) -> None:
+        """Each batch may come with its plan, which is replaced if it is stale."""
+        writers = (self._create_writer(changes, plan) for changes, plan in batches if changes)
         for _ in self.tracker.collection.run_writers(writers, self._process_count):
             pass
 
@@ -127,20 +131,27 @@ class ImportWriter:
             self.counts = ImportCounts(*map(sum, zip(self.counts, result.counts, strict=True)))
             self._report_result(result, blocked)
 
-    def _create_writer(self, changes: Sequence[Document]) -> "_BatchWriter":
+    def _create_writer(self, changes: Sequence[Document], plan: BatchPlan | None) -> "_BatchWriter":
         is_whole = not self._batch_count and len(changes) < MAX_BATCH_DOCUMENTS
         self._batch_count += 1
         byte_limit = MAX_IN_PROCESS_IMPORT_BYTES if is_whole else MAX_IN_PROCESS_BATCH_BYTES
-        return _BatchWriter(self, changes, byte_limit)
+        return _BatchWriter(self, changes, plan, byte_limit)
 
 
 class _BatchWriter:
-    def __init__(self, owner: ImportWriter, changes: Sequence[Document], byte_limit: float) -> None:
+    def __init__(
+        self,
+        owner: ImportWriter,
+        changes: Sequence[Document],
+        plan: BatchPlan | None,
+        byte_limit: float,
+    ) -> None:
         self.max_in_process_bytes = byte_limit
-        self._owner, self._changes = owner, changes
+        self._owner, self._changes, self._first_plan = owner, changes, plan
 
     def plan_write(self) -> WritePlan:
-        self._plan = self._owner.plan_changes(self._changes)
+        self._plan = self._first_plan or self._owner.plan_changes(self._changes)
+        self._first_plan = None
         return self._plan.write._replace(encoded=[]) if self._owner.is_dry_run else self._plan.write
 
     def commit_write(self, segments: Sequence[Segment]) -> bool | None:
