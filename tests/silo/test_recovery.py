@@ -139,7 +139,7 @@ def test_retracted_text_stays_blocked_without_its_id_after_an_old_disk(cluster, 
     shutil.copytree(tmp_path / "old", admin.config.data_directory)
     cluster.start_node("wipe")
     (table := tmp_path / "notes.csv").write_text("Notes\nVisit 0.\nVisit 1.\nVisit 3.\n")
-    assert admin.import_files([table], report_rejection=pytest.fail)[:] == (1, 0, 0, 2)
+    assert admin.import_files([table], report_rejection=pytest.fail)[:4] == (1, 0, 0, 2)
 
 
 @pytest.mark.usefixtures("same_utc_day")
