@@ -56,6 +56,7 @@ An independent check compared 60 model-written footers with 0.4.0, in up to seve
 | A name in the narrative below `Attached is the SAR narrative` and a footer was confirmed | See the rejected legend below | That claim is a legend. Deleting its text keeps P7, as for any back reference. |
 | `... privileged; please advise the sender` lost its thread | A list of words, with `advise` and `attorney`, marked the sentence as legal advice | The list is deleted. A first attempt allowed only a footer's concepts, and rejected 6 of 7 further footers for words such as `notify`. |
 | Text below `The contents are privileged. Any unauthorized disclosure is prohibited.` was quoted | The warning that made it a stock claim was withheld, and the next pass saw none | Warnings below a claim remain, unquoted |
+| A file that ends with `This document is protected by the attorney-client privilege` was quoted, and one with a weaker claim was not | A legend covers only later text | A withheld claim about its file withholds all of it |
 | A column with a footer was quoted | Claims were located before the columns were appended | Its own claim covers it |
 | Notes with dashes and lists of accounts were unquoted | They have no commas | Dashes count as punctuation, and numbers are no words |
 | An excerpt had a distant balance without `That figure is wrong` | Only the main sentence brought the next one | Each chosen sentence does, before any context |

@@ -246,6 +246,21 @@ def test_statement_in_the_sentence_of_a_claim_is_withheld(template, party):
     assert disclose_text(f"Hello Bo.\n{template.format(party)}").text == "Hello Bo."
 
 
+@pytest.mark.parametrize(
+    ("footer", "is_withheld"),
+    [
+        ("This document is protected by the attorney-client privilege.", True),
+        ("This document is privileged and was prepared for our outside counsel.", True),
+        ("This document may be protected by the attorney-client privilege.", False),
+        ("This email is protected by the attorney-client privilege.", False),
+        ("Her call with our outside counsel is privileged.", False),
+    ],
+)
+def test_withheld_footer_of_a_file_withholds_all_its_text(footer, is_withheld):
+    disclosed = disclose_document(Document("1", f"{NOTE}\n\n{footer}", identity="path"))
+    assert disclosed.text == ("" if is_withheld else NOTE)
+
+
 def test_footer_in_a_field_covers_only_that_field():
     fields = Field("Mail", f"{FOOTERS[0]} {NOTE}", True), Field("Branch", "Northgate", True)
     disclosed = disclose_document(Document("1", "It was closed.", fields=fields))

@@ -88,6 +88,13 @@ def is_mail_footer(text: str, offset: int) -> bool:
     return bool(_MAIL.search(before.rpartition("\n")[2] + after))
 
 
+def is_file_claim(sentence: str) -> bool:
+    """Return whether `sentence` claims outright that its own file, and no mail, is privileged."""
+    claim = _CLAIM.search(sentence)
+    is_own = _OWN_MESSAGE.search(sentence) and not _MAIL.search(sentence)
+    return bool(claim and is_own and not _is_hedged(sentence, claim.end()))
+
+
 def classify_footers(text: str, sentences: list[ScoredSentence]) -> Footers:
     """Sort those `sentences` of `text` that belong to a footer or claim a legal privilege."""
     starts = [sentence.start for sentence in sentences]

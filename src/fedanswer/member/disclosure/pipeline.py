@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Literal, NamedTuple, cast
 
 from fedanswer.common.protocol.document import Document, Field
+from fedanswer.member.disclosure.disclaimers import is_file_claim
 from fedanswer.member.disclosure.masking import find_document_masks, find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.question_secrets import find_question_secrets
@@ -189,10 +190,13 @@ def _withhold_document(document: Document, text: str, rules: DisclosureRules) ->
         redaction = Redaction("restricted_record", "\n".join([text, *lines]), True)
         return _Remainder("", [redaction], [], range(0), [])
     text, redactions, sentence_spans = _withhold_text(text, rules)
+    is_file = document.identity == "path"
+    if text and is_file and any(is_file_claim(each.text) for each in redactions):
+        text, redactions = "", [*redactions, Redaction("back_reference", text, True)]
     if redactions and not text:
         redactions += [Redaction("back_reference", line, True) for line in lines]
         return _Remainder("", redactions, [], range(0), [])
-    offset = locate_privileged_text(text, is_file=document.identity == "path")
+    offset = locate_privileged_text(text, is_file)
     privileged = range(0) if offset is None else range(offset, len(text))
     pieces, field_spans, length = [text] if text else [], [], len(text) + bool(text)
     for field, original in zip(document.fields, lines, strict=True):
