@@ -1,14 +1,18 @@
 """The `Import` entries of releases before 0.4.0, which identify batches but no document's ID."""
 
 import re
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
 from itertools import groupby
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.protocol.sources import MAX_SOURCE_LENGTH
-from fedanswer.importers.identity import compute_fingerprint
+from fedanswer.importers.identity import compute_fingerprint, get_legacy_form
+from fedanswer.member.compat.retraction_keys import ROW_ID
 from fedanswer.member.silo.admin.messages import MissingImport
 from fedanswer.member.silo.ledger import Import
 
@@ -54,6 +58,14 @@ def split_fingerprints(entry: Import) -> set[bytes]:
     return {entry.fingerprints[i : i + FINGERPRINT_BYTES] for i in offsets}
 
 
+def _number_rows(documents: Sequence[Document]) -> Iterator[Document]:
+    """Yield the legacy forms of `documents`. Rows with one hash were numbered in their order."""
+    counts = Counter[str]()
+    for item in map(get_legacy_form, documents):
+        counts[item.id] += bool(ROW_ID.fullmatch(item.id))
+        yield replace(item, id=f"{item.id}-{counts[item.id]}") if counts[item.id] > 1 else item
+
+
 class BatchReplay:
     """Follows the imports that repeat the `remaining` batches, in their original order.
 
@@ -69,6 +81,7 @@ class BatchReplay:
 
     def add_documents(self, documents: Sequence[Document]) -> None:
         """A batch may also be completed by earlier `documents` that no later one has replaced."""
+        documents = list(_number_rows(documents))
         rows = list(zip(*list_fingerprints(documents), strict=True))
         last_indexes = {item.id: index for index, item in enumerate(documents)}
         for index, variants in enumerate(rows):

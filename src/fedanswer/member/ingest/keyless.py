@@ -25,7 +25,7 @@ class KeylessReview:
     def __init__(self, tracker: ImportTracker, source: str, has_mode: bool) -> None:
         self._tracker, self._source, self._has_mode = tracker, source, has_mode
         self._has_earlier_rows = count_keyless_rows(tracker, [source, DEFAULT_SOURCE, ""]) > 0
-        self._has_earlier_rows |= not tracker.is_complete
+        self._has_earlier_rows |= tracker.recovery is not None
         self._present_ids: set[str] = set()
         self._row_counts, self._new_counts = Counter[str](), Counter[str]()
         self._marked_count = 0
