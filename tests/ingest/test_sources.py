@@ -2,6 +2,7 @@
 
 import time
 import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.document import Deletion, Document, Restriction
 from fedanswer.importers.identity import compute_content_id
 from fedanswer.member.ingest.commands import list_document_ids
+from fedanswer.member.ingest.session import ImportSession
+from fedanswer.member.silo.admin.messages import StartImport
 from tests.index.support import find_ids
 from tests.support import expect_error
 
@@ -278,3 +281,34 @@ def test_snapshot_holds_no_text_of_its_earlier_batches(machine):
     tracemalloc.stop()
     run.close()
     assert peak_bytes < 500 * len(text) / 4
+
+
+@pytest.mark.parametrize("first_column", ["Call logged", "The monitoring system raised an alert."])
+@pytest.mark.parametrize("step", ["none", "marking", "retraction", "retraction_without_disk"])
+def test_similar_row_is_another_record(machine, import_file, first_column, step):
+    def import_call(amount, flag="no"):
+        row = f"2026-03-14 09:31,{first_column},Account 71100050 got ${amount}.,{flag}"
+        return import_file("a.csv", f"Date,Notes,Comments,Restricted\n{row}\n", mode="append")
+
+    first = import_call(900)
+    if step == "retraction_without_disk":
+        machine.replace_disk()
+    if is_retracted := step.startswith("retraction"):
+        machine.retract_documents(list(first))
+    texts = import_call(750, "yes" if step == "marking" else "no")
+    assert (machine.counts.added_count, first.keys() <= texts.keys()) == (1, not is_retracted)
+
+
+def test_concurrent_feeds_leave_the_newest_version(machine):
+    def import_version(number):
+        rows = create_rows(range(6), f"Version {number}.", version=b"N%d" % number)
+        command = StartImport("feed", "cases")
+        with ImportSession(machine.imports, command, lambda *_: None) as session:
+            session.import_batches([rows[:3], rows[3:]])
+
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(import_version, [3, 5, 0, 4, 1, 2]))
+    machine.record_imports()
+    machine.start_silo()
+    assert machine.imports.is_complete
+    assert list(machine.read_texts().values()) == ["Version 5."] * 6
