@@ -122,6 +122,7 @@ OLD, NEW = (
         ([OLD, Restriction("C", is_restricted=True), OLD], None),
         ([OLD, Restriction("C", is_restricted=True), NEW], "New."),
         ([Restriction("C", b"N2", True), OLD], None),
+        ([OLD, replace(NEW, is_restricted=True, version=b""), OLD], None),
         ([OLD, replace(NEW, keeps_text=True)], "Old."),
         ([replace(OLD, is_restricted=True), replace(NEW, keeps_text=True)], None),
         ([replace(NEW, keeps_text=True)], None),

@@ -154,7 +154,7 @@ class IdRegistry:
             "CREATE TABLE copies (key BLOB, id TEXT, PRIMARY KEY (key, id)) WITHOUT ROWID"
         )
         self.table_numbers = count(1)
-        self._has_marked_document = False
+        self._marked_hashes: set[int] = set()  # Of texts. Other rows need no query.
 
     def add_occurrence(self, key: object, value: int | str = 0) -> tuple[int, int | str]:
         """Return how often `key` has occurred, and the `value` of its first occurrence."""
@@ -171,9 +171,10 @@ class IdRegistry:
         The copies of a row have its ID. Those of a file have other paths, but its first alias.
         """
         marking, is_file = get_marking(document), document.identity == "path"
-        if marking == UNMARKED and not (self._has_marked_document or is_file):
+        if marking == UNMARKED and not (is_file or hash(document.text) in self._marked_hashes):
             return [document]
-        self._has_marked_document |= marking != UNMARKED
+        if marking != UNMARKED:
+            self._marked_hashes.add(hash(document.text))
         name = document.alias_ids[0] if is_file else document.id
         key = _hash_key(("marking", name, hash((document.text, document.version))))
         row = self._connection.execute("SELECT value FROM ids WHERE key = ?", (key,)).fetchone()

@@ -149,6 +149,8 @@ def apply_change(
     result = change
     if change.keeps_text:
         result = replace(change, text=stored.text, keeps_text=False)
+    if not change.version and get_marking_level(change) != UNMARKED:
+        result = replace(result, version=stored.version)  # No earlier row may lift the marking.
     is_legacy = stored.identity == "legacy" and not stored.outdated_source
     if order == 0 or change.keeps_text or (is_legacy and rules.keeps_legacy_markings):
         result = add_marking(result, stored)
