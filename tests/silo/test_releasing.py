@@ -502,3 +502,12 @@ async def test_blocked_asker_is_not_refused_for_a_spent_limit(harness):
     assert_is_blank(await harness.ask(HIT), Outcome.LIMIT_EXCEEDED)
     harness.gate.blocked_members = {ALICE.partition("/")[0]}
     assert_is_blank(await harness.ask(HIT), Outcome.BLOCKED)
+
+
+async def test_unexpected_exception_on_a_worker_fails_the_batch_and_blocks_no_retraction(harness):
+    with mock.patch.object(harness.releaser, "_release_replies", side_effect=KeyError):
+        assert_is_blank(await asyncio.wait_for(harness.ask(HIT), 30), Outcome.FAILED)
+    assert isinstance(harness.releaser.last_error, KeyError)
+    await asyncio.wait_for(harness.releaser.wait_for_releases(), 30)
+    assert harness.get_usage() == {}
+    assert (await harness.ask(HIT))["kinds"].all()

@@ -4,8 +4,9 @@ import ctypes
 import math
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext
+from functools import partial
 from itertools import filterfalse
 
 import numpy as np
@@ -125,7 +126,8 @@ class Merger:
                 return
             if not self._slots_lock.locked() and self._slots.acquire(blocking=False):
                 sources = self._claim_sources(is_idle=False)
-                threading.Thread(target=self._merge_in_slot, args=[sources], daemon=True).start()
+                merge = partial(self._merge_in_slot, sources.copy)
+                threading.Thread(target=merge, daemon=True).start()
             self._stopped.wait(0.05)
 
     def close(self) -> None:
@@ -186,7 +188,7 @@ class Merger:
             with self._slots_lock:
                 self._slots.acquire()
             # Merging after each single import costs more than searching a few small segments.
-            if self._merge_in_slot(self._claim_sources(is_idle, min_small_count=_MERGE_FACTOR)):
+            if self._merge_in_slot(partial(self._claim_sources, is_idle, _MERGE_FACTOR)):
                 is_idle = False
             elif self._has_failed:
                 self._stopped.wait(_CHECK_INTERVAL_S)
@@ -196,9 +198,9 @@ class Merger:
                     released_at_s = time.monotonic()
                 is_idle = not changed.wait(_CHECK_INTERVAL_S if is_idle else IDLE_DELAY_S)
 
-    def _merge_in_slot(self, sources: Sequence[SegmentView]) -> bool:
+    def _merge_in_slot(self, claim_sources: Callable[[], Sequence[SegmentView]]) -> bool:
         try:
-            has_merged, self._has_failed = self._merge_views(sources), False
+            has_merged, self._has_failed = self._merge_views(claim_sources()), False
         except Exception as error:  # Such as a full disk. The sources are intact.
             log_error("merge_failed", error)
             has_merged, self._has_failed = False, True

@@ -1,10 +1,8 @@
 """Finds damage to a collection's files while it is open, and repairs what memory can repair."""
 
-import sqlite3
 import threading
 import time
 
-from fedanswer.common.errors import ProtocolError
 from fedanswer.common.logs import log_error
 from fedanswer.member.index.store import DocumentStore
 
@@ -46,5 +44,5 @@ class Scrubber:
                 scrubbed_at_s = time.monotonic()
             try:
                 self.scrub_files(is_full_pass)
-            except (ProtocolError, OSError, sqlite3.Error) as error:
+            except Exception as error:
                 log_error("scrub_failed", error)

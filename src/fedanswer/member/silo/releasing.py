@@ -266,8 +266,15 @@ class Releaser:
         expired, group = queue.pop_jobs(start_s, self._inline_budget.last_duration_s)
         for job in expired:
             job.outcome = Outcome.EXPIRED
-        if not group:
-            return expired
+        try:
+            if group:
+                self._run_group(group, start_s, initial_cpu_s)
+        except Exception as error:  # A job that never ends would block `wait_for_releases`.
+            for job in group:
+                job.outcome = self._report_error(error)
+        return expired + group
+
+    def _run_group(self, group: list[_Job], start_s: float, initial_cpu_s: float) -> None:
         searched_count = 0
         for job in group:
             searched_count += 0 if job.record else job.search.query_count
@@ -284,7 +291,6 @@ class Releaser:
         write_s = self._run_clock.subtract_stops(end_s - write_start_s, tick_count)
         write_s = self._inline_budget.estimate_write_s(write_s)
         self._inline_budget.record_duration(search_s + write_s, end_s)
-        return expired + group
 
     def _has_new_major_faults(self) -> bool:
         count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, suppress
 from typing import TypeVar
 
 from fedanswer.common.logs import log_error
-from fedanswer.common.tasks import start_supervised_task
+from fedanswer.common.tasks import start_supervised_task, start_task
 
 THREAD_COUNT = 128
 MAX_WAITING_CONNECTIONS = 256  # Past this, the oldest one that has no thread is closed.
@@ -64,7 +64,7 @@ async def serve_connections(
                 continue
             if len(waiting) >= MAX_WAITING_CONNECTIONS:
                 waiting.pop(next(iter(waiting))).cancel()
-            waiting[connection] = asyncio.create_task(admit_connection(connection))
+            waiting[connection] = start_task(admit_connection(connection))
             await asyncio.sleep(0)  # A task that is cancelled before it starts closes nothing.
 
     listener.setblocking(False)

@@ -22,6 +22,7 @@ from fedanswer.common.protocol.relay import (
     RelayRequest,
     RelayResponse,
 )
+from fedanswer.common.tasks import start_task
 from fedanswer.operator.coordinator.health import has_ended_stall, has_new_failure, is_misdirected
 from fedanswer.operator.coordinator.upstreams import UNREACHABLE, Upstreams
 
@@ -61,9 +62,9 @@ class Relay:
 
     async def run(self) -> None:
         """Return when the client has closed, sent a malformed message or stopped reading."""
-        self._tasks.add(asyncio.create_task(self._forward_requests()))
-        self._tasks.add(asyncio.create_task(self._forward_responses()))
-        self._tasks.add(asyncio.create_task(self._send_heartbeats()))
+        self._tasks.add(start_task(self._forward_requests()))
+        self._tasks.add(start_task(self._forward_responses()))
+        self._tasks.add(start_task(self._send_heartbeats()))
         try:
             await asyncio.wait([*self._tasks], return_when=asyncio.FIRST_COMPLETED)
         finally:
@@ -147,7 +148,7 @@ class Relay:
         elif kind == HostKind.STATUS:
             upstream.request_status(respond)
         elif kind == HostKind.EXCHANGE_POLICIES:
-            task = asyncio.create_task(upstream.exchange_policies(payload, respond))
+            task = start_task(upstream.exchange_policies(payload, respond))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
         else:
