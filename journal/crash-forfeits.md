@@ -23,6 +23,9 @@ The floor of `top_k` passages now applies only to the day's first block: with it
 
 One function returns the state, a cause and the remedy, and status, `doctor`, `/healthz` and the metric all use it. It now also covers the clock, an inactive member, an expired policy, a forfeited limit and failing searches.
 
+An independent check found two holes. A silo whose `trust/` could not be written stayed `ready` while every batch expired, so a failing top-up now counts, whatever its cause.
+A removed member waited for "a majority of stores", which refuse its links, so membership is checked first.
+
 The clock's difference used to come from the latest batch, so an idle silo never saw it and a corrected clock looked wrong until the next question. Each aggregator now sends its time when a link opens.
 The silo keeps it against its monotonic clock, and uses the closest aggregator, so one operator's machine with a wrong clock marks no silo.
 

@@ -30,7 +30,7 @@ Completeness cannot come from the stores or the archives, since an old or partia
 | **Aggregators tell all silos which summaries they saved** | Exact, and an audit with nothing missing succeeds. A MAC keeps a dishonest silo from failing other members' audits. |
 
 A range is sent after its save, so that a failed save is never reported as a loss. A loss that is confined to the time before the next broadcast, at most a second, therefore goes
-unnoticed. Ranges are in `trust/` and not in the ledger, which is on the disks whose loss they must show. An audit asks nine silos and needs a majority of them: asking all
+unnoticed. Silos write them within another second; the first version's 5 s was a longer blind interval if all crashed together. Ranges are in `trust/` and not in the ledger, which is on the disks whose loss they must show. An audit asks nine silos and needs a majority of them: asking all
 of 2,700 would make each listing a fan-out of the whole history.
 
 Aggregators adopt the summaries of earlier releases by reading the first and last of each extent. If the stores were lost before that, nothing can show what they held. A silo that knows of such

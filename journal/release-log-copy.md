@@ -29,17 +29,22 @@ A first version left only 256 MiB free. With the default on the data volume, an 
 much free as it takes, up to a tenth of the volume.
 
 A network mount can block for minutes, so no release, status or stop touches it. A release waits at most 0.1 s for another thread, and after one timeout none waits.
+The file systems of `data/` and `trust/` block the silo anyway if they hang, so there the releasing thread writes the copy itself, until a write takes 0.1 s.
 
 ## Cost
 
-`experiments/release_log_copy.py`: 1,000 appends of 2,500 bytes, both directories on one ext4 virtual disk of a shared 32-core VM at a load of 16. Three alternating runs.
+`experiments/release_log_copy.py`: 500 appends of 2,500 bytes, 3 ms apart, with both directories on one ext4 virtual disk of a shared 32-core VM at a load of about 40.
+Three runs. The modes alternate with each append, because separate runs differed by more than the modes do. A log without a copy took 354 to 459 µs of CPU.
 
-| | CPU µs for each append | p50 ms | p99 ms |
-|---|---|---|---|
-| One copy | 132 to 287 | 0.23 to 0.46 | 5.9 to 10.9 |
-| Two copies | 703 to 1,033 | 0.84 to 2.72 | 16.7 to 18.6 |
+| | CPU µs that the copy adds to an append |
+|---|---|
+| First version: a sender thread, and a subkey for each record | 775 to 810 |
+| The releasing thread writes | 520 to 580 |
+| One subkey for each writer, with counter nonces: the cost on other file systems | 572 to 618 |
+| **Both: the default** | 336 to 413 |
 
-The two writes are sequential, and each append wakes two threads. Neither was optimized.
+What remains is the second durable write, which adds 2 to 3 ms at p50 on that disk. Without its sync, a power loss and then the loss of `data/` would lose releases, so it stays.
+A hard link would cost nothing on one file system, but shares the original's damage. The two writes are sequential, because a failed first write must leave no record in the copy.
 
 ## What remains
 

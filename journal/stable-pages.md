@@ -27,3 +27,10 @@ A batch of first pages costs two array copies. A later page also scans the ring,
 
 The silo could instead remember the references and page around them, which needs no notice. That takes up to 27 references for each query, and an exclusion list in both the
 subjects' and the patterns' kernels, for an event that the asker repairs by starting again.
+
+## What remains
+
+A request does not say which earlier page it continues. If one investigator asks page 1 again after a write, page 2 is compared with that one, even if another program asked it.
+Comparing with every recent page 1 would put the notice on the very restart that it advises.
+
+Grading is the enclave's, so a silo also reports a shift among weak hits of a pattern that no page cites. With 13% more similar records between pages, that named a member without a match on one of four pages.

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedanswer import Client, SiloAdmin
 from fedanswer.common.config import write_config
 from fedanswer.member.silo.doctor import run_checks
-from tests.support import wait_until
+from tests.support import run_command, wait_until
 
 MEMBER = "bank-2"
 # The silo's clock is ahead by the number in this file.
@@ -49,8 +49,8 @@ def get_outcome(cluster):
 
 def assert_cause_is_named(admin, cause):
     wait_until(lambda: admin.get_status().cause == cause)
-    assert admin.get_status().state != "ready"
-    assert any(cause in finding.fix for finding in run_checks(admin.config))
+    assert (status := admin.get_status()).state != "ready"
+    assert any(status.waiting_for in finding.fix for finding in run_checks(admin.config))
     assert f'fedanswer_silo_blocked{{cause="{cause}"}} 1.0' in admin.get_metrics()
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with pytest.raises(urllib.error.HTTPError, match="503") as error:
@@ -76,3 +76,34 @@ def test_member_limit_of_one_investigator_refuses_nobody(cluster):
     assert_cause_is_named(restart_silo(cluster, member_daily_limit=300), "limit")
     assert get_outcome(cluster) == "limit_below_minimum"
     assert restart_silo(cluster, member_daily_limit=6000).get_status().state == "ready"
+
+
+def test_silo_that_cannot_reserve_releases_is_not_ready(cluster, tmp_path):
+    admin = restart_silo(cluster, daily_limit=300)
+    (trust_directory := admin.config.trust_directory).rename(tmp_path / "trust")
+    trust_directory.touch()
+    try:
+        wait_until(lambda: get_outcome(cluster) != "contributed")
+        wait_until(lambda: admin.get_status().cause == "ledger")
+        assert "trust_directory cannot be written" in admin.get_status().waiting_for
+    finally:
+        trust_directory.unlink()
+        (tmp_path / "trust").rename(trust_directory)
+    wait_until(lambda: admin.get_status().state == "ready")
+    assert get_outcome(cluster) == "contributed"
+
+
+def test_removed_member_names_its_removal_and_not_the_refused_links(start_cluster, tmp_path):
+    documents = [{"id": "1", "text": "The branch opened late."}]
+    silos = dict.fromkeys(["bank-0", "bank-1", MEMBER], documents)
+    cluster = start_cluster(silos, replica_count=1, coordinator_count=1)
+    proposal, signatures = tmp_path / "proposal", [tmp_path / name for name in silos]
+    url = cluster.topology.coordinator_urls[0]
+    options = "--chain", cluster.layout.policy_file, "--coordinator", url
+    commands = [("propose", proposal, "--remove-member", MEMBER, *options)]
+    for path in signatures[:2]:
+        config_path = cluster.get_silo_config_path(path.name)
+        commands.append(("sign", proposal, "--config", config_path, "--output", path))
+    for command in [*commands, ("apply", proposal, *signatures[:2], *options)]:
+        assert (result := run_command("policy", *command)).returncode == 0, result.stderr
+    assert_cause_is_named(restart_silo(cluster), "membership")

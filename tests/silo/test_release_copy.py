@@ -10,6 +10,7 @@ import pytest
 
 from fedanswer import Client, Part, Query, SiloAdmin, Subject
 from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.crypto.symmetric import RecordCipher
 from fedanswer.member.silo.record_log import list_log_files
 from fedanswer.member.silo.release_chain import ChainedLog
 from fedanswer.member.silo.release_log import read_releases
@@ -28,15 +29,17 @@ def copy(tmp_path):
     return CopyDirectory(tmp_path / "copy", KEYS)
 
 
-@pytest.fixture
-def open_log(tmp_path, copy, monkeypatch):
+@pytest.fixture(params=[False, True], ids=["threaded", "inline"])
+def open_log(request, tmp_path, copy, monkeypatch):
+    required_directories = [tmp_path] if request.param else []
     monkeypatch.setattr(copied_log, "POLL_INTERVAL_S", 0.01)
     monkeypatch.setattr(copied_log, "RESUME_DELAY_S", 0.05)
     monkeypatch.setattr(copied_log, "REPORT_DELAY_S", 0)
     with ExitStack() as stack:
 
         def open_log():
-            log = stack.enter_context(closing(CopiedLog(tmp_path / "log", copy)))
+            log = CopiedLog(tmp_path / "log", copy, required_directories)
+            stack.enter_context(closing(log))
             log.start_copying()
             return log
 
@@ -61,6 +64,17 @@ def test_append_returns_once_the_encrypted_copy_has_it(tmp_path, open_log, copy,
     assert not any(b"a purpose" in path.read_bytes() for path in copy.directory.iterdir())
 
 
+def test_no_two_records_of_a_copy_share_a_subkey_and_nonce():
+    key = bytes(32)
+    ciphers = RecordCipher(key, "log"), RecordCipher(key, "log")
+    records = [cipher.encrypt(b"one plaintext") for cipher in ciphers * 2]
+    assert len({record[-16:] for record in records}) == 4
+    assert {RecordCipher.decrypt(key, "log", each) for each in records} == {b"one plaintext"}
+    for record in (b"", records[0][:-1], records[0][:12] + records[2][12:]):
+        with expect_error("invalid_ciphertext"):
+            RecordCipher.decrypt(key, "log", record)
+
+
 def test_copy_is_checked_against_the_anchors_and_the_key(tmp_path, open_log, copy):
     log = open_log()
     log.append_records([encode_record(1)])
@@ -77,6 +91,28 @@ def test_copy_is_checked_against_the_anchors_and_the_key(tmp_path, open_log, cop
     assert "has 1 of record_count=2" in error.value.message
 
 
+@pytest.mark.parametrize("open_log", [True], indirect=True)
+def test_append_writes_the_copy_itself_until_a_write_is_slow(open_log, copy, monkeypatch):
+    threads, copy_records = [], PartWriter.copy_records
+
+    def record_thread(*arguments):
+        threads.append(threading.current_thread())
+        copy_records(*arguments)
+
+    monkeypatch.setattr(PartWriter, "copy_records", record_thread)
+    monkeypatch.setattr(copied_log, "POLL_INTERVAL_S", 3600)
+    monkeypatch.setattr(copied_log, "RESUME_DELAY_S", 3600)
+    monkeypatch.setattr(copied_log, "COPY_TIMEOUT_S", 0)
+    copy.directory.mkdir()
+    log = open_log()
+    wait_until(lambda: log._is_inline and log._reconciler.is_caught_up)
+    for number in range(2):
+        log.append_records([encode_record(number)])
+    wait_until(lambda: count_copied(copy) == 2)
+    assert [each is threading.current_thread() for each in threads] == [True, False]
+
+
+@pytest.mark.parametrize("open_log", [False], indirect=True)
 def test_appends_pass_a_blocked_copy_which_then_catches_up(open_log, copy, monkeypatch):
     resumed, copy_records = threading.Event(), PartWriter.copy_records
     monkeypatch.setattr(copied_log, "MAX_QUEUED_RECORDS", 5)

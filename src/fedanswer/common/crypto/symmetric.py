@@ -1,6 +1,7 @@
 """AES-256-GCM. This module chooses every nonce."""
 
 import os
+from itertools import count
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -35,14 +36,37 @@ def encrypt_record(key: bytes, context: str, plaintext: Buffer) -> bytes:
     return salt + cipher.encrypt(bytes(NONCE_BYTES), plaintext, None)
 
 
-def decrypt_record(key: bytes, context: str, ciphertext: Buffer) -> bytes:
+def decrypt_record(
+    key: bytes, context: str, ciphertext: Buffer, nonce: bytes = bytes(NONCE_BYTES)
+) -> bytes:
     """Invert `encrypt_record`, or raise VerificationError."""
     view = memoryview(ciphertext)
     cipher = AESGCM(derive_key(key, context, bytes(view[:SALT_BYTES])))
     try:
-        return cipher.decrypt(bytes(NONCE_BYTES), view[SALT_BYTES:], None)
+        return cipher.decrypt(nonce, view[SALT_BYTES:], None)
     except InvalidTag:
         raise create_decryption_error(context) from None
+
+
+class RecordCipher:
+    """Encrypts one writer's records under one subkey, whose derivation is most of a record's cost.
+
+    Each record carries its counter nonce and the salt, so it can be decrypted by itself.
+    """
+
+    def __init__(self, key: bytes, context: str) -> None:
+        self._salt = os.urandom(SALT_BYTES)
+        self._cipher = AESGCM(derive_key(key, context, self._salt))
+        self._counter = count()
+
+    def encrypt(self, plaintext: Buffer) -> bytes:
+        nonce = next(self._counter).to_bytes(NONCE_BYTES)
+        return nonce + self._salt + self._cipher.encrypt(nonce, plaintext, None)
+
+    @staticmethod
+    def decrypt(key: bytes, context: str, record: bytes) -> bytes:
+        nonce = record[:NONCE_BYTES].ljust(NONCE_BYTES, b"\0")  # A short record is not authentic.
+        return decrypt_record(key, context, record[NONCE_BYTES:], nonce)
 
 
 class FrameCipher:

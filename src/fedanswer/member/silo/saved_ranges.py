@@ -9,7 +9,7 @@ from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.saved_ranges import KnownRanges, RangeSet, SavedRange
 from fedanswer.member.silo.trust import TrustDirectory
 
-WRITE_INTERVAL_S = 5.0
+WRITE_INTERVAL_S = 1.0  # A crash of every silo at once forgets the ranges of one interval.
 
 
 class RangeKeeper:

@@ -69,12 +69,14 @@ class Silo:
         self.imports = ImportTracker(collection)
         self.recovered = asyncio.Event()
         self.is_stopping = False
+        self.top_up_error = ""  # Of the pending top-up's latest attempt.
         self._top_up_due = asyncio.Event()
         self._accounts_added = asyncio.Event()
         self._trust_changed = asyncio.Event()
         self.trust = TrustDirectory(config.trust_directory)
         copy = CopyDirectory(config.get_release_copy_directory(), identity.keys)
-        self.release_log = CopiedLog(config.release_log_directory, copy)
+        required_directories = config.release_log_directory, config.trust_directory
+        self.release_log = CopiedLog(config.release_log_directory, copy, required_directories)
         self._stored_anchors: set[LogAnchor] = set()
         self._controls_lock = asyncio.Lock()
         self._controls = Controls()  # Those in effect, which outlast the loss of their file.
@@ -320,8 +322,10 @@ class Silo:
                 await self.ledger.append_entries(top_up.entries)
             except RefusalError as error:
                 log_error("top_up_delayed", error)
+                self.top_up_error = error.message.partition(";")[0]  # Without a command's remedy.
                 await asyncio.sleep(TOP_UP_RETRY_DELAY_S)
             else:
+                self.top_up_error = ""
                 self.releaser.quota.commit_top_up(top_up)
                 self.releaser.resume_reserved_jobs()
                 return

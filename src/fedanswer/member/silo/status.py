@@ -46,7 +46,20 @@ def find_blocker(silo: Silo) -> Blocker | None:
     """Return what keeps the silo from contributing, or None if it is ready."""
     if silo.is_stopping:
         return Blocker("stopping", "stop", "")
-    return _find_recovery_blocker(silo) or _find_serving_blocker(silo)
+    return (
+        _find_membership_blocker(silo)  # First, because enclaves refuse an inactive member's links.
+        or _find_recovery_blocker(silo)
+        or _find_serving_blocker(silo)
+    )
+
+
+def _find_membership_blocker(silo: Silo) -> Blocker | None:
+    policy, now_s = silo.identity.chain.current, time.time()
+    member = policy.members_by_name.get(silo.config.member)
+    is_active = member and member.is_active(now_s) and now_s < policy.expires_at_s
+    if is_active or not silo.connections.get_statuses():  # A coordinator may have a newer policy.
+        return None
+    return Blocker("paused", "membership", "an unexpired policy in which its member is active")
 
 
 def _describe_store_majority(silo: Silo) -> Blocker:
@@ -94,9 +107,8 @@ def _find_serving_blocker(silo: Silo) -> Blocker | None:
     if not abs(difference_s := silo.aggregators.get_clock_difference_s()) <= MAX_CLOCK_DIFFERENCE_S:
         need = f"a clock within {MAX_CLOCK_DIFFERENCE_S} s of the service's ({difference_s=:.0f})"
         return Blocker("paused", "clock", need)
-    member = policy.members_by_name.get(silo.config.member)
-    if not (member and member.is_active(now_s) and now_s < policy.expires_at_s):
-        return Blocker("paused", "membership", "an unexpired policy in which its member is active")
+    if error := silo.top_up_error:
+        return Blocker("recovering", "ledger", f"a ledger that it can append to ({error})")
     if silo.releaser.quota.is_forfeited(now_s):
         need = "00:00 UTC or a higher daily_limit, because crashes have forfeited today's"
         return Blocker("paused", "limit", need)

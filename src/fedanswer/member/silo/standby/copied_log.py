@@ -1,13 +1,15 @@
 """A release log whose appends also wait for the copy (journal/release-log-copy.md).
 
-The copy's storage may hang, so only two daemon threads access it. The sender copies new records.
-Whatever it drops, the reconciler copies from the log's files.
+The copy's storage may hang, so two daemon threads access it. The sender copies new records, and
+the reconciler copies whatever that drops from the log's files. On a file system that the silo
+cannot serve without, an append writes the copy itself, which saves two thread switches.
 """
 
 import math
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
@@ -32,12 +34,21 @@ REPORT_DELAY_S = 10.0  # A copy that is behind for less than this is not reporte
 
 
 class CopiedLog(ChainedLog):
-    """A failure of the copy never fails an append. Call `start_copying` once."""
+    """A failure of the copy never fails an append. Call `start_copying` once.
 
-    def __init__(self, directory: Path, copy: CopyDirectory) -> None:
+    `required_directories` are those whose file systems already block the silo if they hang.
+    """
+
+    def __init__(
+        self, directory: Path, copy: CopyDirectory, required_directories: Sequence[Path] = ()
+    ) -> None:
         super().__init__(directory)
         self.copy = copy
+        self._required_directories = required_directories
+        self._is_inline = False
+        self._send_lock = threading.Lock()
         self._changed = threading.Condition()
+        self._has_work = threading.Event()
         self._queue: list[tuple[str, LocatedRecord]] = []
         self._queued_count = self._sent_count = 0
         self._resume_at_s = -math.inf  # Appends do not wait before this. Infinite during a stall.
@@ -47,7 +58,7 @@ class CopiedLog(ChainedLog):
         self._stop = threading.Event()
         self._reconciler = Reconciler(self, copy, self._stop, self._request_new_part)
         self._writer: PartWriter | None = None
-        self._last_part: tuple[str, Path] | None = None  # With the name of its log file.
+        self._last_part: tuple[str, str] | None = None  # The names of its log file and itself.
 
     def start_copying(self) -> None:
         for target in (self._send_forever, self._reconcile_forever):
@@ -65,7 +76,11 @@ class CopiedLog(ChainedLog):
 
     def append_records(self, payloads: Iterable[bytes]) -> None:
         super().append_records(payloads)
+        if self._is_inline and time.monotonic() >= self._resume_at_s:
+            self._send_queue()
+            return
         with self._changed:
+            self._has_work.set()
             count = self._queued_count
 
             def is_released() -> bool:
@@ -78,8 +93,8 @@ class CopiedLog(ChainedLog):
         super().close()
         with self._changed:
             self._changed.wait_for(lambda: self._sent_count == self._queued_count, CLOSE_TIMEOUT_S)
-            self._stop.set()
-            self._changed.notify_all()
+        self._stop.set()
+        self._has_work.set()
 
     @property
     def _is_in_sync(self) -> bool:
@@ -96,16 +111,23 @@ class CopiedLog(ChainedLog):
             elif records:
                 self._queue += ((self.file_name, record) for record in records)
                 self._queued_count += len(records)
-                self._changed.notify_all()
         return records
 
     def _send_forever(self) -> None:
-        while True:
+        is_stopped = False
+        while not is_stopped:
+            self._has_work.wait()
+            self._has_work.clear()
+            is_stopped = self._stop.is_set()
+            self._send_queue()
+        with self._send_lock:
+            self._close_writer()
+
+    def _send_queue(self) -> None:
+        """Return once every record that was queued before this call is sent."""
+        with self._send_lock:
             with self._changed:
-                self._changed.wait_for(lambda: self._queue or self._stop.is_set())
                 queue, self._queue = self._queue, []
-            if not queue:
-                return self._close_writer()
             started_at_s = time.monotonic()
             for name, group in groupby(queue, itemgetter(0)):
                 self._send_records(name, [record for _, record in group])
@@ -125,18 +147,19 @@ class CopiedLog(ChainedLog):
                 self._close_writer()
             self._writer = self._writer or self.copy.create_writer(name)
             self._writer.copy_records(records)
-            self._review_last_part(name, self._writer.directory / self._writer.file_name)
+            self._review_last_part(name, self._writer.file_name)
         except Exception as error:
             self._needs_new_part = True
             self._record_error("send", error)  # First, because the reconciler's step clears it.
             self._reconciler.mark_uncopied(name)
         return None
 
-    def _review_last_part(self, name: str, path: Path) -> None:
+    def _review_last_part(self, name: str, part_name: str) -> None:
         """The reconciler never sees a part that is created and deleted between two of its polls."""
-        if self._last_part and self._last_part[1] != path and not self._last_part[1].exists():
-            self._reconciler.mark_uncopied(self._last_part[0])
-        self._last_part = name, path
+        last = self._last_part
+        if last and last[1] != part_name and not (self.copy.directory / last[1]).exists():
+            self._reconciler.mark_uncopied(last[0])
+        self._last_part = name, part_name
 
     def _close_writer(self) -> None:
         writer, self._writer = self._writer, None
@@ -148,6 +171,7 @@ class CopiedLog(ChainedLog):
         while not self._stop.wait(delay_s):
             delay_s = POLL_INTERVAL_S
             try:
+                self._review_file_system()
                 if self._reconciler.run_step():
                     delay_s = 0
                     self._errors.pop("send", None)
@@ -161,6 +185,12 @@ class CopiedLog(ChainedLog):
                 self._record_error("space", error)
             if self._is_in_sync:
                 self._in_sync_at_s = time.monotonic()
+
+    def _review_file_system(self) -> None:
+        self._is_inline = False  # Storage that was mounted since the last poll may hang here.
+        with suppress(OSError):
+            device = self.copy.directory.stat().st_dev
+            self._is_inline = any(device == d.stat().st_dev for d in self._required_directories)
 
     def _record_error(self, activity: str, error: Exception) -> None:
         if activity not in self._errors:

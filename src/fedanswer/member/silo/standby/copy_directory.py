@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedanswer.common.crypto.keys import PrivateKeys
-from fedanswer.common.crypto.symmetric import decrypt_record, derive_key, encrypt_record
+from fedanswer.common.crypto.symmetric import RecordCipher, derive_key
 from fedanswer.common.errors import VerificationError
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.member.silo.record_log import (
@@ -44,11 +44,11 @@ class PartWriter(RecordLog):
 
     def __init__(self, directory: Path, key: bytes, log_name: str) -> None:
         super().__init__(directory)
-        self.log_name, self._key = log_name, key
+        self.log_name, self._cipher = log_name, RecordCipher(key, log_name)
 
     def copy_records(self, records: list[LocatedRecord]) -> None:
         """Return once `records` are durable."""
-        self.append_records([encrypt_record(self._key, self.log_name, encode_message(records))])
+        self.append_records([self._cipher.encrypt(encode_message(records))])
 
     def _create_file_name(self) -> str:
         part_name = Path(format_file_name(time.time())).with_suffix(PART_SUFFIX)
@@ -84,7 +84,7 @@ class CopyDirectory:
         for path in parts:
             for ciphertext in filter(None, parse_records(path.read_bytes())):
                 with suppress(VerificationError):
-                    plaintext = decrypt_record(self._key, log_name, ciphertext)
+                    plaintext = RecordCipher.decrypt(self._key, log_name, ciphertext)
                     yield from decode_message(plaintext, list[LocatedRecord])
 
     def read_content(self, log_name: str, parts: Iterable[Path]) -> bytes:
