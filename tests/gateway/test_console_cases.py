@@ -7,6 +7,7 @@ from base64 import b64encode
 import pytest
 from playwright.sync_api import expect
 
+from fedanswer import Client
 from tests.gateway.console import (
     ONE_MATCH,
     ask_question,
@@ -30,6 +31,7 @@ from tests.gateway.support import (
     pause_nodes,
     wait_for_all_silos,
 )
+from tests.support import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -209,9 +211,15 @@ def test_doubtful_cell_is_sent_only_if_it_is_selected(page, cluster, tmp_path):
 
 def test_stale_member_is_no_all_clear_in_any_view(page, cluster, tmp_path):
     account, reason = "9988776655", "An import of recent records is overdue"
-    with open_silo(cluster, "bank-c") as admin:
+    client = Client.from_profile(cluster.get_profile_path("bank-a"))
+
+    def list_stale_silos():
+        return client.ask(account, investigator="probe", wait_for_all=True).stale_silos
+
+    with client, open_silo(cluster, "bank-c") as admin:
         admin.import_documents([], source="feed", expected_interval_s=0.001)
         try:
+            wait_until(list_stale_silos)  # A silo checks its sources periodically.
             page.get_by_label("Case reference").fill("FR-36")
             ask_question(page, f"account {account}")
             expect_heading(page, "No matching records for the part that was searched")
@@ -231,3 +239,4 @@ def test_stale_member_is_no_all_clear_in_any_view(page, cluster, tmp_path):
             expect(page.get_by_role("row", name="everywhere bank-c")).to_contain_text(reason)
         finally:
             admin.import_documents([], source="feed", expected_interval_s=0)
+            wait_until(lambda: not list_stale_silos())

@@ -251,10 +251,10 @@ def test_case_adds_arrivals_and_marks_a_former_holder(page, cluster, client, iss
 def test_watch_and_case_show_that_a_pin_is_never_found(page):
     save_watch(page, "account 483920", "FR-9")
     click_button(page, "Check now")
-    expect(page.locator(".watch")).to_contain_text("may give that number as a PIN")
+    expect(page.locator(".watch")).to_contain_text("as a PIN or one-time code")
     expect(page.locator(".watch")).to_contain_text("Nothing new in the part that was searched")
     page.get_by_role("link", name="Case FR-9").click()
-    expect(page.get_by_role("row", name="483920")).to_contain_text("may give that number as a PIN")
+    expect(page.get_by_role("row", name="483920")).to_contain_text("as a PIN or one-time code")
 
 
 def test_user_name_has_its_notice_in_each_view_and_no_other_subject_has(page, tmp_path):
