@@ -71,3 +71,6 @@ An independent check compared 60 model-written footers with 0.4.0, in up to seve
 
 Tests that expected text below a stock claim to be withheld now expect it never to be quoted. A guessed name or account in it is confirmed, even in a lawyer's thread.
 A bare legend, and a claim of attorney-client privilege or work product, still withhold it.
+
+Without a footer, the attachment that `Attached is the SAR narrative` announces was quoted, as in 0.4.0. The stored text does not show where a mail's body ends, so everything
+below such a sentence is now withheld, in mails only. That also hides the rest of that body. Marking the attachment in the reader would keep it, but splits the stored document and changes its ID.

@@ -167,3 +167,11 @@ def test_text_after_legal_advice_and_a_footer_is_never_quoted(import_mail, state
 def test_two_footers_withhold_no_thread(footer, earlier_footer):
     messages = f"FYI.\n{footer}", f"See below.\n{earlier_footer}", NOTE
     assert NOTE in disclose_text(f"\n\n{EARLIER_MESSAGE}".join(messages)).text
+
+
+def test_announced_attachment_is_withheld_without_a_footer(import_mail):
+    narrative = "Pike moved $48,000 through account 5501288170 in nine cash deposits."
+    announcement = "Attached is the SAR narrative for your review."
+    assert "5501288170" not in disclose_document(import_mail(announcement, narrative)).text
+    assert "5501288170" in disclose_document(import_mail(BODY, narrative)).text
+    assert "5501288170" in disclose_text(f"{announcement}\n\n{narrative}").text  # A case note.

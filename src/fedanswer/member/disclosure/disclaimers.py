@@ -46,6 +46,7 @@ _OWN_MESSAGE = re.compile(
 )
 _OTHER_DOCUMENT = re.compile(r"(?i)\b(?:memo|advice|opinion|counsel|attached|enclosed|below)")
 _ATTACHMENT = re.compile(r"(?i)\b(?:attach|enclos)(?:ed|ing)\b|\bsee (?:the )?attachment")
+_SENDER = re.compile(r"(?m)^From: ")
 _WARNING = re.compile(
     r"(?i)\b(?:(?:intended|named|designated) recipient|addressee|misdirected|in error|by mistake"
     r"|intended (?:solely|only|exclusively|for)|prohibited|forbidden|notify the sender)"
@@ -123,14 +124,17 @@ def locate_restricted_text(
     """Return the index from which the `withheld` sentences restrict all later `sentences`.
 
     Without its claim, the text below a footer would be quoted. An attachment that a withheld
-    sentence announces, such as a SAR's narrative, is stored below the footer.
+    sentence announces, such as a SAR's narrative, is stored below a mail's body and any footer.
     """
     announcements = (
         i for i in withheld if _ATTACHMENT.search(text, sentences[i].start, sentences[i].end)
     )
     first_announcement = min(announcements, default=len(sentences))
-    later_claims = {index for index in footers.claims if index > first_announcement}
-    return min(later_claims | (footers.claims | footers.legends) & withheld, default=len(sentences))
+    starts = {index for index in footers.claims if index > first_announcement}
+    if not starts and first_announcement < len(sentences):
+        is_mail = _SENDER.search(text, 0, sentences[first_announcement].start)
+        starts = {first_announcement} if is_mail else starts
+    return min(starts | (footers.claims | footers.legends) & withheld, default=len(sentences))
 
 
 def _has_statement(sentence: str) -> bool:
