@@ -90,3 +90,11 @@ async def test_reply_reports_a_stale_source(silo):
     assert (await silo.ask(HIT))["silo_flags"] == 0
     silo.gate.has_stale_source = True
     assert (await silo.ask(HIT))["silo_flags"] == SiloFlag.STALE
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+async def test_first_page_of_another_program_hides_no_shift(silo):
+    first_ids, _ = await ask_page(silo, 1)
+    silo.collection.retract_documents(first_ids[:1])
+    await ask_page(silo, 1)  # Another program, under the same investigator's name.
+    assert (await ask_page(silo, 2))[1] == PageState.SHIFTED
