@@ -15,7 +15,8 @@ def list_notices(question):
     [
         *["over $20,000", "of more than 20k", "under 9500", "of at least $9,512.44", "> $20,000"],
         *["between $5,000 and $20,000", "of $20,000 or more", "of $20k+", "of $5,000-$20,000"],
-        "exceeding USD 20,000",
+        *["exceeding USD 20,000", "above ten thousand", "of $20,000 or greater", "over 1000000"],
+        *["over 1 million", "below the $10,000", "of more than three"],
     ],
 )
 def test_bound_on_an_amount_is_reported_and_is_no_subject(condition):
@@ -67,6 +68,11 @@ def test_question_about_only_a_missing_referent_is_refused(question):
         ("Did he send money to account 5501288170?", ["he"]),
         ("Did he pay Kestrel Motors LLC?", ["he"]),
         ("Has she bought gold bars?", ["she"]),
+        ("Did they also use Zelle?", ["they"]),
+        ("Who else sent money to that account?", ["that account"]),
+        ("Has anyone had their ATMs skimmed?", []),
+        ("Has anyone seen toll texts that customers get?", []),
+        ("Has anyone seen a fake account, with victims wiring to that account?", []),
         ("Has anyone seen a caller who says he is a deputy?", []),
         ("Has anyone seen him? Devon Pike", []),
         ("Has anyone seen this scam with gold bars?", []),

@@ -7,6 +7,7 @@ import pytest
 
 from benchmarks.quality import parties
 from fedanswer import Candidate, Query, RefusalError, SelectionRequiredError, parse_question
+from fedanswer.cli.selection import parse_selection
 from fedanswer.member.client.arguments import create_ask
 from fedanswer.member.query import list_candidates, prepare_query
 from fedanswer.member.text.words import split_words
@@ -85,6 +86,10 @@ def test_invalid_selection_is_refused(select):
         "Name: Lena Marchetti\nDOB: 1984-02-17\nPhone: 415-555-0134",
         "5501288170\n7731004599\nLena Marchetti",
         "Our customer was told to buy gift cards. Has anyone seen this?",
+        *["wires from Lena Marchetti to Kestrel Motors LLC", "Devon Pike using dp71@mail.example"],
+        "Has Lena Marchetti sent money to Kestrel Motors LLC?",
+        "Who has seen account 5501288170, which is held by Devon Pike?",
+        "Payee Devon Pike, beneficiary Kestrel Motors LLC",
     ],
 )
 def test_direct_question_needs_no_selection(question):
@@ -123,6 +128,15 @@ def test_direct_question_accepts_a_selection():
         (f"Case summary FR-2291\n{NARRATIVE}", "FR-2291"),
         ("Our customers Sellers, Kite and Ponzi reported stolen checks", "Ponzi"),
         ("our customer driver reported a gift card scam", "driver"),
+        ("Devon Pike took $9,000 from Ada Moss", "Ada Moss"),
+        ("Ada Moss is being exploited by her nephew Devon Pike", "Ada Moss"),
+        ("Devon Pike cashed a check drawn on 7731004599", "7731004599"),
+        ("Who has seen account 5501288170, which received money from Ada Moss?", "Ada Moss"),
+        ("Has anyone seen account 5501288170 (re: Ada Moss)?", "Ada Moss"),
+        ("Has anyone seen the scammer who targeted Ada Moss?", "Ada Moss"),
+        ("Depositor: Ada Moss\nBeneficiary: Kestrel Motors LLC", "Ada Moss"),
+        ("Nuestra clienta Ada Moss recibió una llamada del 786-555-0155", "Ada Moss"),
+        ('{"victim_name": "Ada Moss", "beneficiary_account": "5501288170"}', "Ada Moss"),
         (CASE.format("Kite was scammed."), "Kite"),
         (CASE.format("Our customer Born reported it."), "Born"),
         (CASE.format("She got a call from Derek."), "Derek"),
@@ -182,6 +196,35 @@ def test_name_of_english_words_in_lower_case_can_be_selected_by_its_text():
         ("blessed hands circle", False)
     ]
     assert "blessed" not in query.pattern
+
+
+@pytest.mark.parametrize(
+    ("sentence", "name"),
+    [
+        ("she runs it as blessed hands circle.", "blessed hands circle"),
+        ("he works for safe harbor relief.", "safe harbor relief"),
+    ],
+)
+@pytest.mark.parametrize("select", ["all", "none"])
+def test_name_of_english_words_in_lower_case_is_listed(sentence, name, select):
+    query = parse_text(NARRATIVE + sentence, select)
+    assert name in [notice.text for notice in query.not_searched]
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        f"{NARRATIVE}Has anyone seen this or similar, she is Dana Whitfield SSN 536-22-8174",
+        "Who has seen account 61720394 Name Ida Brisk SSN 536-22-8174 DOB 01/22/1980",
+    ],
+)
+def test_tax_id_that_a_request_runs_on_into_is_no_candidate(question):
+    assert "536-22-8174" not in expect_candidates(question)
+    assert "8174" not in repr(create_ask(question, select="all"))
+
+
+def test_option_selects_an_account_by_its_digits():
+    assert format_subjects(CASE.format(""), parse_selection("2, 5501288170")) == " | ".join(PAYEE)
 
 
 @pytest.mark.parametrize("text", ["Osric Bellwether", "hunter22", "219-09-9999"])

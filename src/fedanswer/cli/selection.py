@@ -1,12 +1,16 @@
 """`--select`, and the prompt that replaces it at a terminal."""
 
 import argparse
+import re
 import sys
 from collections.abc import Callable, Sequence
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.selection import Candidate, Selection
 from fedanswer.member.spreadsheets import escape_for_terminal
+
+# A list has at most 200,000 rows, so a longer number is a candidate's text, such as an account.
+_NUMBERS = re.compile(r"[0-9]{1,6}(?: +[0-9]{1,6})*")
 
 
 def parse_selection(text: str) -> Selection:
@@ -21,7 +25,7 @@ def parse_selection(text: str) -> Selection:
             raise argparse.ArgumentTypeError("expected all, none, or numbers such as 1,3")
     selection: list[int | str] = []
     for item in items:
-        selection += map(int, item.split()) if item.replace(" ", "").isdecimal() else [item]
+        selection += map(int, item.split()) if _NUMBERS.fullmatch(item) else [item]
     return selection
 
 

@@ -53,13 +53,15 @@ def list_runs(sentence: list[Token]) -> Iterator[tuple[Token, Token, set[str]]]:
             features |= set() if last is first else {f"inner:{symbol}"}
 
 
-def find_runs(sentence: list[Token]) -> Iterator[tuple[Token, Token, float]]:
+def find_runs(
+    sentence: list[Token], min_log_odds: float = MIN_LOG_ODDS
+) -> Iterator[tuple[Token, Token, float]]:
     """Yield the first and last token, and the log odds, of the best runs that do not overlap."""
     runs = [
         (first, last, compute_log_odds("run", each)) for first, last, each in list_runs(sentence)
     ]
     covered: set[int] = set()
     for first, last, log_odds in sorted(runs, key=lambda run: -run[2]):
-        if log_odds > MIN_LOG_ODDS and covered.isdisjoint(range(first.index, last.index + 1)):
+        if log_odds > min_log_odds and covered.isdisjoint(range(first.index, last.index + 1)):
             covered.update(range(first.index, last.index + 1))
             yield first, last, log_odds

@@ -1,18 +1,30 @@
 """Gives notice of the conditions of a request that no query can express."""
 
 import re
+from itertools import pairwise
 
 from fedanswer.member.query.spans import Reason, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
 
-_NUMBER = r"(?:[$\u20ac\u00a3]|(?:USD|EUR|GBP) )? ?\d(?:[\d,.]*\d)?[km]?(?![\w/@-])"
+_NUMBER_WORD = (
+    r"(?:two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|[a-z]{3,5}teen|twice"
+    r"|(?:twen|thir|for|fif|six|seven|eigh|nine)ty|hundred|thousand|[mb]illion|dozen)\b"
+)
+_NUMBER = (
+    r"(?:(?:[$\u20ac\u00a3]|(?:USD|EUR|GBP) )? ?\d(?:[\d,.]*\d)?[km]?(?![\w/@-])"
+    rf"|\b(?:(?:an?|one) )?{_NUMBER_WORD})(?:[ -]{_NUMBER_WORD}){{0,6}}"
+)
 _COMPARISON = re.compile(
     r"(?i)(?:\b(?:over|under|above|below|exceed\w*|(?:\w+ )?than|at (?:least|most)|up to"
-    rf"|in excess of|(?:min|max)(?:imum)?(?: of)?|around|approx\w*\.?) |[<>]=? ?){_NUMBER}"
+    rf"|in excess of|(?:min|max)(?:imum)?(?: of)?|around|approx\w*\.?) (?:the (?=\$))?"
+    rf"|[<>]=? ?){_NUMBER}"
     rf"|\b(?:between|from) {_NUMBER} (?:and|to) {_NUMBER}|\$[\d,.]+k? ?(?:-|to) ?{_NUMBER}"
-    rf"|(?<![\w,.]){_NUMBER}(?:\+(?!\w)| (?:or|and) (?:more|less|up|above|below|higher|lower)\b)"
+    rf"|(?<![\w,.]){_NUMBER}(?:\+(?!\w)| (?:or|and) "
+    r"(?:more|less|up|over|under|above|below|(?:high|low|great|larg|small|few)er)\b)"
 )
+_PRONOUNS = frozenset([*WORDS["personal"], "they", "them", "their"])
+_DEMONSTRATIVES = frozenset(["this", "that", "these", "those", "above"])
 _PARTIAL_KINDS = ("last_four", "card_last_four", "prefix", "ip_range")
 _FRAGMENT = re.compile(
     r"\b(?i:(?:start|begin|end)(?:(?:s|n?ing)(?: with| in)?| with| in)"
@@ -32,7 +44,8 @@ def report_comparisons(question: Question, spans: list[Span]) -> list[Span]:
         inner = [span for span in spans if span.start < end and start < span.end]
         is_asked = tokens[-1].is_request or not (question.is_narrative or question.request)
         is_value = any(s.kind != "amount" and not s.value.isdigit() for s in inner)
-        is_value |= any(s.kind != "amount" and len(s.value) > 6 for s in inner)  # "under 48392017"
+        # "under 48392017", unlike "over 1000000"
+        is_value |= any(s.kind != "amount" and len(s.value.removesuffix("000")) > 6 for s in inner)
         if is_asked and not (is_value or any(t.is_consumed for t in tokens)):
             question.add_notice(*match.span(), Reason.COMPARISON)
             spans = [span for span in spans if span not in inner]
@@ -59,23 +72,45 @@ def report_fragments(question: Question, spans: list[Span]) -> bool:
 
 def report_missing_referent(question: Question, spans: list[Span]) -> bool:
     """Give notice of a "him" or "this account" that nothing precedes, and return if any."""
-    covered = {token for span in spans for token in span.tokens}
+    reference = _find_opening_pronoun(question, spans)
+    if not (reference or spans or question.sentences[1:]):
+        reference = _find_demonstrative(question)
+    if reference:
+        question.add_notice(reference[0].start, reference[-1].end, Reason.NO_REFERENT)
+        question.consume_range(reference[0].start, reference[-1].end)
+    return bool(reference)
+
+
+def _find_opening_pronoun(question: Question, spans: list[Span]) -> list[Token]:
+    """Return the pronoun that precedes every word that it could stand for."""
+    covered, pronouns = {token for span in spans for token in span.tokens}, _PRONOUNS
     for token in question.tokens:
-        word, following = token.word, question.get_sentence(token)[token.index + 1 :][:1]
-        is_reference = token.key in ("this", "that", "these", "those") and not spans
-        is_reference &= any(map(is_referent, following)) and not question.sentences[1:]
-        if is_reference or token.key in WORDS["personal"] | {"them"}:
-            if any(s.is_name and s.tokens[0].sentence_index > token.sentence_index for s in spans):
-                return False
-            end = following[0].end if is_reference else token.end
-            question.add_notice(token.start, end, Reason.NO_REFERENT)
-            question.consume_range(token.start, end)
-            return True
-        is_antecedent = word.is_content and not word.is_financial
-        is_antecedent |= bool(word.noun) and word.noun not in ("member", "bank")
-        if is_antecedent or token in covered or token.key in ("someone", "somebody"):
+        word = token.word
+        if token.key in pronouns:
+            later = (s for s in spans if s.tokens[0].sentence_index > token.sentence_index)
+            return [] if any(span.is_name for span in later) else [token]
+        is_antecedent = word.noun or (word.is_content and not word.is_financial)
+        if word.noun in ("member", "bank") or token.key in ("anyone", "anybody", "who"):
+            pronouns -= {"they", "their"}  # "Has anyone had their ATMs skimmed?"
+        elif is_antecedent or token in covered or token.key in ("someone", "somebody"):
             break
-    return False
+    return []
+
+
+def _find_demonstrative(question: Question) -> list[Token]:
+    """Return the "that account" of a sentence that mentions no account before it."""
+    stems: set[str] = set()
+    has_content = False
+    for token, noun in pairwise(question.tokens):
+        is_new = is_referent(noun) and noun.word.stem not in stems
+        # After other content, "that" can open a clause: "texts that customers get".
+        is_object = token.is_request and "preposition" in question.tokens[token.index - 1].tags
+        if token.key in _DEMONSTRATIVES and is_new and (is_object or not has_content):
+            return [token, noun]
+        stems.add(token.word.stem)
+        has_content |= token.word.is_content and not token.word.is_financial
+        has_content |= token.word.noun not in ("", "member", "bank")
+    return []
 
 
 def is_referent(token: Token) -> bool:

@@ -1,13 +1,17 @@
 """Finds the wording that suggests the asker's own customer, staff, case or secret."""
 
+import re
+
 from fedanswer.member.query.spans import STATED_WEIGHT, Role, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import WORDS, get_cue
+from fedanswer.member.query.vocabulary import WORDS, get_cue, get_noun
 
 MAX_SECRET_LENGTH = 8
 MAX_LABEL_WORDS = 4
 
 _INDEFINITE_WORDS = frozenset(["a", "an", "any", "your", "other", "another", "which", "what"])
+# The first word of a key of pasted JSON or of a log: "victim_name", "customerName".
+_FIELD_NAME = re.compile(r"\b([A-Za-z][a-z]+)[_A-Z]\w{1,40}\"? ?[:=]")
 
 
 class OwnCues:
@@ -19,6 +23,9 @@ class OwnCues:
         # In a request, a noun counts only as the cue of its own name: "any customer complaints".
         tokens = [token for token in self.nouns if not token.is_request]
         tokens += [token for token in question.tokens if "own" in token.tags]
+        for match in _FIELD_NAME.finditer(question.text):
+            if _is_own_role(get_noun(match[1].lower())):
+                tokens += question.get_tokens(*match.span(1))
         tokens.sort(key=lambda token: -token.start)
         self._starts = {token.sentence_index: token.start for token in tokens}
         told_starts = (token.start for token in tokens if not token.is_request)
@@ -34,6 +41,9 @@ class OwnCues:
         ):
             return True
         if not first.is_request and self._told_start < span.start:  # Such as a form's heading.
+            return True
+        is_named = span.list_keys_before(2) in (["is", "she"], ["is", "he"])
+        if is_named and self._question.is_narrative:  # The pronoun refers to the story.
             return True
         start = self._starts.get(first.sentence_index)
         if span.is_name or span.kind in ("phrase", "amount", "birth_date"):
@@ -61,13 +71,16 @@ class OwnCues:
     def _is_own_noun(self, token: Token) -> bool:
         """Return whether `token` is like "victim", unlike in "any member" or "a customer named"."""
         before = self._question.get_sentence(token)[max(0, token.index - 2) : token.index]
-        cue = get_cue("noun", token.word.noun)
         # In a request, a plural means the members or their customers.
         is_request = token.is_request or len(self._question.sentences) == 1
         is_general = is_request and token.key != token.word.noun
         is_general &= not any("own" in each.tags for each in before)
-        is_own = cue.role >= Role.CUSTOMER and cue.weight > STATED_WEIGHT
-        return is_own and not (is_general or _is_indefinite(before))
+        return _is_own_role(token.word.noun) and not (is_general or _is_indefinite(before))
+
+
+def _is_own_role(noun: str) -> bool:
+    cue = get_cue("noun", noun)
+    return cue.role >= Role.CUSTOMER and cue.weight > STATED_WEIGHT
 
 
 def _is_indefinite(before: list[Token]) -> bool:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import dropwhile, groupby
 
 from fedanswer.common.protocol.query import Subject
-from fedanswer.member.query.caseless import is_caseless
+from fedanswer.member.query.caseless import find_runs, is_caseless
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.name_grammar import has_marking_capitals
 from fedanswer.member.query.names import extend_name
@@ -18,6 +18,7 @@ from fedanswer.member.query.spans import Confidence, Reason, Span
 from fedanswer.member.query.tokens import Question, Token
 
 MAX_UNKNOWN_WORDS = 4  # More in lower case, in a text with capitals, are its jargon.
+MIN_NOTICE_LOG_ODDS = -3  # journal/selection.md
 _PARTY_PREPOSITIONS = frozenset(["to", "from", "for", "by", "via", "with", "re"])
 # The features of a place, a public body, a well-known brand or a scheme.
 _DESCRIBING_FEATURES = frozenset(
@@ -31,6 +32,19 @@ def report_remaining_names(question: Question, selected: list[Span]) -> None:
         _report_affiliation(question, span)
     for span in find_remaining_names(question, selected, question.is_narrative):
         question.add_notice(span.start, span.end, Reason.SETTING, Subject(name=span.value))
+    for span in list(_find_caseless_names(question, selected)) if question.is_narrative else ():
+        question.add_notice(span.start, span.end, Reason.CASELESS, Subject(name=span.value))
+
+
+def _find_caseless_names(question: Question, selected: list[Span]) -> Iterator[Span]:
+    """Yield the runs of ordinary words that are too unlikely to be candidates, and may be names."""
+    covered = {token for span in selected for token in span.tokens} | question.noticed_tokens
+    for sentence in filter(is_caseless, question.sentences):
+        for first, last, _ in find_runs(sentence, MIN_NOTICE_LOG_ODDS):
+            span = question.create_span(first.start, last.end, "name")
+            is_term = span.is_collocation or any(token.word.is_financial for token in span.tokens)
+            if span.tokens[1:] and covered.isdisjoint(span.tokens) and not is_term:
+                yield span
 
 
 def find_remaining_names(question: Question, spans: list[Span], is_case: bool) -> Iterator[Span]:

@@ -82,7 +82,7 @@ def read_question(question: Question, today: date | None = None) -> Reading:
             question.consume_range(span.start, span.end)
     likely = select_alternatives(question, list_likely_spans(question, others), others)
     doubtful = list_doubtful_spans(question, cues, spans, likely)
-    is_required = is_selection_required(question, cues, likely, doubtful)
+    is_required = is_selection_required(question, cues, likely, doubtful, list(withheld))
     for span in locations:
         if not (is_required and span in doubtful):
             _withhold_span(question, span, Reason.SETTING)

@@ -4,7 +4,7 @@ A rule here may require a selection. None makes one (journal/selection.md).
 """
 
 from collections.abc import Iterator
-from itertools import takewhile
+from itertools import pairwise, takewhile
 
 from fedanswer.common.protocol.query import MASKED_KINDS
 from fedanswer.member.query.confidence import is_subject_requested
@@ -12,7 +12,7 @@ from fedanswer.member.query.own_cues import OwnCues
 from fedanswer.member.query.patterns import list_content_tokens
 from fedanswer.member.query.qualifiers import NARROWING_KINDS
 from fedanswer.member.query.remaining_names import find_remaining_names
-from fedanswer.member.query.spans import Confidence, Reason, Role, Span
+from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import get_cue
 from fedanswer.member.text.words import compact_text
@@ -21,6 +21,8 @@ Mentions = list[Span]  # Of one candidate. The first is its fullest.
 
 MIN_CODE_LENGTH = 5
 MAX_LIST_WORDS = 8
+
+_ASIDE_OPENERS = frozenset(["who", "which", "that", "re"])
 
 
 def withhold_private_spans(
@@ -56,7 +58,11 @@ def _list_unasked(question: Question, cues: OwnCues, spans: list[Span]) -> Itera
     for span in filter(_is_masked, spans):
         owner = span.owner if span.owner and span.owner.tokens[-1] in span.before else span
         is_told = start < span.start < end if span.tokens[0].is_request else has_request
-        if is_told or cues.has_cue(span) or cues.has_cue(owner):
+        # Without punctuation, a request runs on into a pasted record: "account N Name X SSN ...".
+        is_pasted = owner.get_key_before() == "name" and any(
+            each.tokens[-1] in owner.before[1:2] for each in spans
+        )
+        if is_told or is_pasted or cues.has_cue(span) or cues.has_cue(owner):
             yield span
 
 
@@ -110,7 +116,11 @@ def _may_identify(span: Span) -> bool:
 
 
 def is_selection_required(
-    question: Question, cues: OwnCues, subjects: list[Span], doubtful: list[Span]
+    question: Question,
+    cues: OwnCues,
+    subjects: list[Span],
+    doubtful: list[Span],
+    withheld: list[Span],
 ) -> bool:
     """Return whether the text may mention someone whom it does not ask about."""
     if len(subjects) == 1 and not doubtful and _is_object(question, subjects[0]):
@@ -119,9 +129,11 @@ def is_selection_required(
         return bool(subjects or doubtful)
     told = [span for span in subjects if not span.tokens[0].is_request]
     heads = [s for s in subjects if not s.owner and s.kind not in ("amount", *NARROWING_KINDS)]
-    is_record = any(_is_masked(span) and span.owner and span.owner.is_name for span in subjects)
+    is_record = any(_is_masked(s) and s.owner and s.owner.is_name for s in subjects + withheld)
     is_record &= question.keys.isdisjoint(("and", "or"))  # It is pasted, and no item of a list.
     if heads[1:] and (is_record or (len(told) < len(subjects) and any(s.is_name for s in told))):
+        return True
+    if any(_are_in_different_roles(question, *pair) for pair in pairwise(heads)):
         return True
     if not (told and question.sentences[1:]):
         return False
@@ -139,6 +151,39 @@ def is_selection_required(
     return is_for_pattern or (is_prose and (len(heads) > 1 or not question.request))
 
 
+def _are_in_different_roles(question: Question, first: Span, second: Span) -> bool:
+    """Return whether the text relates two adjacent subjects, of which either can be a victim.
+
+    A list ("X or Y") and a search phrase ("wires from X to Y") do not.
+    """
+    between = question.get_tokens(first.end, second.start)
+    keys = {token.key for token in between}
+    if not keys.isdisjoint(("or", "like")):
+        return False
+    if first.tokens[0].is_request:  # "account N, which received money from X", not "held by X"
+        is_holder = second.cue.role is Role.PARTY and second.cue.weight > STATED_WEIGHT
+        return second.is_name and not (is_holder or keys.isdisjoint(_ASIDE_OPENERS))
+    is_other_accused = any(_is_accused(token.word.noun) for token in between)
+    if is_other_accused and first.is_name and not _is_accused(first.noun):  # "Remitter X, payee Y"
+        return True
+    is_remark = any("(" in token.gap for token in between[:1])
+    return not is_remark and any(map(_is_predicate, between))
+
+
+def _is_accused(noun: str) -> bool:
+    cue = get_cue("noun", noun)
+    return cue.role is Role.PARTY and cue.weight > STATED_WEIGHT
+
+
+def _is_predicate(token: Token) -> bool:
+    """Return whether `token` can be a finite verb. Any word of another language can."""
+    word = token.word
+    is_verb = word.is_verb and not (word.noun or word.key.endswith("ing"))
+    is_verb |= token.text.islower() and len(word.key) > 3 and not word.is_english
+    is_plain = word.is_content and not (word.is_financial or token.is_consumed)
+    return "auxiliary" in word.tags or (is_verb and is_plain)
+
+
 def _is_object(question: Question, span: Span) -> bool:
     """Return whether the text is one request for `span`: "Who has seen customer ID 88213377?"."""
     content = list_content_tokens(question.sentences)
@@ -146,6 +191,7 @@ def _is_object(question: Question, span: Span) -> bool:
     is_direct &= not any(token.tags & {"own", "scheme"} for token in span.before)  # "cases like X"
     if content and content[-1].start >= span.end:  # Unlike "Re case 88412, any romance scams?"
         is_direct &= any("request" in token.tags for token in span.before)
+    is_direct &= span.cue.role < Role.VICTIM or span.cue.position == "noun"  # "who targeted X"
     is_owner = span.tokens[-1].text.lower().endswith("'s")
     return is_direct and not is_owner and all(token.is_request for token in question.tokens)
 

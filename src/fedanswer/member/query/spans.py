@@ -51,6 +51,7 @@ class Reason(StrEnum):
     MASKED = f"Cards, tax IDs and identity numbers in a description are not sent. {_SELECTION_HINT}"
     UNSELECTED = "It was not selected."
     SETTING = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
+    CASELESS = "It was read as words of the pattern. If it is a name, select it by its text."
     COMPARISON = "Amounts and counts are not compared, so records can match outside this bound."
     NO_REFERENT = "The question does not say who or what this is, and each one is read alone."
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
