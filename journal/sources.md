@@ -43,6 +43,13 @@ The caller declares identity and mode, and the silo refuses where an undeclared 
 `tests/ingest/test_model.py` runs seeded histories of four sources on the production code, and shows that it fails without each of eight safeguards.
 The tests of similarity and of repeated files were deleted with that code. Their triggers are now refusals, in `tests/ingest/test_sources.py`.
 
+## Cost
+
+One run of `benchmarks.snapshot` with 1M documents and 4 import processes, on 32 cores with a load average near 40: the first snapshot took 143 s, an unchanged one 31 s (0.22)
+and the next one 19 s (0.14). The target is 0.2. The silo grew by 533 MiB during the second, probably from the first one's merges, and by 42 MiB during the third.
+The client's parsing bounds an unchanged snapshot, so more import processes raise the ratio. A check that spares unmarked rows a query then took the client from 17 to 7 µs a row,
+under varying load; the whole benchmark was not repeated. Skipping a file by its digest was not built: it would omit the import's notices, and help no export that has one change.
+
 ## Limits that no fix can remove
 
 Both follow from erasure: a retraction of an earlier release left only hashes, and the text that would tell records apart is gone.
