@@ -30,13 +30,13 @@ from fedanswer.importers.source import (
     check_cell_count,
     check_text_length,
 )
+from fedanswer.labels.boundaries import ALPHANUMERIC_RUN
 from fedanswer.labels.grids import CellKind, classify_cell, format_table, join_paragraphs
 
 _MAX_PREFIX_LENGTH = 200
 _MAX_DIVIDED_WORDS = 1000
 _PUNCTUATED_END = re.compile(r"[^\W_][.,]")
 _AMOUNT_END = re.compile(r"[$\u20ac\u00a3] ?[\d,.]+\Z")
-_WORD = re.compile(r"[^\W_]+")
 
 
 @dataclass
@@ -222,7 +222,7 @@ def add_alias_ids(document: Document, ids: Iterable[str]) -> Document:
 
 
 def list_words(text: str) -> list[str]:
-    return _WORD.findall(normalize("NFKC", text))
+    return ALPHANUMERIC_RUN.findall(normalize("NFKC", text))
 
 
 def assign_flat_id(document: Document, flat: Document) -> Document:

@@ -24,7 +24,7 @@ Cells = Sequence[object]
 
 _NARRATIVE = re.compile(r"\S \S+ \S+ \S*(?:[.!?]|\d{7})|\w\.$")
 _DIGIT = re.compile(r"\d")
-_SENTENCE_END = re.compile(r" \S+ \S+[.!]$")
+_PROSE_ENDING = re.compile(r" \S+ \S+[.!]$")
 _REPORT_STAMP = re.compile(r"confidential|internal", re.I)  # Any report's title may have one.
 _AUTHORITY = re.compile(
     r"\b(?:aml|attorney|audit|bsa|compliance|counsel|court|enforcement|hr|human resources|legal"
@@ -247,5 +247,5 @@ def _names_text(cell: object, column_map: ColumnMap) -> bool:
 def _is_heading(cell: object) -> bool:
     is_short = isinstance(cell, str) and len(cell) <= MAX_HEADING_LENGTH
     return (
-        is_short and not normalize_name(cell)[:1].isdigit() and not _SENTENCE_END.search(str(cell))
+        is_short and not normalize_name(cell)[:1].isdigit() and not _PROSE_ENDING.search(str(cell))
     )

@@ -27,6 +27,7 @@ from fedanswer.importers.marking_words import (
     normalize_name,
     split_name,
 )
+from fedanswer.labels.boundaries import LETTER_RUN
 
 MAX_LEGEND_VALUE_LENGTH = 80
 
@@ -83,7 +84,7 @@ _STATUS_FIELD = re.compile(r"(?:account|assignee|author|card|customer|user)s? (?
 
 
 def list_name_words(name: str) -> list[str]:
-    return re.findall(r"[^\W\d_]+", split_name(_SYSTEM_PREFIX.sub("", name)).lower())
+    return LETTER_RUN.findall(split_name(_SYSTEM_PREFIX.sub("", name)).lower())
 
 
 def has_other_subject(words: list[str]) -> bool:

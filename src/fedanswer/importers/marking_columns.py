@@ -14,6 +14,7 @@ from fedanswer.importers.marking_words import (
     split_name,
 )
 from fedanswer.importers.options import ColumnMap
+from fedanswer.labels.boundaries import LETTER_RUN
 
 # A row with only empty SAR columns is a SAR that has no number yet, or a note that has no SAR.
 UNCERTAIN_TYPE = object()
@@ -242,7 +243,7 @@ def _classify_name(name: str) -> tuple[bool, ...]:
     is_share = any(map(_SHARE.fullmatch, spellings)) and not (hint and "/" in hint[0])
     is_level = any(map(_LEVEL.fullmatch, spellings))
     own_name = NEGATED_VALUE.sub("", split_name(_NAMESPACE.sub("", name)))
-    words = " ".join(re.findall(r"[^\W\d_]+", own_name))
+    words = " ".join(LETTER_RUN.findall(own_name))
     has_other_subject = _OTHER_SUBJECT.search(_OBJECT.sub("", split_name(name)))
     is_about_record = RECORD_WORDS.issuperset(_OBJECT.sub("", words).lower().split())
     if (has_other_subject or not is_about_record) and not _PLAIN_MARKING.search(words):

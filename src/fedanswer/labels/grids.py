@@ -11,6 +11,7 @@ from enum import IntEnum
 from functools import lru_cache
 from itertools import groupby, zip_longest
 
+from fedanswer.labels.boundaries import ALPHANUMERIC_RUN, LETTER_RUN
 from fedanswer.labels.phrases import get_heading_kind, read_phrases
 
 MAX_LABEL_WORDS = 8
@@ -19,7 +20,6 @@ MAX_REPEATED_LENGTH = 400  # A header is repeated for each record.
 
 Row = Sequence[str]
 
-_WORD = re.compile(r"[^\W\d_]+")
 _VALUE_SHAPE = re.compile(r"\d{3}|[^\W\d]\d\d|\d[^\W\d]|[@$!]|://")
 # Words of headings whose values the scanner needs no label for.
 _HEADING_WORDS = """action address alias amount analyst answer balance bank beneficiary birth branch
@@ -78,7 +78,7 @@ def classify_cell(text: str) -> CellKind:
 
 @lru_cache(maxsize=4096)
 def _classify_words(text: str, known_words: frozenset[str]) -> CellKind:
-    words = _WORD.findall(text.lower())
+    words = LETTER_RUN.findall(text.lower())
     if not 0 < len(words) <= MAX_LABEL_WORDS:
         return CellKind.UNKNOWN if text in ("", "#") else CellKind.VALUE
     if ": " in text:
@@ -87,8 +87,10 @@ def _classify_words(text: str, known_words: frozenset[str]) -> CellKind:
     if known_words is not _KNOWN_WORDS and (
         added := _KNOWN_WORDS.intersection(words) - known_words
     ):
-        text = _WORD.sub(lambda word: word[0] + word[0][-1] * 2 * (word[0].lower() in added), text)
-        words = _WORD.findall(text.lower())  # Misspelled, the added words are in no label.
+        text = LETTER_RUN.sub(
+            lambda word: word[0] + word[0][-1] * 2 * (word[0].lower() in added), text
+        )
+        words = LETTER_RUN.findall(text.lower())  # Misspelled, the added words are in no label.
     is_phrase = is_known or text[1:].partition(" ")[2].islower()  # "SSN of holder", "PIN given".
     ends = range(1 if is_phrase else len(words), len(words) + 1)
     kinds = {get_heading_kind(text), *(get_heading_kind(" ".join(words[:end])) for end in ends[:2])}
@@ -99,19 +101,19 @@ def _classify_words(text: str, known_words: frozenset[str]) -> CellKind:
 
 def has_heading_words(text: str) -> bool:
     """Return whether all the words of `text`, or all but one of several, occur in headings."""
-    words = _WORD.findall(text.lower())
+    words = LETTER_RUN.findall(text.lower())
     return len(set(words) - _known_words.get()) <= (len(words) > 1)
 
 
 def _has_known_words(text: str) -> bool:
     """Such a label is omitted if it has no value, because it would label the text that follows."""
-    return _known_words.get().issuperset(re.findall(r"[^\W_]+", text.lower()))
+    return _known_words.get().issuperset(ALPHANUMERIC_RUN.findall(text.lower()))
 
 
 def is_bare_label(text: str) -> bool:
     """Return whether `text` is a label with no other words, such as `Passport number`."""
     return classify_cell(text) == CellKind.LABEL and (
-        text.endswith(":") or _known_words.get().issuperset(_WORD.findall(text.lower()))
+        text.endswith(":") or _known_words.get().issuperset(LETTER_RUN.findall(text.lower()))
     )
 
 

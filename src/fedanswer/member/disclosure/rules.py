@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import cache, cached_property
 from pathlib import Path
 
+from fedanswer.labels.boundaries import ALPHANUMERIC_RUN
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.text.scanning import hash_scanner_sources
 from fedanswer.member.text.words import UNSPACED
@@ -50,7 +51,7 @@ class DisclosureRules:
     def withhold_expressions(self) -> list[re.Pattern[str]]:
         patterns = [_compile_pattern("withhold_patterns", each) for each in self.withhold_patterns]
         for phrase in self.withhold_phrases:
-            source = r"[\W_]*".join(re.findall(r"[^\W_]+", normalize_text(phrase)))
+            source = r"[\W_]*".join(ALPHANUMERIC_RUN.findall(normalize_text(phrase)))
             source = source and f"(?:{_START}){source}(?:{_END})"
             patterns.append(_compile_pattern("withhold_phrases", source))
         return patterns

@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, NotSearched, Subject
+from fedanswer.labels.boundaries import WORD
 from fedanswer.member.disclosure import split_sentences
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason, Span, SpanKind
 from fedanswer.member.query.vocabulary import WORDS
-from fedanswer.member.text.boundaries import WORD
 from fedanswer.member.text.lexicon import parse_words
 
 MAX_QUESTION_WORDS = 3000

@@ -3,9 +3,9 @@
 import re
 
 from fedanswer.common.protocol.query import Part
+from fedanswer.labels.boundaries import WORD
 from fedanswer.labels.grids import has_heading_words
 from fedanswer.member.query.lexicon import get_word
-from fedanswer.member.text.boundaries import WORD
 
 # A longer number is an account or a phone, and seldom a password.
 _WORD_AND_DIGITS = re.compile(r"(?<![\w.:@/-])([A-Za-z]+):(\d{4,9})(?![\w.:@/-])")

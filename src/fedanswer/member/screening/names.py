@@ -3,12 +3,12 @@
 import re
 from itertools import pairwise
 
+from fedanswer.labels.boundaries import LETTER_WORD
 from fedanswer.labels.grids import is_bare_label
 from fedanswer.member.disclosure import find_redactions
 from fedanswer.member.names.keys import PARTICLES
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.screening.results import Notice
-from fedanswer.member.text.boundaries import LETTER_WORD
 
 MAX_NAME_WORDS = 24
 MAX_MATCHED_SUFFIX_WORDS = 2  # With more words after it, a name is not even a possible match.

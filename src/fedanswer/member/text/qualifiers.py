@@ -7,10 +7,10 @@ unknown wording lowers a grade and removes no record. Editing these lists change
 import re
 from collections.abc import Container
 
+from fedanswer.labels.boundaries import LETTER_RUN
 from fedanswer.member.text.lexicon import parse_words
 
 _MAX_NAME_WORDS = 4
-_WORD = re.compile(r"[^\W\d_]+")
 _CLAUSE_BREAK = re.compile(r"[\n|;]|(?<=\w{4})[.!?] |(?<=[\d)])[.!?] ")
 _FIELD_LABEL = re.compile(r"(?:^|[\n|;,.])([^\n|;,.:]+):[ \t\"]*\Z")
 # A mention can continue over a line break or rare words, which are no part of its first name.
@@ -59,7 +59,7 @@ _IMPERSONAL_LABELS = parse_words(
 
 
 def _list_words(text: str) -> list[str]:
-    return _WORD.findall(text.lower())
+    return LETTER_RUN.findall(text.lower())
 
 
 def list_party_words(text: str) -> frozenset[str]:
@@ -78,7 +78,7 @@ def _has_only_attributes(clause: str, known_words: Container[str], allows_names:
         word.lower() in _ATTRIBUTE_WORDS
         or word.lower() in known_words
         or (allows_names and word[0].isupper() and (len(word) < 3 or not word.isupper()))
-        for word in _WORD.findall(clause)
+        for word in LETTER_RUN.findall(clause)
     )
 
 

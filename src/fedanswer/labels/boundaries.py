@@ -1,4 +1,4 @@
-"""The definition of a word as written. `words.split_words` derives index terms, and is separate.
+"""The definition of a word as written. Index terms are separate: `member.text.words`.
 
 Sentences have one definition too: `fedanswer.member.disclosure.split_sentences`.
 """
@@ -19,3 +19,6 @@ def _compile_word(character: str) -> re.Pattern[str]:
 WORD = _compile_word(rf"[\w{_MARKS}]")
 # The same without digits and underscores, which separate such words.
 LETTER_WORD = _compile_word(rf"(?:[^\W\d_]|(?!\d)[{_MARKS}])")
+# The parts of a word, for readers that look up labels: "DOB", "Acct" and "No" in "DOB/Acct-No".
+LETTER_RUN = re.compile(r"[^\W\d_]+")
+ALPHANUMERIC_RUN = re.compile(r"[^\W_]+")  # Derived document IDs depend on it.
