@@ -3,21 +3,29 @@
 ## Problem
 
 A silo that was short of memory mapped its index. A page that the disk returned altered could then hide a holder until the hourly pass.
-[Four ways to verify a mapping](bug-decayed-index-column.md) failed, because a process cannot notice that the kernel has read a page again.
+[Four ways to verify a mapping](bug-decayed-index-column.md) failed, because a process cannot notice that the kernel has read a mapped page again.
 
 ## Decision
 
-The mapped mode is deleted. Each index is copied to private memory and verified there, and only the records, which have checksums, stay mapped.
-An index that does not fit is treated as a full disk is: the import, merge or start fails with `insufficient_memory`, and changes nothing.
+An index that fits beside the reserve for imports is copied to private memory and verified there, as before. Any other lies in anonymous memory that is registered with `userfaultfd`.
+The first read of a 64 KiB block faults to a thread, which reads it from the file, checks its checksum and marks it `MADV_FREE`. Linux then evicts it as it would a page of a file,
+and the next read faults again. So the process does notice each read from the disk, and no search kernel changed.
 
-Refusing to map was rejected earlier, since another process could then stop a silo. Two things limit that now. A running silo keeps its memory, and goes on answering and
-retracting. And the reserve fell from at least a quarter of the machine to a sixteenth, at most 1 GiB, so most silos that mapped their index now hold it.
+- The blocks' checksums are computed when the segment is opened, from the bytes that pass the columns' checksums. The file format is the same.
+- The handler is compiled and never takes the GIL, because the faulting thread may hold it.
+- A faulting thread cannot be given an error. It gets the altered block, and a flag fails the search afterwards, as for a modified file. The silo then repeats its start.
+- Faults in user mode need no privilege from Linux 5.11 on. Where a seccomp filter denies the call, the index is copied with a small reserve, or refused with `insufficient_memory`.
 
 ## Rejected
 
-- **A verifying page cache in the kernels.** It would serve an index of any size, but replaces every pointer into a column, on the critical path.
-- **Mapping, with every search reported as incomplete.** The member would be missed in every answer, with a less clear cause.
+- **Refusing every index that does not fit.** This was built first, with the reserve cut to a sixteenth of the memory and at most 1 GiB. It stopped silos that 0.4.0 served, also when
+  a neighbour took the memory. It refused imports that restrict a record, and the merges that erase retracted text. And an index could take the memory that an import needs.
+- **A verifying page cache in the kernels.** It replaces every pointer into a column, on the critical path. It was wrongly thought to be the only way to verify on demand.
+- **Searching two copies and comparing the replies.** It doubles the disk, the page cache and the CPU of the silos that have least. Not built.
+- **`mlock` on fault, and verifying the new pages after each batch.** The default `RLIMIT_MEMLOCK` is 8 MiB. Not built.
+- **Mapping, with every search reported as incomplete.** Every answer would have a notice.
 
 ## Cost
 
-A silo whose index exceeds its memory no longer starts. Several silos on one machine cannot overcommit it through the page cache.
+A block's first read takes 180 to 270 µs from the page cache, in three passes over 64 MiB on a busy machine. A block that is present costs nothing more.
+Each paged segment has one thread, so its faults do not overlap. A silo that pages was not measured under load.

@@ -1,9 +1,10 @@
 """A damaged collection gives exactly the results of the intact one, or an error that names it."""
 
+import mmap
 import os
 import shutil
 from collections import Counter
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from random import Random
 
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index import importing, memory, merging, scrubbing
+from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.segment import Segment
 from tests.damage import damage_file, flip_bit, list_nonempty_files
 from tests.index.support import (
@@ -220,17 +222,48 @@ def test_decayed_text_offset_quotes_no_unmasked_byte(tmp_path, is_mapped, monkey
 @pytest.mark.parametrize("is_mapped", [True], indirect=True)
 def test_decayed_term_never_hides_its_holder(tmp_path, is_mapped, monkeypatch, step):
     monkeypatch.setattr(memory, "_list_limits", lambda: [(64 << 30, 32 << 30)])
-    assert_holder_survives_decay(tmp_path, step)
+    with open_decayed_collection(tmp_path, step) as collection:
+        assert find_ids(collection, "mule") == ["1"]
+
+
+def evict_index(collection):
+    """Discard the paged index, as Linux does when memory is short."""
+    for view in collection.store.snapshot.views:
+        view.segment.paged_memory.content.base.obj.madvise(mmap.MADV_DONTNEED)
 
 
 @pytest.mark.parametrize("is_mapped", [True], indirect=True)
-def test_decayed_term_hides_no_holder_when_little_memory_is_spare(tmp_path, is_mapped, monkeypatch):
-    monkeypatch.setattr(memory, "_list_limits", lambda: [(8 << 30, 1 << 30)])
-    assert_holder_survives_decay(tmp_path, "import")
+def test_index_that_exceeds_memory_is_imported_merged_and_served(tmp_path, is_mapped, monkeypatch):
+    monkeypatch.setattr(memory, "_list_limits", lambda: [(8 << 30, 0)])
+    for step in (fill_collection, Collection.compact, Collection.scrub_files):
+        with open_collection(tmp_path) as collection:
+            evict_index(collection)
+            step(collection)
+            evict_index(collection)
+            assert_expected_results(collection)
+
+
+@pytest.mark.parametrize("step", ["import", "merge", "start"])
+@pytest.mark.parametrize("is_mapped", [True], indirect=True)
+def test_decayed_term_hides_no_holder_of_an_index_that_exceeds_memory(
+    tmp_path, is_mapped, monkeypatch, step
+):
+    monkeypatch.setattr(memory, "_list_limits", lambda: [(8 << 30, 0)])
+    with open_decayed_collection(tmp_path, step) as collection:
+        evict_index(collection)
+        with expect_error("corrupt_segment"):
+            find_ids(collection, "mule")
+        assert collection.is_damaged
+    with open_collection(tmp_path) as collection:
+        collection.rebuild_index()
+        assert find_ids(collection, "mule") == ["1"]
 
 
 @pytest.mark.parametrize("is_mapped", [True], indirect=True)
-def test_index_that_exceeds_memory_is_refused_and_nothing_is_lost(tmp_path, is_mapped, monkeypatch):
+def test_index_without_memory_or_paging_is_refused_and_nothing_is_lost(
+    tmp_path, is_mapped, monkeypatch
+):
+    monkeypatch.setattr("fedanswer.member.index.segment.is_paging_available", lambda: False)
     with monkeypatch.context() as patch:
         with open_collection(tmp_path) as collection:
             fill_collection(collection)
@@ -246,7 +279,8 @@ def test_index_that_exceeds_memory_is_refused_and_nothing_is_lost(tmp_path, is_m
     assert reopen_collection(tmp_path) == "intact"
 
 
-def assert_holder_survives_decay(directory, step):
+@contextmanager
+def open_decayed_collection(directory, step):
     with ExitStack() as stack:
         collection = stack.enter_context(open_collection(directory))
         collection.add_documents([Document("1", "Mule.")])
@@ -256,7 +290,7 @@ def assert_holder_survives_decay(directory, step):
             stack.close()
             collection = stack.enter_context(open_collection(directory))
         decay_column(next(directory.glob("segments/*")), "term_hashes", 0, 1)
-        assert find_ids(collection, "mule") == ["1"]
+        yield collection
 
 
 def test_limit_of_a_control_group_bounds_private_memory(tmp_path, monkeypatch):
@@ -269,6 +303,7 @@ def test_limit_of_a_control_group_bounds_private_memory(tmp_path, monkeypatch):
         (directory / "memory.stat").write_text(f"anon {30 << 20}\ntotal_rss {30 << 20}\n")
     monkeypatch.setattr(memory, "_CGROUP_ROOT", tmp_path)
     assert (100 << 20, 70 << 20) in memory._list_limits()
-    memory.check_spare_memory(60 << 20)
+    assert not memory.has_spare_memory(21 << 20)
+    memory.check_available_memory(60 << 20)
     with expect_error("insufficient_memory"):
-        memory.check_spare_memory(65 << 20)
+        memory.check_available_memory(65 << 20)

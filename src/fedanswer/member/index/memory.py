@@ -6,19 +6,28 @@ from pathlib import Path
 
 from fedanswer.common.errors import ProtocolError
 
-# Searches and the page cache keep this fraction of each limit, up to this size.
-_RESERVE_DIVISOR, _MAX_RESERVE_BYTES = 16, 1 << 30
+IMPORT_RESERVE_BYTES = 6 << 30
+# Without paging, searches and the page cache keep this fraction of each limit, up to this size.
+_MIN_RESERVE_DIVISOR, _MIN_RESERVE_BYTES = 16, 1 << 30
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
-def check_spare_memory(byte_count: int) -> None:
-    """Raise unless `byte_count` leaves a reserve, of the machine and of each control group."""
+def has_spare_memory(byte_count: int) -> bool:
+    """Return whether `byte_count` leaves a reserve, of the machine and of each control group."""
+    return all(
+        available - byte_count >= max(total // 4, min(total // 2, IMPORT_RESERVE_BYTES))
+        for total, available in _list_limits()
+    )
+
+
+def check_available_memory(byte_count: int) -> None:
+    """Raise unless `byte_count` leaves the minimum reserve. Call this if paging is unavailable."""
     for total, available in _list_limits():
-        spare_bytes = max(available - min(total // _RESERVE_DIVISOR, _MAX_RESERVE_BYTES), 0)
+        spare_bytes = max(available - min(total // _MIN_RESERVE_DIVISOR, _MIN_RESERVE_BYTES), 0)
         if byte_count > spare_bytes:
             message = (
                 f"An index segment needs {byte_count:,} bytes of memory, and {spare_bytes:,} of "
-                f"{total:,} are spare. Add memory, or raise the control group's limit."
+                f"{total:,} are spare. Add memory, or allow the system call userfaultfd."
             )
             raise ProtocolError("insufficient_memory", message)
 

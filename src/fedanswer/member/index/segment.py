@@ -26,7 +26,9 @@ from fedanswer.common.config import PRIVATE_MODE, sync_directory
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.logs import log_event
 from fedanswer.member.index.kernels.layout import COLUMN_DTYPES, Array, Columns
-from fedanswer.member.index.memory import check_spare_memory
+from fedanswer.member.index.kernels.page_faults import BLOCK_BYTES, BLOCK_DTYPE
+from fedanswer.member.index.memory import check_available_memory, has_spare_memory
+from fedanswer.member.index.paging import PagedMemory, is_paging_available
 
 SEGMENT_SUFFIX = ".segment"
 STORE_COLUMNS = Columns._fields[: Columns._fields.index("reference_slots")]
@@ -103,12 +105,14 @@ class Segment:
     Only small collections have uncompressed segments. Their `content` is a private copy, which
     damage to the file cannot reach. A compressed segment's `content` maps the file, so its readers
     call `check_mapping` or `verify_mapping`. Once either has raised, `is_damaged` stays true.
-    `load_index` moves all its `columns` but the records, which have checksums, to private memory.
+    `load_index` moves all its `columns` but the records, which have checksums, to private memory,
+    or to `paged_memory` if that is short.
     """
 
     def __init__(self, path: Path) -> None:
         self.path, self.name = path, path.stem
         self.may_be_committed = self.is_damaged = self.maps_deleted_file = False
+        self.paged_memory: PagedMemory | None = None
         self.handle_damage: Callable[[], None] = lambda: None
         self._verified_ranges: list[tuple[int, int, int]] = []  # Offset, size and checksum.
         try:
@@ -160,7 +164,7 @@ class Segment:
         return [column.ctypes.data for column in self.columns]
 
     def load_index(self) -> None:
-        """Call this before any view exists. It raises if the index does not fit in memory.
+        """Call this before any view exists.
 
         A disk can return a mapped page altered, so no search may read an index through its file.
         """
@@ -168,25 +172,57 @@ class Segment:
             return
         columns = {n: c for n, c in self.columns._asdict().items() if n != "records" and len(c)}
         size = sum(column.nbytes + _ALIGNMENT for column in columns.values())
-        check_spare_memory(size)
-        memory, start = mmap.mmap(-1, size, mmap.MAP_PRIVATE), 0
+        if has_spare_memory(size):
+            columns = self._copy_columns(columns, size)
+        elif is_paging_available():
+            columns = self._page_columns(columns)
+            log_event("index_not_in_memory", file=self.path.name)
+        else:
+            check_available_memory(size)
+            columns = self._copy_columns(columns, size)
+        self.columns = self.columns._replace(**columns)
+        self._mapping.madvise(mmap.MADV_DONTNEED)  # So that the kernel reclaims these pages first.
+
+    def _read_column(self, name: str, size: int) -> Iterator[tuple[int, bytes]]:
+        """Yield each part of a column with its offset, and then raise unless all were intact."""
+        offset, _, checksum = self._column_ranges[name]
+        hasher = xxh3_64()
+        for start in range(0, size, _READ_BYTES):
+            part = os.pread(self._descriptor, min(_READ_BYTES, size - start), offset + start)
+            hasher.update(part)
+            yield start, part
+        if hasher.intdigest() != checksum:
+            self._report_damage()
+
+    def _copy_columns(self, columns: Mapping[str, Array], size: int) -> dict[str, Array]:
+        memory, copies, start = mmap.mmap(-1, size, mmap.MAP_PRIVATE), {}, 0
         with suppress(OSError):  # The kernel may lack huge pages.
             memory.madvise(mmap.MADV_HUGEPAGE)
         for name, column in columns.items():
-            offset, _, checksum = self._column_ranges[name]
-            content = memoryview(memory)[start : start + column.nbytes]
-            hasher = xxh3_64()
-            for index in range(0, len(content), _READ_BYTES):
-                os.preadv(
-                    self._descriptor, [part := content[index : index + _READ_BYTES]], offset + index
-                )
-                hasher.update(part)
-            if hasher.intdigest() != checksum:
-                self._report_damage()
-            columns[name] = np.frombuffer(content.toreadonly(), column.dtype)
+            copy = np.frombuffer(memory, np.uint8, column.nbytes, start)
+            for offset, part in self._read_column(name, column.nbytes):
+                copy[offset : offset + len(part)] = np.frombuffer(part, np.uint8)
+            copies[name] = np.frombuffer(copy.data.toreadonly(), column.dtype)
             start += column.nbytes + -column.nbytes % _ALIGNMENT
-        self.columns = self.columns._replace(**columns)
-        self._mapping.madvise(mmap.MADV_DONTNEED)  # So that the kernel reclaims these pages first.
+        return copies
+
+    def _page_columns(self, columns: Mapping[str, Array]) -> dict[str, Array]:
+        blocks: list[tuple[int, int, int]] = []
+        starts = {}
+        for name, column in columns.items():
+            starts[name], file_offset = BLOCK_BYTES * len(blocks), self._column_ranges[name][0]
+            for offset, part in self._read_column(name, column.nbytes):
+                for index in range(0, len(part), BLOCK_BYTES):
+                    block = memoryview(part)[index : index + BLOCK_BYTES]
+                    blocks.append(
+                        (file_offset + offset + index, len(block), compute_checksum(block))
+                    )
+        blocks.append((0, 0, compute_checksum(b"")))  # A vector load can pass a column's end.
+        self.paged_memory = memory = PagedMemory(self._descriptor, np.array(blocks, BLOCK_DTYPE))
+        return {
+            name: np.frombuffer(memory.content.data, column.dtype, len(column), starts[name])
+            for name, column in columns.items()
+        }
 
     def is_file_modified(self) -> bool:
         """Return whether a process has written to the file since it was verified."""
@@ -207,8 +243,14 @@ class Segment:
         log_event("segment_repaired", file=self.path.name)
         self.maps_deleted_file = self.is_compressed
 
+    def check_paged_blocks(self) -> None:
+        """Raise if a reader of `columns` has received a block that failed its checksum."""
+        if self.paged_memory and self.paged_memory.is_damaged:
+            self._report_damage()
+
     def check_mapping(self) -> None:
         """Raise if a write to the file may have changed `content`. This costs one system call."""
+        self.check_paged_blocks()
         if self.is_damaged or (self.is_compressed and self.is_file_modified()):
             self._report_damage()
 

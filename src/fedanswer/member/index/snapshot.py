@@ -128,6 +128,7 @@ class Snapshot:
         self.passage_count = sum(view.segment.passage_count for view in views)
         self.total_length = sum(int(view.segment.columns.totals[0]) for view in views)
         self.record_bytes = sum(view.segment.record_bytes for view in views)
+        self.paged_segments = [view.segment for view in views if view.segment.paged_memory]
         self.outdated_count = sum(len(view.outdated_documents) for view in views)
         live_length = sum(int(view.totals[0]) for view in views)
         live_count = sum(view.passage_count for view in views)

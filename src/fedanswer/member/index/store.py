@@ -132,6 +132,8 @@ class DocumentStore:
 
     def check_mappings(self, snapshot: Snapshot) -> None:
         """Call this before kernels read `snapshot`, and again before their results are used."""
+        for segment in snapshot.paged_segments:
+            segment.check_paged_blocks()
         if self._watcher.needs_polling():
             for view in (*snapshot.views, *self.snapshot.views):
                 view.segment.check_mapping()

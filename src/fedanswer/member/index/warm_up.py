@@ -23,6 +23,7 @@ from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, add_call_ids
 from fedanswer.member.index.kernels.compiler import fill_cache
 from fedanswer.member.index.kernels.deletions import subtract_passages
 from fedanswer.member.index.kernels.dictionary import fill_slots
+from fedanswer.member.index.kernels.page_faults import BLOCK_DTYPE, HANDLER_DTYPE, serve_page_faults
 from fedanswer.member.index.kernels.plans import count_lookups
 from fedanswer.member.index.kernels.search import search_batch
 from fedanswer.member.index.kernels.strings import are_columns_ascii
@@ -65,6 +66,7 @@ def _load_lookup_kernels() -> None:
 
 def _load_admission_kernels() -> None:
     Snapshot([]).find_documents(_REFERENCES)
+    serve_page_faults(np.zeros(0, HANDLER_DTYPE), np.zeros(0, BLOCK_DTYPE))
     accounts, counts = np.zeros(1, ACCOUNT_DTYPE), np.zeros(0, np.int64)
     slots, askers = create_slots(0), msgspec.msgpack.encode([])
     fill_slots(np.zeros(0, np.uint64), slots)

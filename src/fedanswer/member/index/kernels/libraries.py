@@ -44,3 +44,13 @@ def hash_stem(_: Any, stemmer: Any, word: Any, size: Any) -> Any:
         return builder.lshr(value, _I64(1))
 
     return types.int64(types.int64, word, types.int32), generate
+
+
+@intrinsic
+def hash_bytes(_: Any, address: Any, size: Any) -> Any:
+    """Return the XXH3 of the `size` bytes at `address`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return call_function(builder, "words_XXH3_64bits", _I64, *arguments)
+
+    return types.uint64(types.int64, types.int64), generate
