@@ -12,6 +12,9 @@ The silo searches for the sentence whose terms have the greatest total weight, a
 its sentences. So the ranking's own scan, with saturations that ignore length and frequency, finds the few passages that must be decoded. This replaces the intersections.
 It is exact up to a subject's work limit. For three words in a small silo, that allows about 10,000 passages of 70 terms.
 
+The first version stopped there silently. Now the reply says so, in the free value of the page's state, and the answer names the member. This notice depends on the search, so it is rare.
+Searching on until the deadline was rejected: a million such passages would take 0.6 s of a core from every other member's questions.
+
 The filter of adjacent pairs was not used. It passes most long passages, and those are the ones with scattered words.
 
 ## Which result it displaces

@@ -69,6 +69,8 @@ def test_direction_can_touch_its_house_number(record, question, expected):
         r'"{\"street\": \"7 Elm St\", \"city\": \"CITY\"}"',
         '{"billing_street": "7 Elm St", "billing_city": "CITY", "bank_city": "Reno"}',
         '[{"city": "Reno"}, {"street": "7 Elm St", "city": "CITY"}, {"city": "Reno"}]',
+        '{\n  "line1": "7 Elm St",\n  "geo": {"city": "Reno"},\n  "city": "CITY"\n}',
+        '{"lines": ["7 Elm St"], "city": "CITY"}',
     ],
 )
 def test_fields_of_pasted_json_belong_to_its_address(template):
@@ -78,3 +80,8 @@ def test_fields_of_pasted_json_belong_to_its_address(template):
     ):
         text = template.replace("CITY", city).replace("STATE", state).replace("ZIP", code)
         assert grade_record(f"The log has {text}.", ADDRESS) == expected
+
+
+def test_city_of_another_street_in_pasted_json_hides_no_holder():
+    text = '{"previous_address": "7 Elm St", "address": "9 Oak Ave", "city": "Reno", "state": "NV"}'
+    assert grade_record(f"The log has {text}.", ADDRESS) == "match"

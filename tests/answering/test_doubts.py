@@ -25,7 +25,11 @@ def test_capitalized_word_before_a_name_keeps_its_grade(word, spelling, name, ex
 @pytest.mark.parametrize(
     ("spelling", "name", "expected"),
     [
-        ("Zorvex Quillfeather Holdings LLC", "Quillfeather Holdings LLC", "match"),
+        ("Zorvex Quillfeather Holdings LLC", "Quillfeather Holdings LLC", "possible"),
+        ("Halvorsen Quillfeather Holdings LLC", "Quillfeather Holdings LLC", "possible"),
+        ("ZORVEX QUILLFEATHER HOLDINGS LLC", "Quillfeather Holdings LLC", "possible"),
+        ("BNFY QUILLFEATHER HOLDINGS LLC", "Quillfeather Holdings LLC", "match"),
+        ("REMITTER QUILLFEATHER HOLDINGS LLC", "Quillfeather Holdings LLC", "match"),
         ("Zorvex Dravenport Freight", "Dravenport Freight Solutions LLC", "possible"),
         ("Dravenport Freight Solutions LLC", "Freight Solutions LLC", "possible"),
         ("Lena Marchetti Motors", "Marchetti Motors", "possible"),
@@ -43,6 +47,7 @@ def test_name_before_a_name_counts_only_if_it_may_be_a_part(spelling, name, expe
     [
         ("Kasimira", "Casimir", "possible"),
         ("Casimira", "Casimir", "possible"),
+        ("Gabriella", "Gabriel", "possible"),
         ("Fiorenza", "Fiorenzo", "possible"),
         ("Kasimir", "Casimir", "match"),
         ("Kasimira", "Casimira", "match"),
@@ -76,6 +81,7 @@ def test_inserted_word_requires_one_word_without_a_typing_error(record, is_liste
         ("Account 12 was closed.", "match"),
         ("We closed acct #12 after visit 12.", "match"),
         ("Visit 12 was routine. Account number 12 was closed.", "match"),
+        ("Accounts 12 and 40 were closed.", "match"),
         ("Account 13 was closed.", None),
     ],
 )
@@ -85,8 +91,21 @@ def test_short_number_is_a_full_match_only_after_a_label(kind, record, expected)
 
 
 @pytest.mark.parametrize(
+    ("record", "expected"),
+    [("Branch visit 12 was routine.", "possible"), ("We closed 0000000012.", "match")],
+)
+def test_leading_zeros_do_not_make_a_short_number_distinctive(record, expected):
+    query = Query(subjects=[Subject(identifiers=[Part("account", "0000000012")])])
+    assert grade_record(record, query) == expected
+
+
+@pytest.mark.parametrize(
     ("record", "question"),
     [
+        (
+            "On Monday a courier cashed a forged gift voucher downtown at the branch.",
+            "courier cashed forged hotel gift voucher",
+        ),
         ("A courier cashed a forged gift voucher.", "courier cashed forged gift voucher abroad"),
         ("A courier cashed a forged gift voucher.", "foreign courier cashed forged gift voucher"),
         ("A courier cashed a forged gift voucher.", "courier cashed forged hotel gift voucher"),

@@ -243,6 +243,7 @@ def test_pattern_before_an_empty_box_that_may_be_its_own_is_a_possible_match(rec
             "TBD",
             "-",
             "none found",
+            "ruled out",
         ),
         *("", "\nKiting: Y", "N/A Elder financial abuse: Y", "N/A\n$500 was returned."),
         *("[ ] Yes [x] No", "Yes [ ] No [ ]"),

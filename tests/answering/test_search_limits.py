@@ -7,6 +7,7 @@ import pytest
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Omission
+from fedanswer.member.answers.findings import PARTIAL_PATTERN_RECORDS
 from fedanswer.member.index.kernels.promotion import MAX_COMPLETE_PASSAGES
 from tests.answering.support import ask_question, get_grades
 from tests.index.support import (
@@ -146,6 +147,21 @@ def test_many_scattered_passages_do_not_hide_a_record_that_lacks_one_word(
         collection.add_documents(create_documents(texts))
         assert "1-0" in find_ids(collection, "mobile check washing", top_k=3)
     assert get_grades(ask_question([texts], "mobile check washing"))
+
+
+def test_work_limit_of_a_pattern_finds_the_holder_or_names_its_member(monkeypatch):
+    background = ["The check was paid.", "A mobile deposit.", "Open."] * 100
+    scattered = [f"Washing machine bought. {FILLER * 15}Paid by check."] * 300
+    outcomes = set()
+    for work_limit in (10_000, 10_000_000):
+        monkeypatch.setattr("fedanswer.member.index.search.BASE_WORK_LIMIT", work_limit)
+        answer = ask_question(
+            [[HOLDER, *scattered, *background], background], "mobile check washing"
+        )
+        gaps = [item.silos for item in answer.not_searched if item.text == PARTIAL_PATTERN_RECORDS]
+        assert gaps in ([], [["bank-0"]])
+        outcomes.add((0 in get_grades(answer), bool(gaps)))
+    assert outcomes == {(False, True), (True, False)}
 
 
 def test_short_passages_do_not_hide_three_words_in_separate_sentences():

@@ -131,6 +131,13 @@ def test_stale_silo_or_shifted_page_is_no_all_clear():
     assert 'Not searched at bank-1, bank-2: "the most recent records"' in answer.text
 
 
+def test_work_limit_of_a_pattern_is_no_gap_of_a_subject():
+    replies = Replies(Query(subjects=[Subject(name="Lena Marchetti")]), 3)
+    replies.records["page_states"][1, 0] = PageState.WORK_LIMIT
+    coverage = compute_coverage(replies.compose_answer())
+    assert (coverage.gaps, coverage.partly_searched_silos) == ([[]], ["bank-1"])
+
+
 def test_citation_says_whether_its_record_was_edited():
     replies = Replies(Query(subjects=[Subject(name="Lena Marchetti")], imported_since=1), 7)
     replies.add_subject(1, 0, count=2)

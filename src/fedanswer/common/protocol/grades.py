@@ -36,11 +36,12 @@ class Omission(IntEnum):
 
 
 class PageState(IntEnum):
-    """Whether a silo's later page continues the asker's previous one."""
+    """Whether a silo's page is the best one, and continues the asker's previous one."""
 
     CONTINUOUS = 0
     SHIFTED = 1
     UNCHECKED = 2  # The silo does not remember the previous page.
+    WORK_LIMIT = 3  # The search for the pattern's best sentence ended early.
 
 
 class SiloFlag(IntFlag):

@@ -220,6 +220,13 @@ class PassageGroup:
         )
         return is_adjacent
 
+    def test_closed_gaps(self, is_equal: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Return whether a passage lacks a term, and its two neighbours are adjacent there."""
+        positions = self._read_terms("term_positions", is_equal.shape[1]).view(np.int8)
+        is_gap = is_equal[:, :-2] & ~is_equal[:, 1:-1] & is_equal[:, 2:]
+        is_closed: NDArray[np.bool_] = is_gap & (positions[:, 2:] - positions[:, :-2] == 1)
+        return np.asarray(is_closed.any(axis=1))
+
     def _weigh_missing_phrases(self, closeness: Floats) -> Floats:
         """A paraphrase lacks scattered words. Another scheme lacks a phrase that occurs elsewhere.
 

@@ -163,7 +163,9 @@ def _omits_condition(
     lacks_one = (is_equal.sum(axis=1) == counts[:, None] - 1) & (is_held == is_equal).all(axis=1)
     lacks_last = ~is_equal[np.arange(len(counts)), counts - 1]
     is_omitted: NDArray[np.bool_] = lacks_one & group.test_adjacency(is_equal)
-    is_omitted &= lacks_last | (coverages >= MIN_LITERAL_SENTENCE_COVERAGE)
+    has_no_substitute = group.test_closed_gaps(is_equal)
+    has_no_substitute |= coverages >= MIN_LITERAL_SENTENCE_COVERAGE
+    is_omitted &= lacks_last | has_no_substitute
     return is_omitted
 
 

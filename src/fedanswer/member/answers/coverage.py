@@ -9,6 +9,7 @@ import msgspec
 
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
+from fedanswer.member.answers.findings import PARTIAL_PATTERN_RECORDS
 
 # The reasons of a gap, besides the sentences of `Answer.not_searched`.
 MISSED = "missed"
@@ -46,7 +47,7 @@ def list_gaps(answer: Answer) -> list[list[Gap]]:
     gaps = [[gap for gap in absences if gap.silos] for _ in labels]
     for item in list_omissions(answer):
         # A member's omission that names no subject concerns all of them.
-        concerns_all = item.silos and item.text not in labels
+        concerns_all = item.silos and item.text not in (*labels, PARTIAL_PATTERN_RECORDS)
         gap = Gap(item.reason, item.silos or answer.contributed, is_universal=not item.silos)
         for label, subject_gaps in zip(labels, gaps, strict=True):
             if concerns_all or item.text == label:

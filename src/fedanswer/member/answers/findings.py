@@ -60,15 +60,20 @@ _OUTDATED_REASON = "After an upgrade, their files must be imported again."
 RECENT_RECORDS = "the most recent records"
 _STALE_REASON = "An import of recent records is overdue."
 SHIFTED_RECORDS = "records that moved between pages"
-_PAGE_REASONS = {
+PARTIAL_PATTERN_RECORDS = "records with a part of the pattern"  # It concerns no subject.
+PATTERN_WORK_LIMIT_REASON = "Too many records have its words. Use fewer words, or add dates."
+_PAGE_GAPS = {
     PageState.SHIFTED: (
+        SHIFTED_RECORDS,
         "Records changed after the previous page, so one may be skipped or repeated. "
-        "Start again at page 1."
+        "Start again at page 1.",
     ),
     PageState.UNCHECKED: (
+        SHIFTED_RECORDS,
         "The previous page was not asked recently, so a record may be skipped or repeated. "
-        "Start again at page 1."
+        "Start again at page 1.",
     ),
+    PageState.WORK_LIMIT: (PARTIAL_PATTERN_RECORDS, PATTERN_WORK_LIMIT_REASON),
 }
 # A PIN's shape, as of format 3. It must not follow later changes of the scanner.
 _SECRET_SHAPE = re.compile(r"0*(?:\d[ -]?){3,8}")
@@ -328,8 +333,8 @@ def _list_member_gaps(record: AnswerRecord, policy: Policy) -> list[NotSearched]
         (OUTDATED_RECORDS, _OUTDATED_REASON, [s for s in flags if flags[s] & SiloFlag.OUTDATED]),
         (RECENT_RECORDS, _STALE_REASON, [s for s in flags if flags[s] & SiloFlag.STALE]),
         *(
-            (SHIFTED_RECORDS, reason, [s for s in page_states if page_states[s] == state])
-            for state, reason in _PAGE_REASONS.items()
+            (text, reason, [s for s in page_states if page_states[s] == state])
+            for state, (text, reason) in _PAGE_GAPS.items()
         ),
     ]
     return [

@@ -18,10 +18,14 @@ from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission
 from fedanswer.common.protocol.query import NotSearched
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
 from fedanswer.member.answers.coverage import list_gaps
-from fedanswer.member.answers.findings import OMISSION_TEXTS
+from fedanswer.member.answers.findings import OMISSION_TEXTS, PATTERN_WORK_LIMIT_REASON
 
 MASKED_VALUES_REASON = OMISSION_TEXTS[Omission.MASKED_VALUES]
-LASTING_REASONS = OMISSION_TEXTS[Omission.WORK_LIMIT], OMISSION_TEXTS[Omission.DISCLOSURE_MODE]
+LASTING_REASONS = (
+    OMISSION_TEXTS[Omission.WORK_LIMIT],
+    OMISSION_TEXTS[Omission.DISCLOSURE_MODE],
+    PATTERN_WORK_LIMIT_REASON,
+)
 
 
 class Change(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -52,6 +52,8 @@ def _classify_value(text: Array, chunks: Chunks, start: int, stop: int) -> int:
                 )
                 return _DENIED if is_denied else _AFFIRMED
         return _UNSTATED
+    if flags[start] & flag.RULE and start + 1 < end and flags[start + 1] & flag.OUT:
+        return _DENIED
     if flags[start] & flag.NEGATIVE_REPLY:
         precedes_label = end < stop and flags[end] & flag.COLON != 0
         is_number_sign = start + 1 < len(flags) and flags[start + 1] & flag.VALUE != 0  # "No. 4471"

@@ -6,6 +6,7 @@ the words. A pattern of over MAX_RANKING_TERMS is a narrative's, so it needs no 
 Without such a passage, the first page gets the best sentence, and all terms in several sentences.
 """
 
+from fedanswer.common.protocol.grades import PageState
 from fedanswer.member.index.kernels.candidates import (
     compute_impact,
     find_eligible_passages,
@@ -37,6 +38,7 @@ from fedanswer.member.index.kernels.sentences import (
 # Past this many passages with all terms, the best is promoted even if no sentence has them all.
 MAX_COMPLETE_PASSAGES = 256
 _SENTENCE_BONUS = 1 << 32
+_WORK_LIMIT = PageState.WORK_LIMIT.value
 
 
 @subroutine
@@ -198,7 +200,10 @@ def _add_to_page(
 def _find_better_sentence(
     batch: Array, workspace: Struct, segments: Array, saturations: Array, weight: int
 ) -> int:
-    """Return the passage with the best sentence, or ABSENT if that does not exceed `weight`."""
+    """Return the passage with the best sentence, or ABSENT if that does not exceed `weight`.
+
+    If the work limit ends the search, the reply says so.
+    """
     collector = workspace.collector
     collector.sentence_weight, collector.sentence_passage = max(weight, 1), ABSENT
     collector.remaining_work = get_fields(batch).work_limit
@@ -208,6 +213,8 @@ def _find_better_sentence(
         if is_recent and collector.remaining_work >= 0:
             search_segment(workspace, segment, saturations[LENGTH_CLASS_COUNT:])
     collector.sentence_weight = 0
+    if collector.remaining_work < 0:
+        get_fields(batch).page_states[collector.query_index] = _WORK_LIMIT
     return int(collector.sentence_passage)
 
 

@@ -23,6 +23,7 @@ from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.names import flags as flag
 
 _MIN_ABBREVIATION_LENGTH = 3
+_MAX_CODE_LENGTH = 4  # In capitals, a word as short as "BNF" is a wire's field tag.
 _CONNECTORS = flag.PARTICLE | flag.CONNECTOR
 _DIVIDES_WORDS = flag.SEPARATOR & ~(flag.SPACE | flag.HYPHEN | flag.AMPERSAND)
 _VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.value
@@ -90,18 +91,18 @@ def is_distinctive(name: Struct, words: int) -> bool:
 def _has_leading_word(text: Struct, name: Struct, start: int, linked: int) -> bool:
     """Return whether the word before `start` may belong to the name. A capital is no evidence.
 
-    It does if it replaces the name's first word, or is a given name. Any other name counts only
-    before English words, as in "Dravenport Freight" for "Freight".
+    It does if it replaces the name's first word, or is spelled like a name, unlike "Payee".
     """
     flags = get_flags(text, start - 1)
     if not start or get_flags(text, start) & _DIVIDES_WORDS or flags & flag.HAS_DIGIT:
         return False
     if not linked >> name.first & 1:
         return not flags & flag.LOWER_CASE
-    is_ambiguous = (name.words[name.first].flags & flag.ENGLISH | flags & flag.GIVEN_NAME) != 0
     is_listed = cast_address(text.words[start - 1].row, np.float32)[flag.WORD_SHARE] > 0
-    is_ambiguous &= flags & flag.CENSUS_NAME != 0 or not is_listed  # Unlike "Orig".
-    return is_ambiguous and flags & flag.TITLE_CASE != 0 and is_probable_name(text, start - 1)
+    if flags & flag.LOWER_CASE or (is_listed and not flags & flag.CENSUS_NAME):  # "Orig"
+        return False
+    is_code = not flags & flag.TITLE_CASE and get_length(text, start - 1) <= _MAX_CODE_LENGTH
+    return not is_code and is_probable_name(text, start - 1)
 
 
 @subroutine

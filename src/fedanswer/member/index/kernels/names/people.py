@@ -63,14 +63,14 @@ def is_known_variant(name: Struct, text: Struct, link: Struct) -> bool:
 
 @subroutine
 def _differs_in_gender(asked: Struct, found: Struct) -> bool:
-    """Return whether only one of two given names ends in "a", as "Casimira" does."""
+    """Return whether only one of two given names ends in "a", as "Casimira" and "Gabriella" do."""
     left, right = cast_address(asked.address, np.uint8), cast_address(found.address, np.uint8)
     if right[found.length - 1] == ord("a"):
         left, right, asked, found = right, left, found, asked
     ending = right[found.length - 1]
     if left[asked.length - 1] != ord("a") or ending == ord("a") or ending == ord("h"):
         return False
-    return bool(found.length + (ending != ord("o")) == asked.length)
+    return bool(found.length + (ending != ord("o")) <= asked.length)
 
 
 @subroutine

@@ -44,7 +44,7 @@ from fedanswer.member.index.kernels.subjects.qualifiers import (
     find_own_accounts,
     get_role,
 )
-from fedanswer.member.index.kernels.subjects.short_numbers import has_labelled_number
+from fedanswer.member.index.kernels.subjects.short_numbers import has_only_bare_number
 from fedanswer.member.index.kernels.subjects.unquoted import (
     has_spelled_chunk,
     has_unquoted_sentence,
@@ -277,7 +277,7 @@ def _is_bare_number(
     source = cast_address(workspace.subject.loaded_address + passage.text_offset, np.uint8)
     split_words(text, source, passage.text_offsets[sentence], passage.text_offsets[sentence + 1])
     workspace.subject.remaining_work -= _SENTENCE_WORK
-    return not has_labelled_number(text, condition.number)
+    return has_only_bare_number(text, condition.number)
 
 
 @subroutine
