@@ -92,7 +92,7 @@ def test_short_number_is_a_full_match_only_after_a_label(kind, record, expected)
 
 @pytest.mark.parametrize(
     ("record", "expected"),
-    [("Branch visit 12 was routine.", "possible"), ("We closed 0000000012.", "match")],
+    [("Branch visit 12 was routine.", "possible"), ("Account 0000000012 was closed.", "match")],
 )
 def test_leading_zeros_do_not_make_a_short_number_distinctive(record, expected):
     query = Query(subjects=[Subject(identifiers=[Part("account", "0000000012")])])

@@ -5,7 +5,7 @@ import re
 from fedanswer.member.text.words import compact_text
 
 _MAX_DISTANCE = 400  # From the street to either end of its object.
-_FIELD = re.compile(r"""["']([\w*][\w .*-]{0,40})\\?["'] ?: ?(?:\[\s*)?\\?["']?([^"'\\,]*)""")
+_FIELD = re.compile(r"""["']([^"'\\:,]{1,41})\\?["'] ?: ?(?:\[\s*)?\\?["']?([^"'\\,]*)""")
 _BRACE, _NESTED = re.compile("[{}]"), re.compile(r"(?<=: ){[^{}]*}|(?<=:){[^{}]*}")
 _STREET_SUFFIX = re.compile(r"(?:street|address|addr|line|1)+$")
 _STREET_VALUE = re.compile(r"\d+ \w")
