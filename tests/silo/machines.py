@@ -5,6 +5,7 @@ import shutil
 from functools import partial
 
 from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.sources import SourceSettings
 from fedanswer.importers import ImportOptions, RejectedRow, parse_column_map
 from fedanswer.importers.files import read_files
@@ -116,7 +117,7 @@ class Machine:
         **settings,
     ):
         """Yield after each batch. The import is acknowledged once the generator has ended."""
-        settings = SourceSettings(**settings)
+        settings = SourceSettings(**{"reader_options": encode_message(ImportOptions())} | settings)
         command = StartImport(label, source, settings, confirms_new_rows, is_dry_run=is_dry_run)
         changes, self.results = list(map(encode_change, changes)), (results := [])
         with ImportSession(self.imports, command, lambda item, _: results.append(item)) as session:

@@ -41,6 +41,25 @@ async def test_idle_generator_commits_what_it_has_delivered(cluster):
         with expect_error("invalid_document"):
             await admin.import_documents([{"id": "N1", "is_restricted": True}])
         assert await asyncio.to_thread(list_holders, cluster, 1) == []
+        await admin.import_documents([create_note(2)], source="export of 1 March")
+        await admin.import_documents([create_note(3, id="N2")], source="export of 2 March")
+        assert await asyncio.to_thread(list_holders, cluster, 3) == ["birch"]
+        with expect_error("invalid_document"):
+            await admin.import_documents([{"id": "N7"}, create_note(2, is_restricted=True)])
+        assert await asyncio.to_thread(list_holders, cluster, 3) == []
+
+
+def test_renamed_file_stays_retracted_after_an_edit(cluster, tmp_path):
+    admin = SiloAdmin.from_config(cluster.get_silo_config_path("birch"))
+    (directory := tmp_path / "notes").mkdir()
+    (path := directory / "a.txt").write_text(text := create_note(1)["text"])
+    admin.import_files([directory], report_rejection=pytest.fail)
+    admin.retract_documents(["a.txt"])
+    path = path.rename(directory / "b.txt")
+    for content in (text, f"{text} Closed."):
+        path.write_text(content)
+        assert admin.import_files([directory], report_rejection=pytest.fail).retracted_count == 1
+    assert list_holders(cluster, 1) == []
 
 
 def test_source_outlasts_its_disk_and_is_stale_while_it_is_overdue(cluster):

@@ -71,8 +71,12 @@ def start_cluster(
     }
     changes = {name: value for name, value in options.items() if value is not None}
     settings = cluster.topology.settings if cluster.exists else ClusterSettings()
-    if corpus and not cluster.exists and sar is None:
-        print("SARs are stored but not searched. --sar changes that.", file=sys.stderr)
+    if not cluster.exists and sar is None:
+        print(
+            "SARs are stored but not searched, so they never match. To search and quote them, "
+            "repeat this command with --sar excerpt.",
+            file=sys.stderr,
+        )
     cluster.up(corpus, msgspec.structs.replace(settings, **changes), image, changes)
 
     nodes = cluster.get_status().nodes

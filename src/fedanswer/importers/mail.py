@@ -118,6 +118,8 @@ def _identify_documents(source: Source, message_id: str, documents: list[Documen
         and not source.is_attachment
         and is_distinct(source, ("message", message_id), "", documents[0])
     ):
+        # It may be another copy of that message, so a retraction of the ID blocks it.
+        documents = [add_former_ids(item, [get_path_id(message_id)]) for item in documents]
         message_id = ""
     for document in documents:
         markings = zip(

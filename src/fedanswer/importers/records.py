@@ -3,6 +3,7 @@
 import io
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing
+from operator import length_hint
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Change
@@ -14,7 +15,11 @@ from fedanswer.importers.source import Source
 
 
 def parse_records(records: Iterable[object]) -> Iterator[Change]:
-    """Validate `records` as the rows of one file. An invalid one raises, after its marking."""
+    """Validate `records` as the rows of one file. An invalid one raises, after its marking.
+
+    If `records` has a length, the error waits for its end, so that every marking applies.
+    """
+    first_error, has_length = None, length_hint(records) > 0
     with closing(IdRegistry()) as id_registry:
         source = Source("documents", io.BytesIO(), DEFAULT_OPTIONS, id_registry)
         for index, record in enumerate(records):
@@ -25,6 +30,11 @@ def parse_records(records: Iterable[object]) -> Iterator[Change]:
                 restriction = getattr(error, "restriction", None)
                 if restriction and (restriction.is_restricted or restriction.is_sar):
                     yield restriction
-                raise FedanswerError(error.code, f"documents[{index}]: {error}") from None
-            if document:
-                yield document
+                message = f"documents[{index}]: {error}"
+                first_error = first_error or FedanswerError(error.code, message)
+                if not has_length:
+                    break
+            else:
+                yield from [document] if document else []
+    if first_error:
+        raise first_error

@@ -41,6 +41,11 @@ def compute_owner_key(row_id: str, source: str, get_reference: ReferenceFunction
     return get_reference(f"\0owner {row_id} {source}")
 
 
+def compute_file_key(file_id: str, source: str, get_reference: ReferenceFunction) -> bytes:
+    """Return the key that marks a retracted ID as the path of a file of `source`."""
+    return get_reference(f"\0file {file_id}\0{source}")
+
+
 def find_records(store: DocumentStore, snapshot: Snapshot, ids: Iterable[str]) -> list[Document]:
     """Return the documents and tombstones that are stored under `ids`, or have one as their own."""
     ids = set(ids)
@@ -72,5 +77,7 @@ def list_items(store: DocumentStore, snapshot: Snapshot, records: Sequence[Docum
             keys.append(compute_owner_key(item.id, "", get_reference))
         if item.identity == "content" and item.source != DEFAULT_SOURCE:
             keys += (compute_owner_key(own_id, name, get_reference) for name in ("", item.source))
+        if item.identity == "path":
+            keys.append(compute_file_key(own_id, item.source, get_reference))
         items += [encode_item(keys, item.id), *[own_id] * (own_id != item.id)]
     return list(dict.fromkeys(items))

@@ -224,6 +224,10 @@ class RetractionSet:
     def has_row_ids(self) -> bool:
         return any(run.row_ids for run in self._list_nonempty_runs())
 
+    def iterate_ids(self) -> Iterator[str]:
+        for run in self._list_nonempty_runs():
+            yield from run.read_ids(np.flatnonzero(run.columns.id_lengths))
+
     def list_row_ids(self) -> list[str]:
         """Return the retracted IDs that may be those of rows without a key."""
         return [name for run in self._list_nonempty_runs() for name in run.row_ids]

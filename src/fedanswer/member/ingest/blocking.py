@@ -12,9 +12,12 @@ from fedanswer.importers.identity import compute_content_id, restore_legacy_id
 from fedanswer.member.compat import retraction_keys
 from fedanswer.member.compat.retraction_keys import ROW_ID, ROW_PREFIX, ContentKeys
 from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.identity_keys import get_own_id
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.retraction_items import (
+    compute_file_key,
     compute_owner_key,
+    find_records,
     join_fields,
     list_content_keys,
 )
@@ -116,6 +119,25 @@ def list_row_ids(document: Document) -> list[str]:
     return [get_content_id(document), *filter(ROW_ID.fullmatch, document.alias_ids)]
 
 
+def find_repeated_texts(store: DocumentStore, documents: Sequence[Document]) -> list[Document]:
+    """Return the `documents` that a retraction would block if they had no key."""
+    copies = [
+        replace(form, id=_ANY_ROW_ID, column_spans=())
+        for item in documents
+        for form in (item, join_fields(item))
+    ]
+    keys = retraction_keys.compute_content_keys(copies, store.get_reference)
+    indexes = retraction_keys.find_blocked_indexes(keys, store.retractions, store.get_reference)
+    return [documents[index] for index in np.unique(indexes // 2).tolist()]
+
+
+def list_retracted_files(store: DocumentStore, source: str) -> set[str]:
+    """Return the paths of the retracted files that `source` had."""
+    ids = list(store.retractions.iterate_ids())
+    keys = pack_references(compute_file_key(name, source, store.get_reference) for name in ids)
+    return set(compress(ids, store.retractions.find_blocked(keys).tolist()))
+
+
 def list_retracted_rows(store: DocumentStore, source: str) -> set[str]:
     """Return the retracted rows without a key that `source` had, or that had no named source."""
 
@@ -139,3 +161,13 @@ def list_unblocked_content(store: DocumentStore, documents: Iterable[Document]) 
             if not store.retractions.find_blocked(pack_references(keys[:1])).all():
                 items.append(retraction_keys.encode_item(keys))
     return items
+
+
+def list_moved_files(store: DocumentStore, documents: Iterable[Document], source: str) -> list[str]:
+    """Return the items that retract the new paths of blocked files, so that no edit lifts that."""
+    ids = {item.id for item in documents if item.identity == "path"}
+    ids -= {get_own_id(item) for item in find_records(store, store.snapshot, ids)} if ids else set()
+    return [
+        retraction_keys.encode_item([compute_file_key(name, source, store.get_reference)], name)
+        for name in sorted(ids.difference(store.find_retracted(list(ids))))
+    ]

@@ -1,14 +1,20 @@
-"""Whether the new rows of an import may be edits of rows that have no key."""
+"""Whether the new records of an import may be stored or retracted ones under other IDs."""
 
 from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.sources import DEFAULT_SOURCE
+from fedanswer.common.protocol.sources import DEFAULT_SOURCE, SourceMode
+from fedanswer.member.compat.row_text import normalize_words
 from fedanswer.member.index.identity_keys import compute_source_key
 from fedanswer.member.index.types import KEYLESS_FLAG
-from fedanswer.member.ingest.blocking import list_retracted_rows, list_row_ids
+from fedanswer.member.ingest.blocking import (
+    find_repeated_texts,
+    list_retracted_files,
+    list_retracted_rows,
+    list_row_ids,
+)
 from fedanswer.member.ingest.changes import UNMARKED, Outcome, get_marking_level
 from fedanswer.member.ingest.planning import BatchPlan
 from fedanswer.member.silo.imports import ImportTracker
@@ -20,26 +26,34 @@ def count_keyless_rows(tracker: ImportTracker, sources: Sequence[str]) -> int:
 
 
 class KeylessReview:
-    """Follows one import of `source`. Unless it `has_mode`, stored rows are never deleted."""
+    """Follows one import of `source`. Without a `mode`, stored rows are never deleted.
 
-    def __init__(self, tracker: ImportTracker, source: str, has_mode: bool) -> None:
-        self._tracker, self._source, self._has_mode = tracker, source, has_mode
+    Only a snapshot shows that a retracted file or key has vanished. A new file may then be its
+    edit, and a new key with its text is that record.
+    """
+
+    def __init__(self, tracker: ImportTracker, source: str, mode: SourceMode | None) -> None:
+        self._tracker, self._source, self._has_mode = tracker, source, mode is not None
+        self._store = tracker.collection.store
         self._has_earlier_rows = count_keyless_rows(tracker, [source, DEFAULT_SOURCE, ""]) > 0
         self._has_earlier_rows |= tracker.recovery is not None
         self._present_ids: set[str] = set()
         self._row_counts, self._new_counts = Counter[str](), Counter[str]()
         self._marked_count = 0
         state = tracker.sources.get_state(source)
-        self._replaces_rows = bool(state and state.withheld_count)
+        self._replaces_rows = self._has_new_files = bool(state and state.withheld_count)
+        self._detects_moves = mode == "snapshot" or self._replaces_rows
+        self._has_files = False
+        self._present_texts: set[int] = set()
+        self._repeated_texts: dict[str, int] = {}  # Of new keys that have a retracted text.
 
     @cached_property
     def _retracted_ids(self) -> set[str]:
-        return list_retracted_rows(self._tracker.collection.store, self._source)
+        return list_retracted_rows(self._store, self._source)
 
     @cached_property
-    def _unconfirmed_ids(self) -> set[str]:
-        is_confirmed = self._tracker.sources.is_absence_confirmed
-        return {name for name in self._retracted_ids if not is_confirmed(self._source, name)}
+    def _retracted_files(self) -> set[str]:
+        return list_retracted_files(self._store, self._source) if self._detects_moves else set()
 
     @property
     def has_rows(self) -> bool:
@@ -47,12 +61,22 @@ class KeylessReview:
 
     def count_rows(self, changes: Sequence[Document]) -> None:
         self._row_counts.update(item.origin for item in changes if item.identity == "content")
+        self._has_files = self._has_files or any(item.identity == "path" for item in changes)
+
+    def needs_review(self, changes: Sequence[Document]) -> bool:
+        """Return whether `add_plan` must see `changes` before they are committed."""
+        may_repeat = self._detects_moves and self._store.retractions.has_rows
+        return may_repeat or any(map(self.is_suspect, changes))
 
     def is_suspect(self, change: Document) -> bool:
         """Return whether `change`, if it is new, must wait for the end of the input.
 
         A stream has no end to wait for, so only a marking or a retraction delays its rows.
         """
+        if change.identity == "path":
+            return bool(self._retracted_files)
+        if change.id in self._repeated_texts:
+            return True
         if change.identity != "content":  # Its table may have gained a key.
             is_file_row = change.identity == "key" and bool(change.origin)
             has_rows = self._has_earlier_rows or self._replaces_rows
@@ -65,17 +89,26 @@ class KeylessReview:
         self._replaces_rows |= plan.replaced_row_count > 0
         for change, outcome in zip(changes, plan.outcomes, strict=True):
             if outcome is Outcome.RETRACTED:
-                self._present_ids.update(list_row_ids(change))
-        for change in (changes[index] for index in plan.new_indexes):
+                self._present_ids.update(list_row_ids(change), [change.id])
+                self._present_texts.add(_hash_words(change))
+        new_changes = [changes[index] for index in plan.new_indexes]
+        if self._detects_moves and self._store.retractions.has_rows:
+            keyed = [item for item in new_changes if item.identity in ("key", "legacy")]
+            repeated = find_repeated_texts(self._store, keyed)
+            self._repeated_texts |= {item.id: _hash_words(item) for item in repeated}
+        for change in new_changes:
+            self._has_new_files |= change.identity == "path"
             if change.identity == "content":
                 self._new_counts[change.origin] += 1
                 self._marked_count += get_marking_level(change) != UNMARKED
 
     def count_vanished_rows(self) -> int:
-        """Return the number of retracted rows of which a new row may be an edit."""
-        if not (self._new_counts or self._replaces_rows):
-            return 0
-        return len(self._unconfirmed_ids - self._present_ids)
+        """Return the number of retracted records that a new one may continue."""
+        ids = self._retracted_ids if self._new_counts or self._replaces_rows else set()
+        ids = ids | (self._retracted_files if self._has_new_files else set())
+        is_confirmed = self._tracker.sources.is_absence_confirmed
+        row_count = sum(not is_confirmed(self._source, name) for name in ids - self._present_ids)
+        return row_count + len(set(self._repeated_texts.values()) - self._present_texts)
 
     def find_ambiguity(self) -> str | None:
         """Return why an import without a mode cannot add its new rows."""
@@ -96,6 +129,12 @@ class KeylessReview:
         for origin, row_count in self._row_counts.items() if has_added_rows else ():
             if origin and not self._has_mode:
                 sources.set_row_count(self._source, origin, row_count)
-        for name in self._retracted_ids if confirms_absence or self._present_ids else ():
+        if not (confirms_absence or self._present_ids):
+            return
+        for name in self._retracted_ids | (self._retracted_files if self._has_files else set()):
             if confirms_absence or name in self._present_ids:
                 sources.set_absence_confirmed(self._source, name, name not in self._present_ids)
+
+
+def _hash_words(document: Document) -> int:
+    return hash(normalize_words(document.text))

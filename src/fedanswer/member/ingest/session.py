@@ -60,9 +60,10 @@ class ImportSession:
             changes = replace(command.settings, max_deleted_percent=None, reader_options=None)
             self._remembered = merge_settings(state.settings, changes)
         self._mode, self._is_append = self._settings.mode, self._remembered.mode == "append"
+        keeps_legacy_markings = self._mode is None and tracker.collection.outdated_count > 0
         self._writer = ImportWriter(
             tracker,
-            Rules(source, self._mode, self._mode is None and tracker.collection.outdated_count > 0),
+            Rules(source, self._mode, keeps_legacy_markings, tracker.sources.is_label),
             Origin(command.label, source),
             report_result,
             process_count,
@@ -81,7 +82,7 @@ class ImportSession:
             directory = tracker.collection.store.builder.directory.parent
             self._changes = stack.enter_context(closing(Spool(directory)))
             self._new_rows = stack.enter_context(closing(Spool(directory)))
-            self._keyless = KeylessReview(tracker, source, self._mode is not None)
+            self._keyless = KeylessReview(tracker, source, self._mode)
             self._source_keys = self._list_source_keys()
             missing = tracker.get_missing_imports()
             self._is_missing = any(item.source == self._command.label for item in missing)
@@ -139,9 +140,9 @@ class ImportSession:
         if withheld_count:
             message = (
                 f"row_count={withheld_count} new rows wait, because the input lacks "
-                f"row_count={vanished_count} retracted rows without a key, and one of them may be "
-                "an edit of those. Remove any such row from the source, and then repeat the import "
-                "with --confirm-new-rows."
+                f"row_count={vanished_count} retracted records, and a new row may be one of "
+                "those that was edited, moved or given another key. Remove any such row from the "
+                "source, and then repeat the import with --confirm-new-rows."
             )
             raise FedanswerError("confirmation_required", message)
         if len(absent_keys) and rejected_count:
@@ -175,7 +176,7 @@ class ImportSession:
         keyless, is_guarded = self._keyless, len(self._source_keys) > 0
         keyless.count_rows(changes)
         is_declared = self._is_append or self._is_replay
-        is_reviewed = not is_declared and any(map(keyless.is_suspect, changes))
+        is_reviewed = not is_declared and keyless.needs_review(changes)
         if not (is_guarded or is_reviewed or self._spools_by_id):
             return changes, None
         plan, immediate = self._writer.plan_changes(changes), []
@@ -209,7 +210,8 @@ class ImportSession:
             message = (
                 f"The snapshot would delete {deleted_count=} of {document_count=} documents of "
                 f"source={self._source!r}, more than {max_deleted_percent=:g} allows. "
-                "Only its markings were applied. If it is complete, raise --max-deleted-percent."
+                "Only its markings were applied. If it is complete, raise --max-deleted-percent, "
+                "which a named source remembers."
             )
             raise FedanswerError("too_many_deletions", message)
 

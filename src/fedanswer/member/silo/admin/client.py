@@ -135,11 +135,12 @@ class SiloAdmin:
     ) -> ImportCounts:
         """Import `documents` into `source`, and return when they are durable and searchable.
 
-        The source remembers `mode`, `max_deleted_percent` and `expected_interval_s`. An invalid or
-        rejected document raises FedanswerError, and others may be imported. To resume after any
-        failure, repeat the call: unchanged documents are not analyzed again. `report_blocked`
-        receives the ID of each document that is skipped because it is retracted, and
-        `report_withheld_parties` the ID of each one whose parties all occur in withheld text.
+        The source remembers `mode`, `max_deleted_percent` and `expected_interval_s`. Until it has
+        one of them, other sources may take over its keys. An invalid or rejected document raises
+        FedanswerError, and others may be imported. To resume after any failure, repeat the call:
+        unchanged documents are not analyzed again. `report_blocked` receives the ID of each
+        document that is skipped because it is retracted, and `report_withheld_parties` the ID of
+        each one whose parties all occur in withheld text.
         """
         from fedanswer.importers.records import parse_records  # Other calls start faster so.
 

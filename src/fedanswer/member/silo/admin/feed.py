@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Mapping
 from itertools import count
+from operator import length_hint
 from queue import SimpleQueue
 from typing import Generic, TypeVar, cast
 
@@ -16,6 +17,7 @@ class Feed(Generic[T]):
     """Lets another thread iterate over `items`, which only the event loop's thread consumes."""
 
     def __init__(self, items: Iterable[T] | AsyncIterable[T]) -> None:
+        self._length = length_hint(items)
         self._loop = asyncio.get_running_loop()
         self._items: SimpleQueue[tuple[T] | None] = SimpleQueue()
         self._capacity = asyncio.Semaphore(MAX_QUEUED_ITEMS // _RELEASED_ITEM_COUNT)
@@ -28,6 +30,9 @@ class Feed(Generic[T]):
                 self._loop.call_soon_threadsafe(self._capacity.release)
             yield item
         self._task.result()  # Raises the producer's exception, or its cancellation.
+
+    def __length_hint__(self) -> int:
+        return self._length
 
     def close(self) -> None:
         self._task.cancel()

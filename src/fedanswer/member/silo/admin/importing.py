@@ -29,7 +29,10 @@ _INCOMPLETE_CODES = (
     "unadopted_rows",
 )
 _REJECTION_CAUSES = {
-    "foreign_key": "belongs to another source; give one of them a composite key",
+    "foreign_key": (
+        "belongs to another source; pass that one's --source, or else give one of them a "
+        "composite key, or import its files from their parent directory"
+    ),
     "duplicate_id": (
         "is that of a stored record with other text, which may be another one; pass --mode upsert "
         "to replace it, or else name a unique key with --column id=COLUMN, or import the files' "

@@ -19,11 +19,11 @@ from fedanswer.common.directories import shorten_socket_path
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
-from fedanswer.common.protocol.sources import SourceSettings
+from fedanswer.common.protocol.sources import DEFAULT_SOURCE, SourceSettings
 from fedanswer.member.index.identity_keys import get_own_id
 from fedanswer.member.index.importing import decode_documents
 from fedanswer.member.index.retraction_items import find_records
-from fedanswer.member.ingest.blocking import list_unblocked_content
+from fedanswer.member.ingest.blocking import list_moved_files, list_unblocked_content
 from fedanswer.member.ingest.commands import delete_documents, list_document_ids
 from fedanswer.member.ingest.session import ImportSession
 from fedanswer.member.silo.admin import messages
@@ -248,7 +248,7 @@ class _RequestHandler:
         self._connection.settimeout(None)  # A stream may be idle for any time.
         default_count = min(len(os.sched_getaffinity(0)), MAX_DEFAULT_PROCESS_COUNT)
         process_count = command.process_count or silo.config.import_process_count or default_count
-        report_result = partial(self._report_batch, is_dry_run=command.is_dry_run)
+        report_result = partial(self._report_batch, command=command)
         try:
             with ImportSession(silo.imports, command, report_result, process_count) as session:
                 session.import_batches(self._receive_batches(session))
@@ -270,14 +270,16 @@ class _RequestHandler:
             self._run_on_loop(self._reload_controls())
 
     def _report_batch(
-        self, result: messages.BatchResult, blocked: list[Document], is_dry_run: bool
+        self, result: messages.BatchResult, blocked: list[Document], command: messages.StartImport
     ) -> None:
         """A batch enters the ledger only after its commit, so a crash leaves none missing."""
-        if not is_dry_run:
+        if not command.is_dry_run:
             if self._append:  # This bounds the pending entries while the stores are unreachable.
                 self._append.result()
             self._append = asyncio.run_coroutine_threadsafe(self._silo.record_imports(), self._loop)
-            if items := list_unblocked_content(self._silo.collection.store, blocked):
+            store, source = self._silo.collection.store, command.source or DEFAULT_SOURCE
+            items = list_unblocked_content(store, blocked)
+            if items := items + list_moved_files(store, blocked, source):
                 self._run_on_loop(self._silo.retract_documents(items))
         with suppress(ConnectionError):
             self._send_result(result)
