@@ -38,6 +38,16 @@ The caller declares identity and mode, and the silo refuses where an undeclared 
 - After `accept-loss`, recovering the accepted version at first ended the loss, so a returning disk with the newer version was reverted.
 - One named snapshot of rows that `default` held escaped their retraction, because it was another source's. Rows without a named source now concern every source.
 
+Tests by someone who had not written the code then found five more:
+
+| Input | Result | Fix, and what was rejected |
+|---|---|---|
+| A snapshot in which a retracted record has a new key | Quoted, with exit code 0 | A new key with a retracted text waits, unless a retracted key of the input still has that text. Blocking it would drop distinct records with stock text. Holding every new key after a retracted one vanishes would refuse the ordinary next export. |
+| A retracted file that is moved and edited | The same | In a snapshot, a source's retracted files follow the rule of rows without a key. A path that is blocked by its content is retracted too, so a later edit stays blocked. Without a snapshot, absence means nothing. |
+| A second copy of a retracted message, with a gateway's footer | The same, since a recurring Message-ID identifies nothing | That ID's retraction blocks it |
+| A program of 0.4.0 that passes a new `source=` for each export | Its updates were rejected, and the old text stayed | A source that has declared nothing owns no keys. Sending it to `default` would have hidden it from `silo list --source`. |
+| A list with an invalid document before a restricted one | The restriction did not apply | The error waits for the end of a list. A generator still stops at once, since it may never end. |
+
 ## Checks
 
 `tests/ingest/test_model.py` runs seeded histories of four sources on the production code, and shows that it fails without each of eight safeguards.

@@ -164,10 +164,14 @@ def list_unblocked_content(store: DocumentStore, documents: Iterable[Document]) 
 
 
 def list_moved_files(store: DocumentStore, documents: Iterable[Document], source: str) -> list[str]:
-    """Return the items that retract the new paths of blocked files, so that no edit lifts that."""
-    ids = {item.id for item in documents if item.identity == "path"}
-    ids -= {get_own_id(item) for item in find_records(store, store.snapshot, ids)} if ids else set()
+    """Return the items that retract the IDs of blocked files and messages, so no edit returns."""
+    identities = {d.id: d.identity for d in documents if d.identity in ("message_id", "path")}
+    if not (ids := set(identities).difference(store.find_retracted(list(identities)))):
+        return []
+    ids -= {get_own_id(item) for item in find_records(store, store.snapshot, ids)}
     return [
         retraction_keys.encode_item([compute_file_key(name, source, store.get_reference)], name)
-        for name in sorted(ids.difference(store.find_retracted(list(ids))))
+        if identities[name] == "path"
+        else name
+        for name in sorted(ids)
     ]
