@@ -46,9 +46,25 @@ The six further wrong matches hold the asker's own customer, a town or a message
 - **That `all` suits a narrative that asks for its pattern.** It sends every company and place, and cut the match precision of `retellings` from 95% to 55%. Those benchmarks select `none`.
 - The first triggers searched the whole text for each span, in quadratic time.
 
+## An independent check
+
+Of 60 questions that were written without sight of the code, 25 needed a selection: none of 30 direct ones, and 25 of 30 cases. One case named nobody, and four sent the asker's own party.
+Those four were short, and the triggers exempted any text of one sentence. Of 46 further short texts, written to have a victim, 28 sent that victim at once, and 34 with 0.4.0.
+
+| A text with two subjects also needs a selection if | Of the 46, still sent | Typed questions that need one |
+|---|---|---|
+| Nothing further | 28 | 185 |
+| Any content word or role noun is between them | 11 | 206, including `Robert Njoroge using ...` |
+| **A finite verb is between them, only the second is accused, or it is in a relative clause of the request** | 8 | 192 |
+
+The last row also reads keys such as `victim_name`. The 46 guided it. The eight that remain are search phrases, requests that name one party, or have no known verb between their subjects.
+The same check found two run-on requests whose SSN `all` sent, and that `--select` read an account as a candidate's number.
+
 ## What remains
 
 A name that is no candidate is pattern words. Names of ordinary words in lower case (`blessed hands circle`) have no form to recognize, so `select` also takes text, and the prompt shows the pattern.
+A program sees no prompt, so runs with log odds above -3 get a notice; as candidates they would cost pattern words and prompts. Of 20 such names, 15 are subjects, 3 have the notice and 2 have neither.
+The notice is on 2 of 96 narratives, on 46 of them in lower case, and on 15 of 1,000 real complaints. A bound of -4 nearly doubled the runs, and found no further party.
 Once anything is unselected, the pattern also loses every number and every known name, since an amount or a colleague's first name can identify a case.
 
 A profile's default applies only where a selection is required. Otherwise `select = "none"` would refuse every lookup.
