@@ -80,3 +80,15 @@ def test_question_about_only_a_missing_referent_is_refused(question):
 )
 def test_pronoun_without_a_referent_is_reported(question, expected):
     assert list_notices(question) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Show me six-figure wires to Brightwell Logistics",
+        "Who has seen Brightwell Logistics with the same beneficiary?",
+    ],
+)
+def test_condition_without_a_number_or_pronoun_is_reported(question):
+    assert list_notices(question)
