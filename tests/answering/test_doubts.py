@@ -6,6 +6,7 @@ from fedanswer import Part, Query, Subject
 from tests.answering.support import grade_record
 
 LEADING_WORDS = ["Payee", "Remitter", "Bene", "Merchant", "Payor", "Drawee", "Called", "PAID"]
+LEADING_WORDS += ["Accountholder", "Pymt"]
 
 
 @pytest.mark.parametrize("word", LEADING_WORDS)

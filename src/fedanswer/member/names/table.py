@@ -10,6 +10,7 @@ import numpy as np
 from anyascii import anyascii
 from numpy.typing import NDArray
 
+from fedanswer.labels.phrases import read_phrases
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names import flags, transliterations
 from fedanswer.member.names.frequencies import Frequencies, list_frequencies
@@ -107,6 +108,12 @@ def _list_synonyms() -> dict[str, str]:
     return lists
 
 
+def _list_banking_words() -> list[str]:
+    """Return roles and abbreviations, such as "accountholder", which must not read as names."""
+    words = [*read_phrases("labels.toml")["nouns"]["owner"], *lexicon.ABBREVIATIONS]
+    return sorted(filter(str.isalpha, words))
+
+
 def _build_rows(synonym_keys: list[str]) -> bytes:
     from fedanswer.member.names.organizations import ABBREVIATIONS, LEGAL_FORMS
 
@@ -114,6 +121,7 @@ def _build_rows(synonym_keys: list[str]) -> bytes:
     word_flags = {key: _classify_word(key, value) for key, value in frequencies.items()}
     lists = {flag: text.split() for flag, text in _LISTED_WORDS.items()}
     lists[0] = sorted(lexicon.ABBREVIATIONS)
+    lists[flags.ORDINARY] = [word for word in _list_banking_words() if word not in frequencies]
     lists[flags.LEGAL_FORM] = sorted(LEGAL_FORMS)
     lists[flags.ABBREVIATION] = [short for short, _ in ABBREVIATIONS]
     lists |= {index << flags.SYNONYM_SHIFT: [key] for index, key in enumerate(synonym_keys, 1)}
@@ -169,6 +177,7 @@ def _build_table() -> bytes:
 def load_name_table() -> NDArray[np.uint8]:
     """Return the table, which stays mapped until the process ends."""
     paths = [*sorted(Path(__file__).parent.glob("*.py")), Path(lexicon.__file__)]
-    identity = repr([*map(Path.read_bytes, paths), list_word_terms("names")]).encode()
+    sources = [*map(Path.read_bytes, paths), list_word_terms("names"), _list_banking_words()]
+    identity = repr(sources).encode()
     name = f"name-table-{hashlib.sha256(identity).hexdigest()[:16]}.bin"
     return np.frombuffer(map_cached_file(name, _build_table), np.uint8)
