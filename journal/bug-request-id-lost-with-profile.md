@@ -7,5 +7,6 @@
 - **Rejected:** An unkeyed digest would let the disk confirm a case reference in a `request_id`. A key file beside the profile would be in the
   directory that also holds the database, which is the only one that the systemd unit may write.
 - **Cost:** Gateway database format 5. Per person and gateway start, one fetch for each former profile, and one write for each profile.
-- **Earlier formats:** Their one key served all people and their case references; see [casework](casework.md#request-ids-of-030).
+- **Limit:** The digests of earlier formats end with their profile. Their one key served all people and their case references, so storing it
+  under a saved record would let whoever has that receipt and the disk confirm anyone's. See [the options](casework.md#request-ids-of-030).
 - **Test:** `tests/gateway/test_casework.py::test_request_id_survives_a_new_profile`

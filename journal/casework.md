@@ -12,7 +12,9 @@ shows a retraction.
 | Ask for the next pages when a member has more | Every silo would learn that someone matched |
 | **End each check with an unfiltered question** | Built, for watches in a case. It costs a third question a day, and depends on no member's records. |
 
-The case keeps that answer only if its counts or gaps changed, or a newer answer precedes it. Replacing one row each day was rejected, because a share of the case may refer to that row.
+That answer replaces the previous check's if their counts and gaps are equal. The first design kept the older one instead, so a screening that ran while a record was deleted
+hid its holder for good after the restoration. The case's count of members also kept those whose records were all retracted.
+The third question is charged up to three passages at each holder, where a check without arrivals was free.
 `tests/gateway/test_console_cases.py` follows a count through edits (5), arrivals (9) and a retraction (8).
 
 ## Unlisted answers
@@ -34,17 +36,28 @@ uses memory, the subjects, and a person can keep 1,000 screenings.
 
 ## Request IDs of 0.3.0
 
-Their digests used the key of all the gateway's digests. Storing that key under a saved answer would have let the holder of one receipt and the file guess case references.
-So the migration wraps the other digests with a second key, and each start stores the old key for everyone who has requests. Asking for the former profile would have needed a setting that nobody knows to set.
-A profile that was replaced before this release first ran is gone, and so are its digests.
+A request that was first sent to 0.3.0 is asked and charged again if it is repeated under a new profile. This is a stated limit. Its digest is under the key
+of all people's requests, case references and lists, so recognizing it needs that key to outlast the profile.
+
+| Option | Judgment |
+|---|---|
+| Store that key under each person's saved answer, and wrap the other digests with a second key | Built, and removed after an independent check. The file and any one receipt confirmed guesses of everyone's 0.3.0 requests, and with a backup from before the upgrade, of their case references and lists. |
+| Also wrap each person's old digests with their own key | The backups still have them unwrapped |
+| Store that key under an answer that the gateway asks for itself | Every auditor's profile would unlock it, and the audit would show a question that nobody asked |
+| Take an equal body for a repeat | A new question would get an old answer |
+
+No option helps where the profile was replaced under 0.4.0: the key is gone. The [first analysis](bug-request-id-lost-with-profile.md) rejected storing the key for the same reason,
+and the independent, model-written check agrees that no fix keeps the disk's confidentiality. The cost is one more charge, and the answer is right.
 
 ## Readmission
 
 A revocation covered every credential for any investigator, so that renewing a gateway's profile readmits nobody, and nothing could lift it. It now has an optional `is_readmission`, which `silo issue` signs for a revoked person. It uses the exchange, the ledger entry and the newest-wins rule of revocations, so no new statement type was needed.
-It is dated 1 ms after the revocation that it lifts, not by the clock. A later revocation therefore wins even if the issuing machine has not seen it. Earlier personal profiles stay revoked.
+It is dated 0.5 ms after the revocation that it lifts, not by the clock. A later revocation therefore wins even if the issuing machine has not seen it. Earlier personal profiles stay revoked.
+The first choice, 1 ms, revoked the profile that 0.4.0 had issued right after the revocation, which has that same time.
 
 ## Entra ID's API identity of 0.3.0
 
 With two registrations, `sub` differs between the console and the API, and 0.3.0 stored nothing that links them. Only a token for the API shows its `sub`, so a sign-in links the two if its
 scope names the API. Requesting that scope by default would fail every sign-in at a tenant that has not granted it. Blocking everyone while an unlinked ID is revoked would turn one revocation into an outage.
 `silo revoke` cannot demand the second ID, because it does not know the gateway's provider. This was tested against a mock of Entra ID's tokens only.
+An independent, model-written check agrees that no fix exists without that scope: no stored value or token links the IDs, and a token exchange needs the same grant.

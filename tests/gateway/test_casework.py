@@ -173,8 +173,9 @@ def test_gateway_serves_a_person_who_has_a_newer_profile(start_gateway, cluster,
         assert get_error(client.get(path)) == (403, "credential_revoked")
         run_command("silo", "issue", *options, "--output", tmp_path / "profile.toml")
         assert client.get(path).is_success
-        with Client.from_profile(tmp_path / "profile.toml") as readmitted:
-            assert readmitted.fetch(answer_id).id == answer_id
+        for name in ("profile.toml", "auditor.toml"):  # Each is dated as by release 0.4.0.
+            with Client.from_profile(tmp_path / name) as readmitted:
+                assert readmitted.fetch(answer_id).id == answer_id
         former = Client.from_profile(tmp_path / "former.toml")
         with former, expect_error("credential_revoked"):
             former.fetch(answer_id)
@@ -209,7 +210,8 @@ def test_request_id_survives_a_new_profile(start_gateway, cluster, tmp_path):
     assert b"request-1" not in read_files(tmp_path / "data")
 
 
-def test_request_id_of_release_0_3_0_survives_a_new_profile(start_gateway, cluster, tmp_path):
+def test_request_id_of_release_0_3_0_needs_its_profile(start_gateway, cluster, tmp_path):
+    """Its key is that of all people's digests, so no saved answer may unlock it."""
     with start_gateway("early-repeater") as [client]:
         first = ask_question(client, request_id="request-1")
     # The fields of a request of 0.3.0, which its digest covers in this order.
@@ -218,16 +220,14 @@ def test_request_id_of_release_0_3_0_survives_a_new_profile(start_gateway, clust
     request = msgspec.json.encode(["early-repeater", ask | {"request_id": "request-1"}])
     private_seed = read_config(cluster.get_profile_path("bank-a"), Profile).private_seed
     digest = hmac.digest(derive_key(private_seed, "gateway digest"), request, "sha256").hex()
-    with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection:
-        with connection:
-            connection.execute("UPDATE history SET request_digest = ?", [digest])
-            connection.execute("DELETE FROM request_keys")
-        with start_gateway():  # The person sends nothing while the former profile is in use.
-            wait_until(lambda: len(connection.execute("SELECT 1 FROM request_keys").fetchall()) > 1)
+    with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection, connection:
+        connection.execute("UPDATE history SET request_digest = ?", [digest])
+    with start_gateway("early-repeater") as [client]:
+        assert ask_question(client, request_id="request-1") == first
     config, profile = cluster.get_silo_config_path("bank-a"), tmp_path / "profile.toml"
     run_command("silo", "issue", "--config", config, "--any-investigator", "--output", profile)
     with start_gateway("early-repeater", profile=profile) as [client]:
-        assert ask_question(client, request_id="request-1") == first
+        assert ask_question(client, request_id="request-1") != first
 
 
 def test_answer_is_put_in_a_case_without_moving_a_share(start_gateway, cluster, tmp_path):
@@ -278,7 +278,7 @@ def test_lost_request_key_stops_no_question(start_gateway, tmp_path, column):
         ask_question(client, request_id="request-1")
     with closing(sqlite3.connect(tmp_path / "data/history.sqlite")) as connection, connection:
         value = "former" if column == "answer_id" else bytes(72)
-        connection.execute(f"UPDATE request_keys SET fingerprint = rowid, {column} = ?", [value])
+        connection.execute(f"UPDATE request_keys SET fingerprint = '', {column} = ?", [value])
     with start_gateway("key-loser") as [client]:
         assert len({ask_question(client, request_id="request-2") for _ in range(2)}) == 1
 

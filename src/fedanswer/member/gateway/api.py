@@ -29,7 +29,6 @@ from fedanswer.member.gateway.history import (
 from fedanswer.member.gateway.openapi import Operation
 from fedanswer.member.gateway.people import People
 from fedanswer.member.gateway.questions import Ask, Preview, Questions
-from fedanswer.member.gateway.request_keys import RequestKeys
 from fedanswer.member.gateway.responses import create_json_response
 from fedanswer.member.gateway.screenings import (
     MAX_UPLOAD_BYTES,
@@ -62,8 +61,7 @@ class Api:
         self._history = history = History(database, client)
         self.watches = watches = Watches(database, history, client)
         self.screenings = screenings = Screenings(database, history, client)
-        self.request_keys = RequestKeys(database, client)
-        questions = Questions(self.request_keys, history, client)
+        questions = Questions(database, history, client)
         shares = Shares(database, history, people)
         answer, watch = "/api/v1/answers/{answer_id}", "/api/v1/watches/{answer_id}"
         screening = "/api/v1/screenings/{screening_id}"

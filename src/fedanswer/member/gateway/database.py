@@ -101,36 +101,27 @@ _MIGRATIONS = (
     ALTER TABLE screenings ADD COLUMN encrypted_label BLOB;
     -- The newest unfiltered answer that the watch has added to its case.
     ALTER TABLE watches ADD COLUMN totals_answer_id TEXT;
-    UPDATE history SET case_digest = wrap_digest(case_digest) WHERE case_digest != '';
-    UPDATE screenings SET list_digest = wrap_digest(list_digest);
     """,
 )
-
-
-def compute_hmac(key: bytes, value: bytes) -> str:
-    return hmac.digest(key, value, "sha256").hex()
 
 
 class Database:
     """Statements run on one thread, so that fsync does not block the event loop.
 
     The keys derive from the profile's `private_seed`, so a copy of `data_directory` alone does not
-    let its holder test guesses against a digest. `format_4_key` alone keys the request digests of
-    formats 2 to 4, and outlasts the profile (request_keys.py). So other digests need a second key.
+    let its holder test guesses against a digest.
     """
 
     def __init__(self, data_directory: Path, private_seed: bytes) -> None:
         self.encryption_key = derive_key(private_seed, "gateway encryption")
-        self.format_4_key = derive_key(private_seed, "gateway digest")
-        self._outer_key = derive_key(private_seed, "gateway outer digest")
-        self.fingerprint = compute_hmac(self.format_4_key, b"")
+        self._digest_key = derive_key(private_seed, "gateway digest")
+        self.fingerprint = self.compute_digest(b"")
         create_directory(data_directory, 0o700)
         path = data_directory / "history.sqlite"
         path.touch(PRIVATE_MODE)
         sync_directory(data_directory)
         self._executor = ThreadPoolExecutor(max_workers=1)
         self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-        self._connection.create_function("wrap_digest", 1, self._wrap_digest)
         try:
             self._migrate_schema(path)
             self._discard_values_of_other_keys()
@@ -138,7 +129,7 @@ class Database:
             raise FedanswerError("storage_failed", f"Cannot open {path}: {error}") from None
 
     def compute_digest(self, value: bytes) -> str:
-        return self._wrap_digest(compute_hmac(self.format_4_key, value))
+        return hmac.digest(self._digest_key, value, "sha256").hex()
 
     def submit_statement(self, statement: str, *parameters: object) -> Future[list[Any]]:
         """Queue `statement`. Statements run in order, and `close` waits for them."""
@@ -153,9 +144,6 @@ class Database:
     def close(self) -> None:
         self._executor.shutdown()
         self._connection.close()
-
-    def _wrap_digest(self, digest: str) -> str:
-        return compute_hmac(self._outer_key, digest.encode())
 
     def _run_statement(self, statement: str, parameters: tuple[object, ...]) -> list[Any]:
         try:

@@ -19,6 +19,7 @@ from fedanswer.common.selection import Selection
 from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.lookups import list_lookups
+from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History
 from fedanswer.member.gateway.request_keys import RequestKeys
 from fedanswer.member.gateway.responses import LimitError, attribute_errors
@@ -110,8 +111,8 @@ def explain_limit(
 
 
 class Questions:
-    def __init__(self, request_keys: RequestKeys, history: History, client: AsyncClient) -> None:
-        self._request_keys = request_keys
+    def __init__(self, database: Database, history: History, client: AsyncClient) -> None:
+        self._request_keys = RequestKeys(database, client)
         self._history = history
         self._client = client
         self._request_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()

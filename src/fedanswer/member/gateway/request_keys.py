@@ -1,18 +1,19 @@
 """The keys under which requests are stored as digests, so that a repeat finds its answer.
 
-A person's keys derive from the profile. To outlast the profile, they are also stored encrypted
-under one of that person's saved records.
+A person's key derives from the profile. To outlast the profile, it is also stored encrypted under
+one of that person's saved records. The key of format 4 is not, because it is everyone's.
 """
 
+import hmac
 import sqlite3
 from collections import defaultdict
 
 from fedanswer.common.crypto.symmetric import decrypt_record, derive_key, encrypt_record
-from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.member.client.asynchronous import AsyncClient
-from fedanswer.member.gateway.database import Database, compute_hmac
+from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.record_keys import derive_record_key
 
 _CONTEXT = "request key"
@@ -25,35 +26,13 @@ class RequestKeys:
         # By investigator, and then by the fingerprint of the key's profile.
         self._keys: defaultdict[str, dict[str, bytes]] = defaultdict(dict)
         self._saved_investigators: set[str] = set()
-        self._format_4_fingerprint = f"{database.fingerprint} format 4"
 
     async def compute_digests(self, investigator: str, request: bytes) -> list[str]:
         """Return every digest that `request` may be stored under, with the current one first."""
-        return [compute_hmac(key, request) for key in await self._load_keys(investigator)]
-
-    async def save_missing_keys(self) -> None:
-        """Store the keys of everyone whose requests a new profile would no longer find."""
-        for investigator, answer_id, _ in await self._database.execute_statement(
-            "SELECT investigator, answer_id, max(sequence) FROM history "
-            "WHERE request_digest NOT NULL AND investigator NOT IN "
-            "(SELECT investigator FROM request_keys WHERE fingerprint LIKE '% format 4') "
-            "GROUP BY investigator"
-        ):
-            try:
-                answer = await self._client.fetch(answer_id, investigator=investigator)
-            except RefusalError as error:
-                if error.code not in ("not_found", "credential_revoked"):
-                    raise
-            else:
-                await self._load_keys(investigator)
-                await self.save_keys(answer)
-
-    async def _load_keys(self, investigator: str) -> list[bytes]:
         keys = self._keys[investigator]
         if not keys:
             key = derive_key(self._database.encryption_key, _CONTEXT, investigator.encode())
             keys[self._database.fingerprint] = key
-            keys[self._format_4_fingerprint] = self._database.format_4_key
         for fingerprint, answer_id, encrypted_key in await self._database.execute_statement(
             "SELECT fingerprint, answer_id, encrypted_key FROM request_keys WHERE investigator = ?",
             investigator,
@@ -68,7 +47,8 @@ class RequestKeys:
                     if error.code == "not_found":  # It is of a former service, as its requests are.
                         statement = "DELETE FROM request_keys WHERE answer_id = ?"
                         self._database.submit_statement(statement, answer_id)
-        return list(keys.values())
+        digests = [hmac.digest(key, request, "sha256").hex() for key in keys.values()]
+        return [*digests, self._database.compute_digest(request)]  # The last is of format 4.
 
     async def save_keys(self, answer: Answer) -> None:
         """Store the asker's keys under `answer`, once per process. A failure is only logged."""

@@ -70,15 +70,13 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
             application = _create_application(api, sign_in, client.member, pool)
             runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
             await runner.setup()
-            routines = api.watches.run_schedule, api.request_keys.save_missing_keys
-            tasks = [start_supervised_task(routine) for routine in routines]
+            schedule = start_supervised_task(api.watches.run_schedule)
             try:
                 with closing(await _start_listener(config, runner, pool)):
                     log_event("gateway_started", url=config.origin, sign_in=sign_in.method)
                     await stop.wait()
             finally:
-                for task in tasks:
-                    task.cancel()
+                schedule.cancel()
                 await runner.cleanup()
                 await api.screenings.close()
     log_event("gateway_stopped")
