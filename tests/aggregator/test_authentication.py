@@ -1,4 +1,6 @@
+import math
 import os
+from itertools import permutations
 
 import pytest
 from msgspec.structs import replace
@@ -112,6 +114,23 @@ def test_revoked_person_needs_a_newer_personal_credential():
     scenario.add_revocation(public_key=scenario.client_keys.signing_key)
     with expect_error("credential_revoked"):
         scenario.authenticate(investigator="bob")
+
+
+@pytest.mark.parametrize("statement_count", [2, 3, 4])
+def test_newest_of_revocations_and_readmissions_applies_in_any_order(statement_count):
+    scenario = Scenario()
+    statements = [
+        scenario.keys["bank-0"].sign_message(
+            "revocation", Revocation("bank-0", 10.0 + index, "alice", is_readmission=index % 2 == 1)
+        )
+        for index in range(statement_count)
+    ]
+    gateway = Credential("", "bank-0", bytes(32), "investigator", None, 1, math.inf)
+    for ordered in permutations(statements):
+        revocations = RevocationSet()
+        revocations.add(ordered * 2, scenario.chain)
+        assert revocations.is_revoked(gateway, "alice") == (statement_count == 3)
+        assert revocations.is_revoked(replace(gateway, investigator="alice"), "alice")
 
 
 def test_revocation_inflated_by_a_duplicate_key_is_not_stored():

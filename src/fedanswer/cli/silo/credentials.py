@@ -17,7 +17,9 @@ from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.trust import TrustDirectory
 
-TIME_STEP_S = 0.001  # Orders a revocation, its readmission and the next profile.
+# After a revocation. A readmission must precede the profiles that earlier releases issued since.
+READMISSION_DELAY_S = 0.0005
+PROFILE_DELAY_S = 0.001
 
 
 def _check_name(investigator: str | None) -> None:
@@ -78,7 +80,7 @@ def issue_credential(
         minimum_policy_version=chain.version,
         https_proxy=https_proxy or remove_credentials(settings.https_proxy or "") or None,
         vetoes=controls.create_veto_list(settings.member) if controls.vetoed_measurements else None,
-        not_before_s=revoked_at_s + 2 * TIME_STEP_S,
+        not_before_s=revoked_at_s + PROFILE_DELAY_S,
         select=select,
     )
     record_credential(settings, credential)
@@ -86,7 +88,7 @@ def issue_credential(
     if not auditor and any(not each.is_readmission for each in revocations):
         # It is dated by the revocation that it lifts, so a later one wins wherever it was issued.
         readmission = Revocation(
-            settings.member, revoked_at_s + TIME_STEP_S, investigator, is_readmission=True
+            settings.member, revoked_at_s + READMISSION_DELAY_S, investigator, is_readmission=True
         )
         signed = PrivateKeys.read(settings.key_file).sign_message("revocation", readmission)
         typer.echo(f"{investigator!r} was revoked, and is readmitted at gateways too.", err=True)
