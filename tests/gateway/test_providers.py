@@ -384,6 +384,12 @@ async def test_claims_that_the_id_token_lacks_are_read_from_user_info(create_par
         await party.sign_in()
 
 
+async def test_user_info_completes_a_nested_or_null_claim(create_party, mock_provider):
+    party = create_party({"access.console.roles": "fraud", "unit": "cards"})
+    mock_provider.user_info = {"access": {"console": {"roles": ["fraud"]}}, "unit": "cards"}
+    assert await party.sign_in(access={"account": {"roles": ["viewer"]}}, unit=None) == "ann"
+
+
 @pytest.mark.parametrize(
     "path",
     [

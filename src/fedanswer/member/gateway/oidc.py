@@ -144,8 +144,10 @@ class RelyingParty:
             if "groups" in config.required_claims and has_group_overage(claims):
                 claims["groups"] = await self._fetch_required_groups(token["access_token"])
             paths = config.person_id_claim, *config.required_claims
-            if any(get_claim(claims, path) is None for path in paths):
-                claims = await self._fetch_user_info(token["access_token"], claims["sub"]) | claims
+            if missing_paths := [path for path in paths if get_claim(claims, path) is None]:
+                user_info = await self._fetch_user_info(token["access_token"], claims["sub"])
+                claims |= {path: get_claim(user_info, path) for path in missing_paths}
+                claims.setdefault("name", user_info.get("name"))
         check_required_claims(claims, config.required_claims)
         person = create_person(get_claim(claims, config.person_id_claim), claims.get("name"))
         if directory_id := get_directory_id(claims):
