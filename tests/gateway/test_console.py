@@ -300,8 +300,9 @@ def test_absent_excerpt_has_a_reason_and_its_reference_can_be_copied(page, clust
 def test_digit_groups_keep_their_order_in_right_to_left_text(page):
     ask_question(page, "account 662011873345")
     expect(page.locator("mark")).to_have_text("6620 1187 3345")
-    offsets = page.locator("mark").evaluate(
-        """(mark) => {
+    offsets = page.evaluate(  # A late reply can replace the element between two calls.
+        """() => {
+          const mark = document.querySelector("mark");
           const walker = document.createTreeWalker(mark, NodeFilter.SHOW_TEXT);
           while (!walker.nextNode().length);
           return [0, 5, 10].map((index) => {

@@ -78,6 +78,29 @@ def test_case_counts_as_a_fresh_question_does(page, cluster):
         expect(facts).to_have_text(expected_facts)  # A check without a change adds no answer.
 
 
+def test_case_follows_a_deletion_and_a_restoration(page, cluster, tmp_path):
+    def expect_holder_count(count):
+        page.get_by_role("link", name="Case FR-37").first.click()
+        expect(page.get_by_label("Case overview")).to_contain_text(re.compile(f"{count} members? "))
+        expect(page.get_by_role("row", name=account).get_by_role("listitem")).to_have_count(count)
+
+    account = f"44{secrets.randbelow(10**10):010}"
+    (tmp_path / "list.csv").write_text(f"account\n{account}\n")
+    with open_silo(cluster) as admin:
+        import_notes(admin, account, [2020])
+        save_watch(page, f"account {account}", "FR-37")
+        check_watch(page)
+        admin.delete_documents([f"{account}-2020"])
+        page.get_by_role("link", name="Screening").click()
+        page.get_by_label("Case reference").fill("FR-37")
+        upload_list(page, tmp_path / "list.csv")
+        expect(page.get_by_role("button", name="Download results")).to_be_visible()
+        expect_holder_count(0)
+        import_notes(admin, account, [2020])
+        check_watch(page)
+        expect_holder_count(1)
+
+
 def test_watch_tells_an_edited_record_from_a_new_one(page, cluster):
     account = f"44{secrets.randbelow(10**10):010}"
     card = page.get_by_role("article", name="bank-b")

@@ -296,20 +296,17 @@ class Watches:
         )
 
     async def _save_totals(self, person: Person, watch_id: str, row: _Row, totals: Answer) -> None:
-        """Add the unfiltered answer `totals` to the case, unless that already shows the same."""
-        if row.totals_answer_id and not await self._database.execute_statement(
-            "SELECT 1 FROM history AS own JOIN history AS other USING (investigator, case_digest) "
-            "WHERE own.answer_id = ? AND other.sequence > own.sequence AND other.is_listed LIMIT 1",
-            row.totals_answer_id,
-        ):
-            previous = await self._history.fetch_answer(person, row.totals_answer_id)
-            is_same_case = previous.audit.case_reference == totals.audit.case_reference
-            if is_same_case and summarize_totals(previous) == summarize_totals(totals):
-                return
+        """Add the unfiltered answer `totals` to the case, in place of an equal former one."""
         await self._history.add_answer(totals, is_listed=False)
         await self._database.execute_statement(
             "UPDATE watches SET totals_answer_id = ? WHERE answer_id = ?", totals.id, watch_id
         )
+        if row.totals_answer_id:
+            previous = await self._history.fetch_answer(person, row.totals_answer_id)
+            reference = await self._history.read_case_reference(previous)
+            is_same_case = reference == totals.audit.case_reference
+            if is_same_case and summarize_totals(previous) == summarize_totals(totals):
+                await self._history.move_answer(previous, "")
 
     async def _ask_subjects(
         self, person: Person, first: Answer, excluded_silos: list[str], imported_since: int

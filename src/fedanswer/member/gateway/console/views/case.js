@@ -92,6 +92,10 @@ function renderMember([silo, matches], audit) {
   );
 }
 
+/** A later search of the subjects cannot show that a record which only has the pattern is gone. */
+const hasPatternRecord = ({ subjects, citations, answer }) =>
+  !subjects?.length || citations.some((number) => !answer.citations[number - 1].subjects?.length);
+
 /** Returns the distinct notices of what `answers` did not send, and none of them searched. */
 function listUnsentParts(answers, holdings) {
   const searchedLabels = new Set(holdings.map(({ label }) => label.toLowerCase()));
@@ -112,9 +116,10 @@ function renderOverview({ case_reference, answers: allAnswers, subject_ids, cove
   const { audit } = latest;
   const isOwner = audit.investigator === getPerson().investigator;
   const holdings = listHoldings(answers, subject_ids);
-  const matches = answers.flatMap((answer) =>
-    listMatches(answer).map((match) => ({ ...match, answer })),
-  );
+  const holderSilos = new Set(holdings.flatMap(({ holders }) => holders.map(({ silo }) => silo)));
+  const matches = answers
+    .flatMap((answer) => listMatches(answer).map((match) => ({ ...match, answer })))
+    .filter((match) => holderSilos.has(match.silo) || hasPatternRecord(match));
   const members = [...Map.groupBy(matches, (match) => match.silo)];
   const absentSilos = new Set(
     answers.flatMap((answer) => [...answer.missed_deadline, ...answer.excluded]),
