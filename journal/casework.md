@@ -21,6 +21,7 @@ The third question is charged up to three passages at each holder, where a check
 
 A screening added only its answers with hits to the history, so its case showed 64 of 300 subjects. Listing all would bury the history under 625 answers for 10,000 names.
 A row of the history can now be unlisted: it belongs to its case and that case's shares, and to no list. The migration adds such rows for earlier screenings.
+A screening's status names one of its answers, because nothing else led to the case of a list without a hit.
 A case of 20,000 accounts (313 answers, 3 silos, a shared 32-core machine, one run each) opened in 4 to 5 s in Chromium. A keystroke on that page took 2.9 s, and 1.1 s with at most 1,000
 hidden rows, so the page's nodes are also cached.
 

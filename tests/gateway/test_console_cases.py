@@ -80,7 +80,7 @@ def test_case_counts_as_a_fresh_question_does(page, cluster):
 
 def test_case_follows_a_deletion_and_a_restoration(page, cluster, tmp_path):
     def expect_holder_count(count):
-        page.get_by_role("link", name="Case FR-37").first.click()
+        page.get_by_role("navigation").get_by_role("link", name="Case FR-37").click()
         expect(page.get_by_label("Case overview")).to_contain_text(re.compile(f"{count} members? "))
         expect(page.get_by_role("row", name=account).get_by_role("listitem")).to_have_count(count)
 
@@ -175,8 +175,9 @@ def test_earlier_answer_is_added_to_a_case(page):
     expect(page.get_by_role("rowheader")).to_contain_text(["Lena Marchetti", ACCOUNT])
 
 
-def test_case_of_a_screening_has_all_of_its_subjects(page, tmp_path):
-    accounts = [ACCOUNT, *map(str, range(9100000000, 9100000299))]
+@pytest.mark.parametrize(("account", "hit_count"), [(ACCOUNT, 1), ("9200000000", 0)])
+def test_case_of_a_screening_has_all_of_its_subjects(page, tmp_path, account, hit_count):
+    accounts = [account, *map(str, range(9100000000, 9100000299))]
     (tmp_path / "list.csv").write_text("\n".join(["account", *accounts]))
     page.get_by_role("link", name="Screening").click()
     page.get_by_label("Case reference").fill("FR-35")
@@ -184,7 +185,7 @@ def test_case_of_a_screening_has_all_of_its_subjects(page, tmp_path):
     expect(page.get_by_role("button", name="Download results")).to_be_visible()
     page.locator(".screening").get_by_role("link", name="Case FR-35").click()
     expect(page.get_by_label("Case overview")).to_contain_text("300 subjects")
-    expect(get_history_entries(page)).to_have_count(1)
+    expect(get_history_entries(page)).to_have_count(hit_count)
 
 
 def test_screening_counts_subjects_and_is_removed_only_after_confirmation(page, cluster, tmp_path):

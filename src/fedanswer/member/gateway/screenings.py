@@ -102,7 +102,7 @@ class ScreeningStatus(msgspec.Struct):
     stopped one may, `row_counts` counts the rows by status, `subject_counts` counts the distinct
     subjects of those rows, and `first_rows` starts with hits. `missed_count` subjects lack a reply
     from one of `missed_silos`, and `unasked_count` were not sent to one of `unasked_silos`. Its
-    last run left out `excluded_silos`.
+    last run left out `excluded_silos`. `answer_id` is one of its answers, which opens its case.
     """
 
     id: str
@@ -125,6 +125,7 @@ class ScreeningStatus(msgspec.Struct):
     subject_counts: dict[str, int] = {}
     unasked_silos: list[str] = []
     unasked_count: int = 0
+    answer_id: str | None = None
 
 
 class _Label(msgspec.Struct, frozen=True):
@@ -325,15 +326,18 @@ class Screenings:
         self, person: Person, screening_id: str | None
     ) -> list[ScreeningStatus]:
         rows = await self._database.execute_statement(
-            f"SELECT {_STATUS_COLUMNS} FROM screenings "
+            f"SELECT {_STATUS_COLUMNS}, "
+            "(SELECT answer_id FROM screening_answers WHERE screening_id = id) FROM screenings "
             "WHERE investigator = ? AND id = coalesce(?, id) ORDER BY rowid DESC",
             person.investigator,
             screening_id,
         )
         jobs = {row[0]: self._jobs[row[0]] for row in rows if row[0] in self._jobs}
-        statuses = [
-            jobs[row[0]].status if row[0] in jobs else self._decode_status(*row) for row in rows
-        ]
+        statuses = []
+        for *row, case_answer_id in rows:
+            status = jobs[row[0]].status if row[0] in jobs else self._decode_status(*row)
+            status.answer_id = case_answer_id
+            statuses.append(status)
         # Labels and results are local, so one fetch lets the enclave refuse a revoked person.
         answer_ids = (each for job in jobs.values() for each in job.screening.answer_ids.values())
         if (answer_id := next(answer_ids, "")) or len(jobs) < len(rows):

@@ -216,11 +216,10 @@ const RENDERERS = {
   needs_list: renderMissingList,
 };
 
-function renderCaseLink({ case_reference, first_rows }) {
-  const hit = first_rows.find((row) => row.silo);
+function renderCaseLink({ case_reference, answer_id }) {
   const text = ["Case ", bdi(case_reference)];
   return (
-    case_reference && [" · ", hit ? a({ href: getFragment("case", hit.answer_id) }, text) : text]
+    case_reference && [" · ", answer_id ? a({ href: getFragment("case", answer_id) }, text) : text]
   );
 }
 
