@@ -294,6 +294,8 @@ def test_word_text_without_a_fill_is_not_imported(read_file):
         ("b:before {content: ''; position: absolute; width: 100%; height: 1em} "
          "b:before {background: #fff}", ""),
         ("i {position: absolute; width: 90px; height: 18px; background-color: #111}", "<i></i>"),
+        ("i {position: fixed; width: 90px; height: 18px; background: black}", "<i></i>"),
+        ("i {position: fixed; inset: 0; background: black}", "<i></i>"),
         (":root {--a: #000} i {position: absolute; background: var(--a)}", "<i>[REDACTED]</i>"),
         ("div {position: relative; top: -20px; width: 6em; height: 20px; background: black}",
          "<div></div>"),
@@ -310,6 +312,7 @@ def test_text_below_a_positioned_cover_is_not_imported(read_file, rules, box):
     ("rules", "box"),
     [
         ("nav {position: fixed; top: 0; width: 100%; height: 40px}", "<nav>Cases</nav>"),
+        ("nav {position: fixed; width: 100%; height: 60px}", "<nav><img src=logo.png></nav>"),
         ("p::before {content: ''; position: absolute; width: 12px; height: 12px}", ""),
         ("p::before {content: ''; position: absolute; left: 0; right: 0; height: 2px}", ""),
         ("p::before {content: ''; position: absolute; inset: 0; z-index: -1}", ""),

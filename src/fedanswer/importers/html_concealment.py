@@ -43,7 +43,7 @@ def is_out_of_sight(node: LexborNode, get: GetProperty) -> bool:
 def may_cover_text(get: GetProperty, get_text: Callable[[], str]) -> bool:
     """Return whether a box is positioned over the page, with room for a word and none of its own.
 
-    A menu, a badge or a fixed banner has its own text.
+    A menu, a badge or a banner has its own text. Text scrolls out from below a fixed bar.
     """
     position = get("position")
     is_shifted = position == "relative" and any(parse_length(get(n)) < 0 for n in ("left", "top"))
@@ -52,6 +52,10 @@ def may_cover_text(get: GetProperty, get_text: Callable[[], str]) -> bool:
     if get("display") == "none" or get("visibility") == "hidden" or ZERO.fullmatch(get("opacity")):
         return False
     if not _COVER_TEXT.fullmatch(text := get_text().strip()):
+        return False
+    sizes = get("width"), get("height")
+    is_bar = sum(bool(_ABSOLUTE_LENGTH.fullmatch(size)) for size in sizes) == 1
+    if position == "fixed" and is_bar and not text:
         return False
 
     def has_extent(name: str, *sides: str) -> bool:
