@@ -32,7 +32,7 @@ Identity by path would have lost one protection: a copy of a file under `Privile
 
 | Issue | Fix |
 |---|---|
-| HTML text below a positioned box | The page is rejected if an opaque positioned box has no text of its own and room for a word (24 by 8 pixels). Rejecting every positioned opaque box would refuse each page with a fixed menu or a styled bullet. |
+| HTML text below a positioned box | The page is rejected if an opaque positioned box has no text of its own and room for a word (24 by 8 pixels). Rejecting every positioned opaque box would refuse each page with a fixed menu or a styled bullet. A fixed bar with only a logo was refused at first; text scrolls out from below it. |
 | A grouped report without arrows | A row whose first cell and marking cells are empty takes its group's marking, with a notice. If the marking is the first column, an empty cell is the usual "no", and stays so. |
 | `25/03/24` | Needs `--date-order` if it is also a past date with its year first. `ymd` is new. A day-first file already needed the option for its days up to 12. |
 | `Restricted Chemicals` | A "yes" rejects its row, and restricts the stored one, until `--column is_restricted=` decides |
@@ -63,3 +63,7 @@ The first row cost 151 until a row with a digit in its ID was ruled out as a hea
 
 A table is read by one process, so reading bounds an unchanged CSV snapshot. With 100,000 rows of the first kind, in one silo on 32 cores under a load average of 39, the first
 import took 25.6 s and its repetition 14.4 s, of which the command's own CPU time was 11.9 s (one run). That misses the goal of a fifth. The profile is flat, so only reading in parallel would meet it.
+
+A later pass gave the search for legends and headers an early exit for plain records, and cached the values of flags. On 30,000 rows of the first kind, under a load average near 100,
+that took a row from 118 to 133 µs down to 95 to 108 (six alternating runs each). Before it, with 200,000 rows in a running silo, an unchanged snapshot took 0.37 of the first import's
+time as CSV and 0.11 as JSON Lines (one run each), so CSV still misses the goal. Parallel reading was not built: a row depends on earlier ones through groups, further headers and repeated keys.

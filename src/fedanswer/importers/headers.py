@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Collection, Iterable, Sequence
-from itertools import chain, takewhile, zip_longest
+from itertools import chain, filterfalse, takewhile, zip_longest
 
 from fedanswer.importers.columns import Layout, find_layout, list_text_names
 from fedanswer.importers.fields import is_blank
@@ -211,17 +211,21 @@ class HeaderTracker:
 
     def advance_to_row(self, cells: Cells) -> bool:
         """Return whether the next row, `cells`, is the header of a table with other columns."""
-        names = [cell for cell in cells if not is_blank(cell)]
-        follows_gap, self._follows_gap = self._follows_gap, len(names) < 2
-        if len(names) < 2:
+        values = filterfalse(is_blank, cells)
+        is_gap = next(values, None) is None or next(values, None) is None
+        follows_gap, self._follows_gap = self._follows_gap, is_gap
+        if is_gap:
             return False
         if not self._has_record:
             self._has_record, self._is_double_spaced = True, follows_gap
         self._is_double_spaced &= follows_gap
         layout = self.layout
         keys = [*layout.indexes.get("id", ()), *layout.indexes.get("text", ())[:1]]
-        has_id = any(_DIGIT.search(str(cells[i])) for i in keys if i < len(cells))
-        if has_id or not any(_names_text(cell, self._column_map) for cell in names):
+        for index in keys:
+            if index < len(cells) and _DIGIT.search(str(cells[index])):
+                return False
+        names = [*filterfalse(is_blank, cells)]
+        if not any(_names_text(cell, self._column_map) for cell in names):
             return False
         other = find_layout(cells, self._column_map)
         if "text" not in other.indexes or not all(map(_is_heading, names)):

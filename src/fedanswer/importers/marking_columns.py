@@ -8,6 +8,7 @@ from typing import NamedTuple, Self
 from fedanswer.importers.marking_words import (
     NEGATED_VALUE,
     SAR_HOMONYM,
+    UNMARKED,
     Marking,
     find_marking_words,
     normalize_name,
@@ -151,7 +152,12 @@ def unwrap_value(cell: object) -> object:
 
 def read_flag(cell: object) -> str:
     """Return the normalized value of `cell`, which is "" only if the cell shows no value."""
-    text = str(unwrap_value(cell)).strip(" \t\r\n\xa0\u200b\ufe0f\ufeff")
+    text = cell if type(cell) is str else str(unwrap_value(cell))
+    return _read_short_flag(text) if len(text) <= MAX_NAME_LENGTH else _read_flag_text(text)
+
+
+def _read_flag_text(text: str) -> str:
+    text = text.strip(" \t\r\n\xa0\u200b\ufe0f\ufeff")
     if text in _VALUE_BY_SYMBOL:
         return _VALUE_BY_SYMBOL[text]
     if NEGATED_VALUE.fullmatch(text):
@@ -160,6 +166,9 @@ def read_flag(cell: object) -> str:
         return "no" if coded[1] else "yes"
     number = _INTEGRAL_NUMBER.fullmatch(text)
     return number[1] if number else normalize_name(text) or text
+
+
+_read_short_flag = lru_cache(maxsize=1024)(_read_flag_text)
 
 
 def is_flag_value(cell: object) -> bool:
@@ -200,13 +209,17 @@ class MarkingColumns(NamedTuple):
 
         def has_value(indexes: list[int], values: tuple[str, ...]) -> bool:
             """A remark may follow a "yes", as in `Yes - litigation`."""
-            return any(_REMARKED_YES.sub("yes", get_value(index)) in values for index in indexes)
+            return bool(indexes) and any(
+                _REMARKED_YES.sub("yes", get_value(index)) in values for index in indexes
+            )
 
         def has_other_value(indexes: list[int], values: tuple[str, ...]) -> bool:
-            return any(get_value(index) not in values for index in indexes)
+            return bool(indexes) and any(get_value(index) not in values for index in indexes)
 
-        categories = " | ".join(str(unwrap_value(cells[index])) for index in self.categories)
-        category = find_marking_words(SAR_HOMONYM.sub("", _ACCOUNT_STATUS.sub("", categories)))
+        category = UNMARKED
+        if self.categories:
+            categories = " | ".join(str(unwrap_value(cells[index])) for index in self.categories)
+            category = find_marking_words(SAR_HOMONYM.sub("", _ACCOUNT_STATUS.sub("", categories)))
         flagged_values = (*_FLAGGED_VALUES, "restricted", "privileged")
         markings: dict[str, object] = {
             "is_restricted": category.is_restricted

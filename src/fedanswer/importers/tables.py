@@ -156,6 +156,8 @@ def _read_whole_header(
 
 def _read_legend(layout: Layout, row: Cells) -> Marking:
     """A legend is alone in its row but for a page number, or is where a record has its ID."""
+    if _is_plain_record(layout, row):
+        return UNMARKED
     values = {i: text for i, cell in enumerate(row) if cell and (text := str(cell).strip())}
     text_indexes = layout.indexes.get("text", ())
     if len(values) > 1:
@@ -169,6 +171,20 @@ def _read_legend(layout: Layout, row: Cells) -> Marking:
         return UNMARKED
     [(index, text)] = values.items()
     return read_footer_marking(text, may_be_record=index in text_indexes)
+
+
+def _is_plain_record(layout: Layout, row: Cells) -> bool:
+    """Rule out nearly every row cheaply: it has a text, and an ID or a date that is no legend."""
+    indexes, has_key = layout.indexes, False
+    if len(row) < len(layout.names) or "text" not in indexes:
+        return False
+    for index in (*indexes.get("id", ()), *indexes.get("created_at", ())):
+        key = str(row[index] or "").strip()
+        if " " in key and is_restricting_legend(key):
+            return False
+        has_key |= key != "" and index not in indexes["text"] and not is_print_detail(key)
+    text = str(row[indexes["text"][0]] or "").strip()
+    return has_key and text != "" and not is_print_detail(text)
 
 
 def _find_legends(
