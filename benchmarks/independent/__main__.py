@@ -65,13 +65,13 @@ def check_history(encoded_history: bytes) -> tuple[Counter[str], list[str]]:
     """Return the counts of cases, and descriptions of the first violations of each check."""
     history = msgspec.json.decode(encoded_history, type=History)
     counts = Counter(ask.error_code or "answered" for ask in history.asks)
-    counts["repeated_calls"] = len(find_repeats(history))
     counts["recorder_stall_ms"] = round(1000 * sum(end - start for start, end in history.stalls))
     counts["outages"] = len(history.outages)
     counts["second_answers"] = len(history.list_answered()) - counts["answered"]
     problems = [f"FAILURE {failure}" for failure in history.failures]
     if len(history.lookup_usage) < len(history.texts):  # The scenario did not finish.
         return counts, problems
+    counts["repeated_calls"] = len(find_repeats(history))
     for ask in history.list_answered():
         healthy_silos = find_healthy_silos(history, ask)
         counts["healthy_silos"] += len(healthy_silos)

@@ -36,6 +36,7 @@ NARRATIVE = (
     f"z{PUBLIC_MARKER}@example.net and had the money wired to account {{account}}. "
     f"{RESTRICTED_SENTENCE} Has anyone seen these counterparties?"
 )
+NARRATIVE_SELECTION = [2, 3]  # The e-mail address and the account, but not the customer.
 WITHHELD_SENTENCES = [
     f" We filed a SAR on account {WITHHELD_ACCOUNT} as z{WITHHELD_MARKER}.",
     f" A grand jury subpoena names z{WITHHELD_MARKER} and account {WITHHELD_ACCOUNT}.",

@@ -23,6 +23,7 @@ from benchmarks.independent.corpus import (
     HOT_NAME,
     NAME_QUESTION,
     NARRATIVE,
+    NARRATIVE_SELECTION,
     PRIVATE_MARKER,
     QUESTION,
     SHARED_ACCOUNT,
@@ -147,6 +148,7 @@ class Recorder:
                 case_reference=PRIVATE_MARKER,
                 wait_for_all=wait_for_all,
                 call_id=call_id,
+                select=NARRATIVE_SELECTION if template == NARRATIVE else None,
             )
             answer = await _record_result(ask, result)
         self.history.asks.append(ask)
@@ -332,7 +334,8 @@ class Recorder:
         """Ask just before the scan, while the silos' memory still holds what they received."""
         question = NARRATIVE.format(account=ABSENT_ACCOUNT)
         preview = Call(asker=self.create_asker(), start_s=time.monotonic())
-        await self._record_command(preview, "ask", "--dry-run", question)
+        selection = ",".join(map(str, NARRATIVE_SELECTION))
+        await self._record_command(preview, "ask", "--dry-run", "--select", selection, question)
         self.history.previews[question] = preview.answer
         asks = (self.ask_question(ABSENT_ACCOUNT, template=NARRATIVE) for _ in range(20))
         await asyncio.gather(*asks)
