@@ -64,8 +64,8 @@ def test_next_export_undoes_no_retraction_of_a_derived_id(stopped_cluster, expec
         cluster.run_cluster_command("start", BIRCH)  # Waits until it is ready.
         assert cluster.find_cited_documents(f"account {RETRACTED_ACCOUNT}") == {}
         document_count = cluster.get_silo_status(BIRCH)["document_count"]
-        # Two identical rows are one document once they are imported anew.
-        assert document_count == expected["document_counts"][BIRCH] - is_disk_lost
+        # Two identical rows are one document once they are imported again.
+        assert document_count == expected["document_counts"][BIRCH] - 1
 
 
 def test_recovery_in_progress_and_a_pause_continue(release, tmp_path):

@@ -345,6 +345,16 @@ def test_rows_and_files_of_an_earlier_release_are_adopted_under_their_ids(machin
     assert import_file("memo.txt", "Edited again.") == {}
 
 
+@pytest.mark.parametrize("account", ["", "48392017"])
+def test_snapshot_adopts_all_identical_rows_of_an_earlier_release(machine, import_file, account):
+    row_id = derive_id("row", FIRST, None, None)
+    copies = (Document(row_id + suffix, FIRST) for suffix in ("", "-2", "-3"))
+    store_legacy_import(machine, "a.csv", *copies)
+    header, options = "Notes,Account\n", {"source": "calls", "mode": "snapshot"}
+    assert import_file("a.csv", header + f"{FIRST},{account}\n" * 3, **options) == {row_id: FIRST}
+    assert [*import_file("a.csv", f"{header}{SECOND},\n", **options).values()] == [SECOND]
+
+
 def test_retracted_file_is_blocked_by_its_path_and_by_its_content(machine, import_file):
     import_file("copy.txt", FIRST)
     import_file("a.txt", FIRST)

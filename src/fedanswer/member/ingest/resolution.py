@@ -80,6 +80,10 @@ class Resolver:
         if change.id not in self._targets:
             self._targets[change.id] = self._choose_id(change, records)
             self._claimed_ids.add(self._targets[change.id])
+        elif change.identity == "content" and not change.tombstone:
+            # An earlier release stored each of several identical rows.
+            for item in self._list_earlier_forms(change)[:1]:
+                self._add_link(item.id, [self._targets[change.id]])
         target = self._targets[change.id]
         if get_marking_level(change) != UNMARKED:
             is_file = change.identity == "path"
@@ -121,13 +125,15 @@ class Resolver:
             if item.text == change.text and item.fields in ((), change.fields)
         ]
 
+    def _list_earlier_forms(self, change: Document) -> list[Document]:
+        """Return an earlier release's documents for `change` that no other change has claimed."""
+        ids = adoption.list_legacy_ids(change, self.stored.__contains__)
+        unclaimed = (self.stored[name] for name in ids if name not in self._claimed_ids)
+        return [item for item in unclaimed if adoption.is_earlier_form(item, change)]
+
     def _adopt_record(self, change: Document) -> str:
         """Return the ID of a new record. Unless it has a key, it keeps an earlier release's."""
-        aliases = (
-            self.stored[n] for n in adoption.list_legacy_ids(change, self.stored.__contains__)
-        )
-        forms = [item for item in aliases if adoption.is_earlier_form(item, change)]
-        forms = [item for item in forms if item.id not in self._claimed_ids]
+        forms = self._list_earlier_forms(change)
         rows = [item for item in forms if is_keyless(item)]
         forms = [item for item in forms if item not in rows] or rows[:1]
         identities = ("legacy", "content") if change.identity == "key" else ("legacy",)
