@@ -44,22 +44,27 @@ WITHHELD_SENTENCES = [
 ]
 
 
+def _generate_word(generator: random.Random) -> str:
+    return "".join(generator.choices(string.ascii_lowercase, k=12))
+
+
 def get_canary(silo: str) -> str:
     """Return a marker that is in every document of `silo` and in no question."""
-    return "qxcanary" + "".join(random.Random(silo).choices(string.ascii_lowercase, k=12))
+    return "qxcanary" + _generate_word(random.Random(silo))
 
 
 def generate_texts(silo: str, seed: int) -> dict[str, str]:
     """Return the text that may be quoted, by ID. IDs are ACCOUNT-INDEX, and recur in other silos.
 
-    The transfer numbers differ, because an answer quotes duplicates only once.
+    The transfers' labels differ, because an answer quotes duplicates only once. They have no digit,
+    which an excerpt would mask.
     """
     generator = random.Random(f"{seed}/{silo}")
     counts = {account: generator.choice([0, 0, 0, 1, 2, 4]) for account in SPARSE_ACCOUNTS[4:]}
     counts |= {HOT_ACCOUNT: HOT_DOCUMENT_COUNT, SHARED_ACCOUNT: 4}
     holders = {HOT_ACCOUNT: f" held by {HOT_NAME}"}
     return {
-        f"{account}-{index}": f"Transfer {generator.randrange(10**10, 10**11)} to account "
+        f"{account}-{index}": f"Transfer z{_generate_word(generator)} to account "
         f"{account}{holders.get(account, '')} was flagged as z{get_canary(silo)}."
         for account, count in counts.items()
         for index in range(count)
