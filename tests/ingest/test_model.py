@@ -2,7 +2,7 @@
 
 import os
 from collections import Counter
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import count, zip_longest
 from random import Random
 
@@ -23,6 +23,10 @@ SEEDS_PER_TEST, STEP_COUNT = 8, 45
 ALWAYS_DELETABLE_COUNT, MAX_DELETED_PERCENT = 1, 30
 # `cases` has keys and versions, `notes` only keys, and the others neither.
 MODES = {"cases": "upsert", "notes": "upsert", "calls": "snapshot", "alerts": "append"}
+
+
+class CrashError(Exception):
+    pass
 
 
 class Model:
@@ -99,6 +103,8 @@ class History:
             self.delete_document: 1,
             self.retract_document: 2,
             self.crash_during_import: 1,
+            self.crash_during_snapshot: 2,
+            self.crash_during_deletion: 1,
             self.write_backup: 2,
             self.restore_backup: 2,
         }
@@ -246,6 +252,45 @@ class History:
         assert self.machine.imports.is_complete
         self.run_import(source, rows, mode)
 
+    @contextmanager
+    def crash_after_commit(self, commit_count):
+        """Restart the silo after that many commits. The ledger may lack the last of them."""
+        machine, commit_numbers = self.machine, count(1)
+        commit_batch = machine.imports.commit_batch
+
+        def commit_and_crash(*arguments):
+            machine.record_imports()
+            result = commit_batch(*arguments)
+            if next(commit_numbers) < commit_count:
+                return result
+            if self.random.random() < 0.5:
+                machine.record_imports()
+            machine.record_imports = lambda: None
+            self.counts["crash", commit_count] += 1
+            raise CrashError
+
+        machine.imports.commit_batch = commit_and_crash
+        with suppress(CrashError, FedanswerError):
+            yield
+        vars(machine).pop("record_imports", None)
+        machine.start_silo()
+        assert machine.imports.is_complete
+        self.check_retractions()
+
+    def crash_during_snapshot(self):
+        source = self.random.choice(["cases", "notes", "calls"])
+        options = {"source": source, "mode": "snapshot", "max_deleted_percent": 100}
+        with self.crash_after_commit(self.random.randint(1, 4)):
+            self.machine.import_documents("/crashed", self.export_table(source), **options)
+        self.import_snapshot(source, 100)
+
+    def crash_during_deletion(self):
+        source, name = self.choose_document()
+        if name:
+            with self.crash_after_commit(1):
+                self.machine.delete_documents([name])
+            self.model.held[source].remove(name)
+
     def write_backup(self):
         self.backups.append(self.directory / f"backup-{len(self.backups)}")
         self.machine.collection.write_backup(self.backups[-1])
@@ -269,6 +314,7 @@ class History:
                     machine.import_documents(label, rows, source=source, mode=mode)
         self.check_retractions()
         sources = {item.source_name for item in machine.imports.get_missing_imports()}
+        assert sources <= MODES.keys()  # The ledger repeats `silo delete`.
         self.counts["recovered", not sources] += 1
         for source in sorted(sources):
             self.import_snapshot(source, 100)
@@ -294,10 +340,10 @@ def test_ready_silo_equals_the_model(tmp_path, first_seed):
     counts = run_histories(tmp_path, range(first_seed, first_seed + SEEDS_PER_TEST))
     codes = {key[2] for key in counts if len(key) == 3}
     assert codes == {None, "too_many_deletions", "confirmation_required", "incomplete_snapshot"}
-    assert counts["restore", False]
+    assert counts["restore", False] and counts["crash", 1] and counts["crash", 3]
 
 
-FIRST_SEEDS = {"select_versions": 6}  # Earlier ones take seconds to detect nothing.
+FIRST_SEEDS = {"select_versions": 15}  # Earlier ones take seconds to detect nothing.
 
 
 def confirm_every_version(self, candidates, rules):
