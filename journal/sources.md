@@ -35,6 +35,11 @@ The caller declares identity and mode, and the silo refuses where an undeclared 
 - The stored formats assumed that omitted fields keep a record's digest. msgspec writes a longer map header once a struct has over 15 fields, so every digest of 0.4.0 changed.
   The fixtures of the releases showed it, and digests now shorten the header.
 - A snapshot first confirmed no version that the ledger had seen before. The model test showed that this kept a recovering silo from restoring a document after `silo delete`.
+- Then any snapshot counted as current. `status` named Monday's file after a lost disk, and repeating it made the silo ready, lifted Tuesday's restriction and deleted Tuesday's rows.
+  Refusing every replaced row would strand a current export with one reverted edit, and a digest of each snapshot would slow unchanged ones. So a snapshot counts as old if it has a
+  replaced row and no new one. That misses later imports which only added or deleted, so `status` now asks such a source for a current snapshot, and names none of its files.
+- A recovering snapshot gives up what 0.4.0 imported from its path. All pipes had one path, so one system's pipe deleted another's documents. A named source's pipe now has that name.
+- 0.4.0 stored each of several identical rows, and a snapshot adopted only the first. The others stayed quoted after the row's deletion.
 - After `accept-loss`, recovering the accepted version at first ended the loss, so a returning disk with the newer version was reverted.
 - One named snapshot of rows that `default` held escaped their retraction, because it was another source's. Rows without a named source now concern every source.
 

@@ -11,6 +11,7 @@ from fedanswer.common.protocol.document import Deletion, Document, Restriction
 from fedanswer.member.silo import imports
 from fedanswer.member.silo.admin.messages import MissingImport
 from fedanswer.member.silo.ledger import encode_entry
+from fedanswer.member.silo.status import describe_missing_imports
 from tests.index.support import find_ids
 from tests.silo.machines import Machine, Stores, create_legacy_entry
 from tests.support import expect_error
@@ -344,6 +345,54 @@ def test_older_snapshot_supersedes_no_lost_version(primary):
     with expect_error("recovery_incomplete"):
         primary.import_documents("/archived", old, source="cases")
     assert not primary.imports.is_complete
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_repeated_snapshot_undoes_no_later_import_without_versions(primary, has_backup):
+    primary.import_documents("monday", EXPORT, source="cases", mode="snapshot")
+    backup = write_backup(primary)
+    feed = [replace(EXPORT[0], is_restricted=True), Deletion("c"), *create_rows("z")]
+    primary.import_documents("feed", feed, source="cases", mode="upsert")
+    expected_texts = primary.read_texts()
+    primary.replace_disk(backup if has_backup else None)
+    with expect_error("recovery_incomplete") if has_backup else nullcontext():
+        primary.import_documents("monday", EXPORT, source="cases", mode="snapshot")
+    assert primary.imports.get_missing_imports() == [MissingImport("feed", 2, "cases")]
+    primary.import_documents("feed", feed, source="cases", mode="upsert")
+    assert (primary.imports.is_complete, primary.read_texts()) == (True, expected_texts)
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_snapshot_reverts_a_lost_version_only_if_it_has_a_new_one(primary, has_backup):
+    primary.import_documents("/nightly", EXPORT, source="cases", mode="snapshot")
+    backup = write_backup(primary)
+    primary.import_documents("/nightly", CURRENT_EXPORT, source="cases")
+    primary.replace_disk(backup if has_backup else None)
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("/nightly", EXPORT, source="cases")
+    primary.import_documents("/nightly", rows := EXPORT + create_rows("z"), source="cases")
+    assert_recovery(primary, {}, [], rows)
+
+
+def test_current_snapshot_supersedes_a_marked_row_that_inherited_a_version(primary):
+    primary.import_documents("feed", [Document("a", "Old.", version=b"N1")], source="cases")
+    rows = [Document("a", "Old.", is_restricted=True)]
+    for _ in range(2):
+        primary.import_documents("/nightly", rows, source="cases", mode="snapshot")
+        assert (primary.imports.is_complete, primary.read_texts()) == (True, {})
+        primary.replace_disk()
+
+
+def test_status_asks_for_a_current_snapshot_in_place_of_old_ones(primary):
+    primary.import_documents("monday", EXPORT, source="cases", mode="snapshot")
+    primary.import_documents("feed", create_rows("z"), source="cases", mode="upsert")
+    primary.import_documents("/calls", create_rows("y"), source="calls")
+    primary.replace_disk()
+    missing, states = primary.imports.get_missing_imports(), primary.imports.sources.get_states()
+    assert describe_missing_imports(missing, states) == (
+        "a current snapshot of source='cases' (document_count=8), and "
+        "the missing import of '/calls' of source='calls' (document_count=1)"
+    )
 
 
 def test_accepted_loss_quotes_no_version_that_was_restricted_later(primary):

@@ -1,8 +1,11 @@
 """Sources on a running cluster: an idle stream, an overdue source, deletion, and a lost disk."""
 
 import asyncio
+import json
+import os
 import shutil
 import time
+from threading import Thread
 
 import pytest
 
@@ -86,3 +89,15 @@ def test_source_outlasts_its_disk_and_is_stale_while_it_is_overdue(cluster):
     [status] = [item for item in admin.get_status().sources if item.name == "cases"]
     assert (status.mode, status.document_count, status.is_overdue) == ("snapshot", 2, False)
     assert status.updated_at_s <= time.time()
+
+
+def test_pipe_of_a_named_source_is_labelled_by_that_name(cluster, tmp_path):
+    """A snapshot gives up the lost documents that 0.4.0 imported under its label."""
+    admin = SiloAdmin.from_config(cluster.get_silo_config_path("birch"))
+    os.mkfifo(path := tmp_path / "pipe")
+    Thread(target=path.write_text, args=[json.dumps(create_note(1))], daemon=True).start()
+    admin.import_files([path], source="calls", report_rejection=pytest.fail)
+    cluster.stop_node("birch")
+    shutil.rmtree(admin.config.data_directory)
+    cluster.start_node("birch")
+    assert admin.get_status().missing_imports[-1].source == "calls"

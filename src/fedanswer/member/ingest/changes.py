@@ -49,6 +49,7 @@ class Rules(NamedTuple):
     mode: SourceMode | None = None
     keeps_legacy_markings: bool = False
     is_label: Callable[[str], bool] = lambda source: False
+    is_old_snapshot: bool = False  # It precedes versions that a recovery waits for.
 
     def is_foreign(self, source: str) -> bool:
         """Any source may take over the keys of the default one, a label or earlier releases."""

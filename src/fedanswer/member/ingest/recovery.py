@@ -115,7 +115,7 @@ class Recovery:
         is_recorded |= ~is_missing & (~is_old | is_stricter_or_newer)
         is_later = history_indexes > self._history.find_versions(keys ^ expected)[1]
         is_recorded |= is_later & self._select_entries(entry_indexes, lambda item: item.is_loss)
-        if rules.mode == "snapshot":
+        if rules.mode == "snapshot" and not rules.is_old_snapshot:
             is_foreign = self._select_entries(entry_indexes, lambda o: rules.is_foreign(o.source))
             is_recorded |= ~(is_missing & (is_foreign | (is_ordered & is_known)))
         return Selection(is_recorded, ~is_recorded & is_missing, is_known | (is_old & ~is_missing))
@@ -134,6 +134,16 @@ class Recovery:
         is_found, positions = find_sorted(self._expected.keys, keys)
         is_unconfirmed[is_found] |= self._is_missing[positions]
         return np.asarray(is_unconfirmed)
+
+    def find_imported(self, keys: Array, digests: Array) -> Array:
+        """Return which of these versions the ledger had at the boot."""
+        return np.asarray(self._history.find_versions(keys ^ digests)[1] >= 0)
+
+    def find_replaced(self, keys: Array, digests: Array) -> Array:
+        """Return which of these documents are missing in another version."""
+        is_missing, positions = find_sorted(self._expected.keys, keys)
+        is_missing[is_missing] = self._is_missing[positions]
+        return np.asarray(is_missing & (self._expected.find_versions(keys)[0] != digests))
 
     def find_repeated(self, keys: Array, digests: Array) -> Array:
         """Return which of these versions are exactly the missing ones."""

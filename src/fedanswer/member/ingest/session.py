@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, closing
+from itertools import compress
 from typing import Self
 
 import numpy as np
@@ -18,7 +19,13 @@ from fedanswer.common.protocol.sources import (
 )
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import ImportCounts
-from fedanswer.member.ingest.changes import Outcome, Rules, extract_restriction
+from fedanswer.member.ingest.changes import (
+    UNMARKED,
+    Outcome,
+    Rules,
+    extract_restriction,
+    get_marking_level,
+)
 from fedanswer.member.ingest.commands import list_source_keys, split_deletions
 from fedanswer.member.ingest.keyless import KeylessReview, count_keyless_rows
 from fedanswer.member.ingest.planning import BatchPlan
@@ -72,6 +79,7 @@ class ImportSession:
         self._spools_by_id: dict[str, Spool] = {}
         self._seen_keys: list[Array] = []
         self._deleted_count = 0
+        self._has_replaced_versions = self._has_new_versions = False
 
     def __enter__(self) -> Self:
         tracker, source = self._tracker, self._source
@@ -84,13 +92,14 @@ class ImportSession:
             self._new_rows = stack.enter_context(closing(Spool(directory)))
             self._keyless = KeylessReview(tracker, source, self._mode)
             self._source_keys = self._list_source_keys()
-            missing = tracker.get_missing_imports()
-            self._is_missing = any(item.source == self._command.label for item in missing)
+            self._is_missing = self._is_label_missing()
             # The ledger of a release before 0.4.0 cannot tell that these rows are not new.
             self._is_replay = self._is_missing and tracker.replay is not None
             if not self._command.is_dry_run:
                 times = {} if tracker.sources.get_state(source) else {"updated_at_s": time.time()}
                 tracker.sources.update_state(source, settings=self._remembered, **times)
+                if self._mode == "snapshot" and self._command.source:
+                    tracker.sources.update_state(source, has_snapshots=True)
             self._resources = stack.pop_all()
         return self
 
@@ -117,6 +126,8 @@ class ImportSession:
         absent_keys = np.setdiff1d(
             self._source_keys, np.concatenate([self._source_keys[:0], *self._seen_keys])
         )
+        if self._has_replaced_versions and not self._has_new_versions:
+            writer.rules, absent_keys = writer.rules._replace(is_old_snapshot=True), absent_keys[:0]
         self._check_deleted_count(len(absent_keys) + self._deleted_count)
         writer.write_batches(self._changes.read_batches())
         ambiguity = None if self._is_append else keyless.find_ambiguity()
@@ -154,6 +165,10 @@ class ImportSession:
         self._check_recovery()
         self._check_unadopted_rows()
 
+    def _is_label_missing(self) -> bool:
+        label = self._command.label
+        return any(item.source == label for item in self._tracker.get_missing_imports())
+
     def _list_source_keys(self) -> Array:
         """Return what a snapshot deletes unless it has it, missing documents included."""
         if self._mode != "snapshot":
@@ -182,12 +197,15 @@ class ImportSession:
         plan, immediate = self._writer.plan_changes(changes), []
         spooled_count = self._changes.change_count + self._new_rows.change_count
         keyless.add_plan(changes, plan)
+        replaced_ids = self._review_versions(plan) if is_guarded else set()
         if is_guarded:
             self._seen_keys.append(plan.change_keys)
             self._deleted_count += plan.outcomes.count(Outcome.DELETED)
         for index, (change, outcome) in enumerate(zip(changes, plan.outcomes, strict=True)):
             spool = self._spools_by_id.get(change.id)
-            if index in plan.marking_indexes:
+            if plan.ids[index] in replaced_ids:
+                spool = self._spools_by_id.setdefault(change.id, self._changes)
+            elif index in plan.marking_indexes:
                 immediate += [extract_restriction(change)] * bool(spool)
             elif spool is None:
                 if is_reviewed and index in plan.new_indexes and keyless.is_suspect(change):
@@ -200,6 +218,22 @@ class ImportSession:
                 immediate.append(change)
         is_whole = spooled_count == self._changes.change_count + self._new_rows.change_count
         return immediate, plan if is_whole else None
+
+    def _review_versions(self, plan: BatchPlan) -> set[str]:
+        """Return the missing documents of which a snapshot has a version that was replaced.
+
+        Unless it also has a version that the ledger never had, it cannot be told from an old one.
+        """
+        if not (recovery := self._writer.recovery):
+            return set()
+        with self._tracker.lock:
+            is_known = recovery.find_imported(plan.keys, plan.digests)
+            is_replaced = is_known & recovery.find_replaced(plan.keys, plan.digests)
+        replaced = list(compress(plan.records, is_replaced))
+        # A marked row can differ from its lost version only by the version that it inherited.
+        self._has_replaced_versions |= UNMARKED in map(get_marking_level, replaced)
+        self._has_new_versions |= not is_known.all()
+        return {item.id for item in replaced}
 
     def _check_deleted_count(self, deleted_count: int) -> None:
         max_deleted_percent = self._settings.max_deleted_percent
@@ -243,9 +277,10 @@ class ImportSession:
     def _check_recovery(self) -> None:
         """An import that `status` names may have rows that later imports have replaced."""
         unconfirmed = self._writer.unconfirmed_ids.copy()
-        if ids := [
-            name for name, is_old in unconfirmed.items() if not (is_old and self._is_missing)
-        ]:
+        is_awaited = self._is_missing
+        if self._writer.rules.is_old_snapshot and not self._command.is_dry_run:
+            is_awaited &= not self._is_label_missing()  # Else the path has had a later snapshot.
+        if ids := [name for name, is_old in unconfirmed.items() if not (is_old and is_awaited)]:
             examples = ", ".join(map(repr, sorted(ids)[:MAX_NAMED_IDS]))
             message = (
                 f"The silo's recovery did not confirm document_count={len(ids)} (such as "

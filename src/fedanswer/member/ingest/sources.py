@@ -22,6 +22,7 @@ class SourceState(msgspec.Struct, frozen=True, omit_defaults=True):
     settings: SourceSettings = msgspec.field(default_factory=SourceSettings)
     updated_at_s: float = 0.0
     withheld_count: int = 0  # New rows that wait for `--confirm-new-rows`.
+    has_snapshots: bool = False  # A recovery then asks for a current one, not for the old files.
 
     @property
     def due_at_s(self) -> float:

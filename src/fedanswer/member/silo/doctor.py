@@ -127,7 +127,8 @@ def _check_process(config: SiloConfig) -> Problems:
             f"Repair or enlarge {config.get_release_copy_directory()}. The silo then catches up",
         )
     for missing in status.missing_imports:
-        yield f"{missing} is missing", "Import it again, or run `fedanswer silo accept-loss`"
+        remedy = "Import what `fedanswer silo status` names, or run `fedanswer silo accept-loss`"
+        yield f"{missing} is missing", remedy
     if status.outdated_count:
         yield (
             f"outdated_count={status.outdated_count} documents are not searched since an upgrade",

@@ -4,12 +4,15 @@ import asyncio
 import os
 import shutil
 import time
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.common.protocol.sources import LEGACY_SOURCE
 from fedanswer.member.index.identity_keys import compute_source_key
 from fedanswer.member.index.types import KEYLESS_FLAG
+from fedanswer.member.ingest.sources import SourceState
 from fedanswer.member.silo.admin.messages import (
     MAX_OUTDATED_IMPORTS,
     MissingImport,
@@ -67,6 +70,27 @@ def _describe_store_majority(silo: Silo) -> Blocker:
     return Blocker("recovering", "stores", f"a majority of stores (connected_slots={slots})")
 
 
+def describe_missing_imports(
+    missing: Sequence[MissingImport], states: Mapping[str, SourceState]
+) -> str:
+    """Name no old snapshot, because repeating one would delete the later imports' documents."""
+    counts, imports = Counter[str](), []
+    for item in missing:
+        if states.get(item.source_name, SourceState()).has_snapshots:
+            counts[item.source_name] += item.document_count
+        else:
+            imports.append(item)
+    needs = [
+        f"a current snapshot of {source=} ({document_count=})"
+        for source, document_count in counts.items()
+    ]
+    if imports:
+        names = ", then ".join(map(str, imports[:MAX_NAMED_IMPORTS]))
+        suffix = " and others" if len(imports) > MAX_NAMED_IMPORTS else ""
+        needs.append(f"the missing import of {names}{suffix}")
+    return ", and ".join(needs)
+
+
 def _find_recovery_blocker(silo: Silo) -> Blocker | None:
     if _is_disk_full(silo):
         return Blocker("recovering", "disk", "free disk space")
@@ -81,9 +105,8 @@ def _find_recovery_blocker(silo: Silo) -> Blocker | None:
             return _describe_store_majority(silo)
         return Blocker("recovering", "ledger", "its ledger from the stores")
     if missing := silo.imports.get_missing_imports():
-        names = ", then ".join(map(str, missing[:MAX_NAMED_IMPORTS]))
-        suffix = " and others" if len(missing) > MAX_NAMED_IMPORTS else ""
-        return Blocker("recovering", "missing_import", f"the missing import of {names}{suffix}")
+        need = describe_missing_imports(missing, silo.imports.sources.get_states())
+        return Blocker("recovering", "missing_import", need)
     if silo.gate.lacks_word_vectors:
         need = "the policy's word vectors, from their hub or word_vector_directory"
         return Blocker("recovering", "word_vectors", need)

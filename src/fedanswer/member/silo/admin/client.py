@@ -190,7 +190,10 @@ class SiloAdmin:
         next(list_files(paths), None)  # A path that does not exist changes no setting.
         options = options or (self.get_reader_options(source) if source else ImportOptions())
         settings = msgspec.structs.replace(settings, reader_options=encode_message(options))
+        is_stream = not all(Path(path).is_file() or Path(path).is_dir() for path in paths)
         label = ", ".join(str(Path(path).absolute()) for path in paths)
+        if is_stream and source:  # All pipes have one path, which identifies no earlier import.
+            label = source
         label = label.encode(errors="replace").decode()[:MAX_SOURCE_LENGTH]
         command = messages.StartImport(
             label, source, settings, confirms_new_rows, process_count, is_dry_run
@@ -204,7 +207,6 @@ class SiloAdmin:
         reporters = Reporters(
             report_rejection, report_notice, report_blocked, report_withheld_parties
         )
-        is_stream = not all(Path(path).is_file() or Path(path).is_dir() for path in paths)
         return run_import(self.config, command, rows, reporters, is_stream)
 
     def get_reader_options(self, source: str) -> "ImportOptions":
