@@ -134,7 +134,7 @@ async def test_audit_prints_every_answer_that_it_can_fetch(monkeypatch, capsysbi
     client.list_answers.return_value = [SimpleNamespace(id=str(index)) for index in range(40)]
     monkeypatch.setattr(audit, "create_client", lambda options: client)
     with pytest.raises(RefusalError, match=r"lacks the answers \['3'\]"):
-        await audit._print_answers(mock.Mock(json=True))
+        await audit._print_listing(mock.Mock(json=True))
     assert len(capsysbinary.readouterr().out.split()) == 39
 
 

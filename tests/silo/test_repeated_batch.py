@@ -1,5 +1,7 @@
 """An aggregator sends a batch again on a new link, after the first reply was lost."""
 
+from unittest import mock
+
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
@@ -25,4 +27,5 @@ async def test_finding_reference_resolves_to_the_record_of_the_last_reply(harnes
         await harness.submit_batch(batch)
     first, last = (release.findings for release in harness.read_releases())
     reference = create_finding_reference(create_query_id(batch.batch_key, 0), 0).hex()
-    assert first != last == resolve_finding_references(tmp_path / "releases", [reference])
+    copy = mock.Mock()  # The log itself has the record.
+    assert first != last == resolve_finding_references(tmp_path / "releases", [reference], copy)

@@ -22,7 +22,8 @@ from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, ad
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import decode_findings
 from fedanswer.member.silo.batches import ReceivedBatch
-from fedanswer.member.silo.quota import Admission, Quota, get_day, list_query_indexes
+from fedanswer.member.silo.ledger import get_day
+from fedanswer.member.silo.quota import Admission, Quota, list_query_indexes
 
 MAX_WAIVER_COUNT = 3
 # Aggregators accept a request within MAX_CLOCK_SKEW_S on either side of its client's time, and a

@@ -13,7 +13,14 @@ from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.operations import FencedError, Operation
-from fedanswer.member.silo.ledger import Entry, LedgerState, Segment, split_by_size
+from fedanswer.member.silo.ledger import (
+    RETAINED_DAY_COUNT,
+    Entry,
+    LedgerState,
+    Segment,
+    get_day,
+    split_by_size,
+)
 from fedanswer.member.silo.ledger_files import LedgerFiles, create_codec
 from fedanswer.member.silo.ledger_migration import read_unmigrated_entries
 from fedanswer.member.silo.ledger_session import (
@@ -24,7 +31,6 @@ from fedanswer.member.silo.ledger_session import (
     Step,
     Steps,
 )
-from fedanswer.member.silo.quota import RETAINED_DAY_COUNT, get_day
 from fedanswer.member.silo.record_log import list_log_files
 from fedanswer.member.silo.trust import TrustDirectory
 

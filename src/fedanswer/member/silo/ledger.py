@@ -16,6 +16,7 @@ from fedanswer.common.protocol.encoding import (
     encode_message,
     remove_padding,
 )
+from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.streams import RecordKey
 
@@ -27,6 +28,12 @@ UNKNOWN_SEQUENCE = (0, 0)
 
 T = TypeVar("T")
 Budget = Literal["passages", "lookups"]
+RETAINED_DAY_COUNT = 8  # Of reservations.
+
+
+def get_day(timestamp_s: float) -> int:
+    """Return the UTC day of `timestamp_s`, counted from 1970-01-01."""
+    return int(timestamp_s // SECONDS_PER_DAY)
 
 
 class AccountRecord(NamedTuple):

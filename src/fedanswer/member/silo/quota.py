@@ -29,21 +29,21 @@ from fedanswer.member.index.kernels.accounts import (
 )
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.silo.account_table import NO_COUNTS, AccountTable
-from fedanswer.member.silo.ledger import AccountRecord, Budget, Reservation
+from fedanswer.member.silo.ledger import (
+    RETAINED_DAY_COUNT,
+    AccountRecord,
+    Budget,
+    Reservation,
+    get_day,
+)
 
 BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
 # After n crashes in a day, a block is (c / (c + n))^2 of its size. Any number forfeit under 43%.
 BLOCK_DECAY_CRASHES = 8
 NEXT_DAY_LEAD_S = 30
-RETAINED_DAY_COUNT = 8
 MAX_INVESTIGATORS_PER_MEMBER = 50_000  # Per day. It bounds the memory that one member can claim.
 
 _MAX_LIMIT = 2**60  # No count reaches it, and twice as much fits an int64.
-
-
-def get_day(timestamp_s: float) -> int:
-    """Return the UTC day of `timestamp_s`, counted from 1970-01-01."""
-    return int(timestamp_s // SECONDS_PER_DAY)
 
 
 class _Day(AccountTable):

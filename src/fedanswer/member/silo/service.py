@@ -28,9 +28,8 @@ from fedanswer.member.silo.import_journal import ImportJournal
 from fedanswer.member.silo.imports import ImportTracker
 from fedanswer.member.silo.inline_budget import InlineBudget
 from fedanswer.member.silo.key_rotation import activate_next_keys
-from fedanswer.member.silo.ledger import LogAnchor, Reservation
+from fedanswer.member.silo.ledger import LogAnchor, Reservation, get_day
 from fedanswer.member.silo.ledger_controls import merge_controls
-from fedanswer.member.silo.quota import get_day
 from fedanswer.member.silo.release_log import read_last_records
 from fedanswer.member.silo.releasing import Releaser
 from fedanswer.member.silo.retraction_groups import RetractionGroups
