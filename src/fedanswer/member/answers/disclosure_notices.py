@@ -14,12 +14,19 @@ SHORT_NUMBER_REASON = (
 )
 PASSWORD_REASON = "Where a record may give that word as a password, it is never found."
 _PARTIAL_VALUE_REASON = "A value that a record gives without a label is found only whole."
+_NAME_DIGITS_REASON = (
+    "The name has digits, so it is found only with a legal form, or where a record labels it or "
+    "gives it as a payment's party."
+)
 _RESTRICTED_TERM_REASON = (
     "The name has a restricted term, so a record's sentences with it may be withheld."
 )
 
-_SHORT_AMOUNT = re.compile(r"\D*(?:[1-9]\d{2,5}|[1-9]\d{0,2},\d{3})(?:\.00)?\D*")
-_SHORT_NUMBER = re.compile(r"(?<![\d,.$])\d{3,6}(?![,.]?\d)")
+_WHOLE_AMOUNT = re.compile(r"\D*(?:[1-9]\d{2,}|[1-9]\d{0,2}(?:,\d{3})+)(?:\.00)?\D*")
+_NUMBER = re.compile(r"(?<![\d,.$])\d{3,}(?![,.]?\d)")
+_CODE = re.compile(r"(?i)(?<![\w$])(?!\d+(?:st|nd|rd|th|[ap]m)\b)(?=\w{4})(?:[a-z]+\d|\d+[a-z])")
+_LETTERS_AND_NUMBER = re.compile(r"[A-Za-z]{2,4} ?\d{3,6}|\d{3,6} ?[A-Za-z]{2,4}")
+_LEGAL_FORM = re.compile(r"(?i)\b(?:llc|inc|corp|ltd|llp|limited)\W*\Z")
 _RESTRICTED_TERM = re.compile(r"(?i)\b(?:sars?|nsls?|fincen|subpoenas?)\b")
 
 
@@ -38,9 +45,16 @@ def _find_reason(part: Part) -> str | None:
     if part.kind in NAME_KINDS:
         if _RESTRICTED_TERM.search(part.value):
             return _RESTRICTED_TERM_REASON
+        if _has_maskable_word(part.value):
+            return None if _LEGAL_FORM.search(part.value) else _NAME_DIGITS_REASON
         return PASSWORD_REASON if part.value.isascii() and part.value.isalpha() else None
     if part.kind in ("last_four", "prefix"):
         return _PARTIAL_VALUE_REASON
-    is_short = part.kind == "amount" and _SHORT_AMOUNT.fullmatch(part.value)
-    is_short = is_short or (part.kind == "phrase" and _SHORT_NUMBER.search(part.value))
-    return SHORT_NUMBER_REASON if is_short else None
+    if part.kind == "phrase":
+        return SHORT_NUMBER_REASON if _has_maskable_word(part.value) else None
+    shape = {"amount": _WHOLE_AMOUNT, "identifier": _LETTERS_AND_NUMBER}.get(part.kind)
+    return SHORT_NUMBER_REASON if shape and shape.fullmatch(part.value) else None
+
+
+def _has_maskable_word(value: str) -> bool:
+    return bool(_NUMBER.search(value) or _CODE.search(value))

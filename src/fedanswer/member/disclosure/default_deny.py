@@ -7,11 +7,12 @@ import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from functools import cached_property
+from itertools import chain
 from typing import NamedTuple
 
 from fedanswer.member.disclosure import shareable
 from fedanswer.member.disclosure.shapes import Mask, is_routing_number
-from fedanswer.member.disclosure.whole_values import create_denied_mask
+from fedanswer.member.disclosure.whole_values import create_denied_mask, is_unguessable, read_code
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text import layout
 from fedanswer.member.text.lexicon import (
@@ -22,12 +23,13 @@ from fedanswer.member.text.lexicon import (
 )
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 from fedanswer.member.text.scanning import Scan, encode_text, unpack_rows
-from fedanswer.member.text.values import read_hints
+from fedanswer.member.text.values import find_values, read_hints
 from fedanswer.member.text.words import UNSPACED, join_alternatives
 
 MAX_TRIVIAL_DIGITS = 2
 
 _MAX_QUANTITY_LENGTH = 3
+_MIN_SEQUENCE_LENGTH = 3
 _HIDDEN = "\0"  # It replaces the characters that are already masked or shown.
 _LETTER, _JOINER = rf"[^\W\d_{UNSPACED}]", r"(?:[-_!#%&*@$^+~?]{1,3}|[.'])"
 _ALPHANUMERIC = rf"[^\W_{UNSPACED}]"
@@ -50,6 +52,8 @@ _PAUSE = re.compile(
     r"(?i)(?:[ ,/:-]|\.\.\.|(?<=[a-z])\.(?= \Z)|(?<=hundred )and|(?<=thousand )and"
     rf"|\b(?:and then|{join_alternatives(DICTATION_FILLERS)})\b){{1,12}}"
 )
+_LONG_PAUSE = re.compile(r"[.;]\s?|\n| (?:left|right),? (?:then )?")
+_URL_TOKEN = re.compile(r"[?&#][\w-]{1,32}=([\w.~-]*\w)(?![^&#])")
 _ACCOUNT_AND_PIN = re.compile(r"\d[\d-]{6,}[ /:|]+\S{3,}|\d{3,6}[ /:|]+\d{7,}")
 _PROSE_GAP = re.compile(r" [a-z]{3,} ")  # Before a count: "7730-4188-26 took 6 credits".
 _LIST_SEPARATOR = re.compile(r",? (?:and|or|to|through|thru|&) #?|[,;] #?|/| ?- ?")
@@ -87,7 +91,31 @@ class _Token(NamedTuple):
 
 def find_denied_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     """Return, in order, the masks of the values of `scan` outside the disjoint `masks`."""
-    return list(_Finder(scan, masks).list_masks())
+    url_masks = [mask for mask in _find_url_masks(scan) if not _overlaps_mask(mask, masks)]
+    return sorted([*url_masks, *_Finder(scan, masks + url_masks).list_masks()])
+
+
+def _overlaps_mask(mask: Mask, masks: list[Mask]) -> bool:
+    index = bisect_left(masks, mask.end, key=lambda each: each.start)
+    return index > 0 and masks[index - 1].end > mask.start
+
+
+def _find_url_masks(scan: Scan) -> Iterator[Mask]:
+    """Mask each long, unlabelled token in the query of a URL, which may be a sign-in link.
+
+    The URL is still found whole, so a guessable value counts as a part of the address.
+    """
+    text = scan.text
+    for url in read_hints(scan, is_strict=False) if scan.hints and "=" in text else ():
+        for match in _URL_TOKEN.finditer(text, url.start, url.end) if url.kind == "url" else ():
+            (start, end), value = match.span(1), match[1]
+            if is_unguessable(read_code(value)) and not (
+                any(each.kind in ("url", "ip") for each in find_values(value))
+                or shareable.find_labelled_kind(text, start, value)
+            ):
+                mask, terms = create_denied_mask(text, start, end, value, []), url.terms[:1]
+                own_terms = mask.own_terms and (*mask.own_terms, *terms)
+                yield mask._replace(terms=(*mask.terms, *terms), own_terms=own_terms)
 
 
 def _hide_spans(text: str, spans: Iterable[tuple[int, int]]) -> str:
@@ -149,7 +177,8 @@ class _Finder:
                 offset = evident.end()
                 continue
             is_short = len(match[0]) <= MAX_TRIVIAL_DIGITS and match[0].isdigit()
-            tokens.append(_Token(*match.span(), match[0] if is_short else "", False))
+            if not shareable.is_field_name(text, *match.span()):
+                tokens.append(_Token(*match.span(), match[0] if is_short else "", False))
             offset = match.end()
         starts = [token.start for token in tokens]
         for spoken in _NUMBER_WORD.finditer(encode_text(f" {text} ").translate(_WORD_BYTES)):
@@ -183,7 +212,25 @@ class _Finder:
                 groups[-1].append(token)
             else:
                 groups.append([token])
-        return groups
+        return self._join_sequences(groups)
+
+    def _join_sequences(self, groups: list[list[_Token]]) -> list[list[_Token]]:
+        """Join three or more short numbers that lines, sentences or the like divide: "7. 3. 1"."""
+        sequences: list[list[list[_Token]]] = []
+        for previous, group in zip([None, *groups], groups, strict=False):
+            if (
+                previous
+                and all(token.digits for token in previous + group)
+                and _LONG_PAUSE.fullmatch(self._remainder, previous[-1].end, group[0].start)
+            ):
+                sequences[-1].append(group)
+            else:
+                sequences.append([group])
+        return [
+            group
+            for each in sequences
+            for group in ([[*chain(*each)]] if len(each) >= _MIN_SEQUENCE_LENGTH else each)
+        ]
 
     def _is_joined(self, left: _Token, right: _Token) -> bool:
         if self._remainder.find(_HIDDEN, left.end, right.start) >= 0:

@@ -5,6 +5,7 @@ import tomllib
 from pathlib import Path
 
 from fedanswer.member.disclosure.lexicon import Lexicon, fold_text
+from fedanswer.member.disclosure.organization_names import NAME_END
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.names.frequencies import get_frequencies
@@ -22,14 +23,8 @@ _ORGANIZATION_END = re.compile(
     r"|SOCIETY|FUND|CENT(?:ER|RE)|ASSOCIATION|INSTITUTE|CHARITY|TRUST|CLINIC|HOSPITAL"
     r"|LLC|INC|CORP|LTD)\b"
 )
-# The rest of an organization's name in title case, and the words that make it someone's provider.
-_TITLE_END = re.compile(
-    r"(?:'s)?(?: (?:[A-Z][a-z]+|&|of|and)){0,3}?,? (?:Foundation|Society|Fund|Cent(?:er|re)s?"
-    r"|Association|Institute|Charity|Trust|Clinic|Hospital|Group|Services|Partners|Associates"
-    r"|Supply|Supplies|Labs?|Laboratories|Pharmacy|Network|Alliance|Company"
-    r"|(?i:llc|inc|corp|ltd|llp|pllc))\b"
-)
 _OWNER = re.compile(r"(?i)\b(?:ha[sd]|with|her|his|my|\d)\W+\Z")
+# These make an organization someone's provider.
 _CARE = re.compile(
     r"(?i)\b(?:patient|treat|diagnos|dx|rehab|admitted|discharged|appointment|go(?:es|ing) to"
     r"|(?<!money )(?<!\d )(?:was|is) (?:transferred|moved)"
@@ -84,7 +79,7 @@ def _is_in_organization(text: str, start: int, end: int) -> bool:
     """Return whether the term is in an organization's name, and its sentence is not on care."""
     if not text[start].isupper() or _OWNER.search(text, max(0, start - 8), start):
         return False
-    if not (name := _TITLE_END.match(text, end) or _ORGANIZATION_END.match(text, end)):
+    if not (name := NAME_END.match(text, end) or _ORGANIZATION_END.match(text, end)):
         return False
     before = text[max(0, start - _MAX_SENTENCE_DISTANCE) : start].rpartition(". ")[2]
     after = text[name.end() : name.end() + _MAX_SENTENCE_DISTANCE].partition(". ")[0]

@@ -15,6 +15,7 @@ from fedanswer.member.disclosure.labelled import (
     find_labelled_masks,
     find_url_passwords,
 )
+from fedanswer.member.disclosure.likely_secrets import mark_secrets
 from fedanswer.member.disclosure.numbers import TURN, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
@@ -60,7 +61,8 @@ Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's
 def find_document_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     """Return the `find_masks` of a document, with those of default-deny, in order."""
     masks = _remove_payments(scan, find_masks(scan, rules))
-    return sorted(masks + find_denied_masks(scan, masks), key=lambda mask: mask.start)
+    denied = mark_secrets(scan.text, find_denied_masks(scan, masks))
+    return sorted([*masks, *denied], key=lambda mask: mask.start)
 
 
 def _remove_payments(scan: Scan, masks: list[Mask]) -> list[Mask]:

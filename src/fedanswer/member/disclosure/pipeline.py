@@ -11,9 +11,9 @@ from typing import Literal, NamedTuple, cast
 
 from fedanswer.common.protocol.document import Document, Field
 from fedanswer.member.disclosure.disclaimers import is_file_claim
+from fedanswer.member.disclosure.likely_secrets import find_question_secrets
 from fedanswer.member.disclosure.masking import find_document_masks, find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
-from fedanswer.member.disclosure.question_secrets import find_question_secrets
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.disclosure.sentences import Spans, list_spans, split_sentences
 from fedanswer.member.disclosure.shapes import Mask

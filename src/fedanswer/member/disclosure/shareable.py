@@ -5,6 +5,7 @@ from functools import cache
 from typing import Literal
 
 from fedanswer.labels.phrases import read_phrases, split_heading
+from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.text.addresses import is_postal_code
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, MONTHS, parse_words
@@ -46,6 +47,9 @@ EVIDENT_VALUE = re.compile(
 # At most two digits, in a number or a token of three characters: "12", "2FA", "W-2" and "3-4".
 TRIVIAL_VALUE = re.compile(r"(?!\d\d\d|\d\d-\d|\d-\d\d)[^\W_](?:-?[^\W_]){0,2}")
 
+_NUMBERED_WORD = re.compile(r"[A-Za-z][A-Za-z_.-]*[1-9](?:_[A-Za-z_]+)?")
+_KEY_END = re.compile(r"\\?[\"'] ?:|:\s")
+
 _NO_WORD = r"(?!.*[a-z]{4})(?!.*\d{23})(?=(?:\D*\d){2})"
 _GROUPS = (
     r"(?:[A-Za-z\d]+(?:[-./_][A-Za-z\d]+)*(?: \d\d?)?"
@@ -63,7 +67,9 @@ _SHAPES = {
         "device": rf"(?!\d{{1,6}}\Z)(?![A-Z]?[a-z]{{4,}}\d+\Z)(?:{_GROUPS}|{_HEXADECIMAL})",
         "user_name": r"(?=.*[A-Za-z])[A-Za-z\d._-]{3,32}",
         "plate": r"(?=.*[A-Z])[A-Z\d]{2,4}[ -]?[A-Z\d]{3,4}",
+        "member": r"\d{5,6}",
         "party": rf"{_NO_WORD}(?=(?:\D*\d){{{MIN_WHOLE_LENGTH}}}){_GROUPS}",
+        "organization": r".+",  # `organization_names` checks it.
         "location": r"[A-Z]{0,3}-?\d{1,6}(?:-?[A-Za-z]|-\d{1,4}|(?:\.\d{1,4})+)?",
         "amount": _AMOUNT,
         "round_amount": r"[1-9]\d{0,4}[05]0",
@@ -84,7 +90,7 @@ _LABEL_END = re.compile(
     rf"(?:(?P<statement> (?:{_WORDS['copula']}):?|(?:[ _]?\d)?(?: ?\([^()]{{1,24}}\))?"
     r"\\?[\"']?\.* ?[:=>]\s?\\?| -)"
     r"|(?P<reply>(?:, please)?\?\s(?:[\w ]{1,24}: )?(?:(?:sure|yes|yeah|ok|okay|it's|it is),? )*)"
-    r"|(?<=\b[a-z]{2})\.|(?<=\b[a-z]{3})\.|(?<=acct)\.|(?<=\.[a-z])\.)?[ \n#(\"'$~_]{0,8}\Z"
+    r"|(?<=\b[a-z]{2})\.|(?<=\b[a-z]{3})\.|(?<=acct)\.|(?<=\.[a-z])\.)?[ \n#(\"'$~_@]{0,8}\Z"
 )
 _ATTACHED_LABEL = re.compile(r"([A-Za-z]+)(?:[-_.#]+|(?=\d{7})|(?<=[A-Z])(?=\d{5}))(.+)")
 _QUALIFIERS = re.compile(rf"(?i)(?:[ _-]?(?:{_WORDS['qualifier']}))+\Z")
@@ -92,22 +98,22 @@ _CLAUSE = re.compile(r"(?:[\w'/ -]|\.(?! ))*\w\Z")
 _ENTERING = re.compile(r"punch|key|typ|put|log|sign|enter|tap|dial|g[eo]t")  # "Keyed in 1984"
 _DETERMINERS = parse_words("a an the that this her his my our their your")
 _CLAUSE_OPENERS = parse_words("and but that said says so because yes yeah ok okay sure confirmed")
+_MEMBER_OPENERS = parse_words("and by for from of on with")
 _DESTINATION = re.compile(
     r"(?i)\b(?:wire[ds]?|ach|zelle[ds]?|transfer\w*|xfer|payments?|funds|money|proceeds|paid"
     r"|deposit\w*|credits?|debits?|sen[dt]\w*|moved|swept)\b"
     r"(?:[^.;\n]|\.\d)*? (?:to|into|from) #?\Z"
 )
 _HOUSE_NUMBER = re.compile(
-    r"(?:(?<=\b[Aa]t )|(?<=ddress )|(?<=ddress: )|(?<=ddress is ))\d{1,5}[A-Z]? [A-Z][a-z]"
+    r"(?:(?<=\b[Aa]t )|(?<=ddress )|(?<=ddress: )|(?<=ddress is )"
+    r"|(?<=moved to )|(?<=ailed to )|(?<=pped to )|(?<=vered to ))\d{1,5}[A-Z]? [A-Z][a-z]"
     r"|\d{1,5} (?:(?:[NSEW]\.?|North|South|East|West) [A-Z\d]|[A-Z][a-z]+(?:way|, [A-Z][a-z])"
     r"|(?:Avenue|Boulevard|Calle|Rue) )"
 )
-_CAPITAL_GROUP = re.compile(r"(?<= )[A-Z]{5,10} \Z")
+_CAPITAL_GROUP = re.compile(r"(?<= )([A-Z]{2,10}) \Z")
+_MAX_PLATE_LETTERS = 4
 _STATE_FIELD = re.compile(r"[|,;] ?[A-Z]{2} ?[|,;] ?\Z")
 _CASHTAG_CONTEXT = re.compile(r"(?i)cash ?app|venmo|(?:\b(?:to|from|paid|pay|handle)|tag)\W+\Z")
-_NUMBERED_COMPANY = re.compile(
-    r"[\w-]{1,12}(?: [A-Z][A-Za-z&]*){0,3},? (?i:llc|inc|corp|ltd|llp|holdings|properties)\b"
-)
 _AFTER_YEAR = re.compile(r"(?:19[2-9]\d|20[0-3]\d) (?:[A-Z][a-z]|tax|return|statement|model)")
 _AFTER_MONTH = re.compile(rf"(?i)\b(?:{'|'.join(MONTHS)})\b[\w ,.]{{0,12}} \Z")
 _UNIT = re.compile(rf"(?i)[ /](?:{_WORDS['unit']})\b")
@@ -131,6 +137,11 @@ def has_shape(kind: str, value: str) -> bool:
     return _SHAPES[kind].fullmatch(value) is not None
 
 
+def is_field_name(text: str, start: int, end: int) -> bool:
+    """Return whether `text[start:end]` is a numbered key or heading, such as "address1"."""
+    return bool(_NUMBERED_WORD.fullmatch(text, start, end) and _KEY_END.match(text, end))
+
+
 def is_evident_address(text: str, start: int, end: int) -> bool:
     """Return whether an e-mail address or a handle is unlike "P@ssw0rd" and "$ummer2024"."""
     written = text[start:end]
@@ -141,8 +152,11 @@ def is_evident_address(text: str, start: int, end: int) -> bool:
     return "@" not in written[1:] or "." in written or is_unguessable(read_code(written))
 
 
-def find_labelled_kind(text: str, start: int, value: str) -> str | None:
-    """Return the shareable kind that both the label before `start` and `value` have, or None."""
+def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = False) -> str | None:
+    """Return the shareable kind that both the label before `start` and `value` have, or None.
+
+    If `is_name`, `value` has the shape of an organization's name, and only that kind counts.
+    """
     window_start = max(0, start - MAX_LABEL_DISTANCE)
     ending = _LABEL_END.search(text, window_start, start)
     if not ending or not (clause := _CLAUSE.search(text, window_start, ending.start())):
@@ -153,9 +167,13 @@ def find_labelled_kind(text: str, start: int, value: str) -> str | None:
         words = [word.lower() for word in split_heading(heading)]
         for count in range(min(MAX_LABEL_WORDS, len(words)), 0, -1):
             for kind in sorted(_index_labels().get("".join(words[-count:]), ())):
-                if _accepts_value(kind, words[:-count], words[-count:], link, value):
+                if is_name == (kind == "organization") and _accepts_value(
+                    kind, words[:-count], words[-count:], link, value
+                ):
                     return kind
-    joined = _JOINED_LABEL.fullmatch(clause[0]) if is_heading else None  # "BENEACCTNO"
+    joined = (
+        _JOINED_LABEL.fullmatch(clause[0]) if is_heading and not is_name else None
+    )  # "BENEACCTNO"
     joined_kind = joined.lastgroup if joined else None
     return joined_kind if joined_kind and has_shape(joined_kind, value) else None
 
@@ -170,6 +188,8 @@ def _accepts_value(kind: str, before: list[str], label: list[str], link: Link, v
         return False
     if link == "reply":
         return is_long and kind in ("account", "phone", "routing_number", "party")
+    if kind == "member":  # "Member: " begins a turn, and "texted member" may precede a code.
+        return link == "adjacent" and (not before or before[-1] in _MEMBER_OPENERS)
     if label == ["in"] and before and _ENTERING.match(before[-1]):
         return False
     if link == "adjacent" and (is_long or kind in _QUANTITY_KINDS):
@@ -204,15 +224,22 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
     is_round = has_shape("round_amount", value) and _UNIT.match(text, end)
     if is_round or (has_shape("amount", value) and _MONEY_UNIT.match(text, end)):
         return "amount"
-    group = _CAPITAL_GROUP.search(text, *window)  # "reference SUMMER 449281"
-    if group and find_labelled_kind(text, group.start(), value) == "reference":
-        return "reference"
+    if group := _CAPITAL_GROUP.search(text, *window):  # "reference SUMMER 449281", "tag ABC 1234"
+        kind = "reference" if len(group[1]) > _MAX_PLATE_LETTERS else "plate"
+        spellings = value, group[0] + value
+        if any(find_labelled_kind(text, group.start(), each) == kind for each in spellings):
+            return kind
     is_zip_code = _ZIP_CODE.fullmatch(value) and (
         _STATE_FIELD.search(text, *window) or is_postal_code(text, start, end)
     )
-    if is_zip_code or _HOUSE_NUMBER.match(text, start) or _NUMBERED_COMPANY.match(text, start):
+    if is_zip_code or _HOUSE_NUMBER.match(text, start):
         return "location"
-    return None
+    is_name = has_organization_suffix(text, start, end) or any(
+        _DESTINATION.search(text, max(0, first - MAX_PAYMENT_DISTANCE), first)
+        or find_labelled_kind(text, first, text[first:end], is_name=True)
+        for first in list_name_starts(text, start, end)
+    )
+    return "organization" if is_name else None
 
 
 def is_account(text: str, start: int, end: int) -> bool:

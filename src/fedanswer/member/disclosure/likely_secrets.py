@@ -1,0 +1,42 @@
+"""The unlabelled values that a word of their sentence makes likely secrets.
+
+No lookup finds one in a document. A question sends all its other unlabelled values.
+"""
+
+import re
+from bisect import bisect_right
+from collections.abc import Iterator
+
+from fedanswer.member.disclosure.default_deny import find_denied_masks
+from fedanswer.member.disclosure.sentences import split_sentences
+from fedanswer.member.disclosure.shapes import Mask
+from fedanswer.member.text.scanning import Scan
+
+MAX_CUE_DISTANCE = 160
+
+_CUE = re.compile(
+    r"(?i)\b(?:pins?|nip|cid|cv[vc]2?|otp|passcode|code|clave|pass(?= -)"
+    r"|to (?:verify|authenticate|confirm|reset|(?:log|sign)[ -]?[io]n))\b"
+)
+_SHORT_NUMBER = re.compile(r"(?:G-|CID |NIP )?(?:\d[ -]?){3,6}")
+# A longer number or a word may be a subject, unless it is assigned.
+_ASSIGNED_VALUE = re.compile(r"(?i)(?<=\d: )\d{7,8}|(?:(?<= es )|(?<=pass - ))[a-z]{3}\S*\d\S*")
+
+
+def find_question_secrets(scan: Scan, masks: list[Mask]) -> list[Mask]:
+    """Return the secrets of `scan` outside the disjoint `masks`."""
+    denied = find_denied_masks(scan, masks) if _CUE.search(scan.text) else []
+    return [mask for mask in mark_secrets(scan.text, denied) if mask.rule == "secret"]
+
+
+def mark_secrets(text: str, denied: list[Mask]) -> Iterator[Mask]:
+    """Yield the masks of default-deny in `text`, with a secret's mask for each likely secret."""
+    sentences = split_sentences(text) if denied and _CUE.search(text) else []
+    for mask in denied:
+        start, end, is_secret = mask.start, mask.end, False
+        shapes = _SHORT_NUMBER, _ASSIGNED_VALUE
+        if sentences and any(each.fullmatch(text, start, end) for each in shapes):
+            first, last = sentences[bisect_right(sentences, (start, len(text))) - 1]
+            window = max(first, start - MAX_CUE_DISTANCE), min(last, end + MAX_CUE_DISTANCE)
+            is_secret = _CUE.search(text, *window) is not None
+        yield Mask(start, end, "secret") if is_secret else mask

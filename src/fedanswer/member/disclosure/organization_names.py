@@ -1,0 +1,50 @@
+"""Decides whether a word with digits, or a health term, is part of an organization's name."""
+
+import re
+
+from fedanswer.member.names.frequencies import get_frequencies
+
+MAX_NAME_LENGTH = 64
+
+# The rest of a name in title case.
+NAME_END = re.compile(
+    r"(?:'s)?(?: (?:[A-Z][a-z]+|&|of|and)){0,3}?,? (?:Foundation|Society|Fund|Cent(?:er|re)s?"
+    r"|Association|Institute|Charity|Trust|Clinic|Hospital|Group|Services|Partners|Associates"
+    r"|Supply|Supplies|Labs?|Laboratories|Pharmacy|Network|Alliance|Company|Limited"
+    r"|(?i:llc|inc|corp|ltd|llp|pllc))\b"
+)
+_NUMBERED_COMPANY = re.compile(
+    r"[\w-]{1,12}(?: [A-Z][A-Za-z&.]*){0,3},? "
+    r"(?:(?i:llc|inc|corp|ltd|llp|holdings|properties)|Limited|LIMITED)\b"
+)
+# "Bet365", "Pay2Go", "23andMe", "1-800-Flowers" and "360", but not "Tulip_492" or "731644".
+_NAME_WORD = re.compile(
+    r"[A-Z][A-Za-z]*\d{1,4}[A-Za-z]*|(?:\d-)?\d{1,4}-?[A-Za-z]{3,}|[1-9]\d{2,3}"
+)
+_PREVIOUS_WORDS = re.compile(r"(?<![\w.])(?:[A-Z][A-Za-z]+ ){1,3}\Z")
+_NEXT_WORD = re.compile(r" [A-Z][A-Za-z]")
+
+
+def has_organization_suffix(text: str, start: int, end: int) -> bool:
+    """Return whether the words after `text[start:end]` end an organization's name."""
+    if _NUMBERED_COMPANY.match(text, start):
+        return True
+    return bool(_NAME_WORD.fullmatch(text, start, end) and NAME_END.match(text, end))
+
+
+def list_name_starts(text: str, start: int, end: int) -> list[int]:
+    """Return the offsets at which a name with the word `text[start:end]` could begin.
+
+    A number alone is no name, and neither is a person's name before one: "Ann Lee 7316".
+    """
+    if not _NAME_WORD.fullmatch(text, start, end):
+        return []
+    is_number = text[start:end].isdigit()
+    starts = [] if is_number and not _NEXT_WORD.match(text, end) else [start]
+    previous = _PREVIOUS_WORDS.search(text, max(0, start - MAX_NAME_LENGTH), start)
+    for word in reversed(previous[0].split() if previous else []):
+        if not get_frequencies(word.lower()).is_ordinary:
+            break
+        start -= len(word) + 1
+        starts.append(start)
+    return starts
