@@ -38,8 +38,28 @@ This replaced `scopes`, `implied_secrets`, `requested_accounts`, `exact_terms`, 
 - **Charging a user name after any password event.** It would confirm `resetPassword: sunshine77`, so the test for an initial and a surname stays.
 - **Possessive quantifiers.** Python 3.11.2 ended a token after its period.
 
+## A blind test
+
+A model wrote 50 secrets and 60 ordinary records without sight of the code (`benchmarks.disclosure.default_deny`).
+
+| | 0.4.0 | First run | After the fixes below |
+|---|---|---|---|
+| Secrets quoted, of 50 | 47 | 4 | 2, both of two digits |
+| Identifiers shown that were not asked for, of 124 | 124 | 119 | 124 |
+| Holders missed, of 60 | 0 | 1, with a notice | 0 |
+
+Asking both releases about the same records found more than these sets did:
+
+- **Names with digits were lost without a notice**: `Studio 360 Media`, `Bet365`, `1093377 B.C. Ltd.` The first comparison's questions had none. A name is now a shareable kind, with a label, a payment or a legal form,
+  and any such name has a notice. So do the other parts that were lost silently: a phrase with a code or a long number, an amount of 7 or more digits, and `ABC1234`, which a record may write as `ABC 1234`.
+- **Of the secrets in 12,986 test inputs that 0.4.0 never confirmed, 10 could be confirmed.** Three were passwords after `Pass -` or `clave es`, so documents now share the questions' rule for likely secrets. One was a six-digit code said twice,
+  which passed for a number of 12 digits. Six are a reply of 10 digits, which cannot be guessed, and may be an account.
+- **A dictation's words counted as a code's letters**, so the free lookup `7then3then1then6` confirmed a PIN.
+- **A masked JSON key** (`address1`) hid the city that ruled an address out.
+
 ## Trade-offs
 
+- A lone number of two digits stays shown. Masking it would hide ages, days and counts, and would put a notice on `Century 21`.
 - A typed account of 10 or more digits must be free, and the first 10 to 12 digits of a card are guessable from its issuer's. If an unlabelled number forms a valid card with the next one, it
   is that card's part, and only a lookup of the kind `card` finds it. A true account is missed there if it has no label, begins like a card, and passes the checksum with its neighbor. Charging every such
   lookup a tenth would put a notice on automated lookups once the budget is half spent.

@@ -73,6 +73,12 @@ def test_unlabelled_last_four_digits_find_a_card(question):
         (Subject(identifiers=[Part("amount", "$7,316")]), "He mentioned 7316.", "without a label"),
         (Subject(identifiers=[Part("account", "731644")]), "He had 731644.", "without a label"),
         (Subject(identifiers=[Part("phrase", "gate 7316")]), "By gate 7316.", "without a label"),
+        (Subject(name="Studio 360 Media"), "The owner of Studio 360 Media came.", "has digits"),
+        (Subject(name="Bet365"), "He likes Bet365.", "has digits"),
+        (Subject(identifiers=["ABC1234"]), "Seen again: ABC 1234.", "without a label"),
+        (Subject(identifiers=[Part("amount", "$1,250,000")]), "He got 1250000.", "without a label"),
+        (Subject(identifiers=[Part("phrase", "BONUS 4482139")]), "BONUS 4482139", "without a"),
+        (Subject(identifiers=[Part("phrase", "the iPhone15")]), "See the iPhone15.", "without a"),
         (Subject(identifiers=[Part("last_four", "4428")]), "He had 73164428.", "only whole"),
     ],
 )
@@ -98,3 +104,28 @@ def test_company_with_a_health_term_in_its_name_is_found(name, template):
     )
     assert get_grades(answer) == {1: "match"}
     assert name in answer.citations[0].excerpt
+
+
+@pytest.mark.parametrize(
+    ("template", "names"),
+    [
+        ("Funds were wired to {} on Monday.", ["Studio 360 Media", "Bet365", "1-800-Flowers"]),
+        ("Payee: {}", ["Trading 212", "101 Logistics", "23andMe"]),
+        ("We met the owner of {}.", ["1093377 B.C. Ltd", "2748193 Ontario Limited", "Pay2Go Labs"]),
+    ],
+)
+def test_organization_with_digits_in_its_name_is_found(template, names):
+    for name in names:
+        query = Query(subjects=[Subject(name=name)])
+        assert get_grades(ask_question([[template.format(name)]], query)) == {0: "match"}, name
+
+
+def test_link_is_shown_whole_to_the_asker_who_supplied_it():
+    url = "https://login.example.net/reset?t=c81f0a77d2e94b65"
+    assert get_excerpts([f"She opened {url}"], create_query(url)) == [f"She opened {url}"]
+
+
+def test_question_for_a_party_with_the_surname_sar_is_sent():
+    answer = ask_question([["Sokha Sar deposited three checks."]], "Who has seen Sokha Sar?")
+    assert get_grades(answer) == {0: "match"}
+    assert ["restricted term" in notice.reason for notice in answer.not_searched] == [True]

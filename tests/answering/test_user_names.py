@@ -32,7 +32,7 @@ def test_labelled_user_name_is_reported_beside_another_holder():
 @pytest.mark.parametrize(
     "subject",
     [
-        *["account 55012881704", "device ZX-4471-KQ", "device ZX4471KQ", "plate ABC1234"],
+        *["account 55012881704", "device ZX-4471-KQ", "device ZX4471KQ", "plate 8KLM204"],
         *["invoice INV-48392017", "user mule77@mail.example", "@mule77", "lavozak", "Devon Pike"],
         *["203.0.113.9", "pay77.example", "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"],
         "GB82WEST12345698765432",

@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks.disclosure.default_deny import read_cases
 from fedanswer.common.protocol.document import Document, Field
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure import disclose_document, disclose_text
@@ -179,3 +180,64 @@ def test_field_with_a_shareable_header_is_shown(label, value):
     fields = Field(label, value), Field("Access", "7316")
     text = disclose_document(Document("1", "Reviewed.", fields=fields)).text
     assert text.endswith(f"{label}: {value}\nAccess: ****")
+
+
+@pytest.mark.parametrize(
+    "secret",
+    [
+        *["7. 3. 1. 6", "7;3;1;6", "7 3\n1\n6", "14 right, 62 left, 35", "73\n16\n44"],
+        *["7 then 3 then 1 then 6", "7, um, 3, uh, 1, um, 6", "7 dash 3 dash 1", "731 then 644"],
+        "73 and then 16 and then 44",
+    ],
+)
+def test_sequence_of_short_numbers_is_masked(secret):
+    text = f"She said {secret} to him."
+    assert disclose_text(text).text == "She said **** to him."
+    for guess in (get_digits(secret), "".join(filter(str.isalnum, secret))):
+        assert not is_match("identifier", guess, text)
+
+
+@pytest.mark.parametrize("template", ["He said {}.", "Agent: Your one-time code?\nCaller: okay {}"])
+@pytest.mark.parametrize("secret", ["482 913 482 913", "482913 482913", "7316 7316"])
+def test_short_number_that_is_said_twice_is_never_confirmed(template, secret):
+    assert not is_match("account", get_digits(secret), template.format(secret))
+
+
+def test_token_of_a_link_is_masked_and_found_only_whole():
+    url = "https://login.example.net/reset?t=c81f0a77d2e94b65&acct=55012881704"
+    text = f"She forwarded {url} to him."
+    assert disclose_text(text).text == text.replace("c81f0a77d2e94b65", "*" * 16)
+    for value in (url, "c81f0a77d2e94b65", "login.example.net", "55012881704"):
+        assert is_match("identifier", value, text, NO_LOOKUP), value
+    assert not is_match("prefix", "c81f0a77", text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Yannick Osterhout (member 33018) lives at 12B Larch Close, Leeds LS6 2QT.",
+        "He drove a van with tag ABC 1234, and before that with license plate TX RKD-4471.",
+        "The Venmo user @deals4u-mike moved to 4182 Larkspur.",
+        'The log has {"address1": "7 Elm St", "addressLine2": null} and Phone2: 4155550134.',
+    ],
+)
+def test_identifier_for_a_next_question_is_shown(text):
+    assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        *["Funds were wired to Ann Lee {}.", "Payee: Ann Lee {}", "Payee: {}", "Member: {}"],
+        *["The caller texted member {}.", "She told the member {}."],
+    ],
+)
+@pytest.mark.parametrize("secret", ["7316", "731644"])
+def test_number_beside_a_party_is_masked(template, secret):
+    assert secret not in disclose_text(template.format(secret)).text
+
+
+def test_blind_secrets_of_three_or_more_digits_are_masked():
+    for case in read_cases("unusual_secrets.jsonl"):
+        is_trivial = case["secret"] in ("47", "83")
+        assert (case["secret"] in disclose_text(case["text"]).text) == is_trivial, case

@@ -63,6 +63,7 @@ def test_question_sends_no_secret_without_a_plain_label(text, secret):
     ("text", "value"),
     [
         *[("Use 7316 to verify your login", "7316"), ("CID 917", "917")],
+        *[("Pass - Tulip492", "Tulip492"), ("Su clave es Tulip492", "Tulip492")],
         ("devon@mail.example:Devon1985", "Devon1985"),
         ("Card 4539148803436467 CV 2324", "2324"),
         ("Please confirm your PIN. The branch is below. 483920.", "483920"),

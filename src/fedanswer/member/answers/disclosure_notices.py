@@ -15,8 +15,8 @@ SHORT_NUMBER_REASON = (
 PASSWORD_REASON = "Where a record may give that word as a password, it is never found."
 _PARTIAL_VALUE_REASON = "A value that a record gives without a label is found only whole."
 _NAME_DIGITS_REASON = (
-    "The name has digits, so it is found only with a legal form, or where a record labels it or "
-    "gives it as a payment's party."
+    "The name has digits, so it is found only where a record gives it with a legal form, with a "
+    "label, or as a payment's party."
 )
 _RESTRICTED_TERM_REASON = (
     "The name has a restricted term, so a record's sentences with it may be withheld."
@@ -26,7 +26,6 @@ _WHOLE_AMOUNT = re.compile(r"\D*(?:[1-9]\d{2,}|[1-9]\d{0,2}(?:,\d{3})+)(?:\.00)?
 _NUMBER = re.compile(r"(?<![\d,.$])\d{3,}(?![,.]?\d)")
 _CODE = re.compile(r"(?i)(?<![\w$])(?!\d+(?:st|nd|rd|th|[ap]m)\b)(?=\w{4})(?:[a-z]+\d|\d+[a-z])")
 _LETTERS_AND_NUMBER = re.compile(r"[A-Za-z]{2,4} ?\d{3,6}|\d{3,6} ?[A-Za-z]{2,4}")
-_LEGAL_FORM = re.compile(r"(?i)\b(?:llc|inc|corp|ltd|llp|limited)\W*\Z")
 _RESTRICTED_TERM = re.compile(r"(?i)\b(?:sars?|nsls?|fincen|subpoenas?)\b")
 
 
@@ -46,7 +45,7 @@ def _find_reason(part: Part) -> str | None:
         if _RESTRICTED_TERM.search(part.value):
             return _RESTRICTED_TERM_REASON
         if _has_maskable_word(part.value):
-            return None if _LEGAL_FORM.search(part.value) else _NAME_DIGITS_REASON
+            return _NAME_DIGITS_REASON
         return PASSWORD_REASON if part.value.isascii() and part.value.isalpha() else None
     if part.kind in ("last_four", "prefix"):
         return _PARTIAL_VALUE_REASON

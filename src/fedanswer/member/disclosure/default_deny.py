@@ -10,6 +10,7 @@ from functools import cached_property
 from itertools import chain
 from typing import NamedTuple
 
+from fedanswer.labels.boundaries import LETTER_WORD
 from fedanswer.member.disclosure import shareable
 from fedanswer.member.disclosure.shapes import Mask, is_routing_number
 from fedanswer.member.disclosure.whole_values import create_denied_mask, is_unguessable, read_code
@@ -29,7 +30,7 @@ from fedanswer.member.text.words import UNSPACED, join_alternatives
 MAX_TRIVIAL_DIGITS = 2
 
 _MAX_QUANTITY_LENGTH = 3
-_MIN_SEQUENCE_LENGTH = 3
+_MIN_SERIES_LENGTH = 3
 _HIDDEN = "\0"  # It replaces the characters that are already masked or shown.
 _LETTER, _JOINER = rf"[^\W\d_{UNSPACED}]", r"(?:[-_!#%&*@$^+~?]{1,3}|[.'])"
 _ALPHANUMERIC = rf"[^\W_{UNSPACED}]"
@@ -229,7 +230,7 @@ class _Finder:
         return [
             group
             for each in sequences
-            for group in ([[*chain(*each)]] if len(each) >= _MIN_SEQUENCE_LENGTH else each)
+            for group in ([[*chain(*each)]] if sum(map(len, each)) >= _MIN_SERIES_LENGTH else each)
         ]
 
     def _is_joined(self, left: _Token, right: _Token) -> bool:
@@ -265,6 +266,8 @@ class _Finder:
 
     def _read_value(self, tokens: list[_Token], start: int, end: int) -> str:
         """Return the text from `start` to `end`, or its digits if it is dictated."""
+        if _has_pause_words(tokens, self._text):  # They would make "7 then 3 then 1" a long code.
+            return _join_digits(tokens, self._text)
         if not (
             any(token.is_spoken for token in tokens)
             or _SPELLED_LETTER.search(self._text, start, end)
@@ -312,6 +315,8 @@ class _Finder:
         core = tokens[0].start, tokens[-1].end
         rows = self._rows[bisect_left(self._rows, (start,)) : bisect_left(self._rows, (end,))]
         readings = [row.reading for row in rows if row.end <= end]
+        if _has_pause_words(tokens, self._text):
+            readings = list(filter(str.isdigit, readings))
         for first in {start, core[0]}:
             readings += [self._read_value(tokens, first, last) for last in {end, core[1]}]
         if not (
@@ -332,6 +337,17 @@ def _join_digits(tokens: list[_Token], text: str) -> str:
         digits = digits[:-1] if is_tens and len(token.digits) == 1 else digits
         digits += token.digits or text[token.start : token.end]
     return digits
+
+
+def _has_pause_words(tokens: list[_Token], text: str) -> bool:
+    """Return whether `tokens` are written numbers that words divide, and no letters of a code."""
+    if len(tokens) == 1 or not all(text[token.start : token.end].isdigit() for token in tokens):
+        return False
+    words = LETTER_WORD.findall(text, tokens[0].end, tokens[-1].start)
+    return bool(words) and all(
+        word in DICTATION_FILLERS or (len(word) > 2 and get_frequencies(word).is_ordinary)
+        for word in words
+    )
 
 
 def _is_short_number(value: str) -> bool:

@@ -34,14 +34,15 @@ _UNAMBIGUOUS = (
 # Only a party can have these roles, so "Sokha Sar" is no filing, unlike in "Devon Sar is due".
 _PARTY_ROLE = (
     r"(?i:\b(?:(?:name|customer|member|payee|beneficiary|sender|caller)(?::| is| was)?"
-    r"|(?:wired?|transfer|payable|paid|payment|check|zelle) (?:to|from|by)) )"
+    r"|(?:wired?|transfer|payable|paid|payment|check|zelle) (?:to|from|by)"
+    r"|(?:who has|has anyone) seen) )"
 )
 _PARTY_VERB = r"(?:deposited|withdrew|wired|cashed|visited|opened (?:an? )?account)\b"
 # A filing can also have "paid attention to" or "called out" something.
 _AMBIGUOUS_VERB = r"(?:paid|called)(?: \$|[.,;]|\Z| (?:us|the (?:bank|branch))\b)"
 _SURNAME = (
     rf"(?P<role>{_PARTY_ROLE})?\b(?P<given_name>[A-Z][a-z]+) Sar"
-    rf"(?= {_PARTY_VERB}| {_AMBIGUOUS_VERB}|(?(role)(?:[.,;]|\Z| (?:paid|called)\b)|(?!)))"
+    rf"(?= {_PARTY_VERB}| {_AMBIGUOUS_VERB}|(?(role)(?:[.,;?]|\Z| (?:paid|called)\b)|(?!)))"
 )
 _LEGAL_TERM = r"subpoena|(?:gag|sealing) order|(?:search|seizure) warrant|national security letter"
 _SENSES = (

@@ -1,6 +1,7 @@
 """The unlabelled values that a word of their sentence makes likely secrets.
 
-No lookup finds one in a document. A question sends all its other unlabelled values.
+No lookup finds a guessable one in a document.
+A question sends all its other unlabelled values.
 """
 
 import re
@@ -10,6 +11,7 @@ from collections.abc import Iterator
 from fedanswer.member.disclosure.default_deny import find_denied_masks
 from fedanswer.member.disclosure.sentences import split_sentences
 from fedanswer.member.disclosure.shapes import Mask
+from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.text.scanning import Scan
 
 MAX_CUE_DISTANCE = 160
@@ -26,7 +28,8 @@ _ASSIGNED_VALUE = re.compile(r"(?i)(?<=\d: )\d{7,8}|(?:(?<= es )|(?<=pass - ))[a
 def find_question_secrets(scan: Scan, masks: list[Mask]) -> list[Mask]:
     """Return the secrets of `scan` outside the disjoint `masks`."""
     denied = find_denied_masks(scan, masks) if _CUE.search(scan.text) else []
-    return [mask for mask in mark_secrets(scan.text, denied) if mask.rule == "secret"]
+    marked = mark_secrets(scan.text, denied)
+    return [mask._replace(terms=()) for mask in marked if mask.rule == "secret"]
 
 
 def mark_secrets(text: str, denied: list[Mask]) -> Iterator[Mask]:
@@ -39,4 +42,6 @@ def mark_secrets(text: str, denied: list[Mask]) -> Iterator[Mask]:
             first, last = sentences[bisect_right(sentences, (start, len(text))) - 1]
             window = max(first, start - MAX_CUE_DISTANCE), min(last, end + MAX_CUE_DISTANCE)
             is_secret = _CUE.search(text, *window) is not None
-        yield Mask(start, end, "secret") if is_secret else mask
+        # An answer has no notice for a long code, so it stays searchable.
+        terms = mask.terms if is_secret and is_unguessable(read_code(text[start:end])) else ()
+        yield Mask(start, end, "secret", terms=terms) if is_secret else mask

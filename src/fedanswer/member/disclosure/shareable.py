@@ -36,7 +36,7 @@ EVIDENT_VALUE = re.compile(
     r"(?i: ?[ap]m?\b)?)(?:-\d\d?(?::\d\d)?(?i:[ap]m)?)?"
     r"|[A-Z]{2}\d\d(?:[A-Z\d]{11,30}|(?: [A-Z\d]{4}){2,7}(?: [A-Z\d]{1,3})?)"
     r"|\d{1,3}(?:,\d{3})+-\d{1,3}(?:,\d{3})+|(?=\w{0,9}[A-Z])[1-5J-W][A-HJ-NPR-Z\d]{10}\d{6}"
-    r"|314 ?\(?[AaBb]\)?"
+    r"|314 ?\(?[AaBb]\)?|[A-Z]{1,2}\d[A-Z\d]? \d[A-Z]{2}|[A-Z]\d[A-Z] \d[A-Z]\d"
     r"|[2-6]\d{3,7}[Xx]{4,9}\d{4}"
     r"|(?i:(?:bc1|ltc1)[a-z\d]{20,90})|0x[\dA-Fa-f]{40}"
     r"|[T13L][A-HJ-NP-Za-km-z\d]{25,34}(?<!\d{8})"
@@ -79,7 +79,7 @@ _SHAPES = {
 }
 # Their labels are prepositions or verbs, which describe no other noun.
 _QUANTITY_KINDS = frozenset({"amount", "round_amount", "year", "time"})
-_JOINED_LABEL = re.compile(
+_JOINED_LABEL = re.compile(  # "BENEACCTNO"
     r"(?i)[a-z]*(?:(?P<account>acc(?:oun)?t|iban)|(?P<phone>phone|mobile)|(?P<device>device)"
     r"|(?P<amount>amount|amt))(?:no|num|nbr|number|id)?\d?"
 )
@@ -106,7 +106,8 @@ _DESTINATION = re.compile(
 )
 _HOUSE_NUMBER = re.compile(
     r"(?:(?<=\b[Aa]t )|(?<=ddress )|(?<=ddress: )|(?<=ddress is )"
-    r"|(?<=moved to )|(?<=ailed to )|(?<=pped to )|(?<=vered to ))\d{1,5}[A-Z]? [A-Z][a-z]"
+    r"|(?<=moved to )|(?<=ailed to )|(?<=pped to )|(?<=vered to )|(?<=[sw]ent to ))"
+    r"\d{1,5}[A-Z]? [A-Z][a-z]"
     r"|\d{1,5} (?:(?:[NSEW]\.?|North|South|East|West) [A-Z\d]|[A-Z][a-z]+(?:way|, [A-Z][a-z])"
     r"|(?:Avenue|Boulevard|Calle|Rue) )"
 )
@@ -171,9 +172,7 @@ def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = Fal
                     kind, words[:-count], words[-count:], link, value
                 ):
                     return kind
-    joined = (
-        _JOINED_LABEL.fullmatch(clause[0]) if is_heading and not is_name else None
-    )  # "BENEACCTNO"
+    joined = _JOINED_LABEL.fullmatch(clause[0]) if is_heading and not is_name else None
     joined_kind = joined.lastgroup if joined else None
     return joined_kind if joined_kind and has_shape(joined_kind, value) else None
 
