@@ -29,8 +29,9 @@ These are the listed holders in percent, from `benchmarks.quality.pattern_sizes`
 | The first result | 84, 59, 59 | 90, 49, 54 |
 | The first if the sentence outweighs all of it, or else the last if the sentence lacks only one word | 84, 59, 59 | 90, 52, 52 |
 
-The last was chosen. It loses nothing there, and gains nothing: those sets' records use other words than their questions. On `f.json` at 12 x 1,000, the listed holders
-fell from 80% to 78% between 0.4.0 and this commit. That was not traced to one change.
+The last was chosen. It loses nothing there, and gains nothing: those sets' records use other words than their questions. But on `f.json` at 12 x 1,000, the listed holders
+fell from 80% to 78%. Both lost records had been the first result, with few of the question's words and several cues, and a complaint's sentence with words that met by chance displaced them.
+So a first result with two cues now stays.
 
 ## Cost
 

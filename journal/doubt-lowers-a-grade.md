@@ -11,7 +11,7 @@ Figures are recall / precision of full matches in percent, from `benchmarks.qual
 
 | Rule | Result |
 |---|---|
-| A leading word removes a company only if it replaces the name's first word. It lowers the grade only if it is a given name, or a probable name before English words. | Public spellings of companies: matches 48.8 / 84.2 to 50.0 / 84.5, and listed 59.1 / 74.0 to 60.4 / 72.8. The asked spelling: 97.6 to 98.2. |
+| A leading word removes a company only if it replaces the name's first word. It lowers the grade only if it is a probable name. | Public spellings of companies: matches 48.8 / 84.2 to 50.0 / 84.5, and listed 59.1 / 74.0 to 60.4 / 72.8. The asked spelling: 97.6 to 98.2. |
 | A given name that differs by a final `a` is a possible match | Public spellings of people did not change |
 | A word inside a person's name requires one word without a typing error | The same |
 | An account of up to four digits needs its label in the record | No set has such a question |
@@ -21,6 +21,10 @@ The last four close their bugs at no measured cost, and with no measured gain.
 
 - A list of role words was rejected, since any word can lead. Ignoring every leading word makes `Dravenport Freight Solutions` a full match for `Freight Solutions`.
   `Remitter` and `Drawee` are in no word list, so their endings tell them from names.
+- At first a probable name counted only before a company of English words, which made `Zorvex Quillfeather Holdings LLC` a full `Quillfeather Holdings LLC`. The table's figures are of that version.
+  Now an unknown word is a doubt, and the label table's roles and the abbreviations (`Accountholder`, `Pymt`) count as known.
+- Leading zeros made `00000012` a long number, which fully matched `visit 12`. A bare `city` hid the holder of a `previous_address`, and so belongs to a prefixed street only if the object has no other.
+  Default-deny masking blanks a key such as `address1`, which had cut its street from the city.
 - Treating every listed word outside the census as jargon made `Paolo L. Marchetti` an `L. Marchetti`.
 - The label of a short number was first read from the index's terms, which omit stop words, so `the account had 12 deposits` matched. It is now read from the text.
 
@@ -51,4 +55,7 @@ in `variants`, true records say `posing as` for `fake`, and the rule demoted mos
 The last two rows were chosen together, on these sets, so their figures are not held out. The first of them removes 15% of the wrong matches in `variants`, and one in
 the investigators' questions. The second gains nothing on fraud. In `intents`, both together lower the recall of matches from 53 to 46, and raise the right answers
 from 22% to 24%. It is kept because such a record cannot be a paraphrase, and its member stays listed.
-Any other record that lacks a word can still be a full match, and `missing_terms` names the word.
+A missing word whose two neighbours are adjacent in the record has no substitute either, however long the sentence is.
+
+Any other record that lacks a word can still be a full match, and `missing_terms` names the word. No rule on these features can close that: a record with `local` for `foreign` and one with
+`posing as` for `fake` send the enclave the same cells, and only the words' meaning separates them.

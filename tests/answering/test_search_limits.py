@@ -164,6 +164,16 @@ def test_work_limit_of_a_pattern_finds_the_holder_or_names_its_member(monkeypatc
     assert outcomes == {(False, True), (True, False)}
 
 
+def test_best_sentence_does_not_displace_a_first_result_with_cues():
+    holder = "The deed was a quitclaim with a stolen notary stamp, and the title is contested."
+    chance = f"{FILLER * 40}We may sell that property."
+    others = ["The lot is vacant, and the seller has a realtor.", "The land is an owner's parcel."]
+    background = ["We sell coins.", "The property tax was paid.", "They borrow.", "Open."] * 5
+    texts = [holder, chance, *others, *background, *["Open."] * 200]
+    answer = ask_question([texts], "Someone forges a deed to sell or borrow against property")
+    assert any("quitclaim" in citation.excerpt for citation in answer.citations)
+
+
 def test_short_passages_do_not_hide_three_words_in_separate_sentences():
     texts = [f"{FILLER * 20}A mobile deposit. It was a check. Washing was seen.", *["Washing."] * 3]
     texts += ["The check was paid.", "A mobile deposit.", "Open."] * 100

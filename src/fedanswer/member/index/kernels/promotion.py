@@ -25,7 +25,7 @@ from fedanswer.member.index.kernels.layout import (
     Array,
     Struct,
 )
-from fedanswer.member.index.kernels.query import bind_query, count_terms, load_query
+from fedanswer.member.index.kernels.query import bind_query, count_terms, find_term, load_query
 from fedanswer.member.index.kernels.scanning import search_segment, start_scan
 from fedanswer.member.index.kernels.scoring import score_passage
 from fedanswer.member.index.kernels.sentences import (
@@ -38,6 +38,7 @@ from fedanswer.member.index.kernels.sentences import (
 # Past this many passages with all terms, the best is promoted even if no sentence has them all.
 MAX_COMPLETE_PASSAGES = 256
 _SENTENCE_BONUS = 1 << 32
+_MIN_TYPOLOGY_CUES = 2  # One occurs by chance.
 _WORK_LIMIT = PageState.WORK_LIMIT.value
 
 
@@ -219,15 +220,31 @@ def _find_better_sentence(
 
 
 @subroutine
-def _choose_rank_among_cues(workspace: Struct, segments: Array, passage: int, rank: int) -> int:
+def _count_cues(batch: Array, workspace: Struct, segment: Struct) -> int:
+    """Return how many of the plan's cues the decoded passage has."""
+    plans, index, passage = get_fields(batch), workspace.collector.query_index, workspace.passage
+    cue_count = 0
+    for column in range(workspace.query.term_count, count_terms(batch, index)):
+        term = find_term(segment, plans.terms[plans.term_offsets[index] + column])
+        cue_count += count_term(passage, term, 0, count_tokens(passage)) > 0
+    return cue_count
+
+
+@subroutine
+def _choose_rank_among_cues(
+    batch: Array, workspace: Struct, segments: Array, passage: int, rank: int
+) -> int:
     """Return the rank that the best sentence's `passage` displaces, or ABSENT.
 
-    That is 0 if the sentence outweighs that whole result, and `rank` if it lacks only one term.
+    That is 0 if the sentence outweighs that whole result, unless cues show that result to be of
+    the typology. Otherwise it is `rank` if the sentence lacks only one term.
     """
     _load_passage(workspace, segments, passage)
     weight, count = weigh_best_sentence(workspace)
-    _load_passage(workspace, segments, workspace.collector.results[0].passage)
-    if weight >= weigh_terms(workspace, 0, count_tokens(workspace.passage)):
+    first = workspace.collector.results[0].passage
+    _load_passage(workspace, segments, first)
+    has_cues = _count_cues(batch, workspace, segments[first >> 32]) >= _MIN_TYPOLOGY_CUES
+    if not has_cues and weight >= weigh_terms(workspace, 0, count_tokens(workspace.passage)):
         return 0
     return rank if count == workspace.query.term_count - 1 else ABSENT
 
@@ -249,7 +266,7 @@ def _promote_partial_passages(
         rank = top_k - 1 - (is_last_best and top_k > 2)
         # With cues, the later results are ranked by those, and are often the only holders.
         if count_terms(batch, collector.query_index) > workspace.query.term_count:
-            rank = _choose_rank_among_cues(workspace, segments, passage, rank)
+            rank = _choose_rank_among_cues(batch, workspace, segments, passage, rank)
         if rank != ABSENT:
             _add_to_page(collector, segments, passage, top_k, rank)
         _, _, is_last_best, has_partial = _weigh_page(workspace, segments, top_k)
