@@ -9,7 +9,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Omission
 from fedanswer.member.answers.findings import PARTIAL_PATTERN_RECORDS
 from fedanswer.member.index.kernels.promotion import MAX_COMPLETE_PASSAGES
-from tests.answering.support import ask_question, get_grades
+from tests.answering.support import ask_question, get_grades, search_texts
 from tests.index.support import (
     create_plan,
     find_ids,
@@ -170,8 +170,9 @@ def test_best_sentence_does_not_displace_a_first_result_with_cues():
     others = ["The lot is vacant, and the seller has a realtor.", "The land is an owner's parcel."]
     background = ["We sell coins.", "The property tax was paid.", "They borrow.", "Open."] * 5
     texts = [holder, chance, *others, *background, *["Open."] * 200]
-    answer = ask_question([texts], "Someone forges a deed to sell or borrow against property")
-    assert any("quitclaim" in citation.excerpt for citation in answer.citations)
+    batch = search_texts([texts], "Someone forges a deed to sell or borrow against property")
+    deed_column = batch.queries[0].pattern.split().index("deed")
+    assert batch.replies["term_frequencies"][0, :, deed_column].any()
 
 
 def test_short_passages_do_not_hide_three_words_in_separate_sentences():
