@@ -168,7 +168,7 @@ def test_best_sentence_does_not_displace_a_first_result_with_cues():
     holder = "The deed was a quitclaim with a stolen notary stamp, and the title is contested."
     chance = f"{FILLER * 40}We may sell that property."
     others = ["The lot is vacant, and the seller has a realtor.", "The land is an owner's parcel."]
-    background = ["We sell coins.", "The property tax was paid.", "Open."] * 8
+    background = [f"We sell coins. {FILLER * 2}", f"The property tax was paid. {FILLER * 2}"] * 2
     texts = [holder, chance, *others, *background, *["Open."] * 200]
     batch = search_texts([texts], "Someone forges a deed to sell or borrow against property")
     deed_column = batch.queries[0].pattern.split().index("deed")
