@@ -70,4 +70,5 @@ under varying load; the whole benchmark was not repeated. Skipping a file by its
 Both follow from erasure: a retraction of an earlier release left only hashes, and the text that would tell records apart is gone.
 
 - The hash of a row's first column, title and time cannot distinguish it from another row with those values. Unblocking that row would unblock the retracted one.
-- The ID of a PDF that 0.3.0 misread depends on the files that the same process had read before, which nothing recorded.
+- The ID of a PDF that 0.3.0 misread depends on the files that the same process had read before, which nothing recorded. That ID still has the file's stem, so such a PDF,
+  or any file that was edited before its first import by 0.5.0, waits for a confirmation. Only one that was also renamed returns.

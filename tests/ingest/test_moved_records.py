@@ -1,10 +1,15 @@
 """A retracted record that returns under another key or path, or with its Message-ID."""
 
 import time
+from contextlib import suppress
 
 import pytest
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document, Field
+from fedanswer.importers.identity import derive_id
+from fedanswer.importers.source import ReaderVersion
+from tests.importers.test_pdf_fonts import read_texts, run_in_new_process, write_unembedded_pdf
 from tests.support import expect_error
 
 SNAPSHOT = {"source": "cases", "mode": "snapshot"}
@@ -81,3 +86,33 @@ def test_second_copy_of_a_retracted_message_is_blocked(machine, tmp_path):
     machine.retract_documents(["7@b.example"])
     (directory / "b.eml").write_text(f"{message}Scanned by the gateway.\n")
     assert (machine.import_path(directory).retracted_count, list_texts(machine)) == (2, [])
+
+
+@pytest.mark.parametrize("options", [{}, SNAPSHOT])
+def test_file_with_the_stem_of_an_earlier_releases_retraction_waits(machine, import_file, options):
+    machine.retract_documents([derive_id("memo", RETRACTED, None, None)])
+    assert import_file("other.txt", OTHER) == {"other.txt": OTHER}
+    with expect_error("confirmation_required"):
+        import_file("memo.txt", f"{RETRACTED} Closed.", **options)
+    assert (list_texts(machine), is_stale(machine)) == ([OTHER], True)
+    import_file("memo.txt", NEW, confirms_new_rows=True, **options)
+    assert (list_texts(machine), is_stale(machine)) == ([OTHER, NEW], False)
+
+
+def test_file_beside_an_earlier_releases_retracted_one_does_not_wait(machine, tmp_path):
+    machine.retract_documents([derive_id("memo", RETRACTED, None, None)])
+    for name, text in (("a", NEW), ("b", RETRACTED)):
+        (directory := tmp_path / "cases" / name).mkdir(parents=True)
+        (directory / "memo.txt").write_text(text)
+    machine.import_path(tmp_path / "cases")
+    assert machine.read_texts() == {"a/memo.txt": NEW}
+
+
+def test_retracted_pdf_that_release_0_3_misread_waits(machine, import_file):
+    contents = write_unembedded_pdf("Courier", 11), write_unembedded_pdf("Helvetica", 8)
+    _, misread_text = run_in_new_process(read_texts, contents, ReaderVersion.RELEASE_0_3)
+    machine.retract_documents([derive_id("a", misread_text, None, None)])
+    with suppress(FedanswerError):  # This process may misread it likewise, which blocks it.
+        import_file("a.pdf", contents[1])
+    assert machine.counts.withheld_count + machine.counts.retracted_count == 1
+    assert machine.read_documents() == {}

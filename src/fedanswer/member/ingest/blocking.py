@@ -1,5 +1,6 @@
 """Which imported records a retraction blocks."""
 
+import re
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from itertools import compress
@@ -24,6 +25,7 @@ from fedanswer.member.index.retraction_items import (
 from fedanswer.member.index.store import DocumentStore
 
 _CONTENT_ID_LENGTH = len(compute_content_id(Document("-", "-")))
+_LEGACY_FILE_ID = re.compile(r"(?!(?:mail|row|sar)-[0-9a-f]{24})(.+)-[0-9a-f]{24}")
 _ANY_ROW_ID = ROW_PREFIX + "0" * 24  # Its hash key is never retracted.
 
 
@@ -136,6 +138,20 @@ def list_retracted_files(store: DocumentStore, source: str) -> set[str]:
     ids = list(store.retractions.iterate_ids())
     keys = pack_references(compute_file_key(name, source, store.get_reference) for name in ids)
     return set(compress(ids, store.retractions.find_blocked(keys).tolist()))
+
+
+def get_legacy_stem(document_id: str) -> str | None:
+    """Return the stem in a file's ID before 0.5.0. Messages, rows and SARs had fixed prefixes."""
+    return match[1] if (match := _LEGACY_FILE_ID.fullmatch(document_id)) else None
+
+
+def group_retracted_stems(store: DocumentStore) -> dict[str | None, set[str]]:
+    """Return the retracted IDs by their `get_legacy_stem`."""
+    groups: dict[str | None, set[str]] = {}
+    for name in store.retractions.iterate_ids():
+        if stem := get_legacy_stem(name):
+            groups.setdefault(stem, set()).add(name)
+    return groups
 
 
 def list_retracted_rows(store: DocumentStore, source: str) -> set[str]:

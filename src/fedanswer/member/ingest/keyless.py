@@ -11,6 +11,8 @@ from fedanswer.member.index.identity_keys import compute_source_key
 from fedanswer.member.index.types import KEYLESS_FLAG
 from fedanswer.member.ingest.blocking import (
     find_repeated_texts,
+    get_legacy_stem,
+    group_retracted_stems,
     list_retracted_files,
     list_retracted_rows,
     list_row_ids,
@@ -29,7 +31,8 @@ class KeylessReview:
     """Follows one import of `source`. Without a `mode`, stored rows are never deleted.
 
     Only a snapshot shows that a retracted file or key has vanished. A new file may then be its
-    edit, and a new key with its text is that record.
+    edit, and a new key with its text is that record. An earlier release's retraction has only a
+    file's stem, so in any mode a new file with that stem may be its edit.
     """
 
     def __init__(self, tracker: ImportTracker, source: str, mode: SourceMode | None) -> None:
@@ -44,6 +47,7 @@ class KeylessReview:
         self._replaces_rows = self._has_new_files = bool(state and state.withheld_count)
         self._detects_moves = mode == "snapshot" or self._replaces_rows
         self._has_files = False
+        self._same_stem_ids: set[str] = set()
         self._present_texts: set[int] = set()
         self._repeated_texts: dict[str, int] = {}  # Of new keys that have a retracted text.
 
@@ -54,6 +58,14 @@ class KeylessReview:
     @cached_property
     def _retracted_files(self) -> set[str]:
         return list_retracted_files(self._store, self._source) if self._detects_moves else set()
+
+    @cached_property
+    def _retracted_stems(self) -> dict[str | None, set[str]]:
+        return group_retracted_stems(self._store)
+
+    def _list_same_stem_ids(self, change: Document) -> set[str]:
+        stems = map(get_legacy_stem, change.alias_ids if change.identity == "path" else ())
+        return {name for stem in stems for name in self._retracted_stems.get(stem, ())}
 
     @property
     def has_rows(self) -> bool:
@@ -74,7 +86,7 @@ class KeylessReview:
         A stream has no end to wait for, so only a marking or a retraction delays its rows.
         """
         if change.identity == "path":
-            return bool(self._retracted_files)
+            return bool(self._retracted_files or self._list_same_stem_ids(change))
         if change.id in self._repeated_texts:
             return True
         if change.identity != "content":  # Its table may have gained a key.
@@ -90,6 +102,8 @@ class KeylessReview:
         for change, outcome in zip(changes, plan.outcomes, strict=True):
             if outcome is Outcome.RETRACTED:
                 self._present_ids.update(list_row_ids(change), [change.id])
+                if change.identity == "path":
+                    self._present_ids.update(change.alias_ids, change.former_ids)
                 self._present_texts.add(_hash_words(change))
         new_changes = [changes[index] for index in plan.new_indexes]
         if self._detects_moves and self._store.retractions.has_rows:
@@ -98,6 +112,7 @@ class KeylessReview:
             self._repeated_texts |= {item.id: _hash_words(item) for item in repeated}
         for change in new_changes:
             self._has_new_files |= change.identity == "path"
+            self._same_stem_ids |= self._list_same_stem_ids(change)
             if change.identity == "content":
                 self._new_counts[change.origin] += 1
                 self._marked_count += get_marking_level(change) != UNMARKED
@@ -105,7 +120,7 @@ class KeylessReview:
     def count_vanished_rows(self) -> int:
         """Return the number of retracted records that a new one may continue."""
         ids = self._retracted_ids if self._new_counts or self._replaces_rows else set()
-        ids = ids | (self._retracted_files if self._has_new_files else set())
+        ids = ids | self._same_stem_ids | (self._retracted_files if self._has_new_files else set())
         is_confirmed = self._tracker.sources.is_absence_confirmed
         row_count = sum(not is_confirmed(self._source, name) for name in ids - self._present_ids)
         return row_count + len(set(self._repeated_texts.values()) - self._present_texts)
@@ -131,7 +146,8 @@ class KeylessReview:
                 sources.set_row_count(self._source, origin, row_count)
         if not (confirms_absence or self._present_ids):
             return
-        for name in self._retracted_ids | (self._retracted_files if self._has_files else set()):
+        file_ids = self._retracted_files | self._same_stem_ids if self._has_files else set()
+        for name in self._retracted_ids | file_ids:
             if confirms_absence or name in self._present_ids:
                 sources.set_absence_confirmed(self._source, name, name not in self._present_ids)
 
