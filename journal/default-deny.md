@@ -57,6 +57,9 @@ Asking both releases about the same records found more than these sets did:
 - **A dictation's words counted as a code's letters**, so the free lookup `7then3then1then6` confirmed a PIN.
 - **A masked JSON key** (`address1`) hid the city that ruled an address out.
 
+Nine older rules were each switched off over the tests' inputs. Only one was redundant, the test for an account that follows a PIN in a reply, and it is deleted.
+The others keep a word secret masked, or keep a secret or a passport number from a lookup.
+
 ## Trade-offs
 
 - A lone number of two digits stays shown. Masking it would hide ages, days and counts, and would put a notice on `Century 21`.

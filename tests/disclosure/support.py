@@ -4,9 +4,17 @@ from fedanswer.member.disclosure import disclose_text, masking
 
 
 def disclose_recognized(*arguments):
-    """Return the `disclose_text` of `arguments` without the masks of unlabelled values."""
+    """Return the `disclose_text` of `arguments` without the masks of unlabelled values.
+
+    Those masks must leave each value of seven or more digits searchable.
+    """
     with patch.object(masking, "find_denied_masks", return_value=[]):
-        return disclose_text(*arguments)
+        recognized = disclose_text(*arguments)
+    disclosed = disclose_text(*arguments)
+    hidden = {each.text for each in disclosed.redactions if each not in recognized.redactions}
+    hidden -= {value.spelling for value in disclosed.masked_values}
+    assert all(sum(map(str.isdigit, text)) < 7 for text in hidden), hidden
+    return recognized
 
 
 def get_quotable_text(disclosed):

@@ -92,7 +92,6 @@ def test_value_in_the_prefix_of_a_turn_is_masked(template, label, value):
     [
         ("Agent: Your member number and PIN please?\nCustomer: 48392017 and 7316.", "48392017"),
         ("Agent: Your name and password?\nCustomer: Lena Marchetti, Tulip492.", "Lena Marchetti"),
-        ("Agent: Member number and PIN?\nCustomer: 7316 and 5501288171", "5501288171"),
         ("Agent: Lost your card and PIN?\nCustomer: Yes, for account 48392017.", "48392017"),
         (
             "Agent: Your PIN?\nCaller: Or my card?\nAgent: Sure, the last four.\nCaller: 6467",
@@ -172,3 +171,11 @@ def test_signature_or_other_field_after_a_request_is_shown(ending):
     assert (
         disclose_text(f"Please verify your password.\n{ending}").text.split()[4:] == ending.split()
     )
+
+
+@pytest.mark.parametrize("pin", ["7316", "73164428"])
+def test_account_after_a_pin_in_a_reversed_reply_is_found_without_the_pin(pin):
+    text = f"Agent: Member number and PIN?\nCustomer: {pin} and 5501288171"
+    assert disclose_text(text).text.endswith("**** and ****")
+    assert is_match("account", "5501288171", text)
+    assert not is_match("account", pin, text)

@@ -89,7 +89,6 @@ _NAME_AND_CODE = re.compile(
     rf"(?P<given_name>[A-Z][a-z]+) [A-Z][a-z]+(?:,| and) (?i:{_CODE})\W{{0,4}}"
 )
 _ACCOUNT_AND_CODE = re.compile(r"\d{7,8}(?:,| and) \d{3,4}\W{0,4}")
-_ACCOUNT = re.compile(r"\d{9,17}\W{0,4}\Z")  # Too long for a PIN.
 _LONE_VALUE = re.compile(
     rf"(?i)\W{{0,4}}{_OPENING}(?:(?:{_CODE}|\S{{1,64}})\W{{0,4}}|{_USAGE} (?:{_CODE})(?!\w).*\n?)"
 )
@@ -305,8 +304,6 @@ def _label_reply(
                 yield Edit(*hedge.span(), "")
                 start = hedge.end()
             item = _LAST_ITEM.match(text, start, end)
-            if item and get_phrase_kind(label) == "pin" and _ACCOUNT.match(text, item.end(), end):
-                item = None  # The items are in the other order.
             first = max(turn.end, text.rfind(" ", 0, start) + 1)
             labels = {
                 item.end() if item and each.is_later_item else first: text[each.start : each.end]
