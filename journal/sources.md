@@ -47,7 +47,7 @@ Tests by someone who had not written the code then found five more:
 
 | Input | Result | Fix, and what was rejected |
 |---|---|---|
-| A snapshot in which a retracted record has a new key | Quoted, with exit code 0 | A new key with a retracted text waits, unless a retracted key of the input still has that text. Blocking it would drop distinct records with stock text. Holding every new key after a retracted one vanishes would refuse the ordinary next export. |
+| A snapshot in which a retracted record has a new key | Quoted, with exit code 0 | A new key with a retracted text waits, unless a retracted key of the input still has that text. The ledger remembers the key, since an edit at first released it. Blocking it would drop distinct records with stock text. Holding every new key after a retracted one vanishes would refuse the ordinary next export. |
 | A retracted file that is moved and edited | The same | In a snapshot, a source's retracted files follow the rule of rows without a key. A path that is blocked by its content is retracted too, so a later edit stays blocked. Without a snapshot, absence means nothing. |
 | A second copy of a retracted message, with a gateway's footer | The same, since a recurring Message-ID identifies nothing | That ID's retraction blocks it |
 | A program of 0.4.0 that passes a new `source=` for each export | Its updates were rejected, and the old text stayed | A source that has declared nothing owns no keys. Sending it to `default` would have hidden it from `silo list --source`. |

@@ -31,9 +31,9 @@ def test_new_key_with_a_vanished_retracted_text_waits(machine, old_fields, new_f
     machine.import_documents("a", rows, **SNAPSHOT)
     machine.retract_documents(["K1"])
     rows = [Document("N1", RETRACTED, fields=new_fields), Document("N2", OTHER)]
-    for _ in range(2):
+    for first_row in (rows[0], Document("N1", f"{RETRACTED} Closed."), rows[0]):
         with expect_error("confirmation_required"):
-            machine.import_documents("a", rows, source="cases")
+            machine.import_documents("a", [first_row, rows[1]], source="cases")
         assert (list_texts(machine), is_stale(machine)) == ([OTHER], True)
     machine.import_documents("a", rows, source="cases", confirms_new_rows=True)
     machine.import_documents("a", rows, source="cases")

@@ -109,6 +109,8 @@ class KeylessReview:
         if self._detects_moves and self._store.retractions.has_rows:
             keyed = [item for item in new_changes if item.identity in ("key", "legacy")]
             repeated = find_repeated_texts(self._store, keyed)
+            is_withheld = self._tracker.sources.is_key_withheld  # An edit does not release it.
+            repeated += (item for item in keyed if is_withheld(self._source, item.id))
             self._repeated_texts |= {item.id: _hash_words(item) for item in repeated}
         for change in new_changes:
             self._has_new_files |= change.identity == "path"
@@ -144,6 +146,8 @@ class KeylessReview:
         for origin, row_count in self._row_counts.items() if has_added_rows else ():
             if origin and not self._has_mode:
                 sources.set_row_count(self._source, origin, row_count)
+        for name in self._repeated_texts:
+            sources.set_key_withheld(self._source, name, not has_added_rows)
         if not (confirms_absence or self._present_ids):
             return
         file_ids = self._retracted_files | self._same_stem_ids if self._has_files else set()

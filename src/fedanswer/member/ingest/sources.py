@@ -92,6 +92,13 @@ class SourceRegistry:
     def set_absence_confirmed(self, source: str, row_id: str, is_confirmed: bool) -> None:
         self._set_count((source, f"absent {row_id}"), int(is_confirmed))
 
+    def is_key_withheld(self, source: str, document_id: str) -> bool:
+        """Return whether the key waits for confirmation, because it had a retracted text."""
+        return bool(self._counts.get((source, f"withheld {document_id}")))
+
+    def set_key_withheld(self, source: str, document_id: str, is_withheld: bool) -> None:
+        self._set_count((source, f"withheld {document_id}"), int(is_withheld))
+
     def _set_count(self, key: tuple[str, str], count: int) -> None:
         with self._lock:
             if count != self._counts.get(key, 0):
