@@ -50,7 +50,7 @@ Tests by someone who had not written the code then found five more:
 | A snapshot in which a retracted record has a new key | Quoted, with exit code 0 | A new key with a retracted text waits, unless a retracted key of the input still has that text. The ledger remembers the key, since an edit at first released it. Blocking it would drop distinct records with stock text. Holding every new key after a retracted one vanishes would refuse the ordinary next export. |
 | A retracted file that is moved and edited | The same | In a snapshot, a source's retracted files follow the rule of rows without a key. A path that is blocked by its content is retracted too, so a later edit stays blocked. Without a snapshot, absence means nothing. |
 | A second copy of a retracted message, with a gateway's footer | The same, since a recurring Message-ID identifies nothing | That ID's retraction blocks it |
-| A program of 0.4.0 that passes a new `source=` for each export | Its updates were rejected, and the old text stayed | A source that has declared nothing owns no keys. Sending it to `default` would have hidden it from `silo list --source`. |
+| A program of 0.4.0 that passes a new `source=` for each export | Its updates were rejected, and the old text stayed | Tried and undone: a source without settings owned no keys. Two systems that both number their records from 1 then overwrote each other silently. The rejection is an error, and the changelog has the step. |
 | A list with an invalid document before a restricted one | The restriction did not apply | The error waits for the end of a list. A generator still stops at once, since it may never end. |
 
 ## Checks

@@ -44,11 +44,14 @@ async def test_idle_generator_commits_what_it_has_delivered(cluster):
         with expect_error("invalid_document"):
             await admin.import_documents([{"id": "N1", "is_restricted": True}])
         assert await asyncio.to_thread(list_holders, cluster, 1) == []
-        await admin.import_documents([create_note(2)], source="export of 1 March")
-        await admin.import_documents([create_note(3, id="N2")], source="export of 2 March")
+        await admin.import_documents([create_note(3, id="N2")], source="exports")
+        with expect_error("foreign_key"):
+            await admin.import_documents([create_note(2)], source="calls")
         assert await asyncio.to_thread(list_holders, cluster, 3) == ["birch"]
         with expect_error("invalid_document"):
-            await admin.import_documents([{"id": "N7"}, create_note(2, is_restricted=True)])
+            await admin.import_documents(
+                [{"id": "N7"}, create_note(2, is_restricted=True)], source="exports"
+            )
         assert await asyncio.to_thread(list_holders, cluster, 3) == []
 
 

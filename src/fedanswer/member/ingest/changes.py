@@ -3,7 +3,6 @@
 A deletion and a rejected row's marking are tombstones, so that a batch is a list of documents.
 """
 
-from collections.abc import Callable
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -42,19 +41,17 @@ class Rules(NamedTuple):
     """Of one import. `source` is None for `silo delete`, which applies to every source.
 
     An upgrade asks for old files again, so while a document is outdated, an import without a mode
-    `keeps_legacy_markings`. `is_label` selects the sources that own no keys.
+    `keeps_legacy_markings`.
     """
 
     source: str | None
     mode: SourceMode | None = None
     keeps_legacy_markings: bool = False
-    is_label: Callable[[str], bool] = lambda source: False
     is_old_snapshot: bool = False  # It precedes versions that a recovery waits for.
 
     def is_foreign(self, source: str) -> bool:
-        """Any source may take over the keys of the default one, a label or earlier releases."""
-        is_other = self.source is not None and source not in ("", DEFAULT_SOURCE, self.source)
-        return is_other and not self.is_label(source)
+        """Any source may take over the documents of the default one and of earlier releases."""
+        return self.source is not None and source not in ("", DEFAULT_SOURCE, self.source)
 
 
 def encode_change(change: Change) -> Document:

@@ -70,7 +70,7 @@ class ImportSession:
         keeps_legacy_markings = self._mode is None and tracker.collection.outdated_count > 0
         self._writer = ImportWriter(
             tracker,
-            Rules(source, self._mode, keeps_legacy_markings, tracker.sources.is_label),
+            Rules(source, self._mode, keeps_legacy_markings),
             Origin(command.label, source),
             report_result,
             process_count,

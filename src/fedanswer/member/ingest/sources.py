@@ -63,10 +63,6 @@ class SourceRegistry:
     def get_state(self, source: str) -> SourceState | None:
         return self._states.get(source)
 
-    def is_label(self, source: str) -> bool:
-        """Return whether `source` has declared nothing. A program may name each batch anew."""
-        return source in self._states and self._states[source].settings == SourceSettings()
-
     def get_snapshot_lock(self, source: str) -> threading.Lock:
         with self._lock:
             return self._snapshot_locks[source]
