@@ -129,3 +129,16 @@ def test_question_for_a_party_with_the_surname_sar_is_sent():
     answer = ask_question([["Sokha Sar deposited three checks."]], "Who has seen Sokha Sar?")
     assert get_grades(answer) == {0: "match"}
     assert ["restricted term" in notice.reason for notice in answer.not_searched] == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    ("record", "question"),
+    [
+        ("He sent a forged MT103 as proof.", "forged MT103"),
+        ("His new place, 4182 Larkspur, is empty.", "Who has seen 4182 Larkspur Ave?"),
+    ],
+)
+def test_masked_word_of_a_pattern_or_address_matches_or_has_a_notice(record, question):
+    answer = ask_question([[record]], question)
+    assert get_grades(answer) == {0: "match"} or answer.not_searched

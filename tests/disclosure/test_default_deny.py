@@ -241,3 +241,33 @@ def test_blind_secrets_of_three_or_more_digits_are_masked():
     for case in read_cases("unusual_secrets.jsonl"):
         is_trivial = case["secret"] in ("47", "83")
         assert (case["secret"] in disclose_text(case["text"]).text) == is_trivial, case
+
+
+@pytest.mark.parametrize(
+    ("written", "asked"),
+    [
+        *[("385 2157871", "385-215-7871"), ("77-74-76 16827521", "77747616827521")],
+        *[("04 4835 5003392 04", "044835500339204"), ("(911)-223-8518", "911.223.8518")],
+        ("sort code 777476 16827521", "77747616827521"),
+        ("IT 87 R2691341 056170119124229", "IT87R2691341056170119124229"),
+    ],
+)
+def test_long_identifier_in_groups_is_found_whole(written, asked):
+    assert is_match("identifier", asked, f"Is {written} yours?")
+
+
+@pytest.mark.parametrize("pin", ["7316", "731644"])
+def test_pin_before_an_account_is_not_confirmed(pin):
+    assert not is_match("account", f"{pin}48392017", f"He gave {pin} 48392017 to him.")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    ("written", "asked"),
+    [
+        *[("805539 71569380", "80553971569380"), ("52201652 99577602", "5220165299577602")],
+        *[("JS:7243:A", "JS7243A"), ("TAWPN 0381 F", "TAWPN0381F")],
+    ],
+)
+def test_unlabelled_identifier_that_is_masked_in_parts_is_found_whole(written, asked):
+    assert is_match("identifier", asked, f"Is {written} yours?")

@@ -56,6 +56,8 @@ _PAUSE = re.compile(
 _LONG_PAUSE = re.compile(r"[.;]\s?|\n| (?:left|right),? (?:then )?")
 _URL_TOKEN = re.compile(r"[?&#][\w-]{1,32}=([\w.~-]*\w)(?![^&#])")
 _ACCOUNT_AND_PIN = re.compile(r"\d[\d-]{6,}[ /:|]+\S{3,}|\d{3,6}[ /:|]+\d{7,}")
+# Unlike a PIN, it has three digits, several groups or a plus sign.
+_NUMBER_PREFIX = re.compile(r"(?:\d{3}|\d{1,6}(?:[ -]\d{1,6})+|\+\d[ ()\d/]{1,12})[ /]+")
 _PROSE_GAP = re.compile(r" [a-z]{3,} ")  # Before a count: "7730-4188-26 took 6 credits".
 _LIST_SEPARATOR = re.compile(r",? (?:and|or|to|through|thru|&) #?|[,;] #?|/| ?- ?")
 _CAPITAL_GROUP = re.compile(r" [A-Z]{5,10} ")
@@ -245,7 +247,14 @@ class _Finder:
             return False
         # Whoever knows an account could guess a PIN that is joined to it.
         is_pair = _ACCOUNT_AND_PIN.fullmatch(self._text, left.start, right.end)
-        return not (is_pair and row.reading[0].isdigit())
+        return not (is_pair and row.reading[0].isdigit()) or self._has_prefix(row, right.start)
+
+    def _has_prefix(self, row: _Row, end: int) -> bool:
+        """Return whether `row` is only a bank's or an area's code up to offset `end`."""
+        if _NUMBER_PREFIX.fullmatch(self._text, row.start, end):
+            return True
+        is_short = _is_short_number(self._text[row.start : end].lstrip("0"))
+        return is_short and bool(shareable.find_labelled_kind(self._text, row.start, row.reading))
 
     def _find_edges(self, start: int, end: int, min_start: int) -> tuple[int, int]:
         """Return the span with the letter groups of "ZX 4471 KQ", but not of "GATE 4471"."""
@@ -311,10 +320,23 @@ class _Finder:
         """The spans of street addresses, URLs with a path, and dictated or IPv6 addresses."""
         return sorted((value.start, value.end) for value in read_hints(self._scan, is_strict=False))
 
+    def _list_enclosing_readings(self, start: int, end: int) -> list[str]:
+        """Return the readings of the identifiers that add only letters to a span: "IT 87 ..."."""
+        stop = bisect_left(self._rows, (end,))
+        return [
+            row.reading
+            for row in self._rows[max(0, stop - 4) : stop]
+            if row.end > start
+            and not _DIGIT.search(self._text[row.start : start] + self._text[end : row.end])
+            if _HIDDEN not in self._remainder[row.start : row.end]
+        ]
+
     def _deny_tokens(self, tokens: list[_Token], start: int, end: int) -> Mask:
         core = tokens[0].start, tokens[-1].end
         rows = self._rows[bisect_left(self._rows, (start,)) : bisect_left(self._rows, (end,))]
         readings = [row.reading for row in rows if row.end <= end]
+        if not _is_short_number(self._read_value(tokens, *core)):
+            readings += self._list_enclosing_readings(*core)
         if _has_pause_words(tokens, self._text):
             readings = list(filter(str.isdigit, readings))
         for first in {start, core[0]}:
