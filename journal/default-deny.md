@@ -55,6 +55,8 @@ Asking both releases about the same records found more than these sets did:
 - **Of the secrets in 12,986 test inputs that 0.4.0 never confirmed, 10 could be confirmed.** Three were passwords after `Pass -` or `clave es`, so documents now share the questions' rule for likely secrets. One was a six-digit code said twice,
   which passed for a number of 12 digits. Six are a reply of 10 digits, which cannot be guessed, and may be an account.
 - **A dictation's words counted as a code's letters**, so the free lookup `7then3then1then6` confirmed a PIN.
+- **The guard against a PIN before an account split `385 2157871` and `77-74-76 16827521`.** It now applies only to one first group of 4 to 6 digits. Questions in
+  `benchmarks.identifier_formats --seed 5` find 96.9%, from 95.5%, and 98.7% in 0.4.0. Joining the remaining parts would let a free lookup confirm a PIN.
 - **A masked JSON key** (`address1`) hid the city that ruled an address out.
 
 Nine older rules were each switched off over the tests' inputs. Only one was redundant, the test for an account that follows a PIN in a reply, and it is deleted.
