@@ -54,8 +54,14 @@ def save_watch(page, question, case_reference=""):
 
 def request_selection(page, question=NARRATIVE):
     """Return once the page has scrolled to the candidates, which a click could otherwise miss."""
-    ask_question(page, question)
+    page.get_by_label("Question").fill(question)
+    click_button(page, "Ask all members")  # After the scroll, a second click would move the focus.
     expect(page.locator("#selection")).to_be_focused()
+
+
+def press_confirm_button(page):
+    """Use the keyboard, because the preview of an edit can move the button during a click."""
+    page.get_by_role("button", name="Confirm and ask").press("Enter")
 
 
 def select_candidate(page, text):

@@ -12,6 +12,7 @@ from tests.gateway.console import (
     expect_heading,
     get_history_entries,
     lose_next_answer,
+    press_confirm_button,
     sign_in,
     submit_sign_in,
 )
@@ -147,7 +148,7 @@ def test_exhausted_silo_can_be_excluded(page, cluster, investigator):
     exhaust_limit(cluster, investigator, "Odalys Brennerman")
     page.get_by_label("Question").fill(f"account {ACCOUNT}")
     click_button(page, "Edit search")
-    click_button(page, "Confirm and ask")
+    press_confirm_button(page)
     expect(page.get_by_role("alert")).to_contain_text("Daily limit reached")
     expect(page.get_by_label("Check the search")).to_contain_text("Your last attempt was sent")
     check_accessibility(page)
@@ -195,7 +196,7 @@ def test_remedy_of_a_lookup_refusal_finds_the_account(page, cluster, investigato
     expect(page.get_by_role("alert")).to_contain_text("choose Edit search and set its Kind")
     click_button(page, "Edit search")
     page.get_by_label("Kind").select_option("account")
-    click_button(page, "Confirm and ask")
+    press_confirm_button(page)
     expect_heading(page, ONE_MATCH)
 
 
