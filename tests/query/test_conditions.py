@@ -92,3 +92,9 @@ def test_pronoun_without_a_referent_is_reported(question, expected):
 )
 def test_condition_without_a_number_or_pronoun_is_reported(question):
     assert list_notices(question)
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+def test_range_of_accounts_is_searched_or_reported():
+    query = parse_text("Who has seen accounts 5501288170 through 5501288179?")
+    assert query.not_searched or len(query.subjects) == 10
