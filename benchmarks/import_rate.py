@@ -14,8 +14,8 @@ import msgspec
 import numpy as np
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index.building import SegmentBuilder, split_by_size
-from fedanswer.member.index.warm_up import load_indexing_kernels
+from fedanswer.member.storage.building import SegmentBuilder, split_by_size
+from fedanswer.member.storage.warm_up import load_indexing_kernels
 from fedanswer.workload.corpus import Consortium
 
 BATCH_BYTES = 4 << 20

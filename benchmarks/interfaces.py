@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from benchmarks.generated_cluster import handle_termination
 from fedanswer import AsyncClient, AsyncSiloAdmin, SiloAdmin
 from fedanswer.cluster.local import LocalCluster
-from fedanswer.member.index.workers import WORKER_IDLE_TIMEOUT_S
+from fedanswer.member.storage.workers import WORKER_IDLE_TIMEOUT_S
 from fedanswer.workload.corpus import Consortium, write_documents
 from fedanswer.workload.report import format_figures
 

@@ -24,8 +24,8 @@ from pathlib import Path
 from benchmarks.retrieval.common import Batch, Query, count_failures, open_collection, pack_batches
 from fedanswer import parse_question
 from fedanswer.common.protocol.plans import create_plan
-from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.types import ImportBatch
+from fedanswer.member.storage.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
 from fedanswer.workload.corpus import Consortium, count_chunks

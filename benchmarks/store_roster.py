@@ -20,8 +20,8 @@ import uvloop
 
 from benchmarks.store import TIMEOUT_S, measure_latency, print_result
 from fedanswer.common.errors import RefusalError
-from fedanswer.member.silo.ledger_reads import LedgerListing
-from fedanswer.member.silo.ledger_session import RETRY_DELAY_S
+from fedanswer.member.silo.ledger.reads import LedgerListing
+from fedanswer.member.silo.ledger.session import RETRY_DELAY_S
 from tests.enclave.store.store_group import StoreGroup
 
 AGGREGATOR_COUNT = 22

@@ -22,3 +22,8 @@ rebuild of every index, which takes about 5 CPU hours at 20M documents. So they 
 
 - **A source prefix in IDs.** References hash the ID, so saved citations and retractions would stop resolving.
 - **Shipping segment files to a standby.** Merges rewrite them, and both machines would need the same analyzer during an upgrade.
+
+## What was built differently
+
+- A write is a list of documents and tombstones that one function applies. It has no sequence number or time yet, so the standby's log must add them.
+- msgspec writes a longer map header for a struct of over 15 fields, so the new fields changed every digest after all. Digests now shorten that header first.

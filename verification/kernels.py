@@ -25,11 +25,11 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Omission
 from fedanswer.common.protocol.plans import PART_KINDS, Plan, SubjectPlan, encode_plans
 from fedanswer.common.protocol.query import MAX_PART_LENGTH, NAME_KINDS, QUALIFIER_KINDS, Part
-from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.kernels.layout import Columns
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
+from fedanswer.member.storage.building import SegmentBuilder
 
 VALUES = {
     "name": "Lena Marchetti|MARCHETTI, LENA M|L. Marchetti|Lena Marcheti|lena marchetti|Marchetti"

@@ -15,8 +15,8 @@ from benchmarks.quality.in_process import observe_answers, read_question, search
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.query import Query
-from fedanswer.importers import RejectedRow, read_documents
 from fedanswer.member.disclosure import disclose_text
+from fedanswer.member.importers import RejectedRow, read_documents
 
 Fact = tuple[str, str, str]  # Its kind, its input and a detail.
 

@@ -19,8 +19,8 @@ from fedanswer.common.protocol.replies import PlanBatch, Records, get_reply_dtyp
 from fedanswer.common.selection import Selection
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.answers.citations import read_citations
-from fedanswer.member.index.collection import Collection
 from fedanswer.member.query import parse_question
+from fedanswer.member.storage.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
 

@@ -24,7 +24,7 @@ from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
 from fedanswer.member.answers.citations import read_citations
-from fedanswer.member.index.collection import Collection
+from fedanswer.member.storage.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
 

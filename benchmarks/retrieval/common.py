@@ -11,8 +11,8 @@ import numpy as np
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.plans import Plan, create_plan
 from fedanswer.common.protocol.replies import PlanBatch, Records
-from fedanswer.member.index.collection import Collection
 from fedanswer.member.query import parse_question
+from fedanswer.member.storage.collection import Collection
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import DEFAULT_MIX, generate_questions
 

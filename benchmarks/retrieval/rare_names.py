@@ -22,8 +22,8 @@ from fedanswer.common.protocol.plans import Plan, SubjectPlan
 from fedanswer.common.protocol.policy import DEFAULT_PEOPLE_PER_MEMBER
 from fedanswer.common.protocol.query import Part
 from fedanswer.common.protocol.replies import PlanBatch
-from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.types import ImportBatch
+from fedanswer.member.storage.collection import Collection
 from fedanswer.workload.parties import PartyTable
 
 SILO_COUNT = 120

@@ -20,7 +20,7 @@ def run_worker(path: Path) -> None:
     import numpy as np
 
     from fedanswer.common.protocol.document import Document
-    from fedanswer.member.index.building import SegmentBuilder, split_by_size
+    from fedanswer.member.storage.building import SegmentBuilder, split_by_size
 
     documents = msgspec.json.Decoder(Document).decode_lines(path.read_bytes())
     encoded = list(map(msgspec.msgpack.encode, documents))

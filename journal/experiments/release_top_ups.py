@@ -8,7 +8,7 @@ from itertools import accumulate
 
 import numpy as np
 
-from fedanswer.member.silo.quota import Quota
+from fedanswer.member.silo.release.quota import Quota
 
 QUERIES_PER_S, BATCH_SIZE, ROUND_TRIP_S, DURATION_S = 850, 16, 0.045, 300
 ASKERS = [f"bank-{index % 120}/{index}" for index in range(3000)]

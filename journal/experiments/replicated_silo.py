@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from benchmarks import silo_load
 from benchmarks.retrieval.common import count_failures
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
-from fedanswer.member.silo.releasing import WORKER_THREAD_COUNT
+from fedanswer.member.silo.release.releasing import WORKER_THREAD_COUNT
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import create_mix, generate_questions
 from fedanswer.workload.report import format_figures

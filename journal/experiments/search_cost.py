@@ -18,7 +18,7 @@ import numpy as np
 try:
     from fedanswer.common.protocol.plans import create_plan
     from fedanswer.common.protocol.replies import PlanBatch
-    from fedanswer.member.index.collection import Collection
+    from fedanswer.member.storage.collection import Collection
     from fedanswer.member.index.subjects import compiling  # isort: skip
     from fedanswer.member.index.types import ImportBatch
     from fedanswer.member.query import parse_question

@@ -19,12 +19,12 @@ import numpy as np
 
 from benchmarks import silo_load
 from fedanswer.common.errors import ProtocolError
-from fedanswer.member.index import collection
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
-from fedanswer.member.index.warm_up import prepare_kernels
+from fedanswer.member.storage import collection
+from fedanswer.member.storage.warm_up import prepare_kernels
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
 

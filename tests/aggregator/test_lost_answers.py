@@ -17,7 +17,7 @@ from fedanswer.enclave.aggregator import witnesses
 from fedanswer.enclave.aggregator.archive import save_records
 from fedanswer.enclave.aggregator.lost_answers import LossDetector
 from fedanswer.enclave.store.inventory import Inventory
-from fedanswer.member.silo.saved_ranges import RangeKeeper
+from fedanswer.member.silo.links.saved_ranges import RangeKeeper
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.support import expect_error
 

@@ -12,7 +12,7 @@ from fedanswer.cluster.settings import ClusterSettings
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.index.kernels.compiler import CACHE_DIRECTORY
-from fedanswer.member.index.warm_up import prepare_kernels
+from fedanswer.member.storage.warm_up import prepare_kernels
 from fedanswer.member.text.terms import hash_word
 from fedanswer.member.vectors.model import FILE_NAMES, read_model
 from fedanswer.member.vectors.table import UNLISTED_WORD, load_word_table

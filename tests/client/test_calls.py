@@ -10,7 +10,7 @@ from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, TURN_S, Ref
 from fedanswer.member.client import calls, transport
 from fedanswer.member.client.calls import Call, CallScheduler, Cause, classify_refusal
 from fedanswer.member.client.routes import RouteTable
-from fedanswer.member.silo.calls import MAX_WAIVER_COUNT
+from fedanswer.member.silo.release.calls import MAX_WAIVER_COUNT
 
 UNAVAILABLE = Refusal("unavailable", "Starting", is_retryable=True)
 BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)

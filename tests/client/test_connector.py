@@ -9,7 +9,7 @@ import pytest
 from fedanswer.common.errors import FedanswerError
 from fedanswer.member.client.connector import create_session
 from fedanswer.member.client.directory import CoordinatorApi
-from fedanswer.member.silo.tunnels import WebSocketTunnels
+from fedanswer.member.silo.links.tunnels import WebSocketTunnels
 
 
 async def start_http_server(response, requests):

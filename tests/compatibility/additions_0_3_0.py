@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from fedanswer.importers import read_documents
+from fedanswer.member.importers import read_documents
 from tests.compatibility.deployment import ALDER, BIRCH, CEDAR
 from tests.importers.writers import create_mail, write_csv, write_docx, write_html, write_pdf
 

@@ -7,10 +7,10 @@ import pytest
 
 from fedanswer.common.config import read_config
 from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.member.ingest.history import select_chain
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.import_history import select_chain
-from fedanswer.member.silo.ledger import Versions
-from fedanswer.member.silo.ledger_files import create_codec, read_local_ledger
+from fedanswer.member.silo.ledger.entries import Versions
+from fedanswer.member.silo.ledger.files import create_codec, read_local_ledger
 from tests.compatibility.additions_0_3_0 import (
     DERIVED_DIRECTORY,
     KEPT_ACCOUNT,

@@ -4,8 +4,8 @@ from email.message import EmailMessage
 
 import pytest
 
-from fedanswer.importers import read_documents
 from fedanswer.member.disclosure import disclose_document, disclose_text
+from fedanswer.member.importers import read_documents
 from tests.disclosure.support import get_quotable_text
 from tests.disclosure.test_disclaimers import (
     ADVICE,

@@ -25,7 +25,7 @@ from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.governance.changes import PolicyChanges, create_successor
 from fedanswer.member.governance.proposals import review_proposal
-from fedanswer.member.silo.connections import REJECTED_ADDRESS_ERROR
+from fedanswer.member.silo.links.connections import REJECTED_ADDRESS_ERROR
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.platform.config import ReplicaConfig
 from fedanswer.platform.image import measure_archive

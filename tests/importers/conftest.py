@@ -1,7 +1,7 @@
 import pytest
 
-from fedanswer.importers import ImportOptions, RejectedRow, parse_column_map, read_documents
-from fedanswer.importers.files import list_files, read_files
+from fedanswer.member.importers import ImportOptions, RejectedRow, parse_column_map, read_documents
+from fedanswer.member.importers.files import list_files, read_files
 
 
 @pytest.fixture

@@ -3,7 +3,7 @@
 from functools import partial
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.identity import restore_legacy_id
+from fedanswer.member.importers.identity import restore_legacy_id
 
 create_keyed_document = partial(Document, identity="key")
 

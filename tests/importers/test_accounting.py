@@ -10,9 +10,9 @@ import pytest
 from openpyxl.styles import Color, Font, GradientFill, PatternFill
 
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.importers import read_documents
-from fedanswer.importers.files import list_files, read_files
-from fedanswer.importers.records import parse_records
+from fedanswer.member.importers import read_documents
+from fedanswer.member.importers.files import list_files, read_files
+from fedanswer.member.importers.records import parse_records
 from tests.importers import writers
 from tests.importers.documents import create_keyed_document, get_legacy_id
 from tests.support import expect_error

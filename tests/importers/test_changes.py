@@ -8,7 +8,7 @@ import pytest
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Deletion, Document, Restriction
-from fedanswer.importers import ImportOptions, RejectedRow, parse_column_map, read_documents
+from fedanswer.member.importers import ImportOptions, RejectedRow, parse_column_map, read_documents
 from tests.importers import writers
 
 TEXT = "Account 5501288170 received a wire."

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from fedanswer.common.protocol.document import Field
-from fedanswer.importers import parse_document
+from fedanswer.member.importers import parse_document
 from tests.importers import writers
 from tests.importers.documents import get_legacy_id
 

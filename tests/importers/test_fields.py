@@ -4,7 +4,7 @@ import pytest
 
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Document
-from fedanswer.importers import ImportOptions, parse_column_map, parse_document
+from fedanswer.member.importers import ImportOptions, parse_column_map, parse_document
 
 
 def parse_created_at(value, **options):

@@ -6,7 +6,7 @@ import pytest
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers import get_total_bytes, read_documents
+from fedanswer.member.importers import get_total_bytes, read_documents
 from tests.importers.documents import create_keyed_document
 
 LINE = b'{"id": "1", "text": "First"}\n'

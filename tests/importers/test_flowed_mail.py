@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from fedanswer.importers import mail
+from fedanswer.member.importers import mail
 
 FLOWED = "format=flowed; delsp=yes"
 SPLIT_BODY = "The mule account 55012 \n88170 got wires.\n"

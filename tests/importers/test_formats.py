@@ -3,7 +3,7 @@ import json
 
 import pytest
 
-from fedanswer.importers import source
+from fedanswer.member.importers import source
 from tests.importers.documents import create_keyed_document, get_legacy_id
 
 SUBJECT = """

@@ -1,7 +1,7 @@
 import openpyxl
 import pytest
 
-from fedanswer.importers.id_lists import read_id_list
+from fedanswer.member.importers.id_lists import read_id_list
 from tests.support import expect_error
 
 IDS = ["CASE-1", "CASE-2", "CASE-3"]

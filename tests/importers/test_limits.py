@@ -8,7 +8,7 @@ from decimal import Decimal
 import pyarrow
 import pytest
 
-from fedanswer.importers import source
+from fedanswer.member.importers import source
 from tests.importers.writers import create_mail, create_zip, write_parquet
 
 TEXT = "Funds went to account 71100050."

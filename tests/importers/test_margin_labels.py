@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from fedanswer.importers.markings import UNMARKED
 from fedanswer.member.disclosure import disclose_document
+from fedanswer.member.importers.markings import UNMARKED
 from tests.importers import writers
 from tests.importers.test_marking_spellings import RESTRICTED, SAR, TEXT, read_marking
 

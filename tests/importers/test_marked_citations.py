@@ -3,7 +3,7 @@
 from functools import partial
 
 from fedanswer import Client
-from fedanswer.importers import ImportOptions, parse_column_map
+from fedanswer.member.importers import ImportOptions, parse_column_map
 from fedanswer.member.silo.admin.client import SiloAdmin
 from tests.importers import test_marking_fields as fields
 from tests.importers import test_marking_spellings as spellings

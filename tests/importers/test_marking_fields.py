@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from fedanswer.importers.markings import UNMARKED, read_legends
+from fedanswer.member.importers.markings import UNMARKED, read_legends
 from tests.importers import writers
 from tests.importers.test_marking_spellings import (
     COLUMN_WRITERS,

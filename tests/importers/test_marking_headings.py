@@ -5,8 +5,8 @@ import json
 import openpyxl
 import pytest
 
-from fedanswer.importers import read_documents
-from fedanswer.importers.markings import UNMARKED, get_marking
+from fedanswer.member.importers import read_documents
+from fedanswer.member.importers.markings import UNMARKED, get_marking
 from tests.importers import writers
 from tests.importers.test_marking_spellings import RESTRICTED, ROWS, SAR, TEXT, read_marking
 

@@ -9,8 +9,8 @@ import pypdf
 import pytest
 from openpyxl.packaging.custom import StringProperty
 
-from fedanswer.importers import read_documents
-from fedanswer.importers.markings import UNMARKED, Marking, get_marking
+from fedanswer.member.importers import read_documents
+from fedanswer.member.importers.markings import UNMARKED, Marking, get_marking
 from tests.importers import writers
 
 SAR, RESTRICTED = Marking(is_sar=True), Marking(is_restricted=True)

@@ -6,8 +6,8 @@ import os
 import openpyxl
 import pytest
 
-from fedanswer.importers import ImportOptions, read_documents
-from fedanswer.importers.markings import UNMARKED, Marking, get_marking
+from fedanswer.member.importers import ImportOptions, read_documents
+from fedanswer.member.importers.markings import UNMARKED, Marking, get_marking
 from tests.importers.writers import (
     create_mail,
     create_zip,

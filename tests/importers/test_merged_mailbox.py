@@ -2,8 +2,8 @@
 
 from datetime import UTC, datetime
 
-from fedanswer.importers import read_documents
-from fedanswer.importers.identity import derive_id, derive_prefix_ids
+from fedanswer.member.importers import read_documents
+from fedanswer.member.importers.identity import derive_id, derive_prefix_ids
 from fedanswer.member.silo.admin.client import SiloAdmin
 
 MERGED_COUNT = 1200

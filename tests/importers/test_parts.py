@@ -7,7 +7,7 @@ import zipfile
 import pytest
 from openpyxl.comments import Comment
 
-from fedanswer.importers import RejectedRow, read_documents
+from fedanswer.member.importers import RejectedRow, read_documents
 from tests.importers import writers
 from tests.importers.test_formats import SUBJECT, create_batch, create_block
 from tests.importers.test_markup import write_docx_xml

@@ -9,8 +9,8 @@ import pytest
 from pypdf.generic import ArrayObject, NameObject, NumberObject
 from reportlab.pdfbase.pdfmetrics import getFont
 
-from fedanswer.importers import pdf
-from fedanswer.importers.source import ReaderVersion
+from fedanswer.member.importers import pdf
+from fedanswer.member.importers.source import ReaderVersion
 from tests.importers.writers import draw_pdf, serialize
 
 TEXT = "The address of jill@mail.example is new, if you pay off 5501288170 for joe."

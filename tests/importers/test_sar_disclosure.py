@@ -1,7 +1,7 @@
 import pytest
 
 from fedanswer import Client
-from fedanswer.importers import ImportOptions, read_documents
+from fedanswer.member.importers import ImportOptions, read_documents
 from tests.importers.test_formats import SUBJECT, create_batch, create_block
 
 NARRATIVE = "Cash deposits were wired abroad on the day that they arrived."

@@ -7,9 +7,9 @@ from pathlib import PurePath
 import openpyxl
 import pytest
 
-from fedanswer.importers import ImportOptions, read_documents
-from fedanswer.importers.lists import ListFile
-from fedanswer.importers.source import InputError
+from fedanswer.member.importers import ImportOptions, read_documents
+from fedanswer.member.importers.lists import ListFile
+from fedanswer.member.importers.source import InputError
 from tests.importers.documents import create_keyed_document, get_legacy_id
 from tests.importers.writers import create_zip
 

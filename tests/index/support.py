@@ -7,7 +7,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.plans import Plan, SubjectPlan
 from fedanswer.common.protocol.query import Part
 from fedanswer.common.protocol.replies import PlanBatch
-from fedanswer.member.index.collection import Collection
+from fedanswer.member.storage.collection import Collection
 
 REFERENCE_KEY = bytes(range(32))
 

@@ -7,9 +7,9 @@ from types import SimpleNamespace
 import pytest
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import store
-from fedanswer.member.index.building import SegmentBuilder
-from fedanswer.member.index.catalog import Catalog
+from fedanswer.member.storage import store
+from fedanswer.member.storage.building import SegmentBuilder
+from fedanswer.member.storage.catalog import Catalog
 from tests.index.support import (
     create_plan,
     find_ids,

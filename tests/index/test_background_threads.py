@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from fedanswer.member.index import merging, scrubbing
+from fedanswer.member.storage import merging, scrubbing
 from tests.index.support import open_collection
 from tests.support import wait_until
 

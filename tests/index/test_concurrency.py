@@ -3,7 +3,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import merging
+from fedanswer.member.storage import merging
 from tests.index.support import find_ids, open_collection
 
 WRITERS = ("falcon", "heron", "otter", "zebra")

@@ -11,9 +11,10 @@ import pytest
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import importing, memory, merging, scrubbing
-from fedanswer.member.index.collection import Collection
+from fedanswer.member.index import memory
 from fedanswer.member.index.segment import Segment
+from fedanswer.member.storage import importing, merging, scrubbing
+from fedanswer.member.storage.collection import Collection
 from tests.damage import damage_file, flip_bit, list_nonempty_files
 from tests.index.support import (
     create_plan,

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import merging
+from fedanswer.member.storage import merging
 from tests.index.support import create_plan, open_collection, search_plans
 
 WORDS = ["wire", "cash", "check", "puppy", "falcon", "branch", "teller", "loan", "zorblax"]

@@ -12,9 +12,10 @@ import pytest
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import merging, retractions, segment
-from fedanswer.member.index.building import SegmentBuilder
-from fedanswer.member.index.catalog import Catalog
+from fedanswer.member.index import segment
+from fedanswer.member.storage import merging, retractions
+from fedanswer.member.storage.building import SegmentBuilder
+from fedanswer.member.storage.catalog import Catalog
 from tests.index.support import find_ids, open_collection
 from tests.silo.machines import Machine, Stores
 from tests.support import expect_error

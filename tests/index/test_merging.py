@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedanswer.member.index.merging import choose_merge, measure_sizes
+from fedanswer.member.storage.merging import choose_merge, measure_sizes
 
 
 @pytest.mark.parametrize("is_idle", [False, True])

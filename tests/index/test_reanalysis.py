@@ -3,7 +3,8 @@
 import threading
 
 from fedanswer.member.disclosure import DisclosureRules
-from fedanswer.member.index import analysis, building, importing, merging
+from fedanswer.member.index import analysis
+from fedanswer.member.storage import building, importing, merging
 from tests.index.support import (
     add_texts,
     create_plan,

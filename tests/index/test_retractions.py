@@ -9,7 +9,7 @@ import pytest
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index.retractions import WAS_STORED, RetractionSet
+from fedanswer.member.storage.retractions import WAS_STORED, RetractionSet
 from tests.index.support import find_ids, open_collection
 from tests.silo.damage import damage_file
 from tests.support import expect_error
@@ -86,7 +86,7 @@ def test_document_whose_deletion_the_catalog_lost_is_deleted_again(tmp_path):
 
 
 def test_commits_during_merges_are_kept(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedanswer.member.index.retractions.MAX_COMMIT_MERGE_BYTES", 20_000)
+    monkeypatch.setattr("fedanswer.member.storage.retractions.MAX_COMMIT_MERGE_BYTES", 20_000)
     retractions = RetractionSet(tmp_path)
     commits = np.random.default_rng(0).integers(2**32, size=(300, 100, 3), dtype=np.uint32)
     with ThreadPoolExecutor(2) as executor:
@@ -151,7 +151,7 @@ def test_retraction_whose_write_fails_hides_and_blocks_together(
     tmp_path, monkeypatch, failing_file
 ):
     target = {
-        "catalog": "fedanswer.member.index.catalog.Catalog.write_commit",
+        "catalog": "fedanswer.member.storage.catalog.Catalog.write_commit",
         "run": "pathlib.Path.write_bytes",
     }[failing_file]
     with open_collection(tmp_path) as collection:

@@ -12,10 +12,11 @@ import pytest
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.plans import encode_plans
-from fedanswer.member.index import merging, searching
+from fedanswer.member.index import searching
 from fedanswer.member.index.analysis import analyze_documents
 from fedanswer.member.index.arrays import get_workspace
 from fedanswer.member.index.search import Search
+from fedanswer.member.storage import merging
 from tests.index import oracle
 from tests.index.support import create_plan, find_ids, open_collection
 

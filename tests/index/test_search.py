@@ -9,8 +9,8 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade, Omission, PassageKind
 from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.common.protocol.replies import PlanBatch
-from fedanswer.member.index import merging
 from fedanswer.member.index.search import Search
+from fedanswer.member.storage import merging
 from tests.index.support import (
     add_texts,
     create_plan,

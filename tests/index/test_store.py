@@ -9,10 +9,10 @@ import msgspec
 import pytest
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import building, importing, merging, workers
-from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import ImportBatch, ImportCounts
+from fedanswer.member.storage import building, importing, merging, workers
+from fedanswer.member.storage.building import SegmentBuilder
 from fedanswer.member.text.terms import hash_word
 from tests.index import support
 from tests.index.support import (

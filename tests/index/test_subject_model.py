@@ -4,7 +4,7 @@ from datetime import UTC, datetime, timedelta
 from random import Random
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import merging
+from fedanswer.member.storage import merging
 from tests.index.support import find_ids, open_collection
 
 # Each part's sentence, and the share of the records that have it.

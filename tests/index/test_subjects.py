@@ -8,7 +8,7 @@ from fedanswer import parse_question
 from fedanswer.common.protocol import plans
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade, Omission, PassageKind, Reason
-from fedanswer.member.index import merging
+from fedanswer.member.storage import merging
 from tests.index.support import (
     add_texts,
     create_plan,
@@ -367,7 +367,7 @@ def count_calls(function):
 
 def test_calls_of_a_batch_do_not_grow_with_segments_or_candidates(collection, monkeypatch):
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
-    monkeypatch.setattr("fedanswer.member.index.importing.COMPRESSION_THRESHOLD_BYTES", 0)
+    monkeypatch.setattr("fedanswer.member.storage.importing.COMPRESSION_THRESHOLD_BYTES", 0)
     random, results = Random(0), []
     batch = [kernels.generate_plan(random) for _ in range(20)]
     for segment_count, document_count in (1, 2), (12, 100):

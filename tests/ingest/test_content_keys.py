@@ -8,16 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers import parse_document
+from fedanswer.member.importers import parse_document
 from fedanswer.member.index.arrays import pack_references
-from fedanswer.member.index.references import create_reference_function
-from fedanswer.member.index.retractions import WAS_STORED, RetractionSet
-from fedanswer.member.index.store import DocumentStore
 from fedanswer.member.ingest.session import ImportSession
+from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.admin.messages import StartImport
-from fedanswer.member.silo.imports import ImportTracker
-from fedanswer.member.silo.ledger import LedgerState
-from fedanswer.member.silo.retraction_groups import RetractionGroups
+from fedanswer.member.silo.ledger.entries import LedgerState
+from fedanswer.member.silo.ledger.retraction_groups import RetractionGroups
+from fedanswer.member.storage.references import create_reference_function
+from fedanswer.member.storage.retractions import WAS_STORED, RetractionSet
+from fedanswer.member.storage.store import DocumentStore
 from tests.index.support import REFERENCE_KEY, find_ids, open_collection
 
 HASH, OTHER_HASH = "a1" * 12, "b2" * 12

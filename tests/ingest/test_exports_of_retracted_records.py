@@ -5,8 +5,8 @@ import json
 
 import pytest
 
-from fedanswer.importers import ImportOptions, parse_column_map
-from fedanswer.importers.files import list_files, read_files
+from fedanswer.member.importers import ImportOptions, parse_column_map
+from fedanswer.member.importers.files import list_files, read_files
 from tests.importers import writers
 from tests.index.support import find_ids
 

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.files import list_files, read_files
-from fedanswer.importers.identity import derive_id
-from fedanswer.member.silo.ledger import encode_entry
+from fedanswer.member.importers.files import list_files, read_files
+from fedanswer.member.importers.identity import derive_id
+from fedanswer.member.silo.ledger.entries import encode_entry
 from tests.importers import writers
 from tests.silo.machines import create_legacy_entry
 from tests.support import expect_error

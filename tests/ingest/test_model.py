@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Deletion, Document, Restriction
-from fedanswer.importers.identity import identify_by_content
+from fedanswer.member.importers.identity import identify_by_content
 from fedanswer.member.ingest import changes, keyless, planning, recovery, session
-from fedanswer.member.silo.imports import ImportTracker
+from fedanswer.member.ingest.tracker import ImportTracker
 from tests.index.support import find_ids
 from tests.silo.machines import Machine, Stores
 

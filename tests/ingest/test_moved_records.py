@@ -7,8 +7,8 @@ import pytest
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document, Field
-from fedanswer.importers.identity import derive_id
-from fedanswer.importers.source import ReaderVersion
+from fedanswer.member.importers.identity import derive_id
+from fedanswer.member.importers.source import ReaderVersion
 from tests.importers.test_pdf_fonts import read_texts, run_in_new_process, write_unembedded_pdf
 from tests.support import expect_error
 

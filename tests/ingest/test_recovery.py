@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Deletion, Document, Restriction
-from fedanswer.member.silo import imports
+from fedanswer.member.ingest import tracker as imports
 from fedanswer.member.silo.admin.messages import MissingImport
-from fedanswer.member.silo.ledger import encode_entry
-from fedanswer.member.silo.status import describe_missing_imports
+from fedanswer.member.silo.admin.status import describe_missing_imports
+from fedanswer.member.silo.ledger.entries import encode_entry
 from tests.index.support import find_ids
 from tests.silo.machines import Machine, Stores, create_legacy_entry
 from tests.support import expect_error

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Deletion, Document, Restriction
-from fedanswer.importers.identity import compute_content_id
+from fedanswer.member.importers.identity import compute_content_id
 from fedanswer.member.ingest.commands import list_document_ids
 from fedanswer.member.ingest.session import ImportSession
 from fedanswer.member.silo.admin.messages import StartImport

@@ -19,8 +19,8 @@ from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind, SiloHello
 from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.enclave.aggregator.deadline import LAGGING_SCORE
-from fedanswer.member.silo.batches import decode_batch
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.release.batches import decode_batch
 from tests.index.support import open_collection
 from tests.support import expect_error
 

@@ -13,7 +13,7 @@ import pytest
 
 from fedanswer import AsyncClient, Client, Query, RefusalError, SelectionRequiredError, Subject
 from fedanswer.common.protocol.fanout import FanoutKind
-from fedanswer.member.silo.batches import decode_batch
+from fedanswer.member.silo.release.batches import decode_batch
 from tests.index.support import open_collection
 from tests.promises.test_hostile_silo import HOSTILE, MockSilo, connect_silo
 

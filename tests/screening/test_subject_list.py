@@ -5,7 +5,7 @@ import openpyxl
 import pytest
 
 from fedanswer import Part, Subject
-from fedanswer.importers.lists import ListFile
+from fedanswer.member.importers.lists import ListFile
 from fedanswer.member.screening.results import Notice
 from fedanswer.member.screening.subject_list import MAX_ROWS, create_subject_list, read_subject_list
 from tests.support import expect_error

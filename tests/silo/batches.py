@@ -6,7 +6,7 @@ from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key, crea
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.member.query import parse_question
-from fedanswer.member.silo.batches import decode_batch
+from fedanswer.member.silo.release.batches import decode_batch
 
 ALICE = "bank-1/alice"
 

@@ -2,7 +2,7 @@ import time
 
 import pytest
 
-from fedanswer.member.silo.quota import SECONDS_PER_DAY
+from fedanswer.member.silo.release.quota import SECONDS_PER_DAY
 
 
 @pytest.fixture

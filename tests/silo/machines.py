@@ -7,20 +7,19 @@ from functools import partial
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.sources import SourceSettings
-from fedanswer.importers import ImportOptions, RejectedRow, parse_column_map
-from fedanswer.importers.files import read_files
-from fedanswer.importers.identity import compute_fingerprint
-from fedanswer.member.compat.legacy_imports import compute_batch_digest
-from fedanswer.member.index.retraction_items import find_records
+from fedanswer.member.importers import ImportOptions, RejectedRow, parse_column_map
+from fedanswer.member.importers.files import read_files
+from fedanswer.member.importers.identity import compute_fingerprint
 from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.ingest.changes import encode_change
 from fedanswer.member.ingest.commands import delete_documents
+from fedanswer.member.ingest.ledger_writer import ImportJournal
+from fedanswer.member.ingest.legacy_imports import compute_batch_digest
 from fedanswer.member.ingest.session import ImportSession
+from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.admin.client import read_rows
 from fedanswer.member.silo.admin.messages import StartImport
-from fedanswer.member.silo.import_journal import ImportJournal
-from fedanswer.member.silo.imports import ImportTracker
-from fedanswer.member.silo.ledger import (
+from fedanswer.member.silo.ledger.entries import (
     Bundle,
     Import,
     LedgerState,
@@ -28,6 +27,7 @@ from fedanswer.member.silo.ledger import (
     decode_entry,
     encode_entry,
 )
+from fedanswer.member.storage.retraction_items import find_records
 from tests.index.support import open_collection
 
 BATCH_DOCUMENT_COUNT = 3

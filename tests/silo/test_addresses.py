@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedanswer.member.silo.addresses import select_endpoint
+from fedanswer.member.silo.links.addresses import select_endpoint
 
 COORDINATORS = ["http://10.0.0.2:8080"]
 

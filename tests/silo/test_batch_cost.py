@@ -7,8 +7,8 @@ from collections import Counter
 from random import Random
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import importing, merging
-from fedanswer.member.silo import releasing
+from fedanswer.member.silo.release import releasing
+from fedanswer.member.storage import importing, merging
 from tests.consortium import MEASUREMENT
 from tests.index.support import create_plan
 from tests.silo.batches import create_batch, receive_batch

@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from fedanswer.member.silo.batch_queue import BatchQueue
+from fedanswer.member.silo.release.batch_queue import BatchQueue
 
 TIMEOUT_S, DURATION_S = 2.5, 0.02
 

@@ -6,8 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.member.silo.budgets import Budgets
-from fedanswer.member.silo.ledger import LedgerState, Reservation, decode_entry, encode_entry
+from fedanswer.member.silo.ledger.entries import (
+    LedgerState,
+    Reservation,
+    decode_entry,
+    encode_entry,
+)
+from fedanswer.member.silo.release.budgets import Budgets
 from tests.consortium import MemoryConsortium
 from tests.index.support import create_plan
 from tests.silo.batches import ALICE, create_batch, receive_batch

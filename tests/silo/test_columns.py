@@ -9,8 +9,8 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.member.index.kernels.accounts import MEMBER_TEMPLATE
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
-from fedanswer.member.silo.account_table import NO_COUNTS, AccountTable
-from fedanswer.member.silo.quota import list_query_indexes
+from fedanswer.member.silo.release.account_table import NO_COUNTS, AccountTable
+from fedanswer.member.silo.release.quota import list_query_indexes
 
 
 @pytest.mark.parametrize("multiplier", [0, 0x9E3779B97F4A7C1], ids=["colliding", "random"])

@@ -24,8 +24,8 @@ from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.governance.changes import PolicyChanges, create_successor
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.transport import receive_bytes, receive_frame, send_frame
-from fedanswer.member.silo.connections import REJECTED_ADDRESS_ERROR
 from fedanswer.member.silo.key_rotation import create_next_keys, get_next_key_file
+from fedanswer.member.silo.links.connections import REJECTED_ADDRESS_ERROR
 from fedanswer.member.silo.locks import ServingLock
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.support import COMMAND, expect_error, open_process, run_command, wait_until

@@ -17,8 +17,8 @@ from fedanswer.common.protocol.credentials import (
 )
 from fedanswer.common.protocol.signatures import Signed, verify_signature
 from fedanswer.member.silo.controls import BLOCK_PREFIX, PAUSE, Controls
-from fedanswer.member.silo.ledger import LedgerState
-from fedanswer.member.silo.ledger_controls import merge_controls
+from fedanswer.member.silo.ledger.controls import merge_controls
+from fedanswer.member.silo.ledger.entries import LedgerState
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.consortium import MEASUREMENT, OTHER_MEASUREMENT, MemoryConsortium
 

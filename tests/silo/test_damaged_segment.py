@@ -3,10 +3,10 @@
 from fedanswer import Client, SiloAdmin
 from fedanswer.common.config import read_config
 from fedanswer.common.crypto.keys import PrivateKeys
-from fedanswer.member.index import merging
-from fedanswer.member.index.collection import Collection
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.storage import merging
+from fedanswer.member.storage.collection import Collection
 from tests.damage import flip_bit
 from tests.support import wait_until
 

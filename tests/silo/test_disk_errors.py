@@ -10,15 +10,15 @@ import pytest
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.index import merging
+from fedanswer.member.ingest.ledger_writer import ImportJournal
 from fedanswer.member.ingest.session import ImportSession
+from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.admin.messages import StartImport
-from fedanswer.member.silo.durable_ledger import DurableLedger
-from fedanswer.member.silo.import_journal import ImportJournal
-from fedanswer.member.silo.imports import ImportTracker
-from fedanswer.member.silo.retraction_groups import RetractionGroups
-from fedanswer.member.silo.retraction_replay import RetractionReplayer
+from fedanswer.member.silo.ledger.durable import DurableLedger
+from fedanswer.member.silo.ledger.retraction_groups import RetractionGroups
+from fedanswer.member.silo.ledger.retraction_replay import RetractionReplayer
 from fedanswer.member.silo.trust import TrustDirectory
+from fedanswer.member.storage import merging
 from tests.index.support import find_ids, open_collection
 from tests.index.test_disk_errors import DISK_CALLS, inject_error
 from tests.silo.test_durable_ledger import KEYS, StoreConnection, Stores

@@ -15,11 +15,11 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.replication.messages import encode_store_message
 from fedanswer.common.replication.writer import Writer
-from fedanswer.member.silo import durable_ledger
 from fedanswer.member.silo.controls import PAUSE, Controls
-from fedanswer.member.silo.durable_ledger import DurableLedger
-from fedanswer.member.silo.ledger import AccountRecord, Reservation, Retraction
-from fedanswer.member.silo.ledger_files import create_codec
+from fedanswer.member.silo.ledger import durable as durable_ledger
+from fedanswer.member.silo.ledger.durable import DurableLedger
+from fedanswer.member.silo.ledger.entries import AccountRecord, Reservation, Retraction
+from fedanswer.member.silo.ledger.files import create_codec
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.consortium import MemoryConsortium

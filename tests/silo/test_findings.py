@@ -11,8 +11,8 @@ import pytest
 from fedanswer import Client, Part, Query, SiloAdmin, Subject
 from fedanswer.common.config import read_config
 from fedanswer.common.protocol.query import PartKind
+from fedanswer.member.silo.admin.release_report import report_releases
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.release_report import report_releases
 from tests.silo.test_disclosure import write_settings
 from tests.support import run_command
 

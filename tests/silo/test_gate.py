@@ -12,8 +12,8 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
 from fedanswer.common.protocol.query import Part
-from fedanswer.member.silo.batches import decode_batch
-from fedanswer.member.silo.gate import POLICY_PROPAGATION_S, Gate
+from fedanswer.member.silo.release.batches import decode_batch
+from fedanswer.member.silo.release.gate import POLICY_PROPAGATION_S, Gate
 from tests.consortium import MemoryConsortium
 from tests.silo.batches import create_batch, receive_batch
 

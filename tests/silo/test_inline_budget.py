@@ -7,8 +7,8 @@ from contextlib import closing
 
 import pytest
 
-from fedanswer.member.silo.inline_budget import MAX_DURATION_S, MAX_WORK, InlineBudget
-from fedanswer.member.silo.run_clock import RunClock
+from fedanswer.member.silo.release.inline_budget import MAX_DURATION_S, MAX_WORK, InlineBudget
+from fedanswer.member.silo.release.run_clock import RunClock
 from tests.silo.test_releasing import HIT, harness  # noqa: F401
 from tests.support import wait_until
 
@@ -62,7 +62,7 @@ def test_disk_that_becomes_slow_leaves_the_event_loop(elapsed_s, expected_inline
 
 STOPPED_WRITE_SCRIPT = """
 import os, signal, time
-from fedanswer.member.silo.run_clock import RunClock
+from fedanswer.member.silo.release.run_clock import RunClock
 
 clock = RunClock()
 tick_count, start_s = clock.tick_count, time.monotonic()

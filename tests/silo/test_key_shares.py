@@ -6,7 +6,7 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.credentials import Revocation
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.protocol.fanout import FanoutKind
-from fedanswer.member.silo.aggregator_links import AggregatorLinks
+from fedanswer.member.silo.links.aggregators import AggregatorLinks
 from tests.consortium import MEASUREMENT, MemoryConsortium
 
 BOOT = Boot(1, bytes(32))

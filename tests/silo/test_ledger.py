@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from fedanswer.common.crypto.symmetric import encrypt_record
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.replication.streams import MAX_PAYLOAD_BYTES
-from fedanswer.member.silo.ledger import (
+from fedanswer.member.silo.ledger.entries import (
     AccountRecord,
     Control,
     Dismissal,

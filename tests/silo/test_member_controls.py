@@ -19,9 +19,9 @@ from fedanswer import Client, SiloAdmin
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.member.silo.admin import messages
+from fedanswer.member.silo.admin.doctor import run_checks
+from fedanswer.member.silo.admin.threaded_server import MAX_WAITING_CONNECTIONS
 from fedanswer.member.silo.admin.transport import send_frame
-from fedanswer.member.silo.doctor import run_checks
-from fedanswer.member.silo.threaded_server import MAX_WAITING_CONNECTIONS
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.governance.commands import invoke_command
 from tests.support import expect_error, run_command, wait_until

@@ -8,7 +8,7 @@ import pytest
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import PageState, SiloFlag
 from fedanswer.common.protocol.query import MAX_PAGE
-from fedanswer.member.silo.page_history import PageHistory
+from fedanswer.member.silo.release.page_history import PageHistory
 from tests.index.support import create_plan, get_document_ids
 from tests.silo.test_releasing import HIT, harness  # noqa: F401
 

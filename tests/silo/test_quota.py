@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.member.silo import quota as quota_module
-from fedanswer.member.silo.ledger import LedgerState, Reservation, encode_entry
-from fedanswer.member.silo.quota import RETAINED_DAY_COUNT, SECONDS_PER_DAY, Quota
+from fedanswer.member.silo.ledger.entries import LedgerState, Reservation, encode_entry
+from fedanswer.member.silo.release import quota as quota_module
+from fedanswer.member.silo.release.quota import RETAINED_DAY_COUNT, SECONDS_PER_DAY, Quota
 
 MIDNIGHT_S = 20_000 * SECONDS_PER_DAY
 NOON_S = MIDNIGHT_S - SECONDS_PER_DAY / 2

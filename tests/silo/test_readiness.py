@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedanswer import Client, SiloAdmin
 from fedanswer.common.config import write_config
-from fedanswer.member.silo.doctor import run_checks
+from fedanswer.member.silo.admin.doctor import run_checks
 from tests.support import run_command, wait_until
 
 MEMBER = "bank-2"

@@ -9,8 +9,8 @@ from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.silo.backup import _add_log_files
 from fedanswer.member.silo.record_log import list_log_files
+from fedanswer.member.silo.release.log import read_releases
 from fedanswer.member.silo.release_chain import ChainedLog
-from fedanswer.member.silo.release_log import read_releases
 from tests.silo.damage import damage_file
 from tests.support import expect_error
 

@@ -12,8 +12,8 @@ from fedanswer import Client, Part, Query, SiloAdmin, Subject
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import RecordCipher
 from fedanswer.member.silo.record_log import list_log_files
+from fedanswer.member.silo.release.log import read_releases
 from fedanswer.member.silo.release_chain import ChainedLog
-from fedanswer.member.silo.release_log import read_releases
 from fedanswer.member.silo.standby import copied_log, copy_directory
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory, PartWriter

@@ -16,14 +16,14 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.replies import get_reply_dtype
-from fedanswer.member.silo import calls, releasing
-from fedanswer.member.silo.batch_queue import BatchQueue
-from fedanswer.member.silo.budgets import Budgets
-from fedanswer.member.silo.gate import Gate
-from fedanswer.member.silo.inline_budget import InlineBudget
 from fedanswer.member.silo.record_log import RecordLog
-from fedanswer.member.silo.release_log import read_releases
-from fedanswer.member.silo.releasing import WORKER_THREAD_COUNT, Releaser
+from fedanswer.member.silo.release import calls, releasing
+from fedanswer.member.silo.release.batch_queue import BatchQueue
+from fedanswer.member.silo.release.budgets import Budgets
+from fedanswer.member.silo.release.gate import Gate
+from fedanswer.member.silo.release.inline_budget import InlineBudget
+from fedanswer.member.silo.release.log import read_releases
+from fedanswer.member.silo.release.releasing import WORKER_THREAD_COUNT, Releaser
 from tests.consortium import MEASUREMENT, MemoryConsortium
 from tests.index.support import create_plan, get_document_ids, open_collection
 from tests.silo.batches import ALICE, create_batch, receive_batch

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import create_finding_reference, create_query_id
-from fedanswer.member.silo.finding_references import resolve_finding_references
+from fedanswer.member.silo.release.finding_references import resolve_finding_references
 from tests.index.support import create_plan
 from tests.silo.batches import ALICE, create_batch
 from tests.silo.test_releasing import HIT, MISS, harness  # noqa: F401

@@ -9,7 +9,7 @@ from fedanswer.cli.silo.documents import _read_listed_ids
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.admin.server import _RequestHandler
-from fedanswer.member.silo.ledger import encode_entry
+from fedanswer.member.silo.ledger.entries import encode_entry
 from tests.silo.machines import Machine, Stores, create_legacy_entry
 from tests.support import expect_error
 

@@ -3,7 +3,7 @@ from unittest import mock
 
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication.messages import NO_BOOT
-from fedanswer.member.silo.takeover import ProcessStart
+from fedanswer.member.silo.standby.takeover import ProcessStart
 from tests.support import expect_error
 
 NOW_S = 1_800_000_000

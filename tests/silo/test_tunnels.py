@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from fedanswer.member.silo.tunnels import MAX_SILENCE_S, PROBE_INTERVAL_S, WebSocketTunnels
+from fedanswer.member.silo.links.tunnels import MAX_SILENCE_S, PROBE_INTERVAL_S, WebSocketTunnels
 
 URLS = ["http://127.0.0.1:1", "http://127.0.0.1:2"]
 

@@ -20,16 +20,16 @@ from xxhash import xxh3_64_intdigest
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.sources import SourceSettings
-from fedanswer.importers import read_documents
-from fedanswer.importers.files import list_files, read_files
-from fedanswer.importers.flat_text import list_fragment_ids
-from fedanswer.importers.html_styles import StyleSheet
-from fedanswer.importers.identity import derive_id, get_legacy_form
-from fedanswer.member.index import store
-from fedanswer.member.index.building import SegmentBuilder
-from fedanswer.member.index.collection import Collection
+from fedanswer.member.importers import read_documents
+from fedanswer.member.importers.files import list_files, read_files
+from fedanswer.member.importers.flat_text import list_fragment_ids
+from fedanswer.member.importers.html_styles import StyleSheet
+from fedanswer.member.importers.identity import derive_id, get_legacy_form
 from fedanswer.member.silo import upgrade
 from fedanswer.member.silo.config import Disclosures, SiloConfig
+from fedanswer.member.storage import store
+from fedanswer.member.storage.building import SegmentBuilder
+from fedanswer.member.storage.collection import Collection
 from tests.importers.writers import create_mail, create_zip, write_csv, write_docx
 from tests.index.support import create_plan, find_ids, search_plans
 from tests.silo.machines import create_legacy_entry, import_into

@@ -13,10 +13,10 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plans
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.index.analysis import analyze_documents
-from fedanswer.member.index.building import SegmentBuilder
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
+from fedanswer.member.storage.building import SegmentBuilder
 from fedanswer.member.text.lookups import NO_LOOKUP
 from fedanswer.member.text.parts import create_lookup, list_phrases
 

@@ -3,7 +3,7 @@ import re
 
 import pytest
 
-from fedanswer.labels.grids import format_table
+from fedanswer.member.labels.grids import format_table
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 import pytest
 
-from fedanswer.labels.phrases import get_heading_kind
+from fedanswer.member.labels.phrases import get_heading_kind
 
 
 @pytest.mark.parametrize(

@@ -5,10 +5,10 @@ from unittest.mock import patch
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.replication.streams import FIRST_KEY, RecordKey
-from fedanswer.member.silo import ledger_session
-from fedanswer.member.silo.ledger import LedgerState, Retraction, decode_entry, encode_entry
-from fedanswer.member.silo.ledger_replay import Codec
-from fedanswer.member.silo.ledger_session import Condition, DiskCall, LedgerSession
+from fedanswer.member.silo.ledger import session as ledger_session
+from fedanswer.member.silo.ledger.entries import LedgerState, Retraction, decode_entry, encode_entry
+from fedanswer.member.silo.ledger.replay import Codec
+from fedanswer.member.silo.ledger.session import Condition, DiskCall, LedgerSession
 from verification.simulation.world import ClientProcess
 
 READ_TIMEOUT_S = 1.0

@@ -13,11 +13,11 @@ from copy import deepcopy
 from dataclasses import dataclass, field
 from unittest.mock import patch
 
-from fedanswer.member.silo import ledger_controls
 from fedanswer.member.silo.controls import PAUSE, Controls
-from fedanswer.member.silo.ledger import Control
-from fedanswer.member.silo.ledger_replay import Replay
-from fedanswer.member.silo.ledger_session import IncompleteLedgerError
+from fedanswer.member.silo.ledger import controls as ledger_controls
+from fedanswer.member.silo.ledger.entries import Control
+from fedanswer.member.silo.ledger.replay import Replay
+from fedanswer.member.silo.ledger.session import IncompleteLedgerError
 from verification.simulation.checker import InvariantError
 from verification.simulation.ledger_process import LedgerProcess, MemoryDisk
 from verification.simulation.memory_log import MemoryLog

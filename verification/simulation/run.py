@@ -9,7 +9,7 @@ from fedanswer.common.replication.streams import Extent
 from fedanswer.enclave.store import replica
 from fedanswer.enclave.store.storage import Storage
 from fedanswer.enclave.store.synchronizer import Synchronizer
-from fedanswer.member.silo.quota import Quota
+from fedanswer.member.silo.release.quota import Quota
 from verification.simulation.archiving import read_answer
 from verification.simulation.checker import InvariantError
 from verification.simulation.faults import MAX_FAULT_DURATION_S, FaultInjector

@@ -6,9 +6,9 @@ import numpy as np
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.replication.streams import RecordKey, decode_locator
-from fedanswer.member.silo.ledger import Reservation, get_day
-from fedanswer.member.silo.ledger_session import IncompleteLedgerError
-from fedanswer.member.silo.quota import Quota
+from fedanswer.member.silo.ledger.entries import Reservation, get_day
+from fedanswer.member.silo.ledger.session import IncompleteLedgerError
+from fedanswer.member.silo.release.quota import Quota
 from verification.simulation.checker import InvariantError
 from verification.simulation.ledger_process import LedgerProcess, MemoryDisk
 from verification.simulation.world import ClientProcess

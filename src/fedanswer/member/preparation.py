@@ -7,7 +7,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.member.client.arguments import load_parser
 from fedanswer.member.disclosure.sentences import CLASSIFIER
 from fedanswer.member.disclosure.topics import map_topic_model
-from fedanswer.member.index.warm_up import prepare_kernels
+from fedanswer.member.storage.warm_up import prepare_kernels
 from fedanswer.member.text.scanning import SCANNER
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table

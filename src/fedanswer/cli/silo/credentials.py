@@ -52,7 +52,7 @@ def issue_credential(
     from fedanswer.common.crypto.keys import PrivateKeys
     from fedanswer.member.client.profile import issue_profile
     from fedanswer.member.client.proxy import remove_credentials
-    from fedanswer.member.silo.issued_credentials import record_credential
+    from fedanswer.member.silo.admin.issued_credentials import record_credential
 
     if (investigator is not None) == any_investigator:
         raise UsageError("invalid_argument", "Pass either --investigator or --any-investigator")
@@ -99,7 +99,7 @@ def issue_credential(
 
 
 def _require_known_subject(config: SiloConfig, revocation: Revocation) -> None:
-    from fedanswer.member.silo import issued_credentials
+    from fedanswer.member.silo.admin import issued_credentials
 
     if name := revocation.investigator:
         if issued_credentials.is_known_investigator(config, name):
@@ -131,7 +131,7 @@ def revoke_credential(
 ) -> None:
     """Revoke a person, or one profile. An unknown one is revoked too, but the exit code is 1."""
     from fedanswer.common.crypto.keys import PrivateKeys
-    from fedanswer.member.silo.issued_credentials import choose_revocation_time
+    from fedanswer.member.silo.admin.issued_credentials import choose_revocation_time
 
     if (investigator is None) == (public_key is None):
         raise UsageError("invalid_argument", "Pass either --investigator or --public-key")

@@ -67,7 +67,7 @@ def print_metrics(config: ConfigPath) -> None:
 
 def diagnose_silo(config: ConfigPath, as_json: JsonFlag = False) -> None:
     """Name what is wrong and how to fix it. Exits with 1 if anything is."""
-    from fedanswer.member.silo.doctor import run_checks
+    from fedanswer.member.silo.admin.doctor import run_checks
 
     findings = list(run_checks(read_config(config, SiloConfig)))
     if as_json:
@@ -88,7 +88,7 @@ def inspect_attestation(
     as_json: JsonFlag = False,
 ) -> None:
     """Verify and explain attestation evidence. Exits with 1 if this silo would refuse any."""
-    from fedanswer.member.silo.inspection import inspect_enclaves
+    from fedanswer.member.silo.admin.inspection import inspect_enclaves
 
     reports = inspect_enclaves(read_config(config, SiloConfig), evidence_file)
     if as_json:

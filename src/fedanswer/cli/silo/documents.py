@@ -94,8 +94,8 @@ def _print_unknown_ids(unknown_ids: list[str], message: str) -> None:
 
 def _read_listed_ids(admin: SiloAdmin, path: Path) -> list[str]:
     # Other commands start faster without these.
-    from fedanswer.importers.columns import find_layout
-    from fedanswer.importers.id_lists import read_id_list
+    from fedanswer.member.importers.columns import find_layout
+    from fedanswer.member.importers.id_lists import read_id_list
 
     unknown_texts: set[str] = set()
 

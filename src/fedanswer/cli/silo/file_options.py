@@ -6,8 +6,8 @@ from typing import Annotated
 import typer
 
 from fedanswer.common.protocol.document import DocumentType
-from fedanswer.importers import FileFormat, ImportOptions, parse_column_map
-from fedanswer.importers.options import RecordDateOrder
+from fedanswer.member.importers import FileFormat, ImportOptions, parse_column_map
+from fedanswer.member.importers.options import RecordDateOrder
 
 FilesArgument = Annotated[list[Path], typer.Argument(help="Files, directories, or - for stdin.")]
 FormatOption = Annotated[

@@ -28,11 +28,11 @@ from fedanswer.cli.silo.output import open_output, print_json
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Restriction
 from fedanswer.common.protocol.sources import SourceMode, SourceSettings
-from fedanswer.importers import (
+from fedanswer.member.importers import (
     RejectedRow,
     get_total_bytes,
 )
-from fedanswer.importers.files import list_files, read_files
+from fedanswer.member.importers.files import list_files, read_files
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.admin.messages import IncompleteImportError
 from fedanswer.member.spreadsheets import create_csv_writer

@@ -22,7 +22,7 @@ from fedanswer.cli.silo.file_options import (
 from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.common.config import read_config
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers import (
+from fedanswer.member.importers import (
     RejectedRow,
     read_documents,
 )

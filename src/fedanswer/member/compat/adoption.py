@@ -7,9 +7,9 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers.identity import restore_legacy_id
 from fedanswer.member.compat.retraction_keys import ROW_ID
 from fedanswer.member.compat.row_text import normalize_words
+from fedanswer.member.importers.identity import restore_legacy_id
 
 MAX_COPY_COUNT = 1000  # Bounds the work for a large table whose rows all have one label.
 

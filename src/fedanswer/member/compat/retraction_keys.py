@@ -30,7 +30,7 @@ from fedanswer.member.compat.resaved_records import (
 from fedanswer.member.compat.row_text import normalize_words
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.retractions import NOT_RETRACTED, RetractionSet
+from fedanswer.member.storage.retractions import NOT_RETRACTED, RetractionSet
 
 ReferenceFunction = Callable[[str], bytes]
 

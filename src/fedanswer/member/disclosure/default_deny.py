@@ -10,10 +10,10 @@ from functools import cached_property
 from itertools import chain
 from typing import NamedTuple
 
-from fedanswer.labels.boundaries import LETTER_WORD
 from fedanswer.member.disclosure import shareable
 from fedanswer.member.disclosure.shapes import Mask, is_routing_number
 from fedanswer.member.disclosure.whole_values import create_denied_mask, is_unguessable, read_code
+from fedanswer.member.labels.boundaries import LETTER_WORD
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text import layout
 from fedanswer.member.text.lexicon import (

@@ -9,10 +9,10 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from fedanswer.labels.phrases import get_phrase_kind
 from fedanswer.member.disclosure.sentences import split_sentences
 from fedanswer.member.disclosure.turns import Turn, find_loose_turns, find_turns, is_given_name
 from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.labels.phrases import get_phrase_kind
 from fedanswer.member.text.lexicon import NUMBER_WORDS
 from fedanswer.member.text.scanning import Scan, encode_label_kinds, scan_text
 

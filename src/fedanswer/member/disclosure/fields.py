@@ -7,8 +7,8 @@ import re
 from collections.abc import Iterator
 from functools import cache, lru_cache
 
-from fedanswer.labels.phrases import get_heading_kind, read_phrases, split_heading
 from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.labels.phrases import get_heading_kind, read_phrases, split_heading
 from fedanswer.member.text.addresses import STATE_CODE
 
 MAX_KEY_LENGTH = 48

@@ -9,12 +9,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.labels.phrases import expand_phrases
 from fedanswer.member.disclosure import concepts
 from fedanswer.member.disclosure.classifier.layout import SCORE_UNIT, WEIGHT_SLOT_COUNT
 from fedanswer.member.disclosure.classifier.scoring import INTERCEPT, ORDERED_PAIRS, get_concept_key
 from fedanswer.member.disclosure.classifier.words import MAX_STEM_KEY
 from fedanswer.member.disclosure.sentences import extract_features
+from fedanswer.member.labels.phrases import expand_phrases
 from fedanswer.member.native.hash_table import Entry, find_slot
 
 ITERATION_COUNT = 150

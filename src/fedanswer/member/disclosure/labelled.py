@@ -8,11 +8,11 @@ from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
-from fedanswer.labels.phrases import get_heading_kind
 from fedanswer.member.disclosure.dialogues import REPLY_MARK
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
 from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.disclosure.whole_values import list_whole_terms
+from fedanswer.member.labels.phrases import get_heading_kind
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS, parse_words
 from fedanswer.member.text.scanning import Scan, encode_label_kinds

@@ -7,7 +7,7 @@ from functools import cached_property
 
 from ahocorasick_rs import BytesAhoCorasick, Implementation
 
-from fedanswer.labels.phrases import expand_phrases
+from fedanswer.member.labels.phrases import expand_phrases
 
 Phrase = tuple[str, int, int]  # Category, start and end.
 

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from functools import cache, cached_property
 from pathlib import Path
 
-from fedanswer.labels.boundaries import ALPHANUMERIC_RUN
 from fedanswer.member.disclosure.normalization import normalize_text
+from fedanswer.member.labels.boundaries import ALPHANUMERIC_RUN
 from fedanswer.member.text.scanning import hash_scanner_sources
 from fedanswer.member.text.words import UNSPACED
 

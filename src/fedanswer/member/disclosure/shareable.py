@@ -4,9 +4,9 @@ import re
 from functools import cache
 from typing import Literal
 
-from fedanswer.labels.phrases import read_phrases, split_heading
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
+from fedanswer.member.labels.phrases import read_phrases, split_heading
 from fedanswer.member.text.addresses import is_postal_code
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, MONTHS, parse_words
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH

@@ -8,9 +8,9 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from fedanswer.labels.boundaries import LETTER_WORD
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.labels.boundaries import LETTER_WORD
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_words
 from fedanswer.member.text.qualifiers import list_party_words
 

@@ -8,7 +8,8 @@ import re
 from collections.abc import Iterator
 from itertools import takewhile
 
-from fedanswer.labels.grids import (
+from fedanswer.member.disclosure.turns import match_turn
+from fedanswer.member.labels.grids import (
     CellKind,
     classify_cell,
     format_record,
@@ -17,8 +18,7 @@ from fedanswer.labels.grids import (
     is_bare_label,
     is_header,
 )
-from fedanswer.labels.phrases import get_heading_kind, get_phrase_kind
-from fedanswer.member.disclosure.turns import match_turn
+from fedanswer.member.labels.phrases import get_heading_kind, get_phrase_kind
 from fedanswer.member.text.lexicon import NUMBER_WORDS
 
 MAX_HEADING_LENGTH = 48

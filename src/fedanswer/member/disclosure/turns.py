@@ -4,7 +4,7 @@ import re
 from functools import lru_cache
 from typing import NamedTuple
 
-from fedanswer.labels.phrases import get_heading_kind
+from fedanswer.member.labels.phrases import get_heading_kind
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.lexicon import parse_words
 

@@ -4,10 +4,10 @@ from collections.abc import Iterator
 from functools import reduce
 from itertools import accumulate, chain, pairwise
 
-from fedanswer.labels.phrases import expand_phrases
 from fedanswer.member.disclosure.classifier import layout
 from fedanswer.member.disclosure.classifier.words import collect_letters
 from fedanswer.member.disclosure.concepts import BITS, DATA
+from fedanswer.member.labels.phrases import expand_phrases
 from fedanswer.member.native.hash_table import Entry, combine_keys, extend_key, find_slot
 from fedanswer.member.text.lexicon import MONTHS
 

@@ -25,8 +25,6 @@ from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.common.selection import Selection
 from fedanswer.common.tasks import start_task
-from fedanswer.importers import DateOrder
-from fedanswer.importers.lists import ListFile
 from fedanswer.member.answers.coverage import EXCLUDED, MISSED
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
@@ -34,6 +32,8 @@ from fedanswer.member.gateway.history import History
 from fedanswer.member.gateway.questions import explain_limit
 from fedanswer.member.gateway.responses import Error, FieldError, attribute_errors, describe_error
 from fedanswer.member.gateway.sessions import Person
+from fedanswer.member.importers import DateOrder
+from fedanswer.member.importers.lists import ListFile
 from fedanswer.member.query import check_purpose
 from fedanswer.member.screening.results import ScreeningRow, format_table
 from fedanswer.member.screening.screening import Screening, list_rows

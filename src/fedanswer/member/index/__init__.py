@@ -1,1 +1,1 @@
-"""A silo's document store and search engines. `collection.Collection` is the interface."""
+"""The analysis of documents, the format of their index, and its search."""

@@ -9,20 +9,20 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import NO_PARTY, Document
-from fedanswer.importers.identity import compute_content_id, restore_legacy_id
 from fedanswer.member.compat import retraction_keys
 from fedanswer.member.compat.retraction_keys import ROW_ID, ROW_PREFIX, ContentKeys
+from fedanswer.member.importers.identity import compute_content_id, restore_legacy_id
 from fedanswer.member.index.arrays import pack_references
-from fedanswer.member.index.identity_keys import get_own_id
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.retraction_items import (
+from fedanswer.member.storage.identity_keys import get_own_id
+from fedanswer.member.storage.retraction_items import (
     compute_file_key,
     compute_owner_key,
     find_records,
     join_fields,
     list_content_keys,
 )
-from fedanswer.member.index.store import DocumentStore
+from fedanswer.member.storage.store import DocumentStore
 
 _CONTENT_ID_LENGTH = len(compute_content_id(Document("-", "-")))
 _LEGACY_FILE_ID = re.compile(r"(?!(?:mail|row|sar)-[0-9a-f]{24})(.+)-[0-9a-f]{24}")

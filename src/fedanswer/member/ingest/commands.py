@@ -6,15 +6,15 @@ from itertools import islice
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Deletion, Document
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE, LEGACY_SOURCE
-from fedanswer.member.index.identity_keys import compute_source_key
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.retraction_items import find_records
 from fedanswer.member.index.types import KEYLESS_FLAG, TOMBSTONE_FLAG
 from fedanswer.member.ingest.changes import Rules, encode_change
 from fedanswer.member.ingest.recovery import Origin
+from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.ingest.writing import ImportWriter
 from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS
-from fedanswer.member.silo.imports import ImportTracker
+from fedanswer.member.storage.identity_keys import compute_source_key
+from fedanswer.member.storage.retraction_items import find_records
 
 
 def split_deletions(document_ids: Iterable[str]) -> Iterator[list[Document]]:

@@ -7,7 +7,6 @@ from functools import cached_property
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE, SourceMode
 from fedanswer.member.compat.row_text import normalize_words
-from fedanswer.member.index.identity_keys import compute_source_key
 from fedanswer.member.index.types import KEYLESS_FLAG
 from fedanswer.member.ingest.blocking import (
     find_repeated_texts,
@@ -19,7 +18,8 @@ from fedanswer.member.ingest.blocking import (
 )
 from fedanswer.member.ingest.changes import UNMARKED, Outcome, get_marking_level
 from fedanswer.member.ingest.planning import BatchPlan
-from fedanswer.member.silo.imports import ImportTracker
+from fedanswer.member.ingest.tracker import ImportTracker
+from fedanswer.member.storage.identity_keys import compute_source_key
 
 
 def count_keyless_rows(tracker: ImportTracker, sources: Sequence[str]) -> int:

@@ -10,14 +10,10 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE
-from fedanswer.importers.identity import get_legacy_form
 from fedanswer.member.compat.retraction_keys import encode_item
+from fedanswer.member.importers.identity import get_legacy_form
 from fedanswer.member.index.arrays import get_prefixes, pack_references
-from fedanswer.member.index.building import compute_digests
-from fedanswer.member.index.identity_keys import get_own_id
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.retraction_items import list_content_keys
-from fedanswer.member.index.store import DocumentStore, WritePlan
 from fedanswer.member.index.types import NO_VERSION
 from fedanswer.member.ingest.blocking import BlockCheck
 from fedanswer.member.ingest.changes import (
@@ -32,6 +28,10 @@ from fedanswer.member.ingest.changes import (
 )
 from fedanswer.member.ingest.recovery import Candidates, Recovery
 from fedanswer.member.ingest.resolution import Resolver
+from fedanswer.member.storage.building import compute_digests
+from fedanswer.member.storage.identity_keys import get_own_id
+from fedanswer.member.storage.retraction_items import list_content_keys
+from fedanswer.member.storage.store import DocumentStore, WritePlan
 
 _encode_document = msgspec.msgpack.Encoder().encode
 

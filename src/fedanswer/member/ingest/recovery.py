@@ -9,12 +9,12 @@ import numpy as np
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.index.arrays import find_sorted
-from fedanswer.member.index.building import compute_digests
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
 from fedanswer.member.ingest.changes import Rules
-from fedanswer.member.silo.import_history import VersionTable, create_table, list_imported_versions
-from fedanswer.member.silo.ledger import Versions
+from fedanswer.member.ingest.history import VersionTable, create_table, list_imported_versions
+from fedanswer.member.silo.ledger.entries import Versions
+from fedanswer.member.storage.building import compute_digests
 
 
 class Origin(NamedTuple):

@@ -7,17 +7,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH, Document
-from fedanswer.importers.identity import get_legacy_form
 from fedanswer.member.compat import adoption
-from fedanswer.member.index.identity_keys import (
-    compute_content_alias,
-    compute_id_alias,
-    compute_source_key,
-    get_own_id,
-    is_keyless,
-)
+from fedanswer.member.importers.identity import get_legacy_form
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.index.store import DocumentStore
 from fedanswer.member.index.types import KEYLESS_FLAG
 from fedanswer.member.ingest.changes import (
     UNMARKED,
@@ -27,6 +19,14 @@ from fedanswer.member.ingest.changes import (
     get_stored_form,
 )
 from fedanswer.member.ingest.recovery import Recovery
+from fedanswer.member.storage.identity_keys import (
+    compute_content_alias,
+    compute_id_alias,
+    compute_source_key,
+    get_own_id,
+    is_keyless,
+)
+from fedanswer.member.storage.store import DocumentStore
 
 _SHARED_IDENTITIES = ("content", "message_id")  # Two sources that have one hold the same record.
 

@@ -32,9 +32,9 @@ from fedanswer.member.ingest.planning import BatchPlan
 from fedanswer.member.ingest.recovery import Origin
 from fedanswer.member.ingest.sources import SourceState, merge_settings
 from fedanswer.member.ingest.spool import Spool
+from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.ingest.writing import ImportWriter, ReportResult
 from fedanswer.member.silo.admin.messages import StartImport
-from fedanswer.member.silo.imports import ImportTracker
 
 MAX_NAMED_IDS = 3
 _CHANGES = Outcome.ADDED, Outcome.UPDATED, Outcome.DELETED

@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.sources import SourceSettings
-from fedanswer.member.silo.ledger import SourceValue
+from fedanswer.member.silo.ledger.entries import SourceValue
 
 _STATE_NAME = "state"
 

@@ -10,13 +10,13 @@ import numpy as np
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.segment import Segment
-from fedanswer.member.index.store import WritePlan
 from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.ingest.changes import UNMARKED, Outcome, Rules, get_marking_level
 from fedanswer.member.ingest.planning import BatchPlan, plan_batch
 from fedanswer.member.ingest.recovery import Origin, Recovery, Selection
+from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS, BatchResult
-from fedanswer.member.silo.imports import ImportTracker
+from fedanswer.member.storage.store import WritePlan
 
 # Less is analyzed in this process: sooner than a worker could start, or for a stream.
 MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20

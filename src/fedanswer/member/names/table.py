@@ -10,8 +10,8 @@ import numpy as np
 from anyascii import anyascii
 from numpy.typing import NDArray
 
-from fedanswer.labels.phrases import read_phrases
 from fedanswer.member.cache import map_cached_file
+from fedanswer.member.labels.phrases import read_phrases
 from fedanswer.member.names import flags, transliterations
 from fedanswer.member.names.frequencies import Frequencies, list_frequencies
 from fedanswer.member.names.keys import EXACT_SCRIPT, PARTICLES

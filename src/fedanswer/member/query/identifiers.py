@@ -8,7 +8,7 @@ from itertools import pairwise, takewhile
 from typing import cast, get_args
 
 from fedanswer.common.protocol.query import Part, PartKind
-from fedanswer.labels.phrases import get_label_words
+from fedanswer.member.labels.phrases import get_label_words
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.query.spans import Confidence, Span
 from fedanswer.member.query.tokens import Question, Token

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, NotSearched, Subject
-from fedanswer.labels.boundaries import WORD
 from fedanswer.member.disclosure import split_sentences
+from fedanswer.member.labels.boundaries import WORD
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.query.lists import normalize_question
 from fedanswer.member.query.spans import PRIVATE_REASONS, Reason, Span, SpanKind

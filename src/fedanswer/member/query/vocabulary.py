@@ -3,7 +3,7 @@
 import tomllib
 from pathlib import Path
 
-from fedanswer.labels.phrases import get_label_words
+from fedanswer.member.labels.phrases import get_label_words
 from fedanswer.member.query.spans import NO_CUE, Cue, Role
 from fedanswer.member.text import lexicon
 from fedanswer.member.text.words import stem_word

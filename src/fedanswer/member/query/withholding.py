@@ -6,12 +6,12 @@ from dataclasses import replace
 from typing import cast
 
 from fedanswer.common.protocol.query import MASKED_KINDS
-from fedanswer.labels.phrases import get_label_words
 from fedanswer.member.disclosure import find_redactions
 from fedanswer.member.disclosure.concepts import TOPICS
 from fedanswer.member.disclosure.pipeline import Span as Redaction
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.shapes import canonicalize_value, is_issued_card
+from fedanswer.member.labels.phrases import get_label_words
 from fedanswer.member.query.spans import Confidence, Reason, Span, SpanKind
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import OFFENDERS, WORDS

@@ -16,12 +16,12 @@ from fedanswer.common.protocol.query import (
     Part,
     PartKind,
 )
-from fedanswer.importers import DateOrder
-from fedanswer.importers.dates import parse_timestamp
-from fedanswer.importers.numbers import ROUNDED_NUMBER
-from fedanswer.importers.source import InputError
-from fedanswer.labels.grids import CellKind, classify_cell, has_heading_words
 from fedanswer.member.disclosure import find_redactions, normalize_text
+from fedanswer.member.importers import DateOrder
+from fedanswer.member.importers.dates import parse_timestamp
+from fedanswer.member.importers.numbers import ROUNDED_NUMBER
+from fedanswer.member.importers.source import InputError
+from fedanswer.member.labels.grids import CellKind, classify_cell, has_heading_words
 from fedanswer.member.screening.columns import NAME_PART_ROLES, NAME_ROLES, SPREADSHEET_ERROR, Role
 from fedanswer.member.screening.identifiers import (
     MIN_IDENTIFIER_LENGTH,

@@ -6,10 +6,10 @@ from functools import lru_cache
 from itertools import chain, repeat
 from typing import Literal, cast, get_args
 
-from fedanswer.importers.tables import MAX_HEADER_ROW
-from fedanswer.labels.grids import CellKind, classify_cell, is_bare_label
-from fedanswer.labels.phrases import get_heading_kind
 from fedanswer.member.disclosure import find_redactions, normalize_text
+from fedanswer.member.importers.tables import MAX_HEADER_ROW
+from fedanswer.member.labels.grids import CellKind, classify_cell, is_bare_label
+from fedanswer.member.labels.phrases import get_heading_kind
 from fedanswer.member.screening.names import has_proper_name, is_prose
 
 # Each is a kind of `labels.toml`, except "subject", whose cells are names or identifiers.

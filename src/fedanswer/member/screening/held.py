@@ -3,8 +3,8 @@
 import re
 
 from fedanswer.common.protocol.query import Part
-from fedanswer.labels.boundaries import WORD
-from fedanswer.labels.grids import has_heading_words
+from fedanswer.member.labels.boundaries import WORD
+from fedanswer.member.labels.grids import has_heading_words
 from fedanswer.member.query.lexicon import get_word
 
 # A longer number is an account or a phone, and seldom a password.

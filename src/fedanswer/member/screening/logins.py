@@ -2,7 +2,7 @@
 
 import re
 
-from fedanswer.labels.grids import has_heading_words
+from fedanswer.member.labels.grids import has_heading_words
 from fedanswer.member.query.lexicon import get_word
 from fedanswer.member.screening.identifiers import is_placeholder
 from fedanswer.member.screening.names import has_proper_name

@@ -3,9 +3,9 @@
 import re
 from itertools import pairwise
 
-from fedanswer.labels.boundaries import LETTER_WORD
-from fedanswer.labels.grids import is_bare_label
 from fedanswer.member.disclosure import find_redactions
+from fedanswer.member.labels.boundaries import LETTER_WORD
+from fedanswer.member.labels.grids import is_bare_label
 from fedanswer.member.names.keys import PARTICLES
 from fedanswer.member.query.lexicon import Word, get_word
 from fedanswer.member.screening.results import Notice

@@ -3,10 +3,10 @@
 import re
 from collections.abc import Sequence
 
-from fedanswer.importers.lists import Table
-from fedanswer.importers.source import InputError
-from fedanswer.importers.tables import MAX_HEADER_ROW
-from fedanswer.labels.grids import is_header
+from fedanswer.member.importers.lists import Table
+from fedanswer.member.importers.source import InputError
+from fedanswer.member.importers.tables import MAX_HEADER_ROW
+from fedanswer.member.labels.grids import is_header
 from fedanswer.member.screening.columns import find_role
 
 _MARKUP = re.compile(r"<(?:table|tr|html|!doctype|\?xml)\b", re.IGNORECASE)

@@ -16,10 +16,10 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import MAX_PART_LENGTH, Part, Query, Subject
 from fedanswer.common.selection import Candidate, Selection, resolve_selection
-from fedanswer.importers import DateOrder
-from fedanswer.importers.lists import ListFile, Table, clean_cell
-from fedanswer.importers.numbers import FormattedNumber
-from fedanswer.importers.source import InputError
+from fedanswer.member.importers import DateOrder
+from fedanswer.member.importers.lists import ListFile, Table, clean_cell
+from fedanswer.member.importers.numbers import FormattedNumber
+from fedanswer.member.importers.source import InputError
 from fedanswer.member.query import parse_question, prepare_query
 from fedanswer.member.screening.cells import NESTED_DATA, read_cell
 from fedanswer.member.screening.columns import (

@@ -28,14 +28,14 @@ from fedanswer.common.config import (
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, UsageError
-from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.ledger_files import HEAD_DIRECTORY_NAME, SEGMENT_SUFFIX, LedgerFiles
+from fedanswer.member.silo.ledger.files import HEAD_DIRECTORY_NAME, SEGMENT_SUFFIX, LedgerFiles
 from fedanswer.member.silo.locks import lock_data_directory
 from fedanswer.member.silo.record_log import list_log_files, merge_copies
+from fedanswer.member.storage.references import create_reference_function
 
 if TYPE_CHECKING:
-    from fedanswer.member.index.collection import Collection
+    from fedanswer.member.storage.collection import Collection
 
 MANIFEST_NAME = "backup.json"
 STAGING_PREFIX = ".incomplete-"
@@ -193,7 +193,7 @@ def _copy_listed_files(source: Path, destination: Path, manifest: BackupManifest
 
 def _check_key(config: SiloConfig, staged: Path) -> None:
     """Another key's ledger files would keep the silo from starting, even after a second restore."""
-    from fedanswer.member.index.catalog import read_key_check  # Other commands need no numpy.
+    from fedanswer.member.storage.catalog import read_key_check  # Other commands need no numpy.
 
     reference_key = PrivateKeys.read(config.key_file).derive_data_key("reference")
     key_check = create_reference_function(reference_key)("")

@@ -17,7 +17,7 @@ from fedanswer.common.protocol.credentials import Revocation, VetoList
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.policy import Measurement
 from fedanswer.common.protocol.signatures import Signed
-from fedanswer.member.silo.ledger import Control
+from fedanswer.member.silo.ledger.entries import Control
 
 # Names of Controls. Every other is named after a measurement.
 PAUSE = "pause"

@@ -14,7 +14,6 @@ from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.operations import FencedError
 from fedanswer.common.tasks import start_supervised_task
-from fedanswer.member.index.collection import Collection
 from fedanswer.member.silo.admin.listener import SocketOwner
 from fedanswer.member.silo.admin.server import serve_admin
 from fedanswer.member.silo.backup import remove_abandoned_copies
@@ -22,10 +21,11 @@ from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.key_rotation import activate_next_keys
 from fedanswer.member.silo.locks import ServingLock, lock_data_directory
 from fedanswer.member.silo.service import Silo
-from fedanswer.member.silo.takeover import ProcessStart
+from fedanswer.member.silo.standby.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.silo.upgrade import upgrade_store
 from fedanswer.member.silo.word_vectors import follow_word_vectors
+from fedanswer.member.storage.collection import Collection
 
 DAMAGE_POLL_INTERVAL_S = 1.0
 MAX_RETAINED_HEAP_BYTES = 2 * 2**20  # Per thread.
@@ -102,7 +102,7 @@ async def _serve_silo(
         )
         resources.callback(start_supervised_task(loader).cancel)
         if config.monitoring_address:
-            from fedanswer.member.silo.monitoring import (
+            from fedanswer.member.silo.admin.monitoring import (
                 serve_monitoring,  # Loads prometheus_client.
             )
 

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.member.silo.ledger import LogAnchor
+from fedanswer.member.silo.ledger.entries import LogAnchor
 from fedanswer.member.silo.record_log import LocatedRecord, RecordLog, list_log_files, parse_records
 
 GAP_PREFIX = "-gap-"  # It sorts before every file name.

@@ -16,29 +16,29 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.operations import FencedError
-from fedanswer.member.index.collection import Collection
-from fedanswer.member.silo.aggregator_links import AggregatorLinks
-from fedanswer.member.silo.budgets import Budgets
+from fedanswer.member.ingest.ledger_writer import ImportJournal
+from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.connections import Connections, create_tunnel_opener
 from fedanswer.member.silo.controls import Controls
-from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S, DurableLedger
-from fedanswer.member.silo.gate import TICK_INTERVAL_S, Gate
-from fedanswer.member.silo.import_journal import ImportJournal
-from fedanswer.member.silo.imports import ImportTracker
-from fedanswer.member.silo.inline_budget import InlineBudget
 from fedanswer.member.silo.key_rotation import activate_next_keys
-from fedanswer.member.silo.ledger import LogAnchor, Reservation, get_day
-from fedanswer.member.silo.ledger_controls import merge_controls
-from fedanswer.member.silo.release_log import read_last_records
-from fedanswer.member.silo.releasing import Releaser
-from fedanswer.member.silo.retraction_groups import RetractionGroups
-from fedanswer.member.silo.retraction_replay import RetractionReplayer
-from fedanswer.member.silo.saved_ranges import RangeKeeper
+from fedanswer.member.silo.ledger.controls import merge_controls
+from fedanswer.member.silo.ledger.durable import APPEND_TIMEOUT_S, DurableLedger
+from fedanswer.member.silo.ledger.entries import LogAnchor, Reservation, get_day
+from fedanswer.member.silo.ledger.retraction_groups import RetractionGroups
+from fedanswer.member.silo.ledger.retraction_replay import RetractionReplayer
+from fedanswer.member.silo.links.aggregators import AggregatorLinks
+from fedanswer.member.silo.links.connections import Connections, create_tunnel_opener
+from fedanswer.member.silo.links.saved_ranges import RangeKeeper
+from fedanswer.member.silo.release.budgets import Budgets
+from fedanswer.member.silo.release.gate import TICK_INTERVAL_S, Gate
+from fedanswer.member.silo.release.inline_budget import InlineBudget
+from fedanswer.member.silo.release.log import read_last_records
+from fedanswer.member.silo.release.releasing import Releaser
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory
-from fedanswer.member.silo.takeover import ProcessStart
+from fedanswer.member.silo.standby.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
+from fedanswer.member.storage.collection import Collection
 
 MAINTENANCE_INTERVAL_S = 3.0
 # Every silo's upkeep reaches every store, so a larger roster stretches and staggers it.

@@ -5,8 +5,8 @@ from pathlib import Path
 
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.member.index.collection import Collection
-from fedanswer.member.silo.gate import Gate
+from fedanswer.member.silo.release.gate import Gate
+from fedanswer.member.storage.collection import Collection
 from fedanswer.member.vectors.table import load_word_table
 
 RETRY_DELAY_S = 10.0

@@ -8,7 +8,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable
 
-from fedanswer.labels.phrases import get_label_words
+from fedanswer.member.labels.phrases import get_label_words
 from fedanswer.member.text import lexicon
 from fedanswer.member.text.layout import LABEL_KINDS
 from fedanswer.member.text.terms import hash_key

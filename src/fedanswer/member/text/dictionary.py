@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable, Mapping
 from functools import reduce
 
-from fedanswer.labels.phrases import read_phrases
+from fedanswer.member.labels.phrases import read_phrases
 from fedanswer.member.native.hash_table import Entry, extend_key, find_slot
 from fedanswer.member.text import layout
 from fedanswer.member.text.lexicon import (

@@ -7,7 +7,7 @@ unknown wording lowers a grade and removes no record. Editing these lists change
 import re
 from collections.abc import Container
 
-from fedanswer.labels.boundaries import LETTER_RUN
+from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.text.lexicon import parse_words
 
 _MAX_NAME_WORDS = 4

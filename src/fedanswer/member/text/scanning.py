@@ -11,8 +11,8 @@ import msgspec
 from anyascii import anyascii
 
 from fedanswer.common.protocol import query
-from fedanswer.labels.phrases import LABELS_PATH
 from fedanswer.member.cache import map_cached_file
+from fedanswer.member.labels.phrases import LABELS_PATH
 from fedanswer.member.native.library import NativeLibrary, hash_sources
 from fedanswer.member.native.memory import ThreadMemory
 from fedanswer.member.native.structs import Struct

@@ -37,11 +37,11 @@ from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult
 from fedanswer.member.silo.backup import identify_ancestor
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.controls import AWAIT_IMPORT, BLOCK_PREFIX, PAUSE
-from fedanswer.member.silo.ledger import LogAnchor
+from fedanswer.member.silo.ledger.entries import LogAnchor
 from fedanswer.member.silo.trust import TrustDirectory
 
 if TYPE_CHECKING:
-    from fedanswer.importers import ImportOptions, RejectedRow
+    from fedanswer.member.importers import ImportOptions, RejectedRow
 
 T = TypeVar("T")
 DocumentLike = Document | Mapping[str, Any]
@@ -66,7 +66,7 @@ def read_rows(
     paths: Sequence[str | Path], read_files: Callable[[Iterable[tuple[Path, Path]]], Iterable[T]]
 ) -> Iterator[T]:
     """Yield the rows of `paths`, with the `origin` of those of regular files."""
-    from fedanswer.importers.files import list_files
+    from fedanswer.member.importers.files import list_files
 
     origin = ""
 
@@ -142,7 +142,7 @@ class SiloAdmin:
         document that is skipped because it is retracted, and `report_withheld_parties` the ID of
         each one whose parties all occur in withheld text.
         """
-        from fedanswer.importers.records import parse_records  # Other calls start faster so.
+        from fedanswer.member.importers.records import parse_records  # Other calls start faster so.
 
         settings = SourceSettings(
             mode=mode,
@@ -184,8 +184,8 @@ class SiloAdmin:
         A named `source` remembers `options` and `settings`. If `is_dry_run`, store nothing, but
         return, report and raise what the import would.
         """
-        from fedanswer.importers import ImportOptions
-        from fedanswer.importers.files import list_files, read_files
+        from fedanswer.member.importers import ImportOptions
+        from fedanswer.member.importers.files import list_files, read_files
 
         next(list_files(paths), None)  # A path that does not exist changes no setting.
         options = options or (self.get_reader_options(source) if source else ImportOptions())
@@ -211,7 +211,7 @@ class SiloAdmin:
 
     def get_reader_options(self, source: str) -> "ImportOptions":
         """Return the options that `source` remembers, or the defaults."""
-        from fedanswer.importers import ImportOptions
+        from fedanswer.member.importers import ImportOptions
 
         encoded = self._send_command(
             messages.GetSourceSettings(source), SourceSettings

@@ -18,7 +18,7 @@ from fedanswer.member.silo.admin.messages import BatchResult, IncompleteImportEr
 from fedanswer.member.silo.config import SiloConfig
 
 if TYPE_CHECKING:
-    from fedanswer.importers import RejectedRow
+    from fedanswer.member.importers import RejectedRow
 
 _INCOMPLETE_CODES = (
     "confirmation_required",
@@ -62,7 +62,7 @@ def run_import(
     is_stream: bool,
 ) -> ImportCounts:
     """Send `rows`. If reading them raises, those that were read are imported, but none deleted."""
-    from fedanswer.importers import RejectedRow
+    from fedanswer.member.importers import RejectedRow
 
     try:
         msgspec.msgpack.decode(encode_message(command), type=StartImport)

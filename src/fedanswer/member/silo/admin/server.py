@@ -20,23 +20,23 @@ from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE, SourceSettings
-from fedanswer.member.index.identity_keys import get_own_id
-from fedanswer.member.index.importing import decode_documents
-from fedanswer.member.index.retraction_items import find_records
 from fedanswer.member.ingest.blocking import list_moved_files, list_unblocked_content
 from fedanswer.member.ingest.commands import delete_documents, list_document_ids
 from fedanswer.member.ingest.session import ImportSession
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.authentication import authenticate_client
 from fedanswer.member.silo.admin.import_order import ImportOrder
+from fedanswer.member.silo.admin.status import find_blocker, get_status
+from fedanswer.member.silo.admin.threaded_server import THREAD_COUNT, serve_connections
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
 from fedanswer.member.silo.backup import check_output_directory, write_backup
 from fedanswer.member.silo.controls import AWAIT_IMPORT
-from fedanswer.member.silo.durable_ledger import APPEND_TIMEOUT_S
-from fedanswer.member.silo.finding_references import resolve_finding_references
+from fedanswer.member.silo.ledger.durable import APPEND_TIMEOUT_S
+from fedanswer.member.silo.release.finding_references import resolve_finding_references
 from fedanswer.member.silo.service import Silo
-from fedanswer.member.silo.status import find_blocker, get_status
-from fedanswer.member.silo.threaded_server import THREAD_COUNT, serve_connections
+from fedanswer.member.storage.identity_keys import get_own_id
+from fedanswer.member.storage.importing import decode_documents
+from fedanswer.member.storage.retraction_items import find_records
 
 T = TypeVar("T")
 
@@ -130,7 +130,7 @@ class _RequestHandler:
                 quota = silo.releaser.quota
                 return (quota.get_lookup_usage if is_of_lookups else quota.get_usage)(time.time())
             case messages.GetMetrics():
-                from fedanswer.member.silo.monitoring import (
+                from fedanswer.member.silo.admin.monitoring import (
                     format_metrics,  # Loads prometheus_client.
                 )
 

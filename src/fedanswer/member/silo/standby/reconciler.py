@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fedanswer.common.config import PRIVATE_MODE, create_directory, write_file
 from fedanswer.common.logs import log_event
-from fedanswer.member.silo.ledger import split_by_size
+from fedanswer.member.silo.ledger.entries import split_by_size
 from fedanswer.member.silo.record_log import (
     LocatedRecord,
     list_log_files,

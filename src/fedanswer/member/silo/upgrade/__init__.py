@@ -18,21 +18,21 @@ from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import UsageError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.member.index.building import SEGMENT_DIRECTORY_NAME, SegmentBuilder
-from fedanswer.member.index.references import create_reference_function
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView
-from fedanswer.member.index.store import DocumentStore
-from fedanswer.member.index.upgrade import KeySet, PreparedIndex, open_segments
-from fedanswer.member.index.warm_up import prepare_kernels
-from fedanswer.member.index.workers import WorkerPool
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.ledger import Import
-from fedanswer.member.silo.ledger_files import create_codec, read_local_ledger
-from fedanswer.member.silo.ledger_migration import read_unmigrated_entries
+from fedanswer.member.silo.ledger.entries import Import
+from fedanswer.member.silo.ledger.files import create_codec, read_local_ledger
+from fedanswer.member.silo.ledger.migration import read_unmigrated_entries
 from fedanswer.member.silo.record_log import list_log_files
 from fedanswer.member.silo.upgrade.inventory import Inventory
 from fedanswer.member.silo.upgrade.review import review_inventory
+from fedanswer.member.storage.building import SEGMENT_DIRECTORY_NAME, SegmentBuilder
+from fedanswer.member.storage.references import create_reference_function
+from fedanswer.member.storage.store import DocumentStore
+from fedanswer.member.storage.upgrade import KeySet, PreparedIndex, open_segments
+from fedanswer.member.storage.warm_up import prepare_kernels
+from fedanswer.member.storage.workers import WorkerPool
 
 UPGRADE_DIRECTORY_NAME = "upgrade"
 _DIGEST_BYTES = len(compute_digest(b""))

@@ -10,16 +10,16 @@ from xxhash import xxh3_64_digest
 
 from fedanswer.common.protocol.document import FINGERPRINT_BYTES, Document, shorten_header
 from fedanswer.common.protocol.encoding import compute_digest
-from fedanswer.importers.identity import derive_id
-from fedanswer.importers.markings import Marking
 from fedanswer.member.compat.adoption import has_merged_messages
-from fedanswer.member.compat.legacy_imports import compute_batch_digest
+from fedanswer.member.importers.identity import derive_id
+from fedanswer.member.importers.markings import Marking
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.records import get_encoded_document
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import SegmentView
-from fedanswer.member.index.upgrade import KeySet, get_content_keys, get_reference_keys
-from fedanswer.member.silo.ledger import Import
+from fedanswer.member.ingest.legacy_imports import compute_batch_digest
+from fedanswer.member.silo.ledger.entries import Import
+from fedanswer.member.storage.upgrade import KeySet, get_content_keys, get_reference_keys
 
 _DERIVED_ID = re.compile(r"(.*)-[0-9a-f]{24}")
 _decode_document = msgspec.msgpack.Decoder(Document).decode

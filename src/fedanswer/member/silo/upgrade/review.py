@@ -14,9 +14,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fedanswer.common.protocol.sources import MAX_SOURCE_LENGTH
-from fedanswer.importers.markings import Marking, has_marking_trace
+from fedanswer.member.importers.markings import Marking, has_marking_trace
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.silo.ledger import Import
+from fedanswer.member.silo.ledger.entries import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
 from fedanswer.member.silo.upgrade.sources import ANY_MARKING, ImportSource
 

@@ -9,21 +9,21 @@ import numpy as np
 
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Document
-from fedanswer.importers import FileFormat, RejectedRow
-from fedanswer.importers.content import get_id_prefix
-from fedanswer.importers.files import (
+from fedanswer.member.compat.adoption import is_legacy_reading
+from fedanswer.member.importers import FileFormat, RejectedRow
+from fedanswer.member.importers.content import get_id_prefix
+from fedanswer.member.importers.files import (
     get_suffix_format,
     list_files,
     read_file_markings,
     read_files,
     read_path_marking,
 )
-from fedanswer.importers.identity import restore_legacy_id
-from fedanswer.importers.markings import UNMARKED, Marking, get_marking
-from fedanswer.member.compat.adoption import is_legacy_reading
-from fedanswer.member.compat.legacy_imports import list_source_roots
+from fedanswer.member.importers.identity import restore_legacy_id
+from fedanswer.member.importers.markings import UNMARKED, Marking, get_marking
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.silo.ledger import Import
+from fedanswer.member.ingest.legacy_imports import list_source_roots
+from fedanswer.member.silo.ledger.entries import Import
 from fedanswer.member.silo.upgrade.inventory import Inventory
 
 ANY_MARKING = Marking(is_sar=True, is_restricted=True)

@@ -1,0 +1,218 @@
+"""The columns of a change feed or a soft delete: a row's version, and whether it is deleted."""
+
+import re
+from collections.abc import Mapping, Sequence
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
+from enum import Enum, auto
+from typing import Any, NamedTuple
+
+from fedanswer.member.importers.dates import parse_timestamp
+from fedanswer.member.importers.marking_cells import NULL_DATE
+from fedanswer.member.importers.marking_columns import is_false_value, is_flag_value, read_flag
+from fedanswer.member.importers.marking_words import normalize_name
+from fedanswer.member.importers.options import ColumnMap, RecordDateOrder
+from fedanswer.member.importers.source import InputError
+
+# What a connector writes for a long value that an update left unchanged. One is in base64.
+UNCHANGED_VALUES = (
+    "__debezium_unavailable_value",
+    "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==",
+    "unchanged-toast-datum",
+)
+
+_POSITION, _NUMBER, _TIME = b"L", b"N", b"T"  # Versions of different kinds have no order.
+_CONNECTOR = r"(?:ab|airbyte|cdc|fivetran|hoodie|hvr|peerdb|sdc|snowflake|source|sys)*"
+# The normalized names of version columns, by descending priority.
+_VERSION_NAMES = [
+    (re.compile(pattern), kind)
+    for pattern, kind in (
+        (_CONNECTOR + r"(?:(?:change|commit|start)?(?:lsn|scn)|orarowscn)", _POSITION),
+        (
+            r"(?:arh|header)?change(?:seq|version)|(?:commit|syschange)version|sdcsequence",
+            _POSITION,
+        ),
+        (r"(?:doc|document|lock|note|record|row)?(?:version|revision)(?:no|num|number)?", _NUMBER),
+        (r"sysmodcount|hoodiecommittime", _NUMBER),
+        (
+            _CONNECTOR + r"(?:date)?(?:last)?(?:updated?|modified|modification|changed|edited)"
+            r"(?:at|on|date|datetime|dt|time|timestamp|ts)(?:utc)?"
+            r"|(?:date|last|datelast)(?:updated?|modified|changed|edited)|updated|modified",
+            _TIME,
+        ),
+        (r"systemmodstamp|sourcetsms|(?:commit|op)(?:ts|timestamp)", _TIME),
+        (r"tsms|fivetransynced", _TIME),
+    )
+]
+_DELETION_NAME = re.compile(
+    _CONNECTOR + r"(?:record|row)?(?:(?:is)?(?:soft)?deleted(?:at|on|date|time|timestamp|ts)?"
+    r"|datedeleted|isdelete|isremoved|(?:del|delete|deleted|deletion)(?:fla?g|ind|indicator|yn))c?"
+)
+_OPERATION_NAME = re.compile(
+    _CONNECTOR + r"(?:op|operation)(?:type)?|metadataaction|metaop|rowkind"
+    r"|(?:sys|header)?change(?:type|op|oper|operation)"
+)
+_UNCLEAR_OPERATION = re.compile(r"operation(?:[ _]?type)?", re.I)
+_SQL_SERVER_OPERATION = "__$operation"
+_SQL_SERVER_CODES = {"1": "delete", "3": "updatepreimage"}
+_SNOWFLAKE_UPDATE_NAME = "metadataisupdate"
+_DELETIONS = ("d", "del", "delete", "deleted", "remove", "removed")
+_PREIMAGES = ("updatepreimage", "updatebefore", "beforeimage")
+_LIVE_VALUES = (
+    *("", "c", "i", "r", "u", "active", "live", "notdeleted", "infinity"),
+    *("create", "insert", "read", "update", "upsert", "updatepostimage", "updateafter"),
+)
+_DOTTED_NUMBER = re.compile(r"[vV]?(\d{1,60}(?:\.\d{1,20}){0,5}?)(?:\.0+)*")
+_HEXADECIMAL = re.compile(r"(?:0x|\\x)([\da-f]{1,60})|((?:[\da-f]{4,8}:){2}[\da-f]{4})", re.I)
+_POSTGRESQL_POSITION = re.compile(r"([\da-f]{1,8})/([\da-f]{1,8})", re.I)
+_UNIX_TIME = re.compile(r"1\d{9}(?:\d{3}){0,3}")  # In seconds to nanoseconds, from 2001 to 2033.
+_EARLIEST_TIME = datetime.min.replace(tzinfo=UTC)
+
+
+class Operation(Enum):
+    WRITE = auto()
+    DELETE = auto()
+    SKIP = auto()  # The row shows a record before an update, which another row has.
+
+
+class ChangeColumns(NamedTuple):
+    """`version_kind` is empty if the values decide it. The other lists hold column indexes."""
+
+    version_index: int | None
+    version_kind: bytes
+    deletion_flags: list[int]
+    operations: list[int]
+    coded_operations: list[int]
+    update_flags: list[int]
+    unclear_operations: list[int]  # Those of `operations` that may be a payment's.
+
+    def list_indexes(self) -> list[int]:
+        flags = [*self.deletion_flags, *self.operations, *self.coded_operations, *self.update_flags]
+        return flags if self.version_index is None else [self.version_index, *flags]
+
+    def read_operation(self, cells: Sequence[object]) -> Operation:
+        if not (self.deletion_flags or self.operations or self.coded_operations):
+            return Operation.WRITE
+        if any(read_flag(cells[index]) == "d" for index in self.unclear_operations):
+            cause = (
+                "the operation D may be a deletion or a debit; set --column is_deleted=COLUMN "
+                "if it deletes, and --column is_deleted= if not"
+            )
+            raise InputError("ambiguous_column", cause)
+        names = [
+            "updatebefore" if cells[i] == "-U" else read_flag(cells[i]) for i in self.operations
+        ]
+        names += (_SQL_SERVER_CODES.get(str(cells[i]), "") for i in self.coded_operations)
+        is_deleted = any(name in _DELETIONS for name in names)
+        is_update = any(_is_deleted(cells[index]) for index in self.update_flags)
+        if any(name in _PREIMAGES for name in names) or (is_deleted and is_update):
+            return Operation.SKIP
+        if is_deleted or any(_is_deleted(cells[index]) for index in self.deletion_flags):
+            return Operation.DELETE
+        return Operation.WRITE
+
+    def read_version(self, cells: Sequence[object], date_order: RecordDateOrder | None) -> bytes:
+        """Return a `Document.version`, which is empty for an empty cell."""
+        if self.version_index is None or (cell := cells[self.version_index]) is None:
+            return b""
+        text = f"{cell:f}" if isinstance(cell, Decimal) else str(cell).strip()
+        if self.version_kind != _TIME and (numbers := _parse_numbers(text)):
+            return (self.version_kind or _NUMBER) + b"".join(map(_encode_number, numbers))
+        if _UNIX_TIME.fullmatch(text):
+            time = datetime.fromtimestamp(0, UTC) + timedelta(
+                microseconds=int(text.ljust(16, "0")[:16])
+            )
+            return _encode_time(time)
+        try:
+            return _encode_time(
+                parse_timestamp(cell if isinstance(cell, date) else text, date_order, True)
+            )
+        except InputError:
+            if not read_flag(text) or is_false_value(text):
+                return b""
+        raise InputError(
+            "invalid_version",
+            "version is not a number, a log position or an unambiguous time; "
+            "set --date-order, or --column version=COLUMN",
+        )
+
+
+def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> ChangeColumns:
+    """A declared column replaces the plainly named ones of its field."""
+    names, declared = [normalize_name(cell) for cell in header], dict(column_map)
+    candidates = [
+        (priority, index, kind)
+        for index, name in enumerate(names)
+        for priority, (pattern, kind) in enumerate(_VERSION_NAMES)
+        if pattern.fullmatch(name)
+    ]
+    if "version" in declared:
+        indexes = _find_indexes(names, declared["version"])
+        candidates = [each for each in candidates if each[1] in indexes] or [
+            (0, i, b"") for i in indexes
+        ]
+    _, version_index, version_kind = min(candidates, default=(0, None, b""))
+    operations = [index for index, name in enumerate(names) if _OPERATION_NAME.fullmatch(name)]
+    flags = [index for index, name in enumerate(names) if _DELETION_NAME.fullmatch(name)]
+    unclear = [index for index in operations if _UNCLEAR_OPERATION.fullmatch(str(header[index]))]
+    if "is_deleted" in declared:
+        unclear = []
+        indexes = _find_indexes(names, declared["is_deleted"])
+        operations = [index for index in indexes if index in operations]
+        flags = [index for index in indexes if index not in operations]
+    coded = [index for index in operations if header[index] == _SQL_SERVER_OPERATION]
+    update_flags = _find_indexes(names, _SNOWFLAKE_UPDATE_NAME) if operations else []
+    return ChangeColumns(
+        version_index, version_kind, flags, operations, coded, update_flags, unclear
+    )
+
+
+def _find_indexes(names: list[str], column: str) -> list[int]:
+    return [index for index, name in enumerate(names) if column and name == normalize_name(column)]
+
+
+def _is_deleted(cell: object) -> bool:
+    """`cell` is a flag, an operation, or the time of the deletion."""
+    if (value := read_flag(cell)) in _LIVE_VALUES or is_false_value(cell):
+        return False
+    if value in _DELETIONS or is_flag_value(cell):
+        return True
+    if sum(map(str.isdigit, value)) >= 4:
+        return not NULL_DATE.match(str(cell))
+    cause = "is_deleted is not a flag, an operation or a time; --column is_deleted= ignores it"
+    raise InputError("invalid_document", cause)
+
+
+def _parse_numbers(text: str) -> list[int]:
+    if match := _DOTTED_NUMBER.fullmatch(text):
+        return [int(part) for part in match[1].split(".")]
+    if match := _HEXADECIMAL.fullmatch(text):
+        return [int(match[1] or match[2].replace(":", ""), 16)]
+    if match := _POSTGRESQL_POSITION.fullmatch(text):
+        return [int(match[1], 16) << 32 | int(match[2], 16)]
+    return []
+
+
+def _encode_number(number: int) -> bytes:
+    length = (number.bit_length() + 7) // 8
+    return bytes([length]) + number.to_bytes(length)
+
+
+def _encode_time(time: datetime) -> bytes:
+    return _TIME + ((time - _EARLIEST_TIME) // timedelta(microseconds=1)).to_bytes(8)
+
+
+def unwrap_event(record: Any) -> object:
+    """Return the row of a Debezium event, with its operation and position, or else `record`."""
+    if not isinstance(record, Mapping):
+        return record
+    if isinstance(record.get("payload"), dict) and record.keys() <= {"schema", "payload"}:
+        record = record["payload"]
+    if "op" not in record or record.keys().isdisjoint(("before", "after")):
+        return record
+    if not isinstance(row := record.get("after") or record.get("before"), dict):
+        cause = "the event has no row; after a TRUNCATE, import a snapshot"
+        raise InputError("invalid_document", cause)
+    origin = record["source"] if isinstance(record.get("source"), dict) else {}
+    names = [name for name in ("lsn", "change_lsn", "scn", "ts_ms") if origin.get(name)]
+    return row | {"__op": record["op"]} | {f"__source_{name}": origin[name] for name in names[:1]}

@@ -1,0 +1,98 @@
+"""JSON Lines: one document per line."""
+
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from typing import Annotated, Any
+
+import msgspec
+
+from fedanswer.common.protocol.document import (
+    DERIVED_ID_SUFFIX,
+    MAX_DOCUMENT_ID_LENGTH,
+    MAX_DOCUMENT_LENGTH,
+    Change,
+    Deletion,
+    Document,
+    DocumentType,
+)
+from fedanswer.member.importers.change_columns import UNCHANGED_VALUES, unwrap_event
+from fedanswer.member.importers.fields import PLACEHOLDER_IDS, check_document_id
+from fedanswer.member.importers.rows import convert_row, get_object_layout
+from fedanswer.member.importers.source import InputError, Rows, Source, check_line_length
+
+
+class _CanonicalRow(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """A row whose keys need no inference. Ignoring a key such as `Type` would relabel a SAR."""
+
+    id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
+    text: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_LENGTH)]
+    type: DocumentType = "case_note"
+    title: str | None = None
+    created_at: datetime | None = None
+    is_restricted: bool = False
+
+
+_CANONICAL_DECODER = msgspec.json.Decoder(_CanonicalRow)
+
+
+def read_rows(source: Source) -> Rows:
+    options = source.options
+    has_default_fields = not options.column_map and options.default_type is None
+    follows_deletion = False
+    for line_number, line in enumerate(source.read_lines(), 1):
+        if has_default_fields and (document := _decode_canonical_row(line)):
+            yield document
+        elif line_number == 1 and line.strip() == "[":
+            raise InputError("malformed_file", "the file is one JSON array; set --format json")
+        elif not (line.isspace() or (follows_deletion and line.strip() == "null")):  # A tombstone.
+            try:
+                change = convert_object(source, decode_json(check_line_length(line)))
+            except InputError as error:
+                yield from source.report_rejection(line_number, error)
+            else:
+                follows_deletion |= isinstance(change, Deletion)
+                yield from [change] if change else []
+
+
+def convert_object(source: Source, record: Any) -> Change | None:
+    """Return None for an object that changes nothing. An InputError has its `restriction`."""
+    if not isinstance(record := unwrap_event(record), Mapping):
+        raise InputError("invalid_document", f"expected an object, got {type(record).__name__}")
+    columns = get_object_layout(tuple(record), source.options.column_map)
+    change = convert_row(source, columns, tuple(record.values()))
+    if columns.unused_names:
+        source.report_unused_columns(columns.unused_names)
+    if "" in columns.layout.names:  # A key such as "#".
+        source.report_unused_columns([*record][i] for i in columns.layout.list_unnamed_indexes())
+    return change
+
+
+def _decode_canonical_row(line: str) -> Document | None:
+    """Return what `convert_object` would, or None if it must convert or reject the row."""
+    try:
+        row = _CANONICAL_DECODER.decode(line)
+        check_document_id(row.id)
+    except (msgspec.DecodeError, UnicodeError, InputError):
+        return None
+    is_utc = row.created_at is None or row.created_at.tzinfo is UTC
+    has_blank_title = row.title is not None and not row.title.strip()
+    has_blank_field = row.id.isspace() or row.text.isspace() or has_blank_title
+    has_special_id = row.id in PLACEHOLDER_IDS or DERIVED_ID_SUFFIX.search(row.id)
+    has_placeholder = row.text in UNCHANGED_VALUES or row.title in UNCHANGED_VALUES
+    if not is_utc or has_blank_field or has_special_id or has_placeholder:
+        return None
+    return Document(
+        row.id, row.text, row.type, row.title, row.created_at, row.is_restricted, identity="key"
+    )
+
+
+def decode_json(text: str) -> Any:
+    try:
+        return msgspec.json.decode(text)
+    except UnicodeError:
+        raise InputError("invalid_encoding", "the JSON has invalid bytes; set --encoding") from None
+    except RecursionError:
+        raise InputError("malformed_json", "the JSON is nested too deeply") from None
+    except msgspec.DecodeError as error:
+        # Without a target type, msgspec reports the syntax rule and byte offset, and no value.
+        raise InputError("malformed_json", f"invalid JSON: {error}") from None

@@ -1,0 +1,217 @@
+"""Convert a row of a table, or a JSON object, to the change that it makes."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import lru_cache
+from itertools import chain
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.document import Change, Deletion, Document, Restriction
+from fedanswer.member.importers.change_columns import (
+    UNCHANGED_VALUES,
+    ChangeColumns,
+    Operation,
+    find_change_columns,
+)
+from fedanswer.member.importers.columns import Layout, check_layout, find_layout
+from fedanswer.member.importers.field_columns import FieldColumn, find_field_columns, read_fields
+from fedanswer.member.importers.fields import build_document, is_blank, parse_key, parse_type
+from fedanswer.member.importers.identity import compute_content_id, identify_by_content
+from fedanswer.member.importers.keys import register_key
+from fedanswer.member.importers.marking_cells import is_unclear_prohibition
+from fedanswer.member.importers.marking_columns import is_false_value, is_flag_value
+from fedanswer.member.importers.marking_words import normalize_name
+from fedanswer.member.importers.options import ColumnMap
+from fedanswer.member.importers.parties import ATTRIBUTE_VALUES, find_attribute_columns
+from fedanswer.member.importers.source import InputError, Source
+
+
+class RowLayout(NamedTuple):
+    """All that a header says about its rows. `attributes` has the index of role and disposition.
+
+    `searched_indexes` are the columns of the text, the title and the fields. The flags of
+    `unclear_indexes` may describe the record or its subject.
+    """
+
+    header: Sequence[object]
+    layout: Layout
+    changes: ChangeColumns
+    fields: list[FieldColumn]
+    attributes: dict[str, int]
+    searched_indexes: list[int]
+    unclear_indexes: list[int]
+    unused_names: list[str]
+    is_keyed: bool
+    has_invalid_header: bool = False
+
+
+@lru_cache(maxsize=64)
+def get_object_layout(keys: tuple[Any, ...], column_map: ColumnMap) -> RowLayout:
+    """An object needs an ID, unless `column_map` says that it has none."""
+    columns = find_row_layout(keys, column_map)._replace(is_keyed=("id", "") not in column_map)
+    try:
+        check_layout(columns.layout, column_map, is_object=True)
+    except InputError:  # A deletion or a restriction needs only the key.
+        return columns._replace(has_invalid_header=True)
+    return columns
+
+
+def find_row_layout(header: Sequence[object], column_map: ColumnMap) -> RowLayout:
+    layout, changes = find_layout(header, column_map), find_change_columns(header, column_map)
+    if not (is_keyed := "id" in layout.indexes) and "version" not in dict(column_map):
+        changes = changes._replace(version_index=None)
+    attributes = find_attribute_columns(layout.names, column_map)
+    text_indexes = layout.list_text_indexes()
+    fields = find_field_columns(header, column_map, text_indexes)
+    field_indexes = [index for column in fields for index in column.indexes]
+    used = {header[i] for i in chain(changes.list_indexes(), attributes.values(), field_indexes)}
+    return RowLayout(
+        header,
+        layout,
+        changes,
+        fields,
+        attributes,
+        text_indexes + field_indexes,
+        [i for i, name in layout.other_headings.items() if is_unclear_prohibition(name)],
+        [name for name in layout.unused_names if name not in used],
+        is_keyed,
+    )
+
+
+def convert_row(source: Source, columns: RowLayout, cells: Sequence[object]) -> Change | None:
+    """Return None for a row that changes nothing.
+
+    Raises:
+        InputError: with the row's `restriction`.
+    """
+    try:
+        operation = columns.changes.read_operation(cells)
+        if operation == Operation.WRITE:
+            return _build_row_document(source, columns, cells)
+        return _build_deletion(source, columns, cells) if operation == Operation.DELETE else None
+    except InputError as error:
+        error.restriction = read_restriction(source, columns, cells)
+        raise
+
+
+def read_restriction(
+    source: Source, columns: RowLayout, cells: Sequence[object]
+) -> Restriction | None:
+    """Return the marking of a rejected row, even an empty one, or None if its ID is unreadable."""
+    layout, version, is_sar = columns.layout, b"", False
+    try:
+        document_id = _read_id(source, columns, cells)
+    except InputError:
+        return None
+    # The same version must be able to lift a marking that a declaration shows to be none.
+    if not any(_is_set(cells[index]) for index in columns.unclear_indexes):
+        with suppress(InputError):
+            version = columns.changes.read_version(cells, source.options.date_order)
+    markings = layout.read_markings(cells)
+    with suppress(InputError):
+        is_sar = parse_type(markings.get("type"), source.options) == "sar"
+    return Restriction(document_id, version, bool(markings.get("is_restricted")), is_sar)
+
+
+def _build_deletion(source: Source, columns: RowLayout, cells: Sequence[object]) -> Deletion:
+    if "is_deleted" not in dict(source.options.column_map):
+        indexes = set(columns.changes.list_indexes()) - {columns.changes.version_index}
+        names = [str(columns.header[index]) for index in sorted(indexes)]
+        cause = f"columns {names} delete records; --column is_deleted= ignores them"
+        source.add_notice_once("deleted_rows", cause)
+    return Deletion(_read_id(source, columns, cells), _read_version(source, columns, cells))
+
+
+def _read_id(source: Source, columns: RowLayout, cells: Sequence[object]) -> str:
+    layout = columns.layout
+    if not columns.is_keyed:
+        document = build_document(layout.select_fields(cells), source.options, "row")
+        return compute_content_id(replace(document, fields=read_fields(columns.fields, cells, [])))
+    indexes, column_map = layout.indexes.get("id", ()), source.options.column_map
+    if len(indexes) != max(sum(field == "id" for field, _ in column_map), 1):
+        check_layout(layout, column_map, is_object=True)
+    return parse_key([cells[index] for index in indexes])
+
+
+def _read_version(source: Source, columns: RowLayout, cells: Sequence[object]) -> bytes:
+    """A plain name such as `Updated` may mean something else, so its row is not rejected."""
+    try:
+        return columns.changes.read_version(cells, source.options.date_order)
+    except InputError as error:
+        if "version" in dict(source.options.column_map):
+            raise
+        name = str(columns.header[columns.changes.version_index or 0])
+        source.add_notice_once(
+            error.code, f"column {name!r} does not order some rows: {error.message}"
+        )
+        return b""
+
+
+def _build_row_document(source: Source, columns: RowLayout, cells: Sequence[object]) -> Document:
+    layout, options, unread_names = columns.layout, source.options, list[str]()
+    if columns.has_invalid_header:
+        check_layout(layout, options.column_map, is_object=True)
+    for index in columns.unclear_indexes:
+        _check_unclear_flag(source, str(columns.header[index]), cells[index])
+    keeps_text = _check_placeholders(columns, cells)
+    values = layout.select_fields(cells, unread_names)
+    document = build_document(values, options, None if columns.is_keyed else "row")
+    extras: dict[str, Any] = {
+        name: _read_attribute(source, name, str(columns.header[index]), cells[index])
+        for name, index in columns.attributes.items()
+    }
+    if columns.fields:
+        extras["fields"] = read_fields(columns.fields, cells, unread_names)
+    if source.is_attachment:  # Only the text and the title become a part of its message.
+        unread_names += (column.label for column in columns.fields)
+    if unread_names:
+        source.report_unused_columns(unread_names)
+    if not columns.is_keyed:
+        return identify_by_content(replace(document, **extras))
+    version = _read_version(source, columns, cells)
+    document = replace(document, identity="key", version=version, keeps_text=keeps_text, **extras)
+    is_feed = bool(version or columns.changes.operations)
+    return register_key(source, layout.inferred_id_name, document, is_feed)
+
+
+def _is_set(cell: object) -> bool:
+    return is_flag_value(cell) and not is_false_value(cell)
+
+
+def _check_unclear_flag(source: Source, name: str, cell: object) -> None:
+    if "is_restricted" not in dict(source.options.column_map) and _is_set(cell):
+        raise InputError(
+            "ambiguous_column",
+            f"column {name!r} may restrict the record or describe its subject; set "
+            "--column is_restricted=COLUMN if it restricts, and --column is_restricted= if not",
+        )
+
+
+def _check_placeholders(columns: RowLayout, cells: Sequence[object]) -> bool:
+    """Return whether the whole text is a placeholder. No other stored part can be kept."""
+    indexes = [index for index in columns.searched_indexes if cells[index] in UNCHANGED_VALUES]
+    if not indexes:
+        return False
+    layout = columns.layout
+    if columns.is_keyed and indexes == [
+        *layout.indexes.get("text", ()),
+        *layout.other_text_indexes,
+    ]:
+        return True
+    raise InputError(
+        "missing_text",
+        f"column {str(columns.header[indexes[0]])!r} has a placeholder for its unchanged value; "
+        "have the feed send whole rows, as PostgreSQL does with REPLICA IDENTITY FULL",
+    )
+
+
+def _read_attribute(source: Source, name: str, column: str, cell: object) -> str | None:
+    values = ATTRIBUTE_VALUES[name]
+    value = values.get(normalize_name(cell))
+    if value is None and not (is_blank(cell) or is_false_value(cell)):
+        choices = ", ".join(dict.fromkeys(values.values()))
+        cause = f"column {column!r} has values other than {choices}; their rows have no {name}"
+        source.add_notice_once("unknown_value", cause)
+    return value

@@ -1,0 +1,35 @@
+"""Append an ImportTracker's entries to the ledger, in order."""
+
+import asyncio
+
+from fedanswer.member.ingest.tracker import ImportTracker
+from fedanswer.member.silo.ledger.durable import DurableLedger
+from fedanswer.member.silo.ledger.entries import Bundle
+
+MAX_APPENDED_ENTRIES = 32
+
+
+class ImportJournal:
+    """Entries whose append fails stay pending, because every later one depends on them."""
+
+    def __init__(self, tracker: ImportTracker, ledger: DurableLedger) -> None:
+        self._tracker = tracker
+        self._ledger = ledger
+        self._confirmed_count = 0
+        self._append: asyncio.Task[None] | None = None
+
+    async def append_pending_entries(self) -> None:
+        """Return once the stores hold all entries so far. Concurrent callers share each append."""
+        entry_count = self._tracker.entry_count
+        while self._confirmed_count < entry_count:
+            if self._append is None or self._append.done():
+                self._append = asyncio.create_task(self._append_group())
+            await asyncio.shield(self._append)
+
+    async def _append_group(self) -> None:
+        pending = self._tracker.pending_entries
+        group = tuple(pending[index] for index in range(min(len(pending), MAX_APPENDED_ENTRIES)))
+        await self._ledger.append_entries([Bundle(group)])
+        for _ in group:
+            pending.popleft()
+        self._confirmed_count += len(group)

@@ -1,0 +1,1 @@
+"""A silo's ledger: its entries, and their copies on its disk and at the stores."""

@@ -1,0 +1,92 @@
+"""Commit retractions to the ledger and then to the document store, small ones in groups.
+
+In this order, no disk holds a retraction that a restore would undo, and a document's text is
+deleted only after the ledger has its text key.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import TypeVar
+
+from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.member.compat.retraction_keys import decode_items
+from fedanswer.member.silo.ledger.durable import DurableLedger
+from fedanswer.member.silo.ledger.entries import Retraction
+from fedanswer.member.storage.collection import Collection, Expansion
+
+T = TypeVar("T")
+
+MAX_GROUPED_REQUEST_IDS = 100  # No other request waits for the upload of a larger one.
+MAX_COMMIT_IDS = 4000  # Other requests pass between the parts of a larger one.
+
+
+def _split_ids(document_ids: list[str]) -> Iterator[list[str]]:
+    for start in range(0, len(document_ids), MAX_COMMIT_IDS):
+        yield document_ids[start : start + MAX_COMMIT_IDS]
+
+
+class RetractionGroups:
+    """Requests that arrive during one call to the document store share the next commit."""
+
+    def __init__(self, ledger: DurableLedger, collection: Collection) -> None:
+        self._ledger = ledger
+        self._collection = collection
+        self._commit_lock = asyncio.Lock()
+        self._open_group: tuple[list[str], asyncio.Task[set[str]]] | None = None
+
+    async def retract_documents(self, document_ids: list[str]) -> list[str]:
+        """Return the IDs that were never stored, once the ledger holds `document_ids`."""
+        if not 0 < len(document_ids) <= MAX_GROUPED_REQUEST_IDS:
+            unknown_ids = await self._commit_group(document_ids)
+        else:
+            if self._open_group is None:
+                group_ids: list[str] = []
+                self._open_group = group_ids, asyncio.create_task(self._commit_group(group_ids))
+            group_ids, commit = self._open_group
+            group_ids += document_ids
+            unknown_ids = await commit
+        return [item for item in dict.fromkeys(document_ids) if item in unknown_ids]
+
+    async def _run_exclusively(self, function: Callable[[], T]) -> T:
+        async with self._commit_lock:
+            return await asyncio.to_thread(function)
+
+    async def _commit_group(self, document_ids: list[str]) -> set[str]:
+        async with self._commit_lock:
+            if self._open_group and self._open_group[0] is document_ids:
+                self._open_group = None
+        parts = []
+        for part in _split_ids(document_ids):
+            expand_part = partial(self._collection.expand_retraction, part)
+            parts.append((part, await self._run_exclusively(expand_part)))
+        items = [item for _, expansion in parts for item in expansion.items]
+        covered_ids = set(decode_items(items)[0])
+        items += [item for item in document_ids if item not in covered_ids]
+        try:
+            await self._ledger.append_entries([Retraction(tuple(items))])
+        except RefusalError:
+            if self._ledger.recovered.is_set():  # The append continues in the background.
+                await self._commit_parts(parts)
+            raise
+        unknown_ids = await self._commit_parts(parts)
+        for part, expansion in parts:  # An import may have corrected a document meanwhile.
+            if expansion.snapshots[0] is not expansion.snapshots[-1]:
+                items = await asyncio.to_thread(self._collection.list_late_items, part, expansion)
+                if items:
+                    await self._commit_group(items)
+        return unknown_ids
+
+    async def _commit_parts(self, parts: list[tuple[list[str], Expansion]]) -> set[str]:
+        """A part whose write fails is still in effect, so the later ones are applied too."""
+        unknown_ids: set[str] = set()
+        errors = []
+        for part in parts:
+            try:
+                commit_part = partial(self._collection.retract_documents, *part)
+                unknown_ids.update(await self._run_exclusively(commit_part))
+            except FedanswerError as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+        return unknown_ids

@@ -1,0 +1,1 @@
+"""A silo's connections to coordinators and enclaves."""

@@ -1,0 +1,1 @@
+"""The path from a batch to its reply: checks, budgets and the release log."""

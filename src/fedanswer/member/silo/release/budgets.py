@@ -1,0 +1,229 @@
+"""A silo's two daily budgets: released passages, and lookups of masked values. Sans-IO."""
+
+import threading
+from collections.abc import Sequence
+from itertools import starmap
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.search import Search
+from fedanswer.member.silo.ledger.entries import Reservation
+from fedanswer.member.silo.release.batches import ReceivedBatch
+from fedanswer.member.silo.release.calls import Call, Charge, Payment, RecentCalls
+from fedanswer.member.silo.release.quota import Quota, TopUp
+
+_LOOKUP_REFUSALS = {Outcome.LIMIT_EXCEEDED: Outcome.LOOKUP_LIMIT_EXCEEDED}
+
+
+class CombinedTopUp(NamedTuple):
+    """`entries` to append to the ledger before `Budgets.commit_top_up`."""
+
+    entries: list[Reservation]
+    top_ups: list[tuple[Quota, TopUp]]
+
+
+class Budgets:
+    """Both quotas of one boot. Only `charge_findings` and `is_reserved` are thread-safe.
+
+    The member sets the passage limits, and the policy the lookup limits.
+    """
+
+    def __init__(
+        self,
+        boot_key: bytes,
+        history: Sequence[Reservation],
+        *,
+        investigator_limit: int,
+        member_limit: int,
+        chain: PolicyChain,
+        now_s: float,
+    ) -> None:
+        self._boot_key = boot_key
+        self._chain = chain
+        self._lock = threading.Lock()  # Of `_recent_calls`, and of the charges in it.
+        self._recent_calls = RecentCalls()
+        self._passages = Quota(
+            boot_key,
+            history,
+            investigator_limit=investigator_limit,
+            member_limit=member_limit,
+            top_k=chain.current.top_k,
+            now_s=now_s,
+        )
+        self._lookup_history = [entry for entry in history if entry.budget == "lookups"]
+        self._unwritten_entries: list[Reservation] = []
+        self._open_lookup_quota(now_s)
+        self.add_askers = self._passages.add_askers
+        self.has_crashed = self._passages.has_crashed
+        # Appending a name to the lookups' ledger would reveal its first lookup.
+        self.pop_new_accounts = self._passages.pop_new_accounts
+        self.get_usage = self._passages.get_usage
+
+    @property
+    def is_top_up_due(self) -> bool:
+        return self._passages.is_top_up_due or self._lookups.is_top_up_due
+
+    @property
+    def has_new_accounts(self) -> bool:
+        return self._passages.has_new_accounts
+
+    def is_forfeited(self, now_s: float) -> bool:
+        return self._passages.is_forfeited(now_s, self._chain.current.top_k)
+
+    def get_lookup_usage(self, now_s: float) -> dict[str, int]:
+        """Return the lookups that count against each investigator's limit today."""
+        return self._lookups.get_usage(now_s)
+
+    def admit_batch(
+        self, batch: ReceivedBatch, search: Search, monotonic_s: float
+    ) -> Charge | None:
+        """Charge the lookups of `batch`, hit or miss, and limit `search` to what the budgets allow.
+
+        A query is refused unless its plan's worst case remains. A repeated call is checked only
+        after its search, since it may be free. Return None if `Quota.admit_batch` does.
+        """
+        max_counts = search.copy_counts("max_finding_counts")
+        lookup_counts = search.copy_counts("lookup_counts")
+        shape_counts = search.copy_counts("shape_lookup_counts")
+        with self._lock:
+            self._review_lookup_limits(batch.timestamp_s)
+            charge = Charge(batch, monotonic_s, shape_counts)
+            self._recent_calls.add_attempts(charge)
+            for index in charge.repeat_indexes:
+                max_counts[index] = lookup_counts[index] = shape_counts[index] = 0
+            passages = self._passages.admit_batch(batch.timestamp_s, batch.askers, max_counts)
+            if passages is None:
+                return None
+            charge.admissions = [(self._passages, passages)]
+            if not search.get_scalar("total_lookup_count"):
+                # Every batch opens the day, so that the day's first lookup causes no append.
+                self._lookups.request_days(batch.timestamp_s)
+            elif not self._charge_lookups(charge, lookup_counts):
+                return None
+            for index in charge.repeat_indexes:
+                shape_counts[index] = charge.calls[index].get_shape_count()
+        search.restrict_queries(passages.refusals, shape_counts)
+        return charge
+
+    def charge_findings(
+        self, charge: Charge, search: Search, monotonic_s: float
+    ) -> dict[int, Outcome]:
+        """Charge a passage for each finding, and return the queries that must release nothing."""
+        counts, (quota, admission) = search.copy_counts("finding_counts"), charge.admissions[0]
+        with self._lock:
+            charge.findings = search.copy_findings()
+            charge.texts = search.copy_bytes("texts", "text_size")
+            calls = [item for item in charge.calls.items() if item[0] not in admission.refusals]
+            for index, _ in calls:  # The first attempt too, since another may have finished sooner.
+                charge.refund_queries([index])
+                counts[index] = admission.max_counts[index] = 0
+            refusals = quota.charge_batch(admission, counts)
+            for index, call in calls:
+                if refusal := self._charge_attempt(charge, search, index, call, monotonic_s):
+                    refusals[index] = refusal
+            charge.charged_at_s = monotonic_s
+        return refusals
+
+    def is_reserved(self, charge: Charge) -> bool:
+        """Return whether the ledger covers `charge`, so that its reply may leave."""
+        admissions = list(charge.admissions)
+        for payment in list(charge.payments.values()):
+            admissions += payment.admissions
+        return all(starmap(Quota.is_reserved, admissions))
+
+    def refund_batch(self, charge: Charge) -> None:
+        """Return the charges of a reply that will never be sent, unless a repeat relies on them."""
+        with self._lock:
+            charge.charged_at_s = None
+            indexes = range(len(charge.shape_counts))
+            charge.refund_queries([index for index in indexes if index not in charge.payments])
+            for payment in charge.payments.values():
+                payment.remove_attempt()
+
+    def create_top_up(self) -> CombinedTopUp | None:
+        """Return the reservations that are due. Commit one top-up before creating the next."""
+        combined = CombinedTopUp(self._unwritten_entries, [])
+        self._unwritten_entries = []
+        for quota in (self._passages, self._lookups):
+            if top_up := quota.create_top_up():
+                combined.entries.extend(top_up.entries)
+                combined.top_ups.append((quota, top_up))
+        return combined if combined.entries else None
+
+    def commit_top_up(self, combined: CombinedTopUp) -> None:
+        """Record that a majority of stores holds all of `combined.entries`."""
+        for quota, top_up in combined.top_ups:
+            quota.commit_top_up(top_up)
+
+    def close(self) -> list[Reservation]:
+        """End all charging, and return the exact counts."""
+        return self._passages.close() + self._unwritten_entries + self._lookups.close()
+
+    def _charge_lookups(self, charge: Charge, counts: Array) -> bool:
+        """Charge `counts` and the shape counts that fit. Return False if the day is not open."""
+        for index in charge.refusals:
+            counts[index] = charge.shape_counts[index] = 0
+        admission = self._lookups.admit_batch(charge.batch.timestamp_s, charge.batch.askers, counts)
+        if admission is None:
+            return False
+        for index in admission.refusals:  # They must not make a top-up due.
+            counts[index] = 0
+        refusals = self._lookups.charge_batch(admission, counts.copy(), charge.shape_counts)
+        for index, refusal in refusals.items():
+            charge.refusals[index] = _LOOKUP_REFUSALS.get(refusal, refusal)
+        charge.admissions = [*charge.admissions, (self._lookups, admission)]
+        return True
+
+    def _charge_attempt(
+        self, charge: Charge, search: Search, index: int, call: Call, monotonic_s: float
+    ) -> Outcome | None:
+        """Waive or charge one of several attempts of `call`, or return why it is refused."""
+        batch, result = charge.batch, charge.get_result(index)
+        if call.payment and call.payment.add_attempt(result, monotonic_s, batch.is_resent):
+            charge.payments[index] = call.payment
+            charge.waived_indexes += bytes([index])
+            return None
+        payment, askers = Payment([], 0, result, monotonic_s), [batch.list_askers()[index]]
+        lookup_count = search.get_field("lookup_counts")[index] + charge.shape_counts[index]
+        max_count = search.get_field("max_finding_counts")[index]
+        for quota, counts, renamed_refusals in (
+            (self._lookups, (lookup_count, lookup_count), _LOOKUP_REFUSALS),
+            (self._passages, (max_count, search.get_field("finding_counts")[index]), {}),
+        ):
+            columns = np.array(counts, np.int64)
+            admission = quota.admit_batch(batch.timestamp_s, askers, columns[:1])
+            refusals = quota.charge_batch(admission, columns[1:]) if admission else {}
+            if admission is None or refusals:
+                payment.remove_attempt()
+                refusal = refusals.get(0, Outcome.EXPIRED)
+                return renamed_refusals.get(refusal, refusal)
+            payment.admissions.append((quota, admission))
+        charge.payments[index] = call.payment = payment
+        return None
+
+    def _review_lookup_limits(self, now_s: float) -> None:
+        if self._lookup_limits != self._get_lookup_limits():
+            # As in a clean restart, exact counts replace the blocks of the old limits.
+            entries = self._lookups.close()
+            self._lookup_history += entries
+            self._unwritten_entries += entries
+            self._open_lookup_quota(now_s)
+
+    def _get_lookup_limits(self) -> tuple[int, int]:
+        policy = self._chain.current
+        return policy.investigator_lookup_limit, policy.member_lookup_limit
+
+    def _open_lookup_quota(self, now_s: float) -> None:
+        self._lookup_limits = self._get_lookup_limits()
+        self._lookups = Quota(
+            self._boot_key + self._chain.version.to_bytes(4),
+            self._lookup_history,
+            budget="lookups",
+            investigator_limit=self._lookup_limits[0],
+            member_limit=self._lookup_limits[1],
+            now_s=now_s,
+        )

@@ -1,0 +1,396 @@
+"""The path of a batch through the silo.
+
+    event loop      check, admit, charge lookups
+    worker thread   search, recheck retractions, charge findings
+    event loop      wait for a top-up, only if the batch passes a reservation
+    worker thread   write the release log
+    event loop      recheck the policy, send
+
+Cheap batches run entirely on the event loop (see `InlineBudget`). Those that wait together form a
+group with one log write, so a silo that is behind pays less for each. Every batch gets one reply of
+the same size, whatever happens to it.
+"""
+
+import asyncio
+import os
+import resource
+import time
+from bisect import bisect_left
+from collections import Counter, deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from fedanswer.common.logs import log_error
+from fedanswer.common.network.links import Link
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
+from fedanswer.common.protocol.grades import SiloFlag
+from fedanswer.member.index.search import Search
+from fedanswer.member.silo.record_log import RecordLog
+from fedanswer.member.silo.release.batch_queue import BatchQueue
+from fedanswer.member.silo.release.batches import ReceivedBatch
+from fedanswer.member.silo.release.budgets import Budgets
+from fedanswer.member.silo.release.calls import Charge
+from fedanswer.member.silo.release.gate import Gate
+from fedanswer.member.silo.release.inline_budget import (
+    MAX_DURATION_S,
+    MAX_WORK,
+    InlineBudget,
+    estimate_reading_work,
+    estimate_work,
+)
+from fedanswer.member.silo.release.log import ReleaseRecord
+from fedanswer.member.silo.release.page_history import PageHistory
+from fedanswer.member.silo.release.run_clock import RunClock
+from fedanswer.member.storage.collection import Collection
+
+# The kernel shares the CPUs between this many batches, so that a costly one delays no other.
+WORKER_THREAD_COUNT = max(8, len(os.sched_getaffinity(0)))
+MAX_UNSENT_BYTES = 8 * 2**20
+POLL_INTERVAL_S = 0.001
+ERROR_LOG_INTERVAL_S = 10.0
+# The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
+MAX_PADDED_QUERIES = 4
+PADDED_SEARCH_S = 0.001
+STAGES = ("arrival", "queue", "search", "reservation", "release", "total")
+# The first bucket hides the microseconds that a match adds (docs/threat-model.md).
+DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
+
+
+@dataclass(slots=True, eq=False)
+class _Job:
+    link: Link
+    measurement: str
+    batch: ReceivedBatch
+    search: Search
+    deadline_s: float
+    column_count: int
+    charge: Charge
+    received_at_s: float
+    stage_start_s: float
+    is_acknowledged: bool = False
+    is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
+    record: bytes = b""  # The ReleaseRecord, once the reply is charged.
+    work: int = 0
+    outcome: Outcome | None = None  # None after its turn if it waits for a top-up.
+
+
+def _sleep_until(monotonic_s: float) -> None:
+    if (delay_s := monotonic_s - time.monotonic()) > 0:
+        time.sleep(delay_s)
+
+
+class Releaser:
+    """Answers batches. Call its methods on the event loop, and set `quota` before `gate` opens."""
+
+    quota: Budgets
+
+    def __init__(
+        self,
+        collection: Collection,
+        release_log: RecordLog,
+        gate: Gate,
+        inline_budget: InlineBudget,
+        max_queued_batches: int,
+        handle_quota_change: Callable[[], None],
+    ) -> None:
+        self.query_counts: Counter[str] = Counter()  # By what happened to the whole batch.
+        self.duration_counts = {stage: [0] * (len(DURATION_BUCKETS_S) + 1) for stage in STAGES}
+        self.last_error: Exception | None = None  # Cleared by the next release.
+        self.failed_search_count = 0  # Since the last search that succeeded.
+        self._collection = collection
+        self._release_log = release_log
+        self._gate = gate
+        self._max_queued_batches = max_queued_batches
+        self._handle_quota_change = handle_quota_change
+        self._loop = asyncio.get_running_loop()
+        self._workers = ThreadPoolExecutor(WORKER_THREAD_COUNT, "release")
+        self._inline_budget = inline_budget
+        self._run_clock = RunClock()
+        self._page_history = PageHistory()
+        self._jobs: set[_Job] = set()
+        self._unreserved_jobs: deque[_Job] = deque()
+        self._inline_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
+        self._thread_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
+        self._major_fault_count = 0
+        self._error_logged_s = -ERROR_LOG_INTERVAL_S
+
+    @property
+    def pending_batch_count(self) -> int:
+        return len(self._jobs)
+
+    def handle_batch(
+        self, link: Link, measurement: str, batch: ReceivedBatch, search: Search
+    ) -> None:
+        now_s, monotonic_s = time.time(), time.monotonic()
+        if rejection := self._gate.find_rejection(batch, now_s, monotonic_s):
+            return self._send_blank_reply(link, batch, search, rejection)
+        deadline_s = self._gate.get_deadline(batch, now_s, monotonic_s)
+        if not deadline_s > monotonic_s:
+            return self._send_blank_reply(link, batch, search, Outcome.EXPIRED)
+        if link.queued_bytes > MAX_UNSENT_BYTES:
+            return self._send_blank_reply(link, batch, search, Outcome.OVERLOADED)
+        charge = self.quota.admit_batch(batch, search, monotonic_s)
+        if charge is None:
+            return self._send_blank_reply(link, batch, search, Outcome.EXPIRED)
+        column_count = search.get_parameter("term_count") + search.get_parameter("subject_count")
+        job = _Job(
+            link,
+            measurement,
+            batch,
+            search,
+            deadline_s,
+            column_count,
+            charge,
+            monotonic_s,
+            monotonic_s,
+        )
+        self._jobs.add(job)
+        return self._enqueue_job(job)
+
+    def resume_reserved_jobs(self) -> None:
+        """Call this after each committed top-up."""
+        for job in list(self._unreserved_jobs):
+            if self.quota.is_reserved(job.charge):
+                self._unreserved_jobs.remove(job)
+                self._enqueue_job(job)
+
+    async def wait_for_releases(self) -> None:
+        """Return once every reply that passed its last check before this call has been sent.
+
+        So nothing leaves the silo after it has acknowledged a retraction or a pause.
+        """
+        releasing_jobs = {job for job in self._jobs if job.is_releasing}
+        while not releasing_jobs.isdisjoint(self._jobs):
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def close(self) -> None:
+        """Finish the admitted batches that can still meet their deadlines. Close `gate` first."""
+        while any(job.deadline_s > time.monotonic() for job in self._jobs):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        for job in list(self._unreserved_jobs):
+            self._expire_unreserved_job(job)
+        self._run_clock.close()
+        await asyncio.to_thread(self._workers.shutdown)
+
+    def _enqueue_job(self, job: _Job) -> None:
+        passage_count = self._collection.passage_count
+        job.work = estimate_work(passage_count, job.column_count)
+        job.work += estimate_reading_work(
+            job.search.get_parameter("plan_size"), job.search.query_count
+        )
+        # A large index's backlog needs several cores.
+        backlog_work = len(self._inline_queue.jobs) * passage_count * job.column_count
+        if not self._inline_budget.admit_work(job.work + backlog_work, time.monotonic()):
+            self._submit_job(job)
+            return
+        if not self._inline_queue.jobs:  # The loop first reads the other links.
+            self._loop.call_soon(self._run_inline_group)
+        if shed_job := self._inline_queue.add_job(job):
+            self._finish_job(shed_job, Outcome.OVERLOADED)
+
+    def _submit_job(self, job: _Job) -> None:
+        self._acknowledge_batch(job)
+        if shed_job := self._thread_queue.add_job(job):
+            self._finish_job(shed_job, Outcome.OVERLOADED)
+        else:
+            self._workers.submit(self._run_threaded_group)
+
+    def _run_inline_group(self) -> None:
+        queue = self._inline_queue
+        jobs = self._run_next_group(queue)
+        if queue.jobs and self._inline_budget.admit_work(0, time.monotonic()):
+            self._loop.call_soon(self._run_inline_group)
+            for job in queue.jobs:
+                self._acknowledge_batch(job)
+        else:
+            for job in [queue.jobs.popleft() for _ in range(len(queue.jobs))]:
+                self._submit_job(job)
+        self._finish_jobs(jobs)
+
+    def _finish_jobs(self, jobs: list[_Job]) -> None:
+        for job in jobs:
+            self._finish_job(job, job.outcome)
+
+    def _acknowledge_batch(self, job: _Job) -> None:
+        if not job.is_acknowledged:
+            job.is_acknowledged = True
+            job.link.send(FanoutKind.ACKNOWLEDGMENT, REPLY_HEADER.pack(job.batch.batch_id))
+
+    def _expire_unreserved_job(self, job: _Job) -> None:
+        if job in self._unreserved_jobs:
+            self._unreserved_jobs.remove(job)
+            self._finish_job(job, Outcome.EXPIRED)
+
+    def _finish_job(self, job: _Job, result: Outcome | None) -> None:
+        """Send the reply. If `result` is None, hold the job until its top-up or its deadline."""
+        if result is None:
+            self._unreserved_jobs.append(job)
+            job.is_acknowledged = True
+            job.link.send(FanoutKind.DEFERRAL, REPLY_HEADER.pack(job.batch.batch_id))
+            if len(self._unreserved_jobs) > self._max_queued_batches:
+                self._finish_job(self._unreserved_jobs.popleft(), Outcome.OVERLOADED)
+            timeout_s = job.deadline_s - time.monotonic()
+            self._loop.call_later(timeout_s, self._expire_unreserved_job, job)
+            self.resume_reserved_jobs()
+        else:
+            if not self._gate.is_authorized(job.batch, time.time(), time.monotonic()):
+                result = Outcome.POLICY_MISMATCH
+            self._jobs.discard(job)
+            if result is Outcome.CONTRIBUTED:
+                self.query_counts["searched"] += job.search.query_count
+                job.link.send(FanoutKind.REPLY, job.search.encode_reply(job.batch.batch_id))
+            else:
+                self.quota.refund_batch(job.charge)
+                self._send_blank_reply(job.link, job.batch, job.search, result)
+            self.record_duration("total", time.monotonic() - job.received_at_s)
+        self._handle_quota_change()
+
+    def _send_blank_reply(
+        self, link: Link, batch: ReceivedBatch, search: Search, outcome: Outcome
+    ) -> None:
+        self.query_counts[outcome.name.lower()] += search.query_count
+        link.send(FanoutKind.REPLY, search.encode_blank_reply(batch.batch_id, outcome))
+
+    # The remaining methods may run on worker threads.
+
+    def _run_threaded_group(self) -> None:
+        if jobs := self._run_next_group(self._thread_queue):
+            self._loop.call_soon_threadsafe(self._finish_jobs, jobs)
+
+    def _run_next_group(self, queue: BatchQueue[_Job]) -> list[_Job]:
+        """Return the jobs that left `queue`, each with its `outcome`."""
+        start_s, initial_cpu_s = time.monotonic(), time.thread_time()
+        expired, group = queue.pop_jobs(start_s, self._inline_budget.last_duration_s)
+        for job in expired:
+            job.outcome = Outcome.EXPIRED
+        try:
+            if group:
+                self._run_group(group, start_s, initial_cpu_s)
+        except Exception as error:  # A job that never ends would block `wait_for_releases`.
+            for job in group:
+                job.outcome = self._report_error(error)
+        return expired + group
+
+    def _run_group(self, group: list[_Job], start_s: float, initial_cpu_s: float) -> None:
+        searched_count = 0
+        for job in group:
+            searched_count += 0 if job.record else job.search.query_count
+            job.outcome = self._prepare_reply(job)
+        if 0 < searched_count <= MAX_PADDED_QUERIES:
+            _sleep_until(start_s + PADDED_SEARCH_S)
+        cpu_s, write_start_s = time.thread_time() - initial_cpu_s, time.monotonic()
+        tick_count = self._run_clock.tick_count
+        self._release_replies([job for job in group if job.outcome is Outcome.CONTRIBUTED])
+        end_s = time.monotonic()
+        # A pause or a CPU quota must not look like costly work, but reads from the disk must.
+        is_disk_bound = write_start_s - start_s > MAX_DURATION_S and self._has_new_major_faults()
+        search_s = write_start_s - start_s if is_disk_bound else cpu_s
+        write_s = self._run_clock.subtract_stops(end_s - write_start_s, tick_count)
+        write_s = self._inline_budget.estimate_write_s(write_s)
+        self._inline_budget.record_duration(search_s + write_s, end_s)
+
+    def _has_new_major_faults(self) -> bool:
+        count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+        previous_count, self._major_fault_count = self._major_fault_count, count
+        return count > previous_count
+
+    def _prepare_reply(self, job: _Job) -> Outcome | None:
+        """Search and charge `job`. Return CONTRIBUTED if it can be logged and sent."""
+        if job.record:
+            self._end_stage(job, "reservation")
+            return Outcome.CONTRIBUTED
+        self._end_stage(job, "queue")
+        if job.stage_start_s >= job.deadline_s:
+            return Outcome.EXPIRED
+        try:
+            self._search_plans(job)
+            self._charge_reply(job)
+        except Exception as error:
+            self.failed_search_count += 1
+            return self._report_error(error)
+        self.failed_search_count = 0
+        self._end_stage(job, "search")
+        if self.quota.is_reserved(job.charge):
+            return Outcome.CONTRIBUTED
+        return None if job.stage_start_s < job.deadline_s else Outcome.EXPIRED
+
+    def _report_error(self, error: Exception) -> Outcome:
+        self.last_error = error
+        if (now_s := time.monotonic()) - self._error_logged_s > ERROR_LOG_INTERVAL_S:
+            self._error_logged_s = now_s
+            log_error("batch_failed", error)
+        return Outcome.FAILED
+
+    def record_duration(self, stage: str, duration_s: float) -> None:
+        self.duration_counts[stage][bisect_left(DURATION_BUCKETS_S, duration_s)] += 1
+
+    def _end_stage(self, job: _Job, stage: str) -> None:
+        now_s = time.monotonic()
+        self.record_duration(stage, now_s - job.stage_start_s)
+        job.stage_start_s = now_s
+
+    def _search_plans(self, job: _Job) -> None:
+        collection = self._collection
+        retraction_version = collection.retraction_version
+        for query_index in self._refuse_blocked_queries(job):
+            job.search.get_field("is_active")[query_index] = False
+        collection.run_search(job.search, job.deadline_s)
+        job.is_releasing = True
+        self._refuse_blocked_queries(job)  # A block can be acknowledged during the search.
+        if collection.retraction_version != retraction_version:
+            collection.remove_retracted(job.search)
+        self._page_history.compare_pages(job.batch.page_keys, job.search)
+        if self._gate.has_stale_source:
+            job.search.get_field("silo_flags")[...] |= SiloFlag.STALE.value
+
+    def _refuse_blocked_queries(self, job: _Job) -> list[int]:
+        """Refuse the queries of blocked members, and return their indexes."""
+        members = self._gate.blocked_members
+        askers = job.batch.list_askers() if members else ()
+        indexes = [i for i, asker in enumerate(askers) if asker.partition("/")[0] in members]
+        job.charge.refusals.update(dict.fromkeys(indexes, Outcome.BLOCKED))
+        return indexes
+
+    def _charge_reply(self, job: _Job) -> None:
+        batch, search = job.batch, job.search
+        if refusals := self.quota.charge_findings(job.charge, search, time.monotonic()):
+            search.clear_queries(refusals)
+        self._page_history.add_pages(batch.page_keys, search)
+        record = ReleaseRecord(
+            format_version=2,
+            timestamp_s=batch.timestamp_s,
+            policy_version=batch.policy_version,
+            measurement=job.measurement,
+            askers=batch.askers,  # type: ignore[arg-type]
+            purposes=batch.purposes,  # type: ignore[arg-type]
+            outcomes=bytes(search.copy_bytes("outcomes", "query_count")),
+            batch_key=batch.batch_key,
+            findings=bytes(search.copy_findings()),
+            waived_indexes=job.charge.waived_indexes,
+        )
+        job.record = encode_message(record)
+
+    def _release_replies(self, jobs: list[_Job]) -> None:
+        """Log `jobs` with one write, or change their outcomes."""
+        logged_jobs = []
+        for job in jobs:
+            if job.link.closed.is_set():
+                job.outcome = Outcome.EXPIRED
+            elif self._gate.is_paused:
+                job.outcome = Outcome.PAUSED
+            else:
+                logged_jobs.append(job)
+        if not logged_jobs:
+            return
+        try:
+            self._release_log.append_records([job.record for job in logged_jobs])
+        except Exception as error:
+            for job in logged_jobs:
+                job.outcome = self._report_error(error)
+        else:
+            self.last_error = None
+            for job in logged_jobs:
+                self._end_stage(job, "release")

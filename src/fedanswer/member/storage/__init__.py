@@ -1,0 +1,1 @@
+"""A collection on disk: its segments' lifecycle, catalog and retractions."""

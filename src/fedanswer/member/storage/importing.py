@@ -1,0 +1,147 @@
+"""Runs writes: analysis in this process or in workers, and commits in the caller's order."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import nullcontext
+from itertools import compress
+from typing import Protocol, TypeVar
+
+import msgspec
+import numpy as np
+
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.records import COMPRESSION_THRESHOLD_BYTES
+from fedanswer.member.index.segment import Segment
+from fedanswer.member.index.types import NO_VERSION, ImportBatch, ImportCounts
+from fedanswer.member.storage.building import compute_digests
+from fedanswer.member.storage.store import DocumentStore, WritePlan, report_storage_errors
+from fedanswer.member.storage.workers import WorkerPool, build_segments
+
+T_co = TypeVar("T_co", covariant=True)
+
+# A larger document can hold the GIL long enough to delay searches, so a worker analyzes it.
+MAX_IN_PROCESS_DOCUMENT_BYTES = 64 << 10
+
+
+class BatchWriter(Protocol[T_co]):
+    """Decides what one batch writes. Up to `max_in_process_bytes` are analyzed in this process."""
+
+    max_in_process_bytes: float
+
+    def plan_write(self) -> WritePlan: ...
+
+    def commit_write(self, segments: Sequence[Segment]) -> T_co | None:
+        """Commit the last plan, or return None if it is stale."""
+
+
+class Importer:
+    """Writes batches to `store`. `wait_for_merges` blocks while merging is too far behind."""
+
+    def __init__(
+        self, store: DocumentStore, workers: WorkerPool, wait_for_merges: Callable[[], None]
+    ) -> None:
+        self._store, self._workers, self._wait_for_merges = store, workers, wait_for_merges
+
+    @report_storage_errors()
+    def run_writer(
+        self,
+        writer: BatchWriter[T_co],
+        process_count: int = 1,
+        predecessor: Future[T_co] | None = None,
+    ) -> T_co:
+        """Analyze the plan of `writer`, and commit it if `predecessor` succeeds."""
+        while True:
+            self._wait_for_merges()
+            plan = writer.plan_write()
+            with self._store.stage_segments() as segments:
+                segments.extend(
+                    self._build_segments(plan, writer.max_in_process_bytes, process_count)
+                )
+                if predecessor:
+                    predecessor.result()
+                if (result := writer.commit_write(segments)) is not None:
+                    return result
+
+    def run_writers(
+        self, writers: Iterable[BatchWriter[T_co]], process_count: int
+    ) -> Iterator[T_co]:
+        """Yield each result. A writer commits without waiting for the next one to be produced."""
+        max_pending_count = process_count + 1 + process_count // 2
+        pending: deque[Future[T_co]] = deque()
+        with ThreadPoolExecutor(max_pending_count, "import") as threads:
+            for writer in writers:
+                predecessor = pending[-1] if pending else None
+                pending.append(threads.submit(self.run_writer, writer, process_count, predecessor))
+                while pending and (len(pending) == max_pending_count or pending[0].done()):
+                    yield pending.popleft().result()
+            while pending:
+                yield pending.popleft().result()
+
+    def _build_segments(
+        self, plan: WritePlan, max_in_process_bytes: float, process_count: int
+    ) -> Iterator[Segment]:
+        sizes = list(map(len, plan.encoded))
+        record_bytes = self._store.snapshot.record_bytes + 2 * sum(sizes)
+        is_compressed = record_bytes > COMPRESSION_THRESHOLD_BYTES
+        is_large = sum(sizes) > max_in_process_bytes
+        is_large |= max(sizes, default=0) > MAX_IN_PROCESS_DOCUMENT_BYTES
+        with self._workers.acquire_executor(process_count) if is_large else nullcontext() as pool:
+            builder = self._store.builder
+            yield from build_segments(builder, plan.encoded, plan.references, is_compressed, pool)
+
+
+class DocumentWriter:
+    """Stores the documents of `batch` as they are, except for those with retracted IDs."""
+
+    def __init__(self, store: DocumentStore, batch: ImportBatch, max_in_process_bytes: float):
+        self.max_in_process_bytes = max_in_process_bytes
+        self._store, self._batch = store, batch
+
+    def plan_write(self) -> WritePlan:
+        store, documents = self._store, decode_documents(self._batch.documents)
+        latest = {document.id: document for document in documents}
+        encoded = list(map(msgspec.msgpack.Encoder().encode, latest.values()))
+        references = pack_references(map(store.get_reference, latest))
+        version, stored_digests = (
+            store.retraction_version,
+            store.find_digests(store.snapshot, references),
+        )
+        self._is_retracted = store.retractions.find_blocked(references)
+        self._is_changed = (stored_digests != compute_digests(encoded)) & ~self._is_retracted
+        self._repeated_count = len(documents) - len(latest)
+        self._plan = WritePlan(
+            list(compress(encoded, self._is_changed.tolist())),
+            references[self._is_changed],
+            references,
+            stored_digests,
+            version,
+            lambda: np.zeros(self._is_changed.sum(), np.bool_),
+        )
+        return self._plan
+
+    def commit_write(self, segments: Sequence[Segment]) -> ImportCounts | None:
+        plan, is_changed = self._plan, self._is_changed
+        is_selected = np.ones(len(plan.encoded), np.bool_)
+        is_blocked = self._store.commit_write(plan, segments, is_selected, self._batch.token)
+        if is_blocked is None:
+            return None
+        was_stored = plan.read_digests[is_changed] != NO_VERSION
+        return ImportCounts(
+            added_count=int((~is_blocked & ~was_stored).sum()),
+            updated_count=int((~is_blocked & was_stored).sum()) + self._repeated_count,
+            unchanged_count=int((~is_changed & ~self._is_retracted).sum()),
+            retracted_count=int(self._is_retracted.sum() + is_blocked.sum()),
+        )
+
+
+def decode_documents(encoded: Sequence[Document] | bytes) -> list[Document]:
+    """Return a batch's valid documents. Constructing a `Document` does not check its limits."""
+    try:
+        if not isinstance(encoded, bytes):
+            encoded = msgspec.msgpack.encode(list(encoded))
+        return msgspec.msgpack.decode(encoded, type=list[Document])
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise UsageError("invalid_document", f"The batch was not imported: {error}") from None
