@@ -3,7 +3,6 @@
 import asyncio
 import math
 import time
-from contextlib import suppress
 
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.saved_ranges import KnownRanges, RangeSet, SavedRange
@@ -31,19 +30,25 @@ class RangeKeeper:
             self._changed.set()
 
     async def store_forever(self) -> None:
+        writes: list[asyncio.Task[None]] = []  # The latest, which a cancellation must not overtake.
         try:
             while await self._changed.wait():
-                self._changed.clear()
-                try:
-                    await asyncio.to_thread(self._trust.write_saved_ranges, self.get_known_ranges())
-                except OSError as error:
-                    log_error("trust_write_failed", error)
-                    self._changed.set()
+                writes = [asyncio.create_task(self._store_ranges())]
+                await asyncio.wait(writes)
                 await asyncio.sleep(WRITE_INTERVAL_S)
         finally:
+            await asyncio.gather(*writes)
             if self._changed.is_set():
-                with suppress(OSError):
-                    self._trust.write_saved_ranges(self.get_known_ranges())
+                await self._store_ranges()
+
+    async def _store_ranges(self) -> None:
+        known = self.get_known_ranges()
+        self._changed.clear()
+        try:
+            await asyncio.to_thread(self._trust.write_saved_ranges, known)
+        except Exception as error:
+            log_error("trust_write_failed", error)
+            self._changed.set()
 
     def _find_earlier_loss(self) -> int:
         """No range shows what the stores lost before the first one, as under release 0.4.0.
