@@ -94,7 +94,18 @@ def test_condition_without_a_number_or_pronoun_is_reported(question):
     assert list_notices(question)
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
-def test_range_of_accounts_is_searched_or_reported():
-    query = parse_text("Who has seen accounts 5501288170 through 5501288179?")
-    assert query.not_searched or len(query.subjects) == 10
+@pytest.mark.parametrize(
+    ("text", "expected_words"),
+    [
+        ("accounts 5501288170 through 5501288179", ["through"]),
+        ("accounts 5501288170 to 5501288179", ["to"]),
+        ("accounts 55012-88170 thru 88179", ["thru"]),
+        ("phones 415-555-0130 through 415-555-0139", ["through"]),
+        ("wires from account 5501288170 to 5501288179", []),
+        ("account 5501288170 through 7731004599", []),
+        ("203.0.113.8 to 203.0.113.19", []),
+    ],
+)
+def test_range_of_numbers_is_reported(text, expected_words):
+    notices = parse_text(f"Who has seen {text}?").not_searched
+    assert [each.text for each in notices if "range" in each.reason] == expected_words

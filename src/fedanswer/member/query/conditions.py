@@ -23,6 +23,8 @@ _COMPARISON = re.compile(
     rf"|(?<![\w,.]){_NUMBER}(?:\+(?!\w)| (?:or|and) "
     r"(?:more|less|up|over|under|above|below|(?:high|low|great|larg|small|few)er)\b)"
 )
+_RANGE_END = re.compile(r"(?i) ?(?P<word>through|thru|to|\.\.\.?) ?(?P<last>[\w-]*\d)\b")
+_FROM = re.compile(r"(?i)\bfrom\b[^.?!]{0,30}\Z")
 _PRONOUNS = frozenset([*WORDS["personal"], "they", "them", "their"])
 _DEMONSTRATIVES = frozenset(["this", "that", "these", "those", "above"])
 _PARTIAL_KINDS = ("last_four", "card_last_four", "prefix", "ip_range")
@@ -50,6 +52,23 @@ def report_comparisons(question: Question, spans: list[Span]) -> list[Span]:
             question.add_notice(*match.span(), Reason.COMPARISON)
             spans = [span for span in spans if span not in inner]
     return spans
+
+
+def report_ranges(question: Question, spans: list[Span]) -> None:
+    """Give notice of the word between two numbers of one series: "5501288170 through 179"."""
+    for span in spans:
+        if span.is_name or span.kind in (*_PARTIAL_KINDS, "amount"):
+            continue
+        first = question.text[span.start : span.end]
+        if not (first[-1].isdigit() and (match := _RANGE_END.match(question.text, span.end))):
+            continue
+        last = match["last"]
+        is_series = len(last) <= len(first) // 2 or last.startswith(first[: len(first) // 2])
+        is_transfer = match["word"].lower() == "to" and _FROM.search(
+            question.text[max(span.start - 40, 0) : span.start]
+        )
+        if is_series and not is_transfer and (len(last) == len(first) or match["word"] != "to"):
+            question.add_notice(*match.span("word"), Reason.RANGE)
 
 
 def report_fragments(question: Question, spans: list[Span]) -> bool:

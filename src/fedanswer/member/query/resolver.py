@@ -19,7 +19,11 @@ from fedanswer.common.selection import (
 )
 from fedanswer.member.query import patterns
 from fedanswer.member.query.alternatives import report_remainder, select_alternatives
-from fedanswer.member.query.conditions import report_comparisons, report_missing_referent
+from fedanswer.member.query.conditions import (
+    report_comparisons,
+    report_missing_referent,
+    report_ranges,
+)
 from fedanswer.member.query.confidence import (
     is_pattern_requested,
     list_likely_spans,
@@ -68,6 +72,7 @@ def read_question(question: Question, today: date | None = None) -> Reading:
     spans = [span for span in spans if span.kind != "date"]
     since, until = resolve_periods(question, dates, spans) if dates else (None, None)
     spans = report_comparisons(question, spans)
+    report_ranges(question, spans)
     cues = OwnCues(question)
     withheld = withhold_private_spans(question, cues, spans)
     for span, reason in withheld.items():

@@ -53,6 +53,7 @@ class Reason(StrEnum):
     SETTING = f"It was read as a detail, and not as a party. {_SELECTION_HINT}"
     CASELESS = "It was read as words of the pattern. If it is a name, select it by its text."
     COMPARISON = "Amounts and counts are not compared, so records can match outside this bound."
+    RANGE = "Only the two ends of this range are searched. List the numbers, or ask for a prefix."
     NO_REFERENT = "The question does not say who or what this is, and each one is read alone."
     EVENT_DATE = 'The date of an event is no filter. For one, put "since" in the request.'
     UNREAD_DATE = "It was not read as a date, so it is no filter. Write a day, month or year."
