@@ -62,8 +62,11 @@ The tests of similarity and of repeated files were deleted with that code. Their
 
 One run of `benchmarks.snapshot` with 1M documents and 4 import processes, on 32 cores with a load average near 40: the first snapshot took 143 s, an unchanged one 31 s (0.22)
 and the next one 19 s (0.14). The target is 0.2. The silo grew by 533 MiB during the second, probably from the first one's merges, and by 42 MiB during the third.
-The client's parsing bounds an unchanged snapshot, so more import processes raise the ratio. A check that spares unmarked rows a query then took the client from 17 to 7 µs a row,
-under varying load; the whole benchmark was not repeated. Skipping a file by its digest was not built: it would omit the import's notices, and help no export that has one change.
+A check that spares unmarked rows a query then took the client from 17 to 7 µs a row, under varying load.
+Six later runs on 32 idle cores, with the default of 12 processes, missed the target: 0.21, 0.23, 0.25, 0.26, 0.29 and 0.29. At 150,000 documents, the client and the silo each spend
+9 to 10 µs of CPU time on an unchanged row, side by side, and no function of the reader dominates. So both must stop handling rows one by one.
+The silo grew by 0 to 972 MiB during a repeated snapshot. That probably comes from the first import's merges, and was not traced.
+Skipping a file by its digest was not built: it would omit the import's notices, and help no export that has one change.
 
 ## Limits that no fix can remove
 
