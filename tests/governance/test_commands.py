@@ -60,6 +60,9 @@ def test_first_policy_has_word_vectors_by_default():
         (["--signature-threshold=1"], "invalid_policy"),
         (["--quorum=0"], "invalid_policy"),
         (["--population=0"], "invalid_policy"),
+        (["--document-count=a=0"], "invalid_policy"),
+        (["--document-count=d=5"], "invalid_policy"),
+        (["--document-count=a"], "invalid_argument"),
         (["--word-vector-digest=abc"], "invalid_policy"),
         (["--new-storage-key"], "missing_option"),
         ([f"--approve-measurement={'b' * 96}", "--retire-old-code=2020-01-01"], "invalid_change"),
@@ -110,6 +113,22 @@ def test_search_setting_appears_in_the_difference(capsys, name, value):
     capsys.readouterr()
     invoke_command("policy", "propose", "next", chain=CHAIN_FILE, **{name: value})
     assert f"+ {name}: {value}\n" in capsys.readouterr().out
+
+
+def test_declared_sizes_accumulate_and_end_with_the_membership(capsys):
+    def apply_change(name, *flags):
+        invoke_command("policy", "propose", name, *flags, chain=CHAIN_FILE)
+        signatures = [sign_proposal(name, member) for member in "ab"]
+        invoke_command("policy", "apply", name, *signatures, chain=CHAIN_FILE)
+        chain = PolicyChain.read(CHAIN_FILE)
+        for member in "ab":
+            TrustDirectory(Path(member, "trust")).write_chain(chain)
+        return chain.current.member_sizes
+
+    assert PolicyChain.read(CHAIN_FILE).current.member_sizes == (1, 1, 1)
+    assert apply_change("second", "--document-count=a=900", "--document-count=c=7") == (900, 7, 7)
+    assert "+ member 'a' document_count: 900\n" in capsys.readouterr().out
+    assert apply_change("third", "--document-count=b=20", "--remove-member=c") == (900, 20)
 
 
 def test_chain_grows_only_with_a_majority_for_the_same_proposal():

@@ -51,6 +51,9 @@ AggregatorsOption = Annotated[
 PopulationOption = Annotated[
     int | None, Option(help="People in all silos' records, which decides how rare a name is.")
 ]
+DocumentCountsOption = Annotated[
+    list[str] | None, Option("--document-count", help="MEMBER=N: a member's declared size.")
+]
 WordVectorOption = Annotated[
     str | None, Option(help="SHA-256 of the word-vector model, or `none` for exact words only.")
 ]
@@ -66,6 +69,17 @@ def _select_values(**options: object) -> dict[str, object]:
     """Return the Policy fields that `options` set. The value `none` clears a field."""
     given = {name: value for name, value in options.items() if value is not None}
     return {name: None if value == "none" else value for name, value in given.items()}
+
+
+def _parse_document_counts(declarations: list[str] | None) -> dict[str, int]:
+    counts = {}
+    for declaration in declarations or ():
+        name, _, count = declaration.rpartition("=")
+        if not (name and count.isdecimal() and len(count) <= 12):
+            message = f"--document-count={declaration!r} is not MEMBER=N, with up to 12 digits"
+            raise UsageError("invalid_argument", message)
+        counts[name] = int(count)
+    return counts
 
 
 def _read_members(paths: list[Path] | None) -> list[Member]:
@@ -135,6 +149,7 @@ def propose_genesis(
     aggregators: AggregatorsOption = None,
     quorum: QuorumOption = None,
     population: PopulationOption = None,
+    document_counts: DocumentCountsOption = None,
     word_vector_digest: WordVectorOption = HUB_DIGEST,
     investigator_lookup_limit: LookupLimitOption = None,
     member_lookup_limit: LookupLimitOption = None,
@@ -148,6 +163,7 @@ def propose_genesis(
         enclave_addresses=_list_enclave_addresses(stores, aggregators, replicas),
         quorum=quorum,
         population=population,
+        document_counts=_parse_document_counts(document_counts),
         word_vector_digest=word_vector_digest,
         investigator_lookup_limit=investigator_lookup_limit,
         member_lookup_limit=member_lookup_limit,
@@ -190,6 +206,7 @@ def propose_changes(
     grace_period_ms: int | None = None,
     max_deadline_ms: int | None = None,
     population: PopulationOption = None,
+    document_counts: DocumentCountsOption = None,
     word_vector_digest: WordVectorOption = None,
     investigator_lookup_limit: LookupLimitOption = None,
     member_lookup_limit: LookupLimitOption = None,
@@ -234,6 +251,7 @@ def propose_changes(
         retired_at_s=retired_at_s,
         added_roots=list(map(_read_root, add_platform_root or ())),
         removed_roots=list(map(_read_root, remove_platform_root or ())),
+        document_counts=_parse_document_counts(document_counts),
         values=values,
     )
     policy = create_successor(chain, changes)

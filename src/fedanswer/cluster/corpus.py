@@ -65,13 +65,24 @@ def list_sources(corpus: Path) -> dict[str, list[Path]]:
     return dict(sorted(sources.items()))
 
 
-def estimate_population(layout: Layout, corpus: Path | None) -> int:
-    """Return one person for each record: a line of `corpus`, or a document that silos store."""
+def _estimate_line_count(entry: Path) -> int:
     line_count = 0
-    for path in filter(Path.is_file, [corpus, *corpus.rglob("*")] if corpus else []):
+    for path in filter(Path.is_file, [entry, *entry.rglob("*")]):
         with path.open("rb") as file:
             sample = file.read(_SAMPLE_BYTES)
         line_count += sample.count(b"\n") * path.stat().st_size // max(len(sample), 1)
+    return line_count
+
+
+def estimate_document_counts(corpus: Path) -> dict[str, int]:
+    """Return the size of each silo of `corpus`, as one document for each line."""
+    sources = list_sources(corpus).items()
+    return {name: max(sum(map(_estimate_line_count, paths)), 1) for name, paths in sources}
+
+
+def estimate_population(layout: Layout, corpus: Path | None) -> int:
+    """Return one person for each record: a line of `corpus`, or a document that silos store."""
+    line_count = _estimate_line_count(corpus) if corpus else 0
     stored_bytes = sum(path.stat().st_size for path in layout.volume_directory.rglob("*.segment"))
     return max(line_count, stored_bytes // _STORED_BYTES_PER_DOCUMENT, 1)
 

@@ -120,6 +120,8 @@ class LocalCluster:
                 self._check_directory_is_unused()
                 corpus = corpus or self._generate_corpus()
                 silo_names = list(corpora.list_sources(corpus))
+                counts = settings.document_counts or corpora.estimate_document_counts(corpus)
+                settings = replace(settings, document_counts=counts)
             check_settings(settings, silo_names, previous)
             if settings.population is None and not self._is_running():
                 population = corpora.estimate_population(self.layout, corpus)

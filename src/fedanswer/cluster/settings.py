@@ -31,6 +31,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     quote_latency_ms: QuoteLatency = 0
     evidence_lifetime_s: EvidenceLifetime = DEFAULT_LIFETIME_S
     population: Annotated[int, msgspec.Meta(ge=1)] | None = None  # `up` estimates a missing one.
+    document_counts: dict[str, int] = {}  # Of the first policy. `up` estimates them if empty.
     word_vectors: bool = True  # If their model can be read.
     word_vector_directory: str | None = None
     gateway: bool = True

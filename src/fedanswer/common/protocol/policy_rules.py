@@ -131,6 +131,8 @@ def _check_distinct_members(policy: Policy) -> None:
 
 def _check_roster(policy: Policy) -> None:
     _check_distinct_members(policy)
+    unknown = sorted(policy.document_counts.keys() - policy.members_by_name.keys())
+    check_rule(not unknown, f"document_counts has members={unknown} that are not on the roster")
     count = len(policy.members)
     check_rule(1 <= policy.quorum <= count, f"quorum={policy.quorum} is not in 1..{count}")
     # Two majorities intersect, so the chain cannot fork unless a member signs both branches.

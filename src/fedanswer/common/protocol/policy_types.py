@@ -1,6 +1,7 @@
 """The fields of a policy. Other packages import them from `policy`, with the verified chain."""
 
 from functools import cached_property
+from statistics import median_low
 from typing import Annotated, Final, Literal
 
 import msgspec
@@ -19,6 +20,7 @@ MemberName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w .,&'()+@-]*\Z", max_l
 Measurement = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{96}\Z")]
 Address = Annotated[str, msgspec.Meta(pattern=r"\A[\w.:\[\]-]+:\d{1,5}\Z", max_length=260)]
 Timestamp = Annotated[int, msgspec.Meta(ge=0, le=253_402_300_799)]  # Up to the year 9999.
+DocumentCount = Annotated[int, msgspec.Meta(ge=1, le=10**12)]
 
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -102,6 +104,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     # The SHA-256 of the word-vector model. Without one, a pattern's words match only exactly.
     word_vector_digest: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     storage_key: AttestedManifest | None = None
+    document_counts: dict[MemberName, DocumentCount] = {}  # The sizes that members declared.
 
     def get_population(self) -> int:
         return self.population or DEFAULT_PEOPLE_PER_MEMBER * len(self.members)
@@ -121,6 +124,12 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     @cached_property
     def member_contacts(self) -> tuple[str, ...]:
         return tuple(member.contact for member in self.members)
+
+    @cached_property
+    def member_sizes(self) -> tuple[int, ...]:
+        """Document counts in roster order. A member that declared none has the median."""
+        default = median_low(self.document_counts.values() or [1])
+        return tuple(self.document_counts.get(name, default) for name in self.member_names)
 
     @cached_property
     def member_indexes(self) -> dict[str, int]:

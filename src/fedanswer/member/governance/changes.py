@@ -3,7 +3,7 @@
 import math
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -63,6 +63,7 @@ class PolicyChanges:
     retired_at_s: int | None = None  # Of every measurement but `approved_measurements`.
     added_roots: Sequence[bytes] = ()
     removed_roots: Sequence[bytes] = ()
+    document_counts: Mapping[str, int] = field(default_factory=dict)  # New or changed ones.
     storage_key: AttestedManifest | None = None
     values: dict[str, Any] = field(default_factory=dict)
 
@@ -162,6 +163,11 @@ def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
     measurements = _update_items(
         "measurement", old.measurements, changes.approved_measurements, changes.revoked_measurements
     )
+    counts = {
+        name: count
+        for name, count in old.document_counts.items()
+        if name not in changes.removed_members
+    }
     return replace(
         old,
         format_version=POLICY_FORMAT_VERSION,
@@ -174,5 +180,6 @@ def create_successor(chain: PolicyChain, changes: PolicyChanges) -> Policy:
             "platform root", old.platform_roots, changes.added_roots, changes.removed_roots
         ),
         storage_key=changes.storage_key or old.storage_key,
+        document_counts={**counts, **changes.document_counts},
         **{"signature_threshold": threshold, **changes.values},
     )

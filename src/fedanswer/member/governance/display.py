@@ -37,6 +37,8 @@ def describe_policy(policy: Policy) -> list[str]:
     addresses = fields.pop("enclave_addresses") or ["any that is public or beside a coordinator"]
     lines += [f"enclave_address: {address}" for address in addresses]
     lines += [line for member in fields.pop("members") for line in _describe_member(member)]
+    counts = fields.pop("document_counts").items()
+    lines += [f"member {name!r} document_count: {count}" for name, count in counts]
     fields["expires_at"] = _format_time(fields.pop("expires_at_s"))
     fields["previous_digest"] = policy.previous_digest.hex()
     fields["population"] = policy.population or f"{policy.get_population()} (by member count)"
