@@ -28,9 +28,24 @@ A batch of first pages costs two array copies. A later page also scans the ring,
 The silo could instead remember the references and page around them, which needs no notice. That takes up to 27 references for each query, and an exclusion list in both the
 subjects' and the patterns' kernels, for an event that the asker repairs by starting again.
 
+## Which page is the previous one
+
+The first version compared a page with the investigator's latest previous one. Another program's page 1 then hid a shift.
+
+| Option | Result |
+|---|---|
+| Compare with every remembered previous page | Safe, but the advised restart gets the notice again, for as long as the ring holds the old page |
+| Require a token | Exact, but `ask --page 2` has none |
+| **A token if there is one, and otherwise every *open* page** | Chosen |
+
+A token is the last 4 bytes of the previous page's batch key. It replaces the end of a later page's call ID, so a batch does not grow. The console always sends it.
+An SDK client sends it if exactly one of its answers can be the previous page. The gateway's client never infers one, since many programs share it.
+
+A page is open until a later page continues it. Without a token, the silo cannot tell whose page that was, so it closes one that has the current digest, or else the newest.
+A stale page that was followed by another therefore stays open, and the error is a needless notice. The ring grew from 12 to 17 bytes a query.
+
 ## What remains
 
-A request does not say which earlier page it continues. If one investigator asks page 1 again after a write, page 2 is compared with that one, even if another program asked it.
-Comparing with every recent page 1 would put the notice on the very restart that it advises.
+Without a token, a silo can only count. It misses a shift if it has forgotten the asker's page (by a restart, or because another program continued one page twice), and has since served a newer one.
 
 Grading is the enclave's, so a silo also reports a shift among weak hits of a pattern that no page cites. With 13% more similar records between pages, that named a member without a match on one of four pages.

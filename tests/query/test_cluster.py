@@ -11,8 +11,17 @@ from datetime import date
 import msgspec
 import pytest
 
-from fedanswer import AsyncClient, Client, Query, RefusalError, SelectionRequiredError, Subject
+from fedanswer import (
+    AsyncClient,
+    Client,
+    Query,
+    RefusalError,
+    SelectionRequiredError,
+    SiloAdmin,
+    Subject,
+)
 from fedanswer.common.protocol.fanout import FanoutKind
+from fedanswer.member.answers.findings import SHIFTED_RECORDS
 from fedanswer.member.silo.release.batches import decode_batch
 from tests.index.support import open_collection
 from tests.promises.test_hostile_silo import HOSTILE, MockSilo, connect_silo
@@ -161,6 +170,33 @@ def test_next_page_cites_other_records(cluster):
     assert first
     assert second
     assert first.isdisjoint(second)
+
+
+def test_each_program_continues_its_own_page(cluster):
+    question, profile_path = "account 5501288170", cluster.get_profile_path(ASKER)
+    with (
+        Client.from_profile(profile_path) as early,
+        Client.from_profile(profile_path) as late,
+        SiloAdmin.from_config(cluster.get_silo_config_path("bank-b")) as silo,
+    ):
+
+        def list_shifted_silos(client, **options):
+            answer = client.ask(question, investigator="alice", page=2, **options)
+            gaps = [gap for gap in answer.not_searched if gap.text == SHIFTED_RECORDS]
+            return [name for gap in gaps for name in gap.silos]
+
+        stale = early.ask(question, investigator="alice")
+        silo.retract_documents(silo.resolve_references([stale.citations[0].reference]))
+        current = late.ask(question, investigator="alice")
+        assert list_shifted_silos(late) == []
+        assert list_shifted_silos(early) == ["bank-b"]
+        assert list_shifted_silos(early, previous_page=current.id) == []
+        assert list_shifted_silos(late, previous_page=stale) == ["bank-b"]
+        with pytest.raises(RefusalError, match="does not follow previous_page"):
+            late.ask(question, investigator="alice", previous_page=current)
+    for answer in (stale, current):
+        output = run_ask(cluster, "--page", "2", "--previous-page", answer.id, question)
+        assert (SHIFTED_RECORDS in output) == (answer is stale)
 
 
 def test_blocking_client_sends_a_typed_query(cluster):

@@ -1,12 +1,16 @@
 """Pages show each record that stayed live exactly once, or the reply says that they may not."""
 
+import secrets
+import time
 from datetime import UTC, datetime, timedelta
 from random import Random
 
 import pytest
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.grades import PageState, SiloFlag
+from fedanswer.common.protocol.fanout import create_batch_key
+from fedanswer.common.protocol.grades import CALL_ID_BYTES, PageState, SiloFlag
+from fedanswer.common.protocol.pages import NO_PAGE_TOKEN, attach_page_token, create_page_token
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.silo.release.page_history import PageHistory
 from tests.index.support import create_plan, get_document_ids
@@ -27,7 +31,10 @@ def create_record(random, number):
     return Document(f"R{number}", text, created_at=created_at)
 
 
-async def ask_page(silo, page, query=("", [f"phone:{HIT}"]), **fields):
+async def ask_page(silo, page, query=("", [f"phone:{HIT}"]), token=NO_PAGE_TOKEN, **fields):
+    fields.setdefault(
+        "call_ids", attach_page_token(secrets.token_bytes(CALL_ID_BYTES), page, token)
+    )
     reply = await silo.ask(plans=[create_plan(*query, page=page, is_ranking_only=False)], **fields)
     return get_document_ids(silo.collection, reply), PageState(reply["page_states"][0])
 
@@ -79,7 +86,7 @@ async def test_page_follows_only_its_own_askers_previous_page(silo):
 async def test_latest_page_counts_until_it_is_overwritten(silo, earlier_count):
     silo.releaser._page_history = PageHistory(capacity=4)
     for _ in range(earlier_count):
-        await ask_page(silo, 1)
+        await ask_page(silo, 1, askers=["bank-1/bob"])
     silo.collection.add_documents([Document("new", f"From {HIT}.", created_at=datetime.now(UTC))])
     await ask_page(silo, 1)
     states = [(await ask_page(silo, 2))[1] for _ in range(5)]
@@ -92,9 +99,51 @@ async def test_reply_reports_a_stale_source(silo):
     assert (await silo.ask(HIT))["silo_flags"] == SiloFlag.STALE
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
 async def test_first_page_of_another_program_hides_no_shift(silo):
     first_ids, _ = await ask_page(silo, 1)
     silo.collection.retract_documents(first_ids[:1])
     await ask_page(silo, 1)  # Another program, under the same investigator's name.
     assert (await ask_page(silo, 2))[1] == PageState.SHIFTED
+
+
+async def test_restart_after_a_notice_has_none(silo):
+    first_ids, _ = await ask_page(silo, 1)
+    silo.collection.retract_documents(first_ids[:1])
+    states = [(await ask_page(silo, page))[1] for page in (2, 1, 2)]
+    assert states == [PageState.SHIFTED, PageState.CONTINUOUS, PageState.CONTINUOUS]
+
+
+async def test_repeated_attempt_reports_the_same_shift(silo):
+    first_ids, _ = await ask_page(silo, 1)
+    silo.collection.retract_documents(first_ids[:1])
+    call_id = attach_page_token(secrets.token_bytes(CALL_ID_BYTES), 2, NO_PAGE_TOKEN)
+    await ask_page(silo, 2, call_ids=call_id)
+    await ask_page(silo, 1)
+    assert (await ask_page(silo, 2, call_ids=call_id))[1] == PageState.SHIFTED
+
+
+@pytest.mark.parametrize("has_tokens", [(True,) * 3, (False,) * 3, (True, False, False)])
+async def test_interleaved_programs_are_never_silently_wrong(silo, has_tokens):
+    """Each program starts again after a notice or page 3. With a token, a notice is also needed."""
+    random, query = Random(2), QUERIES[0]
+    silo.collection.add_documents([create_record(random, number) for number in range(14)])
+    programs = [(1, NO_PAGE_TOKEN, [])] * len(has_tokens)
+    results = set()
+    for _ in range(150):
+        if random.random() < 0.15:
+            silo.collection.add_documents([create_record(random, random.randrange(14))])
+        index = random.randrange(len(programs))
+        page, token, seen_ids = programs[index]
+        skipped_ids = []
+        for earlier in range(1, page):
+            skipped_ids += (await ask_page(silo, earlier, query, askers=["bank-1/checker"]))[0]
+        batch_key = create_batch_key(time.time())
+        ids, state = await ask_page(silo, page, query, token, batch_key=batch_key)
+        results.add((has_tokens[index], sorted(seen_ids) != sorted(skipped_ids), bool(state)))
+        token = create_page_token(batch_key) if has_tokens[index] else NO_PAGE_TOKEN
+        is_finished = state or page == 3
+        programs[index] = (
+            (1, NO_PAGE_TOKEN, []) if is_finished else (page + 1, token, seen_ids + ids)
+        )
+    assert {has_notice for _, is_shifted, has_notice in results if is_shifted} == {True}
+    assert (True, False, True) not in results

@@ -40,7 +40,8 @@ async def _request_answers(
     options: argparse.Namespace, question: str, fields: dict[str, Any], client: AsyncClient
 ) -> AsyncIterator[Answer]:
     """Yield the first answer and then, except as JSON, the one that late replies complete."""
-    yield (first := await client.ask(question, investigator=options.investigator, **fields))
+    fields = fields | {"investigator": options.investigator, "previous_page": options.previous_page}
+    yield (first := await client.ask(question, **fields))
     if options.json:
         return
     try:
@@ -72,6 +73,9 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
         default=1,
         metavar="N",
         help="Ask for the records after those of the earlier pages.",
+    )
+    parser.add_argument(
+        "--previous-page", metavar="ANSWER_ID", help="The answer that --page continues."
     )
     parser.add_argument(
         "--dry-run", action="store_true", help="Print what members would receive, and send nothing."

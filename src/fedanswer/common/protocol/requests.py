@@ -11,6 +11,7 @@ from fedanswer.common.protocol.credentials import InvestigatorName
 from fedanswer.common.protocol.encoding import Bytes32, compute_digest
 from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.pages import NO_PAGE_TOKEN, PAGE_TOKEN_BYTES
 from fedanswer.common.protocol.policy import MAX_MEMBERS
 from fedanswer.common.protocol.query import MAX_PAGE, Query
 from fedanswer.common.protocol.signatures import Signed
@@ -30,6 +31,7 @@ SHORT_TIMEOUT_S = 0.35  # A request with less follows a late failover.
 DEFAULT_PURPOSE = "fraud investigation"
 
 CallId = Annotated[bytes, msgspec.Meta(min_length=CALL_ID_BYTES, max_length=CALL_ID_BYTES)]
+PageToken = Annotated[bytes, msgspec.Meta(min_length=PAGE_TOKEN_BYTES, max_length=PAGE_TOKEN_BYTES)]
 
 
 class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -47,6 +49,7 @@ class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unkn
     exclude_silos: Annotated[frozenset[str], msgspec.Meta(max_length=MAX_MEMBERS)] = frozenset()
     call_id: CallId = msgspec.field(default_factory=partial(secrets.token_bytes, CALL_ID_BYTES))
     previous_answer_id: str | None = None
+    page_token: PageToken = NO_PAGE_TOKEN  # Of the page that this one continues.
 
 
 class Fetch(msgspec.Struct, frozen=True, tag=True):

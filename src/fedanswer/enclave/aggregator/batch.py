@@ -13,6 +13,7 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key, create_page_key
 from fedanswer.common.protocol.findings import Findings
+from fedanswer.common.protocol.pages import attach_page_token
 from fedanswer.common.protocol.plans import create_plan, encode_plan
 from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
@@ -123,7 +124,8 @@ class Batch:
 
     def encode_plans(self, is_resent: bool = False) -> bytes:
         plans = list(map(encode_plan, self.plans.plans))
-        purposes = [query.ask.purpose for query in self.queries]
+        asks = [query.ask for query in self.queries]
+        purposes = [ask.purpose for ask in asks]
         padding_size = MIN_PADDING_BYTES + sum(
             map(compute_plan_padding, plans, self.askers, purposes)
         )
@@ -136,7 +138,7 @@ class Batch:
             plans=b"".join(plans),
             askers=self.askers,
             purposes=purposes,
-            call_ids=b"".join([query.ask.call_id for query in self.queries]),
+            call_ids=b"".join([attach_page_token(a.call_id, a.page, a.page_token) for a in asks]),
             page_keys=b"".join(map(create_page_key, self.askers, self.plans.plans)),
             batch_key=self.key,
             padding=bytes(padding_size),

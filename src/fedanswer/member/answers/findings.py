@@ -66,7 +66,7 @@ _PAGE_GAPS = {
     PageState.SHIFTED: (
         SHIFTED_RECORDS,
         "Records changed after the previous page, so one may be skipped or repeated. "
-        "Start again at page 1.",
+        "Start again at page 1. If that recurs, name the previous page's answer ID.",
     ),
     PageState.UNCHECKED: (
         SHIFTED_RECORDS,

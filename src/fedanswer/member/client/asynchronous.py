@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, cast
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from fedanswer.common.config import read_config, read_json
 from fedanswer.common.errors import FedanswerError, RefusalError
@@ -43,6 +44,7 @@ from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.fetching import FetchQueue
 from fedanswer.member.client.late_replies import IncompleteCalls
 from fedanswer.member.client.listing import ListedAnswer, collect_answers
+from fedanswer.member.client.open_pages import OpenPages, read_page_token
 from fedanswer.member.client.parser_queue import ParserQueue
 from fedanswer.member.client.policy_proof import CachedChain
 from fedanswer.member.client.profile import Profile, get_chain_path
@@ -73,6 +75,7 @@ class AsyncClient:
         self._transport: Transport | None = None
         self._owner: tuple[int, asyncio.AbstractEventLoop] | None = None  # With its process's ID.
         self._inherited_transports: list[Transport] = []
+        self._open_pages = OpenPages()
         self._create_loop_state()
 
     def _create_loop_state(self) -> None:
@@ -140,6 +143,7 @@ class AsyncClient:
         since: date | None = None,
         until: date | None = None,
         page: int = 1,
+        previous_page: Answer | str | UnsetType | None = UNSET,
         wait_for_all: bool = False,
         exclude_silos: Iterable[str] = (),
         call_id: bytes | None = None,
@@ -149,7 +153,9 @@ class AsyncClient:
         Text is read by `parse_question`, and raises SelectionRequiredError if it needs `select`.
         `investigator` defaults to the person that the profile was
         issued to. `since` and `until` bound the documents' dates, inclusively. A later `page` is a
-        new query for the next records. `wait_for_all` waits up to 2.5 s for slow silos.
+        new query for the records after `previous_page`, which is an answer or its ID. By default it
+        is this client's, and None leaves it unnamed.
+        `wait_for_all` waits up to 2.5 s for slow silos.
         `call_id` is 16 unguessable bytes, random by default. A prompt repeat is charged once.
         """
         is_collection = isinstance(exclude_silos, Iterable) and not isinstance(exclude_silos, str)
@@ -171,6 +177,11 @@ class AsyncClient:
         call.cost = estimate_cost(question)
         load_parser()
         self._adopt_running_loop()
+        if previous_page is UNSET and page != 1:
+            create_operation = partial(self._continue_page, call.investigator, create_operation)
+        elif previous_page is not UNSET and previous_page is not None:
+            token = await self._fetch_page_token(previous_page, page, call.investigator)
+            create_operation = partial(create_operation, page_token=token)
         ask: Ask | None = None
         if measure_question(question) > MAX_INLINE_PARSE_LENGTH:
             ask = await self._parser_queue.run_parser(call, create_operation)
@@ -182,6 +193,19 @@ class AsyncClient:
             from fedanswer.member.client.lookups import explain_lookup_refusal  # Loads the scanner.
 
             raise explain_lookup_refusal(error, (ask or create_operation()).query) from None
+
+    def _continue_page(self, investigator: str, create_operation: Callable[[], Ask]) -> Ask:
+        return self._open_pages.add_token(investigator, create_operation())
+
+    async def _fetch_page_token(self, previous: Answer | str, page: int, name: str) -> bytes:
+        if not isinstance(previous, Answer):
+            previous = await self.fetch(previous, investigator=name)
+        elif "_proof" not in vars(previous):  # It is a copy.
+            previous = await self.fetch(previous.id, investigator=name)
+        if page != (expected := (previous.page or 1) + 1):
+            message = f"Invalid page: {page!r} does not follow previous_page; expected {expected}"
+            raise RefusalError("invalid_request", message)
+        return read_page_token(vars(previous)["_proof"][0])
 
     async def wait_for_missed(
         self, answer: Answer, *, investigator: str | None = None, owner: str | None = None
@@ -291,8 +315,10 @@ class AsyncClient:
         vars(answer)["_proof"] = saved, evidence
         # A repeat can return the first answer, whose retention must not start again.
         is_incomplete = answer.audit.deadline_rule in EARLY_RULES
-        if isinstance(sent, Ask) and sent.previous_answer_id is None and is_incomplete:
-            self._incomplete_calls.add_call(answer.id, sent, aggregator)
+        if isinstance(sent, Ask) and sent.previous_answer_id is None:
+            self._open_pages.add_answer(call.investigator, sent, answer, cast(SavedAnswer, saved))
+            if is_incomplete:
+                self._incomplete_calls.add_call(answer.id, sent, aggregator)
         return answer
 
     def _validate_investigator(self, investigator: str | None) -> str:

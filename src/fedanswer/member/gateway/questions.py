@@ -48,6 +48,7 @@ class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     request_id: Annotated[str, msgspec.Meta(max_length=128)] = ""
     # A later field defaults to UNSET, which leaves the digests of stored requests unchanged.
     select: Selection | UnsetType | None = UNSET
+    previous_page: str | UnsetType = UNSET  # The ID of the answer that a later `page` continues.
 
 
 class ReceivedSubject(msgspec.Struct, frozen=True):
@@ -146,6 +147,7 @@ class Questions:
     async def _send_question(self, person: Person, ask: Ask, request_digest: str | None) -> Answer:
         fields = msgspec.structs.asdict(ask)
         del fields["request_id"]
+        fields["previous_page"] = ask.previous_page or None  # Many programs share this client.
         if ask.select is UNSET:
             del fields["select"]
         elif ask.select is None and self._client.default_select:

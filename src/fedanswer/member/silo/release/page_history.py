@@ -1,15 +1,18 @@
 """Detects that a query's order changed between two of its pages (journal/stable-pages.md)."""
 
 import threading
+from collections.abc import Sequence
 
 import numpy as np
 
 from fedanswer.common.protocol.fanout import PAGE_KEY_BYTES
-from fedanswer.common.protocol.grades import PageState
+from fedanswer.common.protocol.grades import CALL_ID_BYTES, PageState
+from fedanswer.common.protocol.pages import PAGE_TOKEN_BYTES, create_page_token
 from fedanswer.member.index.kernels.findings import EMPTY_DIGEST
 from fedanswer.member.index.search import Search
+from fedanswer.member.silo.release.batches import ReceivedBatch
 
-CAPACITY = 2**20  # Queries. Each takes 12 bytes.
+CAPACITY = 2**20  # Queries. Each takes 17 bytes.
 
 
 class PageHistory:
@@ -21,34 +24,62 @@ class PageHistory:
     def __init__(self, capacity: int = CAPACITY) -> None:
         self._keys = np.zeros(capacity, "<u8")
         self._digests = np.zeros(capacity, np.uint32)  # 0 if the query released nothing.
+        self._tokens = np.zeros(capacity, np.uint32)
+        self._is_closed = np.zeros(capacity, np.bool_)  # It was continued, or had a notice.
         self._end = 0
         self._lock = threading.Lock()
 
-    def compare_pages(self, page_keys: bytes, search: Search) -> None:
-        """Fill `page_states`: a page must skip exactly the records of its predecessors."""
-        if not page_keys[::PAGE_KEY_BYTES].strip(b"\1"):
-            return
-        for index, key in enumerate(np.frombuffer(page_keys, "<u8").tolist()):
-            if key & 0xFF > 1:
-                previous = self._find_digest(key - 1)
-                skipped = search.get_field("skipped_digests")[index]
-                if skipped not in (0, EMPTY_DIGEST, previous):
-                    state = PageState.SHIFTED if previous else PageState.UNCHECKED
-                    search.get_field("page_states")[index] = state
+    def add_pages(
+        self, batch: ReceivedBatch, search: Search, repeat_indexes: Sequence[int]
+    ) -> None:
+        """Fill `page_states`, and remember the pages. Call this once refused queries are cleared.
 
-    def add_pages(self, page_keys: bytes, search: Search) -> None:
+        The queries with `repeat_indexes` are further attempts of calls that have been seen.
+        """
+        keys = np.frombuffer(batch.page_keys, "<u8")
         with self._lock:
-            start = self._end if self._end + search.query_count <= len(self._keys) else 0
+            closed_indexes = []
+            if batch.page_keys[::PAGE_KEY_BYTES].strip(b"\1"):
+                for index in np.flatnonzero(keys & 0xFF > 1).tolist():
+                    end = (index + 1) * CALL_ID_BYTES
+                    token = int.from_bytes(batch.call_ids[end - PAGE_TOKEN_BYTES : end])
+                    skipped = search.get_field("skipped_digests")[index]
+                    if not search.get_field("page_digests")[index]:
+                        continue
+                    is_repeat = index in repeat_indexes
+                    if state := self._continue_page(keys[index] - 1, token, skipped, is_repeat):
+                        search.get_field("page_states")[index] = state
+                        closed_indexes.append(index)
+            start = self._end if self._end + len(keys) <= len(self._keys) else 0
             if start < self._end:
                 self._digests[self._end :] = 0  # They would be older than those that are replaced.
-            self._end = start + search.query_count
-            self._keys[start : self._end] = np.frombuffer(page_keys, "<u8")
-            self._digests[start : self._end] = search.get_field("page_digests")
+            self._end = end = start + len(keys)
+            self._keys[start:end] = keys
+            self._digests[start:end] = search.get_field("page_digests")
+            self._tokens[start:end] = int.from_bytes(create_page_token(batch.batch_key))
+            self._is_closed[start:end] = False
+            for index in closed_indexes:
+                self._is_closed[start + index] = True
 
-    def _find_digest(self, key: int) -> int:
-        """Return the digest of the latest page with `key`, or 0."""
-        with self._lock:
-            indexes = np.flatnonzero(self._keys == key)
-            indexes = indexes[self._digests[indexes] != 0]
-            ages = (self._end - 1 - indexes) % len(self._keys)
-            return int(self._digests[indexes[ages.argmin()]]) if len(indexes) else 0
+    def _continue_page(self, key: int, token: int, skipped: int, is_repeat: bool) -> PageState:
+        """Return whether `skipped` is the digest of every page that the asker may be continuing.
+
+        Without `token`, those are the open pages with `key`, or all if none can be the asker's.
+        """
+        indexes = np.flatnonzero(self._keys == key)
+        indexes = indexes[self._digests[indexes] != 0]
+        indexes = indexes[np.argsort((indexes - self._end) % len(self._keys))]  # Oldest first.
+        if token:
+            indexes = indexes[self._tokens[indexes] == token]
+        open_indexes = indexes[~self._is_closed[indexes]]
+        if len(open_indexes) and not is_repeat:
+            # An older page with another digest stays open, because its reader may be somebody else.
+            equal_indexes = open_indexes[self._digests[open_indexes] == skipped]
+            self._is_closed[(equal_indexes if len(equal_indexes) else indexes)[-1]] = True
+            indexes = open_indexes
+        if skipped == EMPTY_DIGEST:
+            return PageState.CONTINUOUS
+        if not len(indexes):
+            return PageState.UNCHECKED
+        is_shifted = (self._digests[indexes] != skipped).any()
+        return PageState.SHIFTED if is_shifted else PageState.CONTINUOUS

@@ -342,7 +342,6 @@ class Releaser:
         self._refuse_blocked_queries(job)  # A block can be acknowledged during the search.
         if collection.retraction_version != retraction_version:
             collection.remove_retracted(job.search)
-        self._page_history.compare_pages(job.batch.page_keys, job.search)
         if self._gate.has_stale_source:
             job.search.get_field("silo_flags")[...] |= SiloFlag.STALE.value
 
@@ -358,7 +357,7 @@ class Releaser:
         batch, search = job.batch, job.search
         if refusals := self.quota.charge_findings(job.charge, search, time.monotonic()):
             search.clear_queries(refusals)
-        self._page_history.add_pages(batch.page_keys, search)
+        self._page_history.add_pages(batch, search, job.charge.repeat_indexes)
         record = ReleaseRecord(
             format_version=2,
             timestamp_s=batch.timestamp_s,

@@ -152,6 +152,7 @@ export function askAgain(answer, options) {
 export const askNextPage = (answer) =>
   askAgain(answer, {
     page: answer.page + 1,
+    previous_page: answer.id,
     exclude_silos: [...answer.excluded, ...answer.missed_deadline],
   });
 
