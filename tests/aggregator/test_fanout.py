@@ -299,3 +299,9 @@ async def test_batch_stops_waiting_for_a_link_that_its_silo_has_replaced(harness
         harness.links[silo] = harness.open_link(f"bank-{silo}")
     harness.send_replies(batch, *range(replied_count, 3))
     assert (batch.is_closed.is_set(), batch.collector.has_quorum) == (True, True)
+
+
+async def test_unknown_message_kind_leaves_the_link_usable(harness):
+    harness.fan_out.handle_message(harness.links[0], max(FanoutKind) + 1, b"added kind")
+    harness.send_replies(batch := harness.send_batch(), 0, 1, 2)
+    assert (batch.collector.get_outcomes() == Outcome.CONTRIBUTED).all()

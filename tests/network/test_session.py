@@ -12,10 +12,12 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.network import session as session_module
 from fedanswer.common.network.session import (
     SESSION_LIFETIME_S,
+    Hello,
     Offer,
     Release,
     Session,
     SessionKind,
+    VersionRange,
 )
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.signatures import Signed
@@ -234,3 +236,60 @@ def test_expired_policy_still_reaches_an_enclave_that_lacks_it():
         pair.connect()
     pair.deliver_all()
     assert pair.enclave.chain.version == 2
+
+
+def create_versioned_pair(member_versions, enclave_versions):
+    pair = SessionPair()
+    pair.member.link_versions = VersionRange(*member_versions)
+    pair.enclave.link_versions = VersionRange(*enclave_versions)
+    return pair
+
+
+@pytest.mark.parametrize(
+    ("member_versions", "enclave_versions", "expected_version"),
+    [((7, 7), (7, 8), 7), ((7, 9), (6, 8), 8), ((8, 9), (7, 9), 9)],
+)
+def test_link_uses_the_highest_common_version(member_versions, enclave_versions, expected_version):
+    pair = create_versioned_pair(member_versions, enclave_versions).connect()
+    assert (pair.initiator.version, pair.responder.version) == (expected_version,) * 2
+
+
+@pytest.mark.parametrize(
+    ("member_versions", "expected_text"),
+    [((7, 7), "7 to 7, and the peer 8 to 9; upgrade this process"), ((10, 11), "upgrade the peer")],
+)
+def test_dialer_names_the_versions_that_do_not_overlap(member_versions, expected_text):
+    pair = create_versioned_pair(member_versions, (8, 9))
+    with pytest.raises(FedanswerError, match=expected_text) as raised:
+        pair.connect()
+    assert (raised.value.code, pair.responder.peer) == ("unsupported_version", None)
+
+
+@pytest.mark.parametrize("altered_types", [[Hello], [Offer], [Hello, Offer]])
+def test_lowered_versions_give_no_session(altered_types):
+    pair = create_versioned_pair((7, 8), (7, 8))
+    pair.initiator.start_handshake()
+    for message_type in (Hello, Offer):
+        if message_type in altered_types:
+            session, kind, body = pair.frames.pop()
+            altered = replace(decode_message(body, message_type), link_versions=VersionRange(7, 7))
+            pair.frames.append((session, kind, encode_message(altered)))
+        pair.deliver_frame()
+    with expect_error("stale_release"):
+        pair.deliver_all()
+    assert (pair.initiator.peer, pair.responder.peer) == (None, None)
+
+
+def test_added_handshake_field_and_control_kind_are_ignored():
+    pair = SessionPair()
+    pair.initiator.start_handshake()
+    for _ in (Hello, Offer):
+        session, kind, body = pair.frames.pop()
+        extended = decode_message(body, dict) | {"added_field": 1}
+        pair.frames.append((session, kind, encode_message(extended)))
+        pair.deliver_frame()
+    pair.deliver_all()
+    pair.initiator.send(max(SessionKind) + 1, b"added kind")
+    pair.initiator.send(1, b"known kind")
+    pair.deliver_all()
+    assert pair.messages == [b"known kind"]

@@ -160,9 +160,16 @@ async def test_random_reply_of_the_right_size_removes_no_honest_match(cluster, c
             await ask_question(cluster)
 
 
-async def test_unknown_message_kind_closes_only_that_link(cluster, collection):
+async def test_unknown_message_kind_is_ignored(cluster, collection):
     async with connect_silo(cluster, MockSilo(collection)) as silo:
         silo.reply_kind = 100
+        assert_hostile_silo_is_missed(await ask_question(cluster), "timeout")
+        assert silo.link.is_open
+
+
+async def test_malformed_message_closes_only_that_link(cluster, collection):
+    async with connect_silo(cluster, MockSilo(collection)) as silo:
+        silo.reply_kind = FanoutKind.CONFIRMATION
         assert_hostile_silo_is_missed(await ask_question(cluster), "disconnected")
 
 

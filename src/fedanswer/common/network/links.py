@@ -35,7 +35,7 @@ class LinkHandler(Protocol):
         """`link.peer` is verified and `link.send` works."""
 
     def handle_message(self, link: "Link", kind: int, payload: bytes) -> None:
-        """Messages arrive in order, once each."""
+        """Messages arrive in order, once each. Ignore an unknown `kind`: the peer may be newer."""
 
     def handle_close(self, link: "Link") -> None:
         """Called once for each `handle_open`, and never from inside `send` or `close`."""
@@ -57,6 +57,11 @@ class Link(FrameConnection):
         self._is_established = False
         self._ticks_since_send = 0
         self._ticks_since_receive = 0
+
+    @property
+    def version(self) -> int:
+        """The negotiated protocol version. Send nothing that needs a peer of a later one."""
+        return self._session.version
 
     def send(self, kind: int, payload: Buffer = b"") -> None:
         """Queue a message whose `kind` is below 192. Does nothing on a closed link."""

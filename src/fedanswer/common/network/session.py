@@ -1,8 +1,8 @@
 """The sans-IO handshake and record layer of an attested link.
 
     initiator (member or enclave)                responder (enclave)
-    HELLO    policy version               ->
-                                          <-     OFFER    evidence, signed ephemeral key
+    HELLO    link and policy versions     ->
+                                          <-     OFFER    the same, evidence, signed ephemeral key
     RELEASE  signed HPKE(session key)     ->
                                           <-     CONFIRM  under the new key
 
@@ -10,12 +10,15 @@ A side that has a newer policy sends it before its next message, so both verify 
 one. The initiator repeats the exchange inside the session to renew it, with no pause in traffic.
 The session key is encrypted to the ephemeral key, which is dropped after one use, so a later leak
 of a boot key or a member's key decrypts no recorded session.
+
+The link's version is the highest that both sides support. RELEASE signs both sides' ranges as the
+initiator saw them, so a host that alters either one to lower the version gets no session.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -63,6 +66,28 @@ class VerifiedMember:
 Peer = VerifiedMember | VerifiedEnclave
 
 
+class VersionRange(NamedTuple):
+    """The link protocol versions that a process supports, inclusive."""
+
+    lowest: int = 0
+    highest: int = 0
+
+    def negotiate_version(self, peer: "VersionRange") -> int:
+        """Return the highest version of both ranges, or raise ProtocolError."""
+        version = min(self.highest, peer.highest)
+        if version < max(self.lowest, peer.lowest):
+            outdated = "this process" if self.highest < peer.lowest else "the peer"
+            message = (
+                f"This process supports link versions {self.lowest} to {self.highest}, and the "
+                f"peer {peer.lowest} to {peer.highest}; upgrade {outdated}"
+            )
+            raise ProtocolError("unsupported_version", message)
+        return version
+
+
+LINK_VERSIONS = VersionRange(7, 7)
+
+
 @dataclass
 class Identity:
     """Who this process is and what it trusts. A silo sets `member`, an enclave `evidence`."""
@@ -74,6 +99,7 @@ class Identity:
     vetoed_measurements: set[str] = field(default_factory=set)
     # These vetoes spare the stores, which have yet to record them.
     pending_vetoes: set[str] = field(default_factory=set)
+    link_versions: VersionRange = LINK_VERSIONS
 
     def get_vetoes(self, role: str) -> set[str]:
         return self.vetoed_measurements - (self.pending_vetoes if role == "store" else set())
@@ -82,13 +108,14 @@ class Identity:
 class Hello(msgspec.Struct, frozen=True):
     service_id: str
     policy_version: int
-    protocol_version: Literal[7] = 7
+    link_versions: VersionRange = VersionRange()
 
 
 class Offer(msgspec.Struct, frozen=True):
     evidence: bytes
     ephemeral_key: Signed
     policy_version: int
+    link_versions: VersionRange = VersionRange()
 
 
 class Release(msgspec.Struct, frozen=True):
@@ -100,10 +127,12 @@ class Release(msgspec.Struct, frozen=True):
     ephemeral_key: bytes
     policy_digest: bytes
     encrypted_key: bytes
+    initiator_versions: VersionRange = VersionRange()
+    responder_versions: VersionRange = VersionRange()
 
 
 class Session:
-    """One end of a link. `peer` is set once the handshake is complete.
+    """One end of a link. `peer` and `version` are set once the handshake is complete.
 
     Any exception from a method is fatal to the session.
     """
@@ -116,6 +145,8 @@ class Session:
         generate_random: Callable[[int], bytes],
     ) -> None:
         self.peer: Peer | None = None
+        self.version = 0
+        self._peer_versions = VersionRange()
         self._identity = identity
         self._chain = identity.chain
         self._is_initiator = is_initiator
@@ -132,7 +163,8 @@ class Session:
 
     def start_handshake(self) -> None:
         self._expected_kind = SessionKind.OFFER
-        self._send_control(SessionKind.HELLO, Hello(self._chain.service_id, self._chain.version))
+        hello = Hello(self._chain.service_id, self._chain.version, self._identity.link_versions)
+        self._send_control(SessionKind.HELLO, hello)
 
     def send(self, kind: int, payload: Buffer) -> None:
         """Encrypt and send an application message."""
@@ -211,8 +243,8 @@ class Session:
             self._send_newer_policies(peer_version)
             self._unrequested_version = peer_version
             self._request_newer_policies()
-        elif kind == SessionKind.HEARTBEAT and self.peer:
-            pass
+        elif kind >= SessionKind.HEARTBEAT and self.peer:
+            pass  # A greater kind belongs to a later version.
         elif kind != self._expected_kind:
             message = f"kind={kind} differs from expected_kind={self._expected_kind}"
             raise ProtocolError("unexpected_frame", message)
@@ -227,16 +259,19 @@ class Session:
             self._unconfirmed = self._expected_kind = None
 
     def _handle_hello(self, hello: Hello) -> None:
-        # Another service's initiator still gets the offer, whose evidence tells it what is wrong.
+        # An initiator of another service or version still gets the offer, which shows it the cause.
+        self._peer_versions = hello.link_versions
         if hello.service_id == self._chain.service_id:
             self._send_newer_policies(hello.policy_version)
         self._ephemeral_keys = PrivateKeys(self._generate_random(KEY_BYTES))
         signed_key = self._identity.keys.sign_bytes("link key", self._ephemeral_keys.encryption_key)
         self._expected_kind = SessionKind.RELEASE
-        offer = Offer(self._identity.evidence, signed_key, self._chain.version)
+        identity = self._identity
+        offer = Offer(identity.evidence, signed_key, self._chain.version, identity.link_versions)
         self._send_control(SessionKind.OFFER, offer)
 
     def _handle_offer(self, offer: Offer, now_s: float) -> None:
+        self.version = self._identity.link_versions.negotiate_version(offer.link_versions)
         if now_s >= self._chain.current.expires_at_s:  # No enclave passes, but a vote needs it.
             self._send_newer_policies(offer.policy_version)
         enclave = self._verify_enclave(offer.evidence, now_s)
@@ -255,6 +290,8 @@ class Session:
                 _get_key_context(self._identity.keys.signing_key),
                 session_key,
             ),
+            initiator_versions=self._identity.link_versions,
+            responder_versions=offer.link_versions,
         )
         signed = self._identity.keys.sign_message("release", release)
         self._send_control(SessionKind.RELEASE, signed)
@@ -277,6 +314,10 @@ class Session:
             peer = _find_member(self._chain.get_unexpired(now_s), release.member)
         verify_signature(peer.signing_key, "release", signed)
         self._check_same_peer(peer)
+        versions = self._peer_versions, self._identity.link_versions
+        if (release.initiator_versions, release.responder_versions) != versions:
+            raise VerificationError("stale_release", "The link versions were altered in transit")
+        self.version = self._identity.link_versions.negotiate_version(self._peer_versions)
         session_key = keys.decrypt(_get_key_context(peer.signing_key), release.encrypted_key)
         self._receiver = FrameCipher(session_key, "initiator")
         self._sender = FrameCipher(session_key, "responder")

@@ -135,6 +135,7 @@ class StoreClient:
         slot, self._silent_ticks[link] = self._slots[link], 0
         if kind == messages.HEARTBEAT_KIND:
             self._heartbeats[slot] = decode_message(payload, tuple[bool, bool])
+        if kind != messages.STORE_MESSAGE_KIND:
             return
         sender = messages.Sender("store", slot=slot)
         reply = messages.decode_store_message(payload, sender, self.writer.slot_count)

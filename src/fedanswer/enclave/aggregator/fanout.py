@@ -218,8 +218,8 @@ class FanOut:
             self._freshness.add_confirmation(session.member, link, confirmation)
         elif kind == FanoutKind.KNOWN_RANGES:
             self.witnesses.handle_reply(link, payload)
-        else:
-            raise ProtocolError("unexpected_frame", f"kind={kind} is not a valid silo message")
+        elif kind in _BATCH_RESPONSE_KINDS:
+            raise ProtocolError("malformed_message", f"The message of kind={kind} has no batch_id")
 
     def handle_close(self, link: Link) -> None:
         session = self._sessions.pop(link, None)

@@ -85,7 +85,7 @@ class KeyManager(Keyring):
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == PeerKind.KEY_REQUEST:
             self._start_task(self._send_keys(link))
-        else:
+        elif kind == PeerKind.KEYS:
             self._install_keys(decode_message(payload, list[bytes]))
             link.close()  # A dialer that still lacks the key connects and asks again.
 

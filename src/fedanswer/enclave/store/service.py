@@ -78,6 +78,8 @@ class StoreService:
             self._aggregator_links.add(link)
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
+        if kind != messages.STORE_MESSAGE_KIND:
+            return
         sender = _get_sender(link.peer)
         message = messages.decode_store_message(payload, sender, self._slot_count)
         is_write = isinstance(message, messages.AppendLedger | messages.FenceAndRead)

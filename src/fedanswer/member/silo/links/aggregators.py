@@ -113,9 +113,9 @@ class AggregatorLinks:
         elif kind == FanoutKind.SHARE_REQUEST:
             self._share_requesters.add(link)
             self._release_share(link)
-        elif kind != FanoutKind.REVOCATIONS:
-            raise ProtocolError("unexpected_frame", f"kind={kind} is not an aggregator's message")
-        elif self._spread_revocations(decode_message(payload, list[Signed])):
+        elif kind == FanoutKind.REVOCATIONS and self._spread_revocations(
+            decode_message(payload, list[Signed])
+        ):
             self._handle_revocations()
 
     def handle_close(self, link: Link) -> None:
