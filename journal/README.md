@@ -345,6 +345,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [marking-leaves-copy-from-dated-export](bug-marking-leaves-copy-from-dated-export.md) | A dated export's edited comment left a second copy |
 | [marking-leaves-labelled-copy-of-dated-export](bug-marking-leaves-labelled-copy-of-dated-export.md) | A restriction left a labelled row's earlier copy |
 | [mask-hides-ordinary-value](bug-mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
+| [masked-word-missed-without-notice](bug-masked-word-missed-without-notice.md) | A masked word of a pattern or an address was missed without a notice |
 | [matching-typed-part-is-refused](bug-matching-typed-part-is-refused.md) | The check of typed parts refused some that matched |
 | [mbox-messages-lost](bug-mbox-messages-lost.md) | An mbox file gave only its first message |
 | [mbox-separator-without-time](bug-mbox-separator-without-time.md) | An mbox whose separators have no time was one message |

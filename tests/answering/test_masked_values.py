@@ -1,8 +1,13 @@
 """What an answer shows and reports about values that excerpts mask."""
 
+import random
+
 import pytest
 
 from fedanswer import Part, Query, Subject
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.answers.disclosure_notices import list_disclosure_notices
+from fedanswer.member.disclosure import disclose_documents
 from tests.answering.support import ask_question, get_grades
 
 RECORD = "Devon Pike gave José 73164428, then 7316-4428-9051, Tulip492 and 7316."
@@ -131,14 +136,58 @@ def test_question_for_a_party_with_the_surname_sar_is_sent():
     assert ["restricted term" in notice.reason for notice in answer.not_searched] == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
-    ("record", "question"),
+    ("record", "question", "text"),
     [
-        ("He sent a forged MT103 as proof.", "forged MT103"),
-        ("His new place, 4182 Larkspur, is empty.", "Who has seen 4182 Larkspur Ave?"),
+        ("He sent a forged MT103 as proof.", "forged MT103", "mt103"),
+        ("He sent a forged MT 760 as proof.", "forged MT 760", "760"),
+        ("It was a 419 scam.", "419 scam", "419"),
+        ("He structured 9500 twice.", "structured $9,500 deposits", "9500"),
+        ("It was the vintage 2019 wine.", Query(pattern="vintage 2019 wine"), "2019"),
+        ("His new place, 4182 Larkspur, is empty.", "Who has seen 4182 Larkspur Ave?", "4182 L"),
+        ("His new place, 4182 Larkspur, is empty.", "Who has seen 4182 Larkspur?", "4182 L"),
+        ("Her flat (418 larkspur) burned.", "418 N Larkspur Ave, Tampa, FL 33602", "418 N"),
+        ("Her flat, 12 W 125th, burned.", create_query(Part("address", "12 W 125th St")), "12 W"),
+        ("Er wohnt Ringweg 512.", create_query(Part("address", "Ringweg 512")), "Ringweg"),
+        ("He robbed a Seven Eleven.", Query(subjects=[Subject(name="Seven Eleven")]), "Seven"),
     ],
 )
-def test_masked_word_of_a_pattern_or_address_matches_or_has_a_notice(record, question):
-    answer = ask_question([[record]], question)
-    assert get_grades(answer) == {0: "match"} or answer.not_searched
+def test_masked_word_of_a_pattern_or_address_has_a_notice_whatever_the_records(
+    record, question, text
+):
+    hidden, absent = (ask_question([[each]], question) for each in (record, "No event."))
+    assert hidden.not_searched == absent.not_searched
+    assert any(text in notice.text for notice in hidden.not_searched)
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "forged cashier's checks",
+        "fake 1099 forms for a 401k rollover",
+        "R10 returns within 30 days",
+        "twenty one money orders",
+        "Who has seen 12 Larkspur Ave, Tampa, FL 33602?",
+        "Who has seen PO Box 7719?",
+        Query(subjects=[Subject(name="Devon Pike")], pattern="forged mt103", is_ranking_only=True),
+    ],
+)
+def test_question_that_masking_cannot_affect_has_no_notice(question):
+    assert ask_question([["No event."]], question).not_searched == []
+
+
+def test_every_phrase_that_a_record_masks_has_a_notice():
+    generator = random.Random(1)
+    pieces = [*"0123456789" * 3, *"abkmx-./:, ", "th", "pm", "mt", " seven ", " twenty ", "1099"]
+    phrases = {"".join(generator.choices(pieces, k=generator.randint(1, 6))) for _ in range(4000)}
+    phrases = sorted(" ".join(each.split()) for each in phrases if any(map(str.isalnum, each)))
+    documents = [Document(each, f"He noted {each} there.") for each in phrases]
+    masked = [
+        phrase
+        for phrase, disclosed in zip(phrases, disclose_documents(documents), strict=True)
+        if disclosed.masked_values
+    ]
+    assert len(masked) > 1000
+    assert [
+        each for each in masked if not list_disclosure_notices(create_query(Part("phrase", each)))
+    ] == []

@@ -5,6 +5,7 @@ expressions are part of the format (P2), so they must not follow later changes o
 """
 
 import re
+from itertools import groupby
 
 from fedanswer.common.protocol.query import NAME_KINDS, NotSearched, Part, Query
 
@@ -18,42 +19,99 @@ _NAME_DIGITS_REASON = (
     "The name has digits, so it is found only where a record gives it with a legal form, with a "
     "label, or as a payment's party."
 )
+_HOUSE_NUMBER_REASON = (
+    "Where a record gives neither the street's type nor a label, its house number is masked, and "
+    "the address is not found."
+)
+_PATTERN_REASON = (
+    "Where a record gives a word with digits without a label, it is masked and matches no pattern. "
+    "A code with letters is found there if you ask for it alone."
+)
 _RESTRICTED_TERM_REASON = (
     "The name has a restricted term, so a record's sentences with it may be withheld."
 )
 
 _WHOLE_AMOUNT = re.compile(r"\D*(?:[1-9]\d{2,}|[1-9]\d{0,2}(?:,\d{3})+)(?:\.00)?\D*")
-_NUMBER = re.compile(r"(?<![\d,.$])\d{3,}(?![,.]?\d)")
-_CODE = re.compile(r"(?i)(?<![\w$])(?!\d+(?:st|nd|rd|th|[ap]m)\b)(?=\w{4})(?:[a-z]+\d|\d+[a-z])")
+_WORD = re.compile(r"[$\u00a3\u20ac]?\w+(?:(?:-+|[./:,])\w+)*%?")
+# Disclosure denies by default, so this lists the words with digits that no record masks.
+_SHOWN_WORD = re.compile(
+    r"(?i)(?!\d{3}|\d\d-\d|\d-\d\d)[^\W_](?:-?[^\W_]){0,2}"
+    r"|[$\u00a3\u20ac][\d,.]+[km]?|\d{1,3}(?:,\d{3})+(?:\.\d\d)?|\d{1,3}%"
+    r"|\d\d?(?:st|nd|rd|th|[ap]m|:[0-5]\d|-[a-z]{3,12})"
+    r"|covid-?19|401k|403b|501c3|1099|1040|24/7|911|[om]365|ipv[46]|cv[vc]2|web3|[et]rc20"
+)
+_DIGIT_COUNTS = {
+    word: digit_count
+    for digit_count, words in (
+        (1, "zero oh one two three four five six seven eight nine double"),
+        (1, "cero uno dos tres cuatro cinco seis siete ocho nueve"),
+        (2, "ten eleven twelve thirteen fourteen fifteen sixteen seventeen eighteen nineteen"),
+        (2, "twenty thirty forty fifty sixty seventy eighty ninety triple"),
+    )
+    for word in words.split()
+}
+_MAX_SHOWN_DIGITS = 2
+_BOX = re.compile(r"(?i)\W*(?:p\W{0,2}o\W{0,2}|post office )(?:b|drawer)|box\b")
+_STREET_START = re.compile(r"\d\S*(?: [^\s,]+){0,2}|[^,]*")
 _LETTERS_AND_NUMBER = re.compile(r"[A-Za-z]{2,4} ?\d{3,6}|\d{3,6} ?[A-Za-z]{2,4}")
 _RESTRICTED_TERM = re.compile(r"(?i)\b(?:sars?|nsls?|fincen|subpoenas?)\b")
 
 
 def list_disclosure_notices(query: Query) -> list[NotSearched]:
-    """Return the notices of the subjects of `query`, except those of accounts and user names."""
-    return [
+    """Return the notices of `query`, except those of accounts and user names."""
+    notices = [
         NotSearched(subject.label, reason)
         for subject in query.subjects
         if not subject.is_partial
         for reason in dict.fromkeys(map(_find_reason, subject.list_parts()))
         if reason
     ]
+    if not query.is_ranking_only and (words := _list_maskable_words(query.pattern)):
+        notices.append(NotSearched(" ".join(words), _PATTERN_REASON))
+    return notices
 
 
 def _find_reason(part: Part) -> str | None:
     if part.kind in NAME_KINDS:
         if _RESTRICTED_TERM.search(part.value):
             return _RESTRICTED_TERM_REASON
-        if _has_maskable_word(part.value):
+        if _list_maskable_words(part.value):
             return _NAME_DIGITS_REASON
         return PASSWORD_REASON if part.value.isascii() and part.value.isalpha() else None
     if part.kind in ("last_four", "prefix"):
         return _PARTIAL_VALUE_REASON
     if part.kind == "phrase":
-        return SHORT_NUMBER_REASON if _has_maskable_word(part.value) else None
+        return SHORT_NUMBER_REASON if _list_maskable_words(part.value) else None
+    if part.kind == "address":
+        street = None if _BOX.match(part.value) else _STREET_START.match(part.value)
+        return _HOUSE_NUMBER_REASON if street and _list_maskable_words(street[0]) else None
     shape = {"amount": _WHOLE_AMOUNT, "identifier": _LETTERS_AND_NUMBER}.get(part.kind)
     return SHORT_NUMBER_REASON if shape and shape.fullmatch(part.value) else None
 
 
-def _has_maskable_word(value: str) -> bool:
-    return bool(_NUMBER.search(value) or _CODE.search(value))
+def _list_maskable_words(text: str) -> list[str]:
+    """Return the words of `text` that a record masks unless it labels them."""
+    words = [
+        word
+        for token in _WORD.findall(text.lower())
+        for word in (token.split("-") if token.replace("-", "").isalpha() else [token])
+    ]
+    maskable = []
+    for has_digits, group in groupby(words, lambda word: _count_digits(word) > 0):
+        run = list(group)
+        maskable += run if has_digits and not _is_shown(run) else []
+    return maskable
+
+
+def _is_shown(run: list[str]) -> bool:
+    """Return whether no record masks the adjacent words `run`, which may be one code's groups."""
+    if len(run) == 1:
+        return run[0] in _DIGIT_COUNTS or bool(_SHOWN_WORD.fullmatch(run[0]))
+    is_number = all(word.isdigit() or word in _DIGIT_COUNTS for word in run)
+    has_tens = run[0].endswith("ty") and _DIGIT_COUNTS.get(run[1]) == 1  # "twenty one"
+    return is_number and sum(map(_count_digits, run)) - has_tens <= _MAX_SHOWN_DIGITS
+
+
+def _count_digits(word: str) -> int:
+    """Return the number of written or spoken digits in `word`."""
+    return _DIGIT_COUNTS.get(word) or sum(map(str.isdigit, word))
