@@ -10,7 +10,7 @@ import numpy as np
 
 from benchmarks.quality.cases import CitedDocument, Dataset, Observation
 from fedanswer.common.errors import RefusalError, UsageError
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Document, DocumentType
 from fedanswer.common.protocol.findings import Findings, decompress_details
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import create_plan
@@ -83,9 +83,13 @@ def search_silos(
         replies = np.zeros(len(silos), get_reply_dtype(plans.shape))
         batches.append(SearchedBatch(queries, plans, replies, has_word_vectors))
     for index, documents in enumerate(silos):
+        has_sars = any(document.type == "sar" for document in documents)
+        excluded_types: frozenset[DocumentType] = frozenset([] if has_sars else ["sar"])
         with (
             tempfile.TemporaryDirectory() as directory,
-            Collection(Path(directory), index.to_bytes(32)) as collection,
+            Collection(
+                Path(directory), index.to_bytes(32), excluded_types=excluded_types
+            ) as collection,
         ):
             collection.set_population(population or max(sum(map(len, silos)), 1))
             collection.set_word_table(load_word_table(HUB_DIGEST if has_word_vectors else None))

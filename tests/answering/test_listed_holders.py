@@ -8,7 +8,15 @@ import pytest
 from benchmarks.quality.in_process import observe_answers, search_silos
 from fedanswer import Query
 from fedanswer.common.protocol.document import Document
-from tests.answering.support import ROUTINE_NOTE, ask_question, get_grades, grade_record
+from fedanswer.common.protocol.grades import FIRST_SLOT_INDEX
+from tests.answering.support import (
+    ROUTINE_NOTE,
+    ask_question,
+    compose_answers,
+    get_grades,
+    grade_record,
+    search_texts,
+)
 from tests.query.support import NARRATIVE, format_subjects, parse_text
 
 
@@ -194,3 +202,22 @@ def test_records_with_the_words_of_a_common_name_do_not_hide_its_holder(other_co
     documents = [Document(str(index), text) for index, text in enumerate(texts)]
     (observation,) = observe_answers(search_silos([documents], ["Will Smith"], population=10**8))
     assert observation.listed_silos == {0}
+
+
+def test_each_of_800_pattern_holders_is_cited_by_the_slot_of_its_matching_record():
+    texts = ["A courier collected cash for bail.", "The courier was late."]
+    batch = search_texts([texts], "courier collected cash for bail")
+    replies = batch.replies.repeat(800)
+    for name in ("term_frequencies", "term_similarities", "term_positions"):
+        replies[name][1::2, :2] = replies[name][1::2, 1::-1]
+    replies["similarities"][1::2, 0, :2] = replies["similarities"][1::2, 0, 1::-1]
+    (answer,) = compose_answers(batch._replace(replies=replies))
+    assert len(answer.matches) == 800
+    indexes = {name: index for index, name in enumerate(answer.contributed)}
+    derived = [each for each in answer.citations if each.no_excerpt_reason == "citation_limit"]
+    assert len(derived) > 400
+    assert all(match.citations for match in answer.matches)
+    for citation in derived:
+        assert (
+            bytes.fromhex(citation.reference)[-1] == FIRST_SLOT_INDEX + indexes[citation.silo] % 2
+        )

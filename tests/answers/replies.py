@@ -15,6 +15,8 @@ from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.answers.expansion import expand_answer
 from tests.consortium import MemoryConsortium
 
+QUERY_ID = bytes(range(15))
+
 
 @cache
 def get_chain(silo_count):
@@ -23,7 +25,8 @@ def get_chain(silo_count):
 
 def save_findings(query, findings, outcomes, page=1):
     subject_capacity = get_subject_capacity(len(query.subjects))
-    capacity = get_findings_capacity(len(outcomes), subject_capacity)
+    has_pattern = bool(query.pattern) and not query.is_ranking_only
+    capacity = get_findings_capacity(len(outcomes), subject_capacity, has_pattern)
     assert len(encode_message(findings)) <= capacity
     record = AnswerRecord(
         member="bank-0",
@@ -36,7 +39,7 @@ def save_findings(query, findings, outcomes, page=1):
         deadline_rule="all_replied",
         outcomes=outcomes.tobytes(),
         query=query,
-        query_id=bytes(range(15)),
+        query_id=QUERY_ID,
         page=page,
         findings=findings,
     )
@@ -73,12 +76,19 @@ class Replies:
         records["text_ends"][silo, 0, slot] = start + len(content)
         records["passage_grades"][silo, slot, subjects] = records["subject_grades"][silo, subjects]
 
-    def save_answer(self):
-        (findings,) = compose_findings([self.query], self.batch, self.records, self.outcomes)
+    def save_answer(self, excerpt_silos=()):
+        (findings,) = compose_findings(
+            [self.query],
+            self.batch,
+            self.records,
+            self.outcomes,
+            False,
+            {0: excerpt_silos} if excerpt_silos else {},
+        )
         return save_findings(self.query, findings, self.outcomes, self.page)
 
-    def compose_answer(self):
-        answer = expand_answer(self.save_answer(), get_chain(len(self.records)))
+    def compose_answer(self, excerpt_silos=()):
+        answer = expand_answer(self.save_answer(excerpt_silos), get_chain(len(self.records)))
         assert sorted(
             (number, match.silo) for match in answer.matches for number in match.citations
         ) == [(citation.number, citation.silo) for citation in answer.citations]

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import Grade, Omission, PassageKind
 from fedanswer.common.protocol.query import NotSearched, Query, Subject
-from tests.answers.replies import Replies
+from tests.answers.replies import QUERY_ID, Replies
 
 
 def create_query(subject_count=1, **fields):
@@ -104,8 +104,9 @@ def test_incompressible_details_lose_no_member_and_no_subject(silo_count, subjec
     answer = replies.compose_answer()  # This checks the size.
     assert [len(match.identifiers) for match in answer.matches] == [subject_count] * silo_count
     assert len(list_excerpts(answer)) >= 3
+    assert all(match.citations for match in answer.matches)
     if silo_count <= 120:
-        assert all(match.citations for match in answer.matches)
+        assert all(each.no_excerpt_reason != "citation_limit" for each in answer.citations)
     assert ("did not fit" in answer.text) == (len(answer.citations) < 3 * silo_count)
 
 
@@ -138,3 +139,37 @@ def test_arbitrary_reply_changes_no_other_members_subject_match(seed, max_byte, 
     content[:] = np.random.default_rng(seed).integers(0, max_byte + 1, len(content))
     assert len(expected) == 2
     assert summarize_matches() == expected
+
+
+def create_widely_held_replies():
+    replies = Replies(create_query(), 2700)
+    for silo in range(0, 2400, 3):
+        replies.add_subject(silo, 0, Grade.POSSIBLE if silo % 2 else Grade.MATCH)
+        replies.add_passage(silo, [0], f"Record of silo {silo}.")
+    return replies
+
+
+def test_each_of_800_holders_has_a_citation():
+    answer = create_widely_held_replies().compose_answer()
+    assert [len(match.citations) for match in answer.matches] == [1] * 800
+    assert [each.is_partial for each in answer.citations] == [False] * 400 + [True] * 400
+    derived = [each for each in answer.citations if each.no_excerpt_reason == "citation_limit"]
+    assert len(derived) > 400
+    assert {(each.reference, *each.subjects) for each in derived} == {(f"{QUERY_ID.hex()}00", 0)}
+
+
+def test_any_of_800_holders_can_be_quoted():
+    replies, silos = create_widely_held_replies(), [3, 1200, *range(2376, 2400, 3)]
+    answer = replies.compose_answer(excerpt_silos=silos)
+    assert sorted(list_excerpts(answer)) == sorted(f"Record of silo {silo}." for silo in silos)
+    assert len(answer.matches) == 800
+
+
+def test_incompressible_excerpts_of_requested_silos_fit_the_record():
+    replies = Replies(create_query(), 300)
+    for silo in range(300):
+        replies.add_subject(silo, 0)
+        replies.add_passage(
+            silo, [0], replies.generator.integers(33, 127, 700, "u1").tobytes().decode()
+        )
+    assert len(list_excerpts(replies.compose_answer(excerpt_silos=range(290, 300)))) > 3

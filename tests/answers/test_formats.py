@@ -72,7 +72,8 @@ def create_replies():
 def test_replies_give_the_pinned_findings():
     expected = read_vector(4)["answer"]
     answer = msgspec.json.decode(create_replies().compose_answer().to_json())
-    assert {citation.pop("is_edited") for citation in answer["citations"]} == {False}
+    for name, default in {"is_edited": False, "role": None, "disposition": None}.items():
+        assert {citation.pop(name) for citation in answer["citations"]} == {default}
     old_note, new_note = "These members release no excerpts", "These records are not quoted"
     expected["text"] = expected["text"].replace(old_note, new_note)
     for name in ("text", "matches", "citations", "not_searched", "has_next_page"):

@@ -78,6 +78,14 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
         "--previous-page", metavar="ANSWER_ID", help="The answer that --page continues."
     )
     parser.add_argument(
+        "--excerpt-silo", action="append", default=[], help="Take the excerpts from this silo."
+    )
+    parser.add_argument(
+        "--exclude-exhausted",
+        action="store_true",
+        help="Leave out silos that are at a daily limit.",
+    )
+    parser.add_argument(
         "--dry-run", action="store_true", help="Print what members would receive, and send nothing."
     )
     add_select_option(parser, "The names and values that every member may receive.")
@@ -85,7 +93,8 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
     question = sys.stdin.read() if options.question == "-" else options.question
     names = ("purpose", "case_reference", "since", "until", "page", "wait_for_all")
     fields = {name: getattr(options, name) for name in names}
-    fields["exclude_silos"] = options.exclude_silo
+    fields |= {"exclude_silos": options.exclude_silo, "excerpt_silos": options.excerpt_silo}
+    fields["exclude_exhausted"] = options.exclude_exhausted
     try:
         _run_question(options, question, fields | {"select": options.select})
     except SelectionRequiredError as error:

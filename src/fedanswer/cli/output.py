@@ -1,5 +1,6 @@
 """Terminal output of an answer, and of a query that is not sent."""
 
+import math
 import re
 import shutil
 import sys
@@ -8,11 +9,11 @@ from collections.abc import Mapping
 
 import msgspec
 
-from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.answer import Answer, Citation
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import Ask
-from fedanswer.member.answers.wording import describe_subject
+from fedanswer.member.answers.wording import describe_party, describe_subject
 
 MAX_LINE_WIDTH = 110
 
@@ -38,11 +39,12 @@ def print_answer(answer: Answer) -> None:
         "Searched": _describe_query(answer.query) if answer.query else [],
         "Contacts and references": [
             f"{match.silo} ({match.contact}){', possible match' * match.is_partial}: "
-            + ", ".join(f"[{n}] {answer.citations[n - 1].reference}" for n in match.citations)
+            + ", ".join(_describe_citation(answer.citations[n - 1]) for n in match.citations)
             for match in answer.matches
         ],
         f"Contributed ({len(answer.contributed)} of {len(audit.outcomes)})": [
-            ", ".join(answer.contributed)
+            ", ".join(answer.contributed),
+            *_describe_searched_share(answer),
         ],
         "Missed": [f"{silo}: {audit.outcomes[silo]}" for silo in answer.missed_deadline],
         "Excluded": answer.excluded,
@@ -54,6 +56,17 @@ def print_answer(answer: Answer) -> None:
     }
     print(_wrap_text(answer.text))
     _print_sections(sections)
+
+
+def _describe_citation(citation: Citation) -> str:
+    notes = ", ".join(describe_party(citation))
+    return f"[{citation.number}] {citation.reference}" + (f" ({notes})" if notes else "")
+
+
+def _describe_searched_share(answer: Answer) -> list[str]:
+    if not (share := answer.searched_document_share) or share == 1:
+        return []
+    return [f"They hold {math.floor(share * 1000) / 10}% of the documents, by declared size."]
 
 
 def print_preview(ask: Ask, asker: str, *, is_json: bool) -> None:

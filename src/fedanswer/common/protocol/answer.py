@@ -10,11 +10,14 @@ from typing import Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from fedanswer.common.protocol.document import Disposition, Role
 from fedanswer.common.protocol.query import NotSearched, Query
 
 DeadlineRule = Literal["all_replied", "responsive_replied", "grace_period", "maximum"]
 EARLY_RULES = ("responsive_replied", "grace_period")  # Missed silos could still reply.
-NoExcerptReason = Literal["match_only", "common_name", "duplicate", "excerpt_limit"]
+NoExcerptReason = Literal[
+    "match_only", "common_name", "duplicate", "excerpt_limit", "citation_limit"
+]
 
 
 class Outcome(IntEnum):
@@ -48,7 +51,9 @@ class Citation(msgspec.Struct, frozen=True, gc=False):
     """One document of one member. Only that member can resolve `reference`.
 
     `month` is YYYY-MM, or None for an undated record. `subjects` indexes `Query.subjects`. If it
-    `is_edited`, the member had an earlier version before the query's `imported_since`.
+    `is_edited`, the member had an earlier version before the query's `imported_since`. `role` and
+    `disposition` are those of the party that matched. With the reason "citation_limit", the
+    answer had room only for a finding reference, and for nothing else about the record.
     """
 
     number: int
@@ -61,6 +66,8 @@ class Citation(msgspec.Struct, frozen=True, gc=False):
     is_partial: bool | UnsetType = UNSET
     subjects: list[int] | UnsetType = UNSET
     is_edited: bool | UnsetType = UNSET
+    role: Role | UnsetType | None = UNSET
+    disposition: Disposition | UnsetType | None = UNSET
 
 
 class SubjectMatch(msgspec.Struct, frozen=True, gc=False):
@@ -123,7 +130,8 @@ class Answer:
     """A saved answer. `contributed`, `missed_deadline` and `excluded` partition the roster.
 
     `previous_answer_id` names the answer that this one completes with late replies. `stale_silos`
-    contributed, but may lack recent records.
+    contributed, but may lack recent records. `searched_document_share` is the contributors' share
+    of the members' declared sizes.
     """
 
     id: str
@@ -141,6 +149,7 @@ class Answer:
     has_next_page: bool | UnsetType = UNSET
     previous_answer_id: str | UnsetType | None = UNSET
     stale_silos: list[str] | UnsetType = UNSET
+    searched_document_share: float | UnsetType = UNSET
 
     def to_json(self) -> bytes:
         """Return the canonical JSON, which is the same for every fetch of `id`."""

@@ -44,7 +44,7 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     A restricted record is stored, but never searched or quoted. The fields after INPUT_FIELDS are
     internal (journal/sources.md). `source` names the source that owns the document. `version`
     orders the rows of one key: its first byte is its kind, values of one kind compare as bytes, and
-    an empty one has no order. `role` and `disposition` describe only the party in `fields`.
+    an empty one has no order. `role` and `disposition` describe only the row's own party.
     A `tombstone` keeps the ID, version and marking of a record that the silo does not hold.
 
     These are not stored. If `keeps_text`, `text` is a change feed's placeholder for the stored
@@ -83,6 +83,7 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     id_column: str = ""
     merged_ids: tuple[str, ...] = ()
     column_spans: tuple[tuple[int, int], ...] = ()
+    party_location: Literal["title", "text"] | None = None  # Of party columns that are no `fields`.
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"

@@ -23,7 +23,7 @@ CITATION_HEADER = struct.Struct("<" + "".join(CITATION_FIELD_FORMATS))
 KIND_MASK, IS_MATCH_FLAG, HAS_SUBJECT_FLAG, RECORD_COUNT_SHIFT = 3, 4, 8, 4
 NO_EXCERPT = 255
 
-_FRAMING_BYTES = 40
+_FRAMING_BYTES = 44
 
 
 class SubjectFinding(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -68,11 +68,16 @@ class Details(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class PackedCitations(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Rows of CITATION_HEADER and `bitmap_size` more bytes. References would not compress."""
+    """Rows of CITATION_HEADER and `bitmap_size` more bytes. References would not compress.
+
+    If a pattern's citations are omitted, `first_slots` has the slot of each silo's best one, in
+    four bits and starting at the low ones.
+    """
 
     rows: bytes
     bitmap_size: int
     omitted_count: int
+    first_slots: bytes = b""
 
 
 class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -99,10 +104,11 @@ def get_details_capacity(subject_capacity: int) -> int:
     return DETAILS_BYTES + DETAILS_BYTES_PER_SUBJECT * max(subject_capacity, MIN_SUBJECT_CAPACITY)
 
 
-def get_findings_capacity(silo_count: int, subject_capacity: int) -> int:
+def get_findings_capacity(silo_count: int, subject_capacity: int, has_pattern: bool) -> int:
     """Return an upper bound on the encoded size of `Findings`, from public values only."""
     grades_size = -(-silo_count * (3 + 2 * subject_capacity) // 4)
-    return _FRAMING_BYTES + grades_size + get_details_capacity(subject_capacity)
+    slots_size = has_pattern * -(-silo_count // 2)
+    return _FRAMING_BYTES + grades_size + slots_size + get_details_capacity(subject_capacity)
 
 
 def compress_details(subjects: list[SubjectFinding], excerpts: list[str]) -> bytes:

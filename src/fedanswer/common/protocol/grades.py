@@ -2,10 +2,17 @@
 
 from enum import IntEnum, IntFlag
 
+from fedanswer.common.protocol.document import Disposition, Role
+
 REFERENCE_BYTES = 12
 BATCH_KEY_BYTES = 14
 CALL_ID_BYTES = 16
 MAX_RECORD_COUNT = 10  # Stands for "10 or more".
+FIRST_SLOT_INDEX = 128  # In a finding reference, a lower index is a subject's.
+# `record_flags` has an index of each after the bits of `RecordFlag`.
+ROLES: tuple[Role | None, ...] = (None, "suspect", "victim", "other")
+DISPOSITIONS: tuple[Disposition | None, ...] = (None, "confirmed", "suspected", "cleared")
+ROLE_SHIFT, DISPOSITION_SHIFT, ATTRIBUTE_MASK = 1, 3, 3
 
 
 class PassageKind(IntEnum):
@@ -69,11 +76,19 @@ class Reason(IntFlag):
     DOUBTFUL_QUALIFIER = 64  # A different birth date or routing number may be the subject's.
 
 
+def encode_party_attributes(role: Role | None, disposition: Disposition | None) -> int:
+    """Return their bits of `record_flags`."""
+    return ROLES.index(role) << ROLE_SHIFT | DISPOSITIONS.index(disposition) << DISPOSITION_SHIFT
+
+
 def create_query_id(batch_key: bytes, query_index: int) -> bytes:
     """Return the ID under which every silo's release log holds one query of a batch."""
     return batch_key + bytes([query_index])
 
 
-def create_finding_reference(query_id: bytes, subject_index: int) -> bytes:
-    """Return the reference that a silo resolves to its best record of one subject of a query."""
-    return query_id + bytes([subject_index])
+def create_finding_reference(query_id: bytes, index: int) -> bytes:
+    """Return the reference that a silo resolves to its best record of subject `index` of a query.
+
+    FIRST_SLOT_INDEX plus a slot stands for the record in that slot of its reply.
+    """
+    return query_id + bytes([index])

@@ -132,6 +132,10 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
         return tuple(self.document_counts.get(name, default) for name in self.member_names)
 
     @cached_property
+    def total_member_size(self) -> int:
+        return sum(self.member_sizes)
+
+    @cached_property
     def member_indexes(self) -> dict[str, int]:
         return {name: index for index, name in enumerate(self.member_names)}
 

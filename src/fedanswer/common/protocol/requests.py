@@ -50,6 +50,9 @@ class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unkn
     call_id: CallId = msgspec.field(default_factory=partial(secrets.token_bytes, CALL_ID_BYTES))
     previous_answer_id: str | None = None
     page_token: PageToken = NO_PAGE_TOKEN  # Of the page that this one continues.
+    # Silos learn neither of these.
+    excerpt_silos: Annotated[frozenset[str], msgspec.Meta(max_length=MAX_MEMBERS)] = frozenset()
+    exclude_exhausted: bool = False
 
 
 class Fetch(msgspec.Struct, frozen=True, tag=True):

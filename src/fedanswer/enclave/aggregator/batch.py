@@ -55,6 +55,7 @@ class Batch:
         plans = [create_plan(query.ask.query, query.ask.page) for query in queries]
         self.plans = PlanBatch(plans, policy.top_k)
         self.collector = Collector(batch_id, policy, len(queries), monitors, self.sent_at_s)
+        self.collector.excludes_exhausted[:] = [query.ask.exclude_exhausted for query in queries]
         self.outstanding_cost = sum(query.cost for query in queries)
         # Silos that would serve it, but for its exclusions. Their absence is no sign of load.
         self.excluded_count = 0

@@ -61,8 +61,9 @@ _IS_OVER_LIMIT = np.isin(np.arange(256), list(_LIMITS))
 def compute_record_capacity(policy: Policy, query: AdmittedQuery) -> int:
     """Return the padded size of the query's record. The padded request covers the query."""
     member_count, subject_count = len(policy.members), len(query.ask.query.subjects)
+    has_pattern = bool(query.ask.query.pattern) and not query.ask.query.is_ranking_only
     return (
-        get_findings_capacity(member_count, get_subject_capacity(subject_count))
+        get_findings_capacity(member_count, get_subject_capacity(subject_count), has_pattern)
         + len(query.responder.host_request.payload)
         + (AUDIT_BYTES + policy.max_name_size + member_count - SESSION_HEADER_BYTES)
     )
@@ -103,7 +104,7 @@ def find_refusals(policy: Policy, outcomes: Outcomes) -> dict[int, Refusal]:
             message = f"The daily {limit_name} is reached at {', '.join(exhausted)}; "
             message += "ask about fewer subjects, or "
             if spare_counts[index] >= 0:
-                message += "exclude these silos or "
+                message += "exclude these silos with exclude_exhausted, or "
             refusals[index] = Refusal(code, f"{message}ask again after 00:00 UTC", exhausted)
         elif spare_counts[index] + (column == Outcome.OVERLOADED).sum() >= 0:
             refusals[index] = Refusal("overloaded", "Too many silos are overloaded", absent)
@@ -210,6 +211,9 @@ class Completer:
         outcomes = self._get_valid_outcomes(batch, received)
         first_indexes = [index for index, each in group.items() if not each.previous]
         self._metrics.count_outcomes(policy.member_names, outcomes[:, first_indexes])
+        excludes_exhausted = np.array([query.ask.exclude_exhausted for query in batch.queries])
+        if excludes_exhausted.any():
+            outcomes[_IS_OVER_LIMIT[outcomes] & excludes_exhausted] = Outcome.EXCLUDED
         started_at_s, refusals = time.monotonic(), find_refusals(policy, outcomes)
         for index, completion in list(group.items()):
             result: SavedAnswer | Refusal | None = refusals.get(index)
@@ -226,8 +230,13 @@ class Completer:
         if (key := outcomes.tobytes()) not in batch.findings:
             queries = [query.ask.query for query in batch.queries]
             has_word_vectors = policy.word_vector_digest is not None
+            excerpt_silos = {
+                index: [policy.member_indexes.get(name, -1) for name in query.ask.excerpt_silos]
+                for index, query in enumerate(batch.queries)
+                if query.ask.excerpt_silos
+            }
             batch.findings[key] = compose_findings(
-                queries, batch.plans, batch.replies, outcomes, has_word_vectors
+                queries, batch.plans, batch.replies, outcomes, has_word_vectors, excerpt_silos
             )
         records, padded = [], []
         for index, completion in group.items():

@@ -131,6 +131,7 @@ class Collector:
         self._full_count = self._reply_count = 0
         self._partial_counts = np.zeros(query_count, np.int32)
         self._min_partial_count = 0
+        self.excludes_exhausted = np.zeros(query_count, np.bool_)  # `Ask.exclude_exhausted`
         self._declined_counts = np.zeros(query_count, np.int32)  # Silos that refuse the asker.
 
     def record_acknowledgment(self, silo: int, now_s: float) -> None:
@@ -165,8 +166,8 @@ class Collector:
             self._partial_counts += row == Outcome.CONTRIBUTED
             # A refused query needs no contributors, so it must not hold up the rest of the batch.
             is_refused = (row == Outcome.LIMIT_EXCEEDED) | (row == Outcome.LOOKUP_LIMIT_EXCEEDED)
-            self._partial_counts[is_refused] = self._quorum
-            self._declined_counts += _IS_ASKER_SPECIFIC[row]
+            self._partial_counts[is_refused & ~self.excludes_exhausted] = self._quorum
+            self._declined_counts += _IS_ASKER_SPECIFIC[row] | is_refused & self.excludes_exhausted
             self._min_partial_count = int((self._partial_counts + self._declined_counts).min())
         self._record_row(silo, outcomes)
         # One silo can refuse every query, and its time must not stand for a quorum's.

@@ -309,8 +309,9 @@ class Aggregator:
         self, responder: Responder, credential: Credential, request: Request, ask: Ask
     ) -> PaddedResult:
         policy, now_s = self._chain.current, time.monotonic()
-        if unknown := [name for name in ask.exclude_silos if name not in policy.members_by_name]:
-            raise RefusalError("unknown_silo", f"exclude_silos={unknown} are not on the roster")
+        for option in ("exclude_silos", "excerpt_silos"):
+            if unknown := [n for n in getattr(ask, option) if n not in policy.members_by_name]:
+                raise RefusalError("unknown_silo", f"{option}={unknown} are not on the roster")
         validate_query(ask.query)
         # A record's public size is that of the request, and the record repeats every default.
         if (

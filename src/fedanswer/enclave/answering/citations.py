@@ -1,5 +1,6 @@
 """The cited passages of a batch, in order, and their excerpts."""
 
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -103,16 +104,23 @@ def list_citations(graded: GradedBatch) -> Citations:
     return Citations(*(column.take(order) for column in columns))
 
 
-def select_excerpts(graded: GradedBatch, citations: Citations) -> list[list[str]]:
+def select_excerpts(
+    graded: GradedBatch, citations: Citations, excerpt_silos: Mapping[int, Sequence[int]]
+) -> list[list[str]]:
     """Return at most MAX_EXCERPTS distinct texts of each query, best first.
 
     Set the `excerpt` of their citations, and the rank of each text's first citation to -1.
     """
     replies, offsets = graded.replies, np.array(graded.batch.text_offsets)
+    is_quotable = citations.rows["flags"] & KIND_MASK == PassageKind.EXCERPT.value
     # Within a tier, each member's first excerpt precedes any second one.
-    order = np.lexsort((citations.ranks, ~citations.tiers, citations.queries.astype(np.uint16)))
-    kinds = citations.rows["flags"][order] & KIND_MASK
-    order = order[kinds == PassageKind.EXCERPT.value]
+    tiers = ~citations.tiers
+    for query, requested_silos in excerpt_silos.items():
+        is_own = citations.queries == query
+        is_quotable[is_own] &= np.isin(citations.silos[is_own], requested_silos)
+        tiers[is_own] = 0
+    order = np.lexsort((citations.ranks, tiers, citations.queries.astype(np.uint16)))
+    order = order[is_quotable[order]]
     order = order[rank_in_groups(citations.queries[order]) < MAX_COMPARED_EXCERPTS]
     queries, silos, slots = (column[order] for column in citations[:3])
     starts = offsets[queries] + replies["text_ends"][silos, queries, slots - 1] * (slots > 0)
@@ -130,8 +138,18 @@ def select_excerpts(graded: GradedBatch, citations: Citations) -> list[list[str]
             sources.append(position)
         numbers.append(known.get(text, NO_EXCERPT))
     citations.rows["excerpt"][order] = numbers
+    if excerpt_silos:  # A requested silo's citation is kept even if its text is a duplicate.
+        citations.ranks[order[np.isin(queries, list(excerpt_silos))]] = -1
     citations.ranks[sources] = -1
     return list(map(list, excerpts))
+
+
+def pack_first_slots(citations: Citations, part: slice, silo_count: int) -> bytes:
+    """Return `PackedCitations.first_slots` of one query's `part` of `citations`."""
+    slots = np.zeros(silo_count + silo_count % 2, np.uint8)
+    silos, positions = np.unique(citations.silos[part], return_index=True)
+    slots[silos] = citations.slots[part][positions]
+    return (slots[::2] | slots[1::2] << 4).tobytes()
 
 
 def find_next_pages(graded: GradedBatch, citations: Citations) -> list[bool]:

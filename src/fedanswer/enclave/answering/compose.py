@@ -4,14 +4,16 @@ Each step handles the whole batch as columns. Only the choice of excerpts and th
 once for each query, and the interpreter's work does not grow with the number of silos.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.findings import (
     CITATION_HEADER,
+    MAX_EXCERPTS,
     Findings,
     get_details_capacity,
 )
@@ -25,10 +27,11 @@ from fedanswer.enclave.answering.citations import (
     CITATION_DTYPE,
     find_next_pages,
     list_citations,
+    pack_first_slots,
     select_excerpts,
 )
 from fedanswer.enclave.answering.graded_batch import GradedBatch, slice_groups
-from fedanswer.enclave.answering.truncation import fit_details
+from fedanswer.enclave.answering.truncation import MIN_EXCERPTS, fit_details
 
 
 def compose_findings(
@@ -37,11 +40,13 @@ def compose_findings(
     replies: Records,
     outcomes: NDArray[np.uint8],
     has_word_vectors: bool = False,
+    excerpt_silos: Mapping[int, Sequence[int]] = {},
 ) -> list[Findings]:
     """Return the findings of each query, whatever bytes `replies` holds, without modifying it.
 
     `replies` has one row per roster silo, and only the cells of `outcomes[silo, query]` that are
-    CONTRIBUTED are used. A query's findings do not depend on the rest of its batch.
+    CONTRIBUTED are used. A query's findings do not depend on the rest of its batch. A query whose
+    index is in `excerpt_silos` quotes only those silos.
     """
     graded = GradedBatch(
         queries, batch, replies, outcomes == Outcome.CONTRIBUTED.value, has_word_vectors
@@ -51,18 +56,26 @@ def compose_findings(
         batch.plans,
         graded.pack_grades(),
         graded.list_subjects(),
-        select_excerpts(graded, citations),
+        select_excerpts(graded, citations, excerpt_silos),
         find_next_pages(graded, citations),
         slice_groups(citations.queries, len(queries)),
         strict=True,
     )
     rows = citations.rows.view(np.uint8).reshape(-1, CITATION_DTYPE.itemsize)
     findings = []
-    for plan, grades, subjects, excerpts, has_next_page, cited in columns:
+    for index, (plan, grades, subjects, excerpts, has_next_page, cited) in enumerate(columns):
         row_size = CITATION_HEADER.size + (max(len(plan.subjects), len(plan.terms)) + 7) // 8
         capacity = get_details_capacity(get_subject_capacity(len(plan.subjects)))
+        min_excerpts = MAX_EXCERPTS if index in excerpt_silos else MIN_EXCERPTS
         compressed, packed = fit_details(
-            rows[cited, :row_size], citations.ranks[cited], subjects, excerpts, capacity
+            rows[cited, :row_size],
+            citations.ranks[cited],
+            subjects,
+            excerpts,
+            capacity,
+            min_excerpts,
         )
+        if packed.omitted_count and plan.terms and not plan.is_ranking_only:
+            packed = replace(packed, first_slots=pack_first_slots(citations, cited, len(outcomes)))
         findings.append(Findings(grades, compressed, has_next_page, packed))
     return findings

@@ -22,6 +22,7 @@ def fit_details(
     subjects: list[SubjectFinding],
     excerpts: list[str],
     capacity: int,
+    min_excerpts: int,
 ) -> tuple[bytes, PackedCitations]:
     """Return as much of the details and the packed citations, `rows`, as fits `capacity` bytes.
 
@@ -33,13 +34,15 @@ def fit_details(
     first_count = int(np.count_nonzero(ranks <= 0)) if total_count else 0
     budget = capacity - first_count * row_size
     subjects = subjects[: max(budget, 0) // MIN_SUBJECT_BYTES]
-    excerpts = excerpts if budget > 0 else excerpts[:MIN_EXCERPTS]
+    excerpts = excerpts if budget > 0 else excerpts[:min_excerpts]
     while len(compressed := compress_details(subjects, excerpts)) > budget:
         share = max(budget, 0) / len(compressed)
-        if len(excerpts) > MIN_EXCERPTS:
-            excerpts = excerpts[: max(int(share * len(excerpts)), MIN_EXCERPTS)]
+        if len(excerpts) > min_excerpts:
+            excerpts = excerpts[: max(int(share * len(excerpts)), min_excerpts)]
         elif subjects:
             subjects = subjects[: int(RETRY_FACTOR * share * len(subjects))]
+        elif len(compressed) + np.count_nonzero(ranks < 0) * row_size > capacity and excerpts:
+            excerpts = excerpts[:-1]
         else:
             break
     if (count := (capacity - len(compressed)) // row_size) < total_count:

@@ -17,7 +17,13 @@ from fedanswer.common.protocol.findings import (
     Findings,
     PackedCitations,
 )
-from fedanswer.common.protocol.grades import REFERENCE_BYTES, Grade
+from fedanswer.common.protocol.grades import (
+    FIRST_SLOT_INDEX,
+    REFERENCE_BYTES,
+    Grade,
+    create_finding_reference,
+)
+from fedanswer.common.protocol.requests import AnswerRecord
 
 # Tables for `bytes.translate`, from a packed citation's flags to one of their values.
 _KINDS = bytes(flags & KIND_MASK for flags in range(256))
@@ -27,6 +33,7 @@ _RECORD_COUNTS = bytes(flags >> RECORD_COUNT_SHIFT for flags in range(256))
 _SILO_BYTES, _, _MONTH_BYTES, _FLAG_BYTES, _EXCERPT_BYTES, _RECORD_FLAG_BYTES = map(
     struct.calcsize, CITATION_FIELD_FORMATS
 )
+_MATCH = Grade.MATCH.value
 _INTEGER_BYTES = 8  # Enough for a bitmap of a query's subjects or terms.
 
 
@@ -47,6 +54,7 @@ class CitationColumns(NamedTuple):
     excerpts: bytes
     omitted_count: int
     record_flags: bytes | None = None  # From record format 6.
+    derived_count: int = 0  # The last citations have only a finding reference.
 
 
 def read_citations(findings: Findings, details: Details, format_version: int) -> CitationColumns:
@@ -64,6 +72,45 @@ def read_citations(findings: Findings, details: Details, format_version: int) ->
         [row.missing_terms for row in rows],
         bytes(NO_EXCERPT if row.excerpt < 0 else row.excerpt for row in rows),
         details.omitted_citation_count,
+    )
+
+
+def add_derived_citations(
+    columns: CitationColumns, record: AnswerRecord, grades: list[dict[int, int]]
+) -> CitationColumns:
+    """Cite each listed silo that has no citation by a finding reference, full matches first.
+
+    `grades` has the members' grades and then each subject's, by silo.
+    """
+    member_grades, *subject_grades = grades
+    slots = record.findings.citations.first_slots if record.findings.citations else b""
+    silos = sorted(member_grades.keys() - set(columns.silos))
+    silos.sort(key=member_grades.__getitem__, reverse=True)
+    subjects: dict[int, int] = {}
+    for index, column in reversed(list(enumerate(subject_grades))):
+        subjects |= {silo: index for silo, grade in column.items() if grade == member_grades[silo]}
+    silos = [silo for silo in silos if silo in subjects or slots]
+    indexes = [
+        subjects[silo]
+        if silo in subjects
+        else FIRST_SLOT_INDEX + (slots[silo // 2] >> silo % 2 * 4 & 15)
+        for silo in silos
+    ]
+    references = {i: create_finding_reference(record.query_id, i).hex() for i in set(indexes)}
+    zeros = bytes(len(silos))
+    return CitationColumns(
+        [*columns.silos, *silos],
+        [*columns.references, *map(references.__getitem__, indexes)],
+        [*columns.months, *zeros],
+        columns.kinds + zeros,
+        columns.is_partial + bytes([member_grades[silo] != _MATCH for silo in silos]),
+        [*columns.subjects, *[(index < FIRST_SLOT_INDEX) << index for index in indexes]],
+        [*columns.record_counts, *zeros],
+        [*columns.missing_terms, *zeros],
+        columns.excerpts + bytes([NO_EXCERPT]) * len(silos),
+        max(columns.omitted_count - len(silos), 0),
+        (columns.record_flags or b"") + zeros,
+        len(silos),
     )
 
 

@@ -4,6 +4,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import cache, cached_property
+from itertools import chain as chain_items
 from itertools import count, repeat
 from typing import Any, ClassVar, TypeVar
 
@@ -13,6 +14,11 @@ from fedanswer.common.protocol.answer import Answer, Citation, Match, NoExcerptR
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.findings import NO_EXCERPT, SubjectFinding, decompress_details
 from fedanswer.common.protocol.grades import (
+    ATTRIBUTE_MASK,
+    DISPOSITION_SHIFT,
+    DISPOSITIONS,
+    ROLE_SHIFT,
+    ROLES,
     Grade,
     Omission,
     PageState,
@@ -26,7 +32,11 @@ from fedanswer.common.protocol.policy import Policy, PolicyChain
 from fedanswer.common.protocol.query import MAX_PAGE, NotSearched
 from fedanswer.common.protocol.requests import AnswerRecord, SavedAnswer
 from fedanswer.member.answers.audit import create_answer
-from fedanswer.member.answers.citations import CitationColumns, read_citations
+from fedanswer.member.answers.citations import (
+    CitationColumns,
+    add_derived_citations,
+    read_citations,
+)
 from fedanswer.member.answers.disclosure_notices import (
     PASSWORD_REASON,
     SHORT_NUMBER_REASON,
@@ -38,10 +48,16 @@ T = TypeVar("T")
 
 _LAZY_FIELDS = ("citations", "matches", "text")
 _POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value  # An enum's lookup is slow in a loop.
-_EDITED = RecordFlag.EDITED.value
+# The values of `Citation.is_edited`, `role` and `disposition`, by `record_flags`.
+_FLAG_VALUES = (
+    [flags & RecordFlag.EDITED.value != 0 for flags in range(256)],
+    [ROLES[flags >> ROLE_SHIFT & ATTRIBUTE_MASK] for flags in range(256)],
+    [DISPOSITIONS[flags >> DISPOSITION_SHIFT & ATTRIBUTE_MASK] for flags in range(256)],
+)
 _NON_ZERO_BYTE = re.compile(b"[^\0]")
 _EXCERPT_INDEX = re.compile(b"[^%c]" % NO_EXCERPT)
 _NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
+    PassageKind.PADDING: "citation_limit",
     PassageKind.EXCERPT: "excerpt_limit",
     PassageKind.MATCH_ONLY: "match_only",
     PassageKind.COMMON_NAME: "common_name",
@@ -105,7 +121,7 @@ class _Expansion:
         self._record = record = decode_message(saved.record, AnswerRecord)
         self._policy = policy = chain.get_policy(record.policy_version)
         self._details = decompress_details(record.findings)
-        self._columns = read_citations(record.findings, self._details, record.format_version)
+        self._stored_columns = read_citations(record.findings, self._details, record.format_version)
         query = record.query
         self.header = header = create_answer(
             saved, record, chain, query.question, query.since, query.until
@@ -116,6 +132,7 @@ class _Expansion:
         if record.format_version >= 6:
             stale_gaps = (gap for gap in gaps if gap.text == RECENT_RECORDS)
             header.stale_silos = [silo for gap in stale_gaps for silo in gap.silos or ()]
+            header.searched_document_share = _compute_searched_share(header, policy)
         header.not_searched += _list_possible_secrets(record, policy, header.audit.member)
         header.not_searched += _list_possible_passwords(record)
         if record.format_version >= 6 and record.page == 1:
@@ -127,12 +144,24 @@ class _Expansion:
         header.previous_answer_id = record.previous_answer_id
 
     @cached_property
+    def _grades(self) -> list[dict[int, int]]:
+        return _unpack_grades(self._record, 0, 1 + len(self._record.query.subjects))
+
+    @cached_property
+    def _columns(self) -> CitationColumns:
+        if self._record.format_version >= 6 and self._stored_columns.omitted_count:
+            return add_derived_citations(self._stored_columns, self._record, self._grades)
+        return self._stored_columns
+
+    @cached_property
     def citations(self) -> list[Citation]:
         return _list_citations(self._columns, self._details.excerpts, self._policy)
 
     @cached_property
     def matches(self) -> list[Match]:
-        return _list_matches(self._record, self._columns, self._details.subjects, self._policy)
+        return _list_matches(
+            self._record, self._grades, self._columns, self._details.subjects, self._policy
+        )
 
     @cached_property
     def text(self) -> str:
@@ -176,6 +205,12 @@ def expand_record(saved: SavedAnswer, chain: PolicyChain) -> Answer:
     return answer
 
 
+def _compute_searched_share(answer: Answer, policy: Policy) -> float:
+    sizes, indexes, total = policy.member_sizes, policy.member_indexes, policy.total_member_size
+    absent_size = sum(sizes[indexes[name]] for name in answer.missed_deadline + answer.excluded)
+    return (total - absent_size) / total
+
+
 def _unpack_grades(record: AnswerRecord, start: int, stop: int) -> list[dict[int, int]]:
     """Return the non-zero cells by silo, for columns `start` to `stop` of `Findings.grades`."""
     packed, silo_count = record.findings.grades, len(record.outcomes)
@@ -214,6 +249,7 @@ def _list_citations(columns: CitationColumns, texts: list[str], policy: Policy) 
             originals[row], reasons[row] = first_row + 1, "duplicate"
     names, flags = policy.member_names, columns.record_flags
     months = {month: _format_month(month) for month in set(columns.months)}
+    stored_count = len(columns.silos) - columns.derived_count
     fields = (
         count(1),
         [names[silo] for silo in columns.silos],
@@ -221,23 +257,30 @@ def _list_citations(columns: CitationColumns, texts: list[str], policy: Policy) 
         excerpts,
         reasons,
         originals,
-        map(months.get, columns.months),
+        chain_items(map(months.get, columns.months[:stored_count]), repeat(UNSET)),
         map(bool, columns.is_partial),
         [
             _select_items(range(each.bit_length()), each) if each else []
             for each in columns.subjects
         ],
-        repeat(UNSET) if flags is None else [each & _EDITED != 0 for each in flags],
+        *(
+            repeat(UNSET) if flags is None else map(each.__getitem__, flags)
+            for each in _FLAG_VALUES
+        ),
     )
     return list(map(Citation, *fields))
 
 
 def _list_matches(
-    record: AnswerRecord, columns: CitationColumns, findings: list[SubjectFinding], policy: Policy
+    record: AnswerRecord,
+    grades: list[dict[int, int]],
+    columns: CitationColumns,
+    findings: list[SubjectFinding],
+    policy: Policy,
 ) -> list[Match]:
     """Return full matches before possible ones, each in the order of their best citations."""
     numbers_by_silo: dict[int, list[int]] = {}
-    member_grades, *subject_grades = _unpack_grades(record, 0, 1 + len(record.query.subjects))
+    member_grades, *subject_grades = grades
     for number, silo in enumerate(columns.silos, 1):
         numbers_by_silo.setdefault(silo, []).append(number)
     for silo in member_grades:
@@ -257,6 +300,8 @@ def _list_matches(
         if numbers:
             best_row = numbers[0] - 1
             record_count = columns.record_counts[best_row] if subjects else None
+            if best_row >= len(columns.silos) - columns.derived_count:
+                record_count = None
             missing = _select_items(terms, columns.missing_terms[best_row])
         name, contact = names[silo], contacts[silo]
         match = Match(name, numbers, contact, labels, is_partial, record_count, subjects, missing)

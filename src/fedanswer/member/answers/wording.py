@@ -214,15 +214,20 @@ def _describe_holder(silo: str, match: SubjectMatch) -> str:
     return f"{silo} ({escape_text('; '.join(notes))})" if notes else silo
 
 
+def describe_party(citation: Citation) -> list[str]:
+    """Return the role and the disposition that the member declared for the matching party."""
+    values = {"role": citation.role, "disposition": citation.disposition}
+    return [f"{name} {value}" for name, value in values.items() if value]
+
+
 def _write_excerpts(citations: list[Citation]) -> Iterator[str]:
     quoted = [citation for citation in citations if citation.excerpt]
     duplicates = [citation for citation in citations if citation.duplicate_of]
     if quoted:
         yield "Excerpts:"
     for citation in quoted:
-        notes = ", ".join(
-            filter(None, (citation.month or "", "possible" * bool(citation.is_partial)))
-        )
+        details = citation.month, citation.is_partial and "possible", *describe_party(citation)
+        notes = ", ".join([each for each in details if each])
         line = f"- {citation.silo} [{citation.number}]" + (f" ({notes})" if notes else "")
         line += f': "{escape_text(citation.excerpt or "")}"'
         copies = [each for each in duplicates if each.duplicate_of == citation.number]

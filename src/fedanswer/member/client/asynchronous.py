@@ -59,6 +59,11 @@ MAX_ANSWER_ID_LENGTH = 256
 MAX_INLINE_PARSE_LENGTH = 4000  # A longer question could block the event loop for over 50 ms.
 
 
+def _list_names(names: Iterable[str]) -> object:
+    """Return an invalid value unchanged, so that validation names it."""
+    return [*names] if isinstance(names, Iterable) and not isinstance(names, str) else names
+
+
 class AsyncClient:
     """Asks and fetches. One instance serves any number of concurrent calls on one event loop
     at a time.
@@ -146,6 +151,8 @@ class AsyncClient:
         previous_page: Answer | str | UnsetType | None = UNSET,
         wait_for_all: bool = False,
         exclude_silos: Iterable[str] = (),
+        excerpt_silos: Iterable[str] = (),
+        exclude_exhausted: bool = False,
         call_id: bytes | None = None,
     ) -> Answer:
         """Ask every silo and return the saved answer.
@@ -156,9 +163,10 @@ class AsyncClient:
         new query for the records after `previous_page`, which is an answer or its ID. By default it
         is this client's, and None leaves it unnamed.
         `wait_for_all` waits up to 2.5 s for slow silos.
+        With `excerpt_silos`, only those members are quoted. With `exclude_exhausted`, a silo at a
+        daily limit is excluded, and does not refuse the query.
         `call_id` is 16 unguessable bytes, random by default. A prompt repeat is charged once.
         """
-        is_collection = isinstance(exclude_silos, Iterable) and not isinstance(exclude_silos, str)
         create_operation = partial(
             create_ask,
             question,
@@ -171,7 +179,9 @@ class AsyncClient:
             page=page,
             wait_for_all=wait_for_all,
             call_id=os.urandom(CALL_ID_BYTES) if call_id is None else call_id,
-            exclude_silos=[*exclude_silos] if is_collection else exclude_silos,
+            exclude_silos=_list_names(exclude_silos),
+            excerpt_silos=_list_names(excerpt_silos),
+            exclude_exhausted=exclude_exhausted,
         )
         call = Call(self._validate_investigator(investigator), bool(wait_for_all))
         call.cost = estimate_cost(question)

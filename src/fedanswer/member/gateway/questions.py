@@ -49,6 +49,8 @@ class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # A later field defaults to UNSET, which leaves the digests of stored requests unchanged.
     select: Selection | UnsetType | None = UNSET
     previous_page: str | UnsetType = UNSET  # The ID of the answer that a later `page` continues.
+    excerpt_silos: frozenset[str] | UnsetType = UNSET
+    exclude_exhausted: bool | UnsetType = UNSET
 
 
 class ReceivedSubject(msgspec.Struct, frozen=True):
@@ -145,12 +147,12 @@ class Questions:
         return answer
 
     async def _send_question(self, person: Person, ask: Ask, request_digest: str | None) -> Answer:
-        fields = msgspec.structs.asdict(ask)
+        fields = {
+            k: value for k, value in msgspec.structs.asdict(ask).items() if value is not UNSET
+        }
         del fields["request_id"]
         fields["previous_page"] = ask.previous_page or None  # Many programs share this client.
-        if ask.select is UNSET:
-            del fields["select"]
-        elif ask.select is None and self._client.default_select:
+        if ask.select is None and self._client.default_select:
             await self.preview_question(person, ask)  # It raises if the default would apply.
         if request_digest:  # If this process dies before it has stored the answer, silos remember.
             fields["call_id"] = bytes.fromhex(request_digest)[:CALL_ID_BYTES]

@@ -144,8 +144,14 @@ def _count_records(match: Match) -> int:
     return match.record_count or MAX_RECORD_COUNT  # A full answer may omit the count.
 
 
+def _list_records(answer: Answer, match: Match) -> list[Citation]:
+    """A finding reference differs in each answer, so it cannot show that a record is new."""
+    citations = (answer.citations[number - 1] for number in match.citations)
+    return [each for each in citations if each.no_excerpt_reason != "citation_limit"]
+
+
 def _is_truncated(answer: Answer, match: Match) -> bool:
-    shown_count = sum(bool(answer.citations[number - 1].subjects) for number in match.citations)
+    shown_count = sum(bool(citation.subjects) for citation in _list_records(answer, match))
     has_uncited_subject = not all(held.citations for held in match.subjects or ())
     return has_uncited_subject or _count_records(match) > min(shown_count, MAX_RECORD_COUNT - 1)
 
@@ -179,8 +185,9 @@ class ChangeTracker:
 
     def _add_match(self, answer: Answer, match: Match, scope: Scope | None) -> Change:
         member, count = self._members[match.silo], _count_records(match)
-        citations = [answer.citations[number - 1] for number in match.citations]
-        citations = [each for each in citations if member.list_new_subjects(each)]
+        citations = [
+            each for each in _list_records(answer, match) if member.list_new_subjects(each)
+        ]
         has_more = _is_truncated(answer, match)
         is_increment = scope is not None and not scope.has_overlap
         if not is_increment:

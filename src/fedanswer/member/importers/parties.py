@@ -38,6 +38,31 @@ ATTRIBUTE_VALUES = {
     for name, values in _SPELLINGS.items()
 }
 _ATTRIBUTE_PREFIX = re.compile(r"^(?:party|subject)")
+# A label with any other word, such as "beneficiary", may describe another party than the row's.
+_OWN_LABEL_WORDS = (
+    "account acct address business cell client company customer device e email entity fingerprint "
+    "first full hash holder home iban id imei ip last legal mail mailing member mobile name no "
+    "number party phone postal primary serial street subject telephone"
+)
+_AMOUNT_WORDS = frozenset(["amount", "amt"])
+
+
+def select_party_labels(labels: Iterable[str], role: str | None) -> dict[str, frozenset[str]]:
+    """Return the labels that describe the row's own party, each with the words that qualify it.
+
+    These are the unqualified ones. Without any, they are all, if all have the same qualifier.
+    """
+    own_words = {
+        *_OWN_LABEL_WORDS.split(),
+        *(k for k, v in ATTRIBUTE_VALUES["role"].items() if v == role),
+    }
+    qualifiers = {
+        label: words - own_words
+        for label in labels
+        if _AMOUNT_WORDS.isdisjoint(words := frozenset(re.findall(r"[^\W\d_]+", label.lower())))
+    }
+    own_labels = {label: words for label, words in qualifiers.items() if not words}
+    return own_labels or (qualifiers if len(set(qualifiers.values())) == 1 else {})
 
 
 def find_attribute_columns(

@@ -24,8 +24,15 @@ from fedanswer.member.importers.marking_cells import is_unclear_prohibition
 from fedanswer.member.importers.marking_columns import is_false_value, is_flag_value
 from fedanswer.member.importers.marking_words import normalize_name
 from fedanswer.member.importers.options import ColumnMap
-from fedanswer.member.importers.parties import ATTRIBUTE_VALUES, find_attribute_columns
+from fedanswer.member.importers.parties import (
+    ATTRIBUTE_VALUES,
+    find_attribute_columns,
+    select_party_labels,
+)
 from fedanswer.member.importers.source import InputError, Source
+from fedanswer.member.labels.phrases import get_heading_kind
+
+_PARTY_KINDS = ("account", "phone", "identifier", "address", "name", "organization", "surname")
 
 
 class RowLayout(NamedTuple):
@@ -162,6 +169,8 @@ def _build_row_document(source: Source, columns: RowLayout, cells: Sequence[obje
         name: _read_attribute(source, name, str(columns.header[index]), cells[index])
         for name, index in columns.attributes.items()
     }
+    if any(extras.values()):
+        extras["party_location"] = _locate_party(layout, values, extras.get("role"))
     if columns.fields:
         extras["fields"] = read_fields(columns.fields, cells, unread_names)
     if source.is_attachment:  # Only the text and the title become a part of its message.
@@ -174,6 +183,14 @@ def _build_row_document(source: Source, columns: RowLayout, cells: Sequence[obje
     document = replace(document, identity="key", version=version, keeps_text=keeps_text, **extras)
     is_feed = bool(version or columns.changes.operations)
     return register_key(source, layout.inferred_id_name, document, is_feed)
+
+
+def _locate_party(layout: Layout, values: dict[str, object], role: str | None) -> str | None:
+    """Labelled values form one sentence, which is the party's only if it has no other party."""
+    if values.get("lacks_party") is False:
+        return "title"
+    labels = [label for label in layout.labels.values() if get_heading_kind(label) in _PARTY_KINDS]
+    return "text" if labels and select_party_labels(labels, role).keys() == {*labels} else None
 
 
 def _is_set(cell: object) -> bool:

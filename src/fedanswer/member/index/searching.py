@@ -2,13 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import numpy as np
-
 from fedanswer.common.errors import ProtocolError
-from fedanswer.common.protocol.grades import RecordFlag
 from fedanswer.common.protocol.policy import DEFAULT_PEOPLE_PER_MEMBER
 from fedanswer.member.index.arrays import get_workspace
-from fedanswer.member.index.kernels.layout import INDEX_MASK
 from fedanswer.member.index.kernels.search import (
     CORRUPT_SEGMENT,
     FROM_COSTLIEST,
@@ -19,6 +15,7 @@ from fedanswer.member.index.kernels.search import (
     search_batch,
 )
 from fedanswer.member.index.lookups import encode_lookups
+from fedanswer.member.index.record_flags import mark_edited_records, mark_party_attributes
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.vectors.table import load_word_table
@@ -28,20 +25,11 @@ from fedanswer.member.vectors.table import load_word_table
 PASSAGES_PER_THREAD = 30_000_000
 
 
-def _mark_edited_records(snapshot: Snapshot, search: Search) -> None:
-    since_times = search.get_field("imported_since")
-    for cell in zip(*np.nonzero(search.get_field("kinds") * since_times[:, None]), strict=True):
-        passage = int(search.get_field("passages")[cell])
-        segment = snapshot.views[passage >> 32].segment
-        document = segment.columns.passage_documents[passage & INDEX_MASK]
-        if segment.get_first_arrival_times(document) < since_times[cell[0]]:
-            search.get_field("record_flags")[cell] = RecordFlag.EDITED
-
-
 class Searcher:
     """Searches in the calling thread, helped by `thread_count - 1` shared threads."""
 
-    def __init__(self, is_quoting: bool, thread_count: int) -> None:
+    def __init__(self, is_quoting: bool, thread_count: int, sends_roles: bool = False) -> None:
+        self._sends_roles = sends_roles
         self.population = DEFAULT_PEOPLE_PER_MEMBER
         self.word_table = load_word_table()
         self._is_quoting, self._helper_count = is_quoting, thread_count - 1
@@ -62,7 +50,9 @@ class Searcher:
             self._run_stages(search, LIST_FINDINGS)
         del lookups  # The kernel has read them by address.
         if search.copy_counts("imported_since").any():
-            _mark_edited_records(snapshot, search)
+            mark_edited_records(search)
+        if self._sends_roles and any(search.copy_bytes("record_counts", "query_count")):
+            mark_party_attributes(search)
 
     def close(self) -> None:
         """Stop the shared threads."""

@@ -95,6 +95,7 @@ def get_stored_form(change: Document, source: str) -> Document:
         change.tombstone,
         change.keeps_text,
         id_column=_get_id_scope(change),
+        party_location=change.party_location,
     )
 
 

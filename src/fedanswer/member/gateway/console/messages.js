@@ -173,6 +173,7 @@ export const NO_EXCERPT_REASONS = {
   common_name: () => "Many people have this name. Add a birth date or an account to get one.",
   duplicate: ({ duplicate_of }) => `The text is the same as in [${duplicate_of}].`,
   excerpt_limit: () => "The answer had no room for it. Narrow the dates or the question.",
+  citation_limit: () => "The answer had room only for its reference.",
   // Answers of format 1 do not record the reason.
   unrecorded: () => "The member releases no text, or the answer had no room for it.",
 };

@@ -1,6 +1,7 @@
-"""Resolves the reference of a subject that an answer lists without a citation."""
+"""Resolves the references that stand for a record of one reply, and not for a document."""
 
 import mmap
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
@@ -10,6 +11,7 @@ from pathlib import Path
 from fedanswer.common.protocol.fanout import BATCH_KEY_TIME
 from fedanswer.common.protocol.grades import (
     BATCH_KEY_BYTES,
+    FIRST_SLOT_INDEX,
     create_finding_reference,
     create_query_id,
 )
@@ -33,11 +35,15 @@ def resolve_finding_references(
                 batch_keys.add(bytes.fromhex(reference)[:BATCH_KEY_BYTES])
     documents = {}
     for record in _find_records(directory, copy, batch_keys) if batch_keys else ():
+        slots: defaultdict[int, dict[bytes, int]] = defaultdict(dict)  # Of each query's records.
         for finding in decode_findings(record.findings):
-            if finding.flags & FindingFlag.BEST:
-                query_id = create_query_id(record.batch_key, finding.query_index)
-                reference = create_finding_reference(query_id, finding.subject_index).hex()
-                documents[reference] = finding.reference.hex()
+            indexes = [finding.subject_index] if finding.flags & FindingFlag.BEST else []
+            if finding.flags & FindingFlag.CITED:
+                known = slots[finding.query_index]
+                indexes.append(FIRST_SLOT_INDEX + known.setdefault(finding.reference, len(known)))
+            query_id = create_query_id(record.batch_key, finding.query_index)
+            for index in indexes:
+                documents[create_finding_reference(query_id, index).hex()] = finding.reference.hex()
     return [documents.get(reference.lower(), reference) for reference in references]
 
 

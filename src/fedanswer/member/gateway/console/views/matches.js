@@ -55,6 +55,8 @@ function renderCitation(citation, match, answer, segments) {
         { class: "row muted small" },
         month !== undefined && span({ class: "month" }, month ? formatMonth(month) : "Undated"),
         is_partial && !match.is_partial && renderGrade(true),
+        citation.role && span({ class: "badge" }, `Role: ${citation.role}`),
+        citation.disposition && span({ class: "badge" }, `Disposition: ${citation.disposition}`),
         citation.is_edited && span("An older record that was edited"),
         citation.isRestored && span("Only the first answer has this excerpt"),
         renderReference(reference, number),
