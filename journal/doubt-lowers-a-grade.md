@@ -36,6 +36,15 @@ must still find the label.
 "Only `Yes` or a marked box affirms" was rejected unmeasured: `Romance scam: member wired ...` is how notes begin. So two words affirm too.
 An empty box after a pattern stays a possible match. White space is normalized before analysis, so nothing shows whose box it is.
 
+## Conditions without a number
+
+`six-figure wires to X` listed every holder of X without a notice, because rules recognized conditions by their numbers and pronouns. Now no rule recognizes one.
+An answer's text always names the words that only ordered its records. `not_searched` has them too, unless they label a subject (`IMEI`), are the one verb or payment
+that leads to it (`wires to`), or state the asker's case in another sentence.
+
+Of the 1,086 questions with a subject in `benchmarks/quality/data`, 423 have words that only rank. A notice for all of them would have told the asker of `IMEI 3569...` that `imei`
+was not searched. With the three exemptions, about 230 have one. These questions guided the exemptions, so the count is not held out.
+
 ## A missing word
 
 A record with five of a pattern's six words was a full match. The plan was to cap the grade at any missing word, for patterns without cues. That was a wrong guess:

@@ -6,6 +6,7 @@ import pytest
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.member.query.parsing import prepare_query
+from fedanswer.member.query.spans import Reason
 from tests.answering.support import grade_record
 from tests.query.support import parse_text
 
@@ -134,7 +135,8 @@ def test_refusal_names_given_dates_that_exclude_those_of_the_question():
 )
 def test_range_of_birth_dates_is_listed_and_is_no_filter(text):
     query = parse_text(f"Mara Quillon {text}")
-    assert (query.since, query.until, len(query.not_searched)) == (None, None, 1)
+    notices = [notice for notice in query.not_searched if notice.reason != Reason.UNAPPLIED]
+    assert (query.since, query.until, len(notices)) == (None, None, 1)
 
 
 @pytest.mark.parametrize(

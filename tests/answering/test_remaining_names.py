@@ -4,6 +4,7 @@ import pytest
 
 from benchmarks.quality.parties import has_mention, is_name, read_case_narratives
 from fedanswer.member.query.parsing import prepare_query, redact_query
+from fedanswer.member.query.spans import Reason
 from tests.answering.support import grade_record
 from tests.query.support import NARRATIVE, format_subjects, parse_text
 
@@ -73,7 +74,6 @@ def test_listed_name_can_be_selected():
         "Has anyone seen refunds for contactless purchases?",
         "has anyone seen mules who drew cash after a wire?",
         "Has anyone seen checks stolen from the mail?",
-        "Has anyone seen account 6612099341 at Truist?",
         "Has anyone seen Mara Quillon? We think Quillon is a mule.",
     ],
 )
@@ -131,4 +131,5 @@ def test_uncertain_identifier_is_searched_or_listed(question, value):
 
 @pytest.mark.parametrize("term", ["covid19", "COVID-19", "W2", "1099", "Office365", "401k"])
 def test_code_of_a_description_gets_no_notice(term):
-    assert parse_text(f"Has anyone seen fake {term} refund letters?").not_searched == []
+    notices = parse_text(f"Has anyone seen fake {term} refund letters?").not_searched
+    assert all(each.reason == Reason.UNAPPLIED and term not in each.text for each in notices)

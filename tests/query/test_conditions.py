@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.query.support import parse_text
+from fedanswer import parse_question
+from tests.query.support import NARRATIVE, parse_text
 from tests.support import expect_error
 
 
@@ -82,16 +83,41 @@ def test_pronoun_without_a_referent_is_reported(question, expected):
     assert list_notices(question) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+@pytest.mark.parametrize(
+    ("question", "expected"),
+    [
+        ("Show me six-figure wires to Brightwell Logistics", "six-figure wires"),
+        ("Who has seen Brightwell Logistics with the same beneficiary?", "same beneficiary"),
+        ("Who has seen Brightwell Logistics at the same branch?", "same branch"),
+        ("Any large cash deposits by Devon Pike?", "large cash deposits"),
+        ("returned checks from account 5501288170", "returned checks"),
+        ("Wires to Kestrel Motors LLC that were recalled", "Wires; recalled"),
+        ("Has anyone seen Devon Pike on weekends?", "weekends"),
+        ("Has anyone seen customer Ines Marchetti in a card dispute?", "card dispute"),
+        ("Has anyone sent $500 to account 5501288170?", "sent $500"),
+        ("Has anyone seen account 6612099341 at Truist?", "Truist"),
+        ("Has anyone seen Devon Pike as a guarantor?", "guarantor"),
+        ("Has anyone seen Devon Pike? Only international wires.", "international wires"),
+        ("Any round-dollar transfers to oyelaran?", "round-dollar transfers"),
+        (f"{NARRATIVE}Who has seen large wires to account 5501288170?", "large wires"),
+    ],
+)
+def test_condition_without_a_number_or_pronoun_is_reported(question, expected):
+    assert expected in list_notices(question)
+    assert question.startswith(NARRATIVE) or parse_question(question).not_searched
+
+
 @pytest.mark.parametrize(
     "question",
     [
-        "Show me six-figure wires to Brightwell Logistics",
-        "Who has seen Brightwell Logistics with the same beneficiary?",
+        *["Has anyone seen payments to Brightwell Logistics?", "Who has sent money to Devon Pike?"],
+        *["IMEI 356938104472915", "Has dp71@mail.example been used?", "card ending in 6612"],
+        *["Devon Pike and Kestrel Motors LLC in the same case", "312-555-0177 + bail scam"],
+        "Who has seen Geek Squad renewal scams?",
     ],
 )
-def test_condition_without_a_number_or_pronoun_is_reported(question):
-    assert list_notices(question)
+def test_label_predicate_and_applied_words_are_not_reported(question):
+    assert not list_notices(question)
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import pytest
 
 from fedanswer import RefusalError
 from fedanswer.member.query import prepare_query
+from fedanswer.member.query.spans import Reason
 from tests.query.support import NARRATIVE, parse_text
 
 
@@ -140,4 +141,5 @@ def test_day_in_a_note_of_several_sentences_is_no_filter(day):
 )
 def test_date_of_a_described_event_is_reported_and_no_filter(question):
     query = parse_text(question)
-    assert (query.since, query.until, len(query.not_searched)) == (None, None, 1)
+    notices = [notice for notice in query.not_searched if notice.reason != Reason.UNAPPLIED]
+    assert (query.since, query.until, len(notices)) == (None, None, 1)

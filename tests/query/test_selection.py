@@ -81,7 +81,7 @@ def test_invalid_selection_is_refused(select):
             "Any parcel or customer involving DV-937F-707282?",
             "Any alert or wire for 674349829582?",
         ],
-        "Has anyone seen customer Ines Marchetti in a card dispute?",
+        "Has anyone seen customer Ines Marchetti?",
         "Devon Pike cashed forged checks. Has anyone seen him?",
         "Name: Lena Marchetti\nDOB: 1984-02-17\nPhone: 415-555-0134",
         "5501288170\n7731004599\nLena Marchetti",

@@ -85,12 +85,18 @@ def write_text(answer: Answer, record: AnswerRecord, omitted_citation_count: int
     scope = describe_scope(query) if record.format_version >= 4 else ""
     paragraphs = (
         _write_summary(answer, query, len(full), len(possible), is_page_only, scope),
+        _write_ranking(query) if record.format_version >= 6 and answer.matches else (),
         _write_members(query, full, possible),
         _write_subjects(answer, query, is_page_only, scope),
         _write_excerpts(answer.citations),
         _write_notes(answer, omitted_citation_count, record.format_version),
     )
     return "\n\n".join(filter(None, map("\n".join, paragraphs)))
+
+
+def _write_ranking(query: Query) -> Iterator[str]:
+    if query.is_ranking_only and query.pattern:
+        yield escape_text(f'Records are ordered, and not filtered, by "{query.pattern}".')
 
 
 def _format_source(silo: str, numbers: Sequence[int]) -> str:

@@ -44,6 +44,7 @@ from fedanswer.member.query.selection import (
 from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
 from fedanswer.member.query.subjects import create_subjects, list_subjects
 from fedanswer.member.query.tokens import Question, Token
+from fedanswer.member.query.unapplied_words import is_any_party_asked, report_unapplied_words
 from fedanswer.member.query.withholding import mark_redactions
 
 MAX_ASIDE_WORDS = 4  # Beside a value, so few words only introduce it: "Call me back at".
@@ -186,6 +187,8 @@ def resolve_query(
     if is_ranking_only:
         report_remainder(question, selected)
     report_remaining_names(question, selected)
+    if is_ranking_only or is_any_party_asked(question, selected):
+        report_unapplied_words(question, selected, subjects, content)
     return Query(
         subjects=subjects,
         pattern=" ".join(terms),

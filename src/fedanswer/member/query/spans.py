@@ -63,6 +63,7 @@ class Reason(StrEnum):
     LONE_EXCLUSION = "An exclusion applies only to a name or identifier."
     NAMESAKE = "An exclusion of the asked name itself needs a birth date or an identifier."
     MEMBERS = "The wording does not select members. Exclude a member by its silo's name."
+    UNAPPLIED = "These words are no filter, so a subject's records can match without them."
     NEGATION = "Records can match whether or not they agree with this negation."
 
 

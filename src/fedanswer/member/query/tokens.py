@@ -186,10 +186,10 @@ class Question:
         return any(first < end and start < first + len(n.text) for first, n in self._notices)
 
     def list_notices(self, subjects: Sequence[Subject] = ()) -> list[NotSearched]:
-        """Return the ordered notices, but none of `subjects`. Dates share one, as do negations."""
+        """Return the ordered notices, but none of `subjects`. Some reasons share one notice."""
         groups: dict[object, tuple[NotSearched, dict[str, None]]] = {}
         for _, notice in sorted(self._notices, key=lambda entry: entry[0]):
-            is_shared = notice.reason in (Reason.EVENT_DATE, Reason.NEGATION)
+            is_shared = notice.reason in (Reason.EVENT_DATE, Reason.NEGATION, Reason.UNAPPLIED)
             key = notice.reason if is_shared else (notice.text, notice.reason in PRIVATE_REASONS)
             groups.setdefault(key, (notice, {}))[1][notice.text] = None
         notices = [replace(notice, text="; ".join(texts)) for notice, texts in groups.values()]

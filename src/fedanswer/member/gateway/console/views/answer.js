@@ -84,6 +84,7 @@ function renderSummary(answer) {
     subject && renderButton("Ask for it alone", () => askAboutSubject(answer, subject));
   const scope = {
     Pattern: query && !query.is_ranking_only && renderPattern(query),
+    "Ordered, not filtered, by": query?.is_ranking_only && query.pattern,
     "Typology cues": query?.cues?.join(", "),
     "Dated records only": formatDates(audit),
     "Imported since": query?.imported_since && formatTime(1000 * query.imported_since),
