@@ -2,28 +2,38 @@
 
 import argparse
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
-from fedanswer.workload.history import Ask, read_history, select_events
-from fedanswer.workload.report import compute_percentile_ms, format_figures
+from fedanswer.workload.history import Ask, Event, read_history, select_events
+from fedanswer.workload.report import compute_percentile_ms, format_figures, list_incomplete_asks
 
 
-def summarize_window(asks: list[Ask]) -> dict[str, object]:
+def summarize_window(asks: list[Ask], incomplete_ids: set[int]) -> dict[str, object]:
     """Latencies cover answered queries only; refusals and wrong answers are counted apart."""
     answered = [ask for ask in asks if ask.answer]
     latencies_s = [ask.finished_at - ask.scheduled_at for ask in answered]
-    misses = Counter(silo for ask in answered for silo in ask.answer.missed)
     figures = {
         "answered": len(answered),
         "p50_ms": compute_percentile_ms(latencies_s, 50),
         "p99_ms": compute_percentile_ms(latencies_s, 99),
-        "max_ms": compute_percentile_ms(latencies_s, 100),
+        "mean_missed": round(sum(len(ask.answer.missed) for ask in answered) / len(asks), 1),
+        "incomplete": sum(id(ask) in incomplete_ids for ask in asks),
         "wrong": sum(bool(ask.answer.defect) for ask in answered),
         "refusals": dict(Counter(ask.error for ask in asks if ask.error)),
-        "misses": misses.total(),
-        "most_missed": dict(misses.most_common(2)),
     }
     return {name: value for name, value in figures.items() if value}
+
+
+def print_timeline(history: Sequence[Event], window_s: int) -> None:
+    """Each line starts with the seconds since the first question."""
+    asks, windows = select_events(history, Ask), defaultdict(list)
+    incomplete_ids = set(map(id, list_incomplete_asks(history)))
+    started_at = min((ask.scheduled_at for ask in asks), default=0)
+    for ask in asks:
+        windows[int(ask.scheduled_at - started_at) // window_s * window_s].append(ask)
+    for offset_s, window in sorted(windows.items()):
+        print(offset_s, format_figures(summarize_window(window, incomplete_ids)))
 
 
 def main() -> None:
@@ -31,11 +41,7 @@ def main() -> None:
     parser.add_argument("history_directories", type=Path, nargs="+")
     parser.add_argument("--window-s", type=int, default=10)
     options = parser.parse_args()
-    windows = defaultdict(list)
-    for ask in select_events(read_history(*options.history_directories), Ask):
-        windows[int(ask.scheduled_at) // options.window_s * options.window_s].append(ask)
-    for unix_time, asks in sorted(windows.items()):
-        print(unix_time, format_figures(summarize_window(asks)))
+    print_timeline(read_history(*options.history_directories), options.window_s)
 
 
 if __name__ == "__main__":

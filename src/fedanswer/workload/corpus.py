@@ -34,6 +34,7 @@ MAX_RING_SIZE = 100
 RINGS_PER_SILO = 32
 SIZE_RATIO = 10
 RETRACTABLE_ACCOUNT_COUNT = 8
+RETRACTABLE_HOLDER_COUNT = 120  # Consecutive silos, which have the same retractable accounts.
 
 _TYPES = ["case_note", "call_transcript", "sar"]
 _TYPE_SHARES = [0.6, 0.3, 0.1]
@@ -51,12 +52,14 @@ class Consortium:
 
     With the real narratives of `text_file`, documents are long and silos differ tenfold in size.
     With `document_counts`, the size of each silo, every document also has a counterparty.
+    `wide_holder_share` of the silos hold `wide_account`.
     """
 
     seed: int
     silo_count: int
     text_file: Path | None = None
     document_counts: tuple[int, ...] = ()
+    wide_holder_share: float = 0
 
     def __post_init__(self) -> None:
         if self.seed < 0 or not 1 <= self.silo_count <= MAX_SILO_COUNT:
@@ -100,6 +103,17 @@ class Consortium:
         for index in range(0, len(self.rings), 2):
             indexes.setdefault(create_identifier(self.seed, index).label, []).append(index)
         return indexes
+
+    @property
+    def wide_account(self) -> str:
+        """The account number that `wide_holders` hold."""
+        return f"83{self.seed % 10**5:05d}00000"
+
+    @cached_property
+    def wide_holders(self) -> frozenset[str]:
+        """The silos that hold `wide_account`."""
+        count = round(self.wide_holder_share * self.silo_count)
+        return frozenset(Random(f"{self.seed}/wide").sample(self.silo_names, count))
 
     @cached_property
     def parties(self) -> PartyTable:
@@ -156,16 +170,19 @@ class Consortium:
         """Return the account number whose only excerpt holds the canary of `silo_index`."""
         return f"81{self.seed % 10**5:05d}{silo_index:05d}"
 
-    def get_retractable_account(self, serial: int) -> str:
-        """Return the account number that every silo's retractable document `serial` holds."""
-        return f"82{self.seed % 10**5:05d}{serial % RETRACTABLE_ACCOUNT_COUNT:05d}"
+    def get_retractable_account(self, serial: int, silo_index: int = 0) -> str:
+        """Return the account number that retractable document `serial` of `silo_index` holds."""
+        group = silo_index // RETRACTABLE_HOLDER_COUNT
+        return f"82{self.seed % 10**5:05d}{group:04d}{serial % RETRACTABLE_ACCOUNT_COUNT}"
 
-    def create_retractable_row(self, serial: int) -> Row:
+    def create_retractable_row(self, serial: int, silo_index: int = 0) -> Row:
         """Return a document that no ring depends on.
 
         Every corpus holds the serials below RETRACTABLE_ACCOUNT_COUNT; a load run imports more.
         """
-        text = f"Account {self.get_retractable_account(serial)} was flagged by mistake."
+        text = f"Account {self.get_retractable_account(serial, silo_index)} was flagged by mistake."
+        if serial >= RETRACTABLE_ACCOUNT_COUNT and self.silo_names[silo_index] in self.wide_holders:
+            text += f" It had paid account {self.wide_account}."
         return {"id": f"RETRACTABLE-{serial}", "text": text, "created_at": _DATES[-1]}
 
     def generate_rows(self, silo_index: int, document_count: int, chunk_index: int) -> list[Row]:
@@ -238,10 +255,15 @@ class Consortium:
     def _create_fixed_documents(self, silo_index: int) -> list[Row]:
         account, canary = self.get_canary_account(silo_index), self.get_canary(silo_index)
         text = f"The holder of account {account} gave the nickname {canary} to a caller."
-        return [
-            {"id": "CANARY", "text": text, "created_at": _DATES[-1]},
-            *map(self.create_retractable_row, range(RETRACTABLE_ACCOUNT_COUNT)),
-        ]
+        rows = [{"id": "CANARY", "text": text, "created_at": _DATES[-1]}]
+        rows += (
+            self.create_retractable_row(serial, silo_index)
+            for serial in range(RETRACTABLE_ACCOUNT_COUNT)
+        )
+        if (name := self.silo_names[silo_index]) in self.wide_holders:
+            text = f"A customer of {name} sent her savings to account {self.wide_account}."
+            rows.append({"id": "WIDE", "text": text, "created_at": _DATES[-1]})
+        return rows
 
     def _plant_ring(self, ring_index: int, silo_index: int, background: Row) -> Row:
         random = Random(f"{self.seed}/statement/{ring_index}/{silo_index}")

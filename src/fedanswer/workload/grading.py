@@ -1,15 +1,16 @@
 """Comparison of one answer with the planted truth."""
 
-import hashlib
 import re
 from itertools import pairwise
 from operator import attrgetter
+from typing import Any
 
 import msgspec
 import Stemmer  # type: ignore[import-not-found]
+from xxhash import xxh3_128_hexdigest
 
 from fedanswer import Answer
-from fedanswer.workload.history import AnswerSummary
+from fedanswer.workload.history import AnswerSummary, compute_roster_digest
 from fedanswer.workload.questions import Question
 from fedanswer.workload.vocabulary import FUNCTION_WORDS
 
@@ -20,7 +21,7 @@ _STEMMER = Stemmer.Stemmer("english")
 
 def compute_digest(answer: Answer) -> str:
     """Return a hash of the text, citations and audit record of `answer`."""
-    return hashlib.sha256(answer.to_json()).hexdigest()[:24]
+    return xxh3_128_hexdigest(answer.to_json())[:16]
 
 
 def _has_any_word(text: str, words: set[str]) -> bool:
@@ -107,26 +108,41 @@ def _has_irrelevant_excerpt(question: Question, answer: Answer) -> bool:
     )
 
 
-def _is_same_question(saved: str, asked: str) -> bool:
-    """Return whether `saved` is `asked`, apart from the private text that the client removes."""
+def _is_same_question(question: Question, answer: Answer) -> bool:
+    """Return whether `answer` holds `question`, apart from private text that the client removes."""
+    if question.query:
+        subjects = answer.query.subjects if answer.query else ()
+        return tuple(subject.label for subject in subjects) == question.subjects
+    saved, asked = answer.question, question.text
     if "[...]" not in saved:
         return saved == asked
     return bool(re.fullmatch(".+".join(map(re.escape, saved.split("[...]"))), asked, re.DOTALL))
 
 
+def _list_expected_silos(question: Question, answer: Answer) -> frozenset[str]:
+    """Return the holders that contributed. P3 checks that the lists partition the roster."""
+    return question.expected_silos.difference(answer.missed_deadline, answer.excluded)
+
+
+def _has_reference(match: Any) -> bool:
+    """Beyond an answer's citations, a match or its subjects have finding references."""
+    items = [match, *(getattr(match, "subjects", ()) or ())]
+    return any(getattr(item, "reference", None) for item in items)
+
+
 def find_defect(question: Question, answer: Answer) -> str | None:
     """Return why `answer` is a wrong answer to `question`, or None if it is right."""
     matched_silos = {match.silo for match in answer.matches}
-    if not _is_same_question(answer.question, question.text):
+    if not _is_same_question(question, answer):
         return "different_question"
-    if question.expected_silos.intersection(answer.contributed) - matched_silos:
+    if _list_expected_silos(question, answer) - matched_silos:
         return "missing_member"
     if question.is_exact and _list_asserted_silos(answer) - question.expected_silos:
         return "unexpected_member"
     markers = sorted((number, match.silo) for match in answer.matches for number in match.citations)
     if markers != [(citation.number, citation.silo) for citation in answer.citations]:
         return "inconsistent_citations"
-    if not all(match.citations for match in answer.matches):
+    if not all(match.citations or _has_reference(match) for match in answer.matches):
         return "uncited_match"
     if question.kind in _DESCRIPTIVE_KINDS and _has_irrelevant_excerpt(question, answer):
         return "irrelevant_excerpt"
@@ -136,7 +152,7 @@ def find_defect(question: Question, answer: Answer) -> str | None:
 def summarize_answer(question: Question, answer: Answer) -> AnswerSummary:
     """Return what a history keeps of `answer`."""
     matched_silos = {match.silo for match in answer.matches}
-    expected_silos = question.expected_silos.intersection(answer.contributed)
+    expected_silos = _list_expected_silos(question, answer)
     has_truth = question.is_exact or bool(question.expected_silos or question.subjects)
     full_silos = {match.silo for match in answer.matches if has_truth and not match.is_partial}
     has_identifier = question.kind not in _DESCRIPTIVE_KINDS
@@ -145,7 +161,10 @@ def summarize_answer(question: Question, answer: Answer) -> AnswerSummary:
         id=answer.id,
         digest=compute_digest(answer),
         day=answer.audit.asked_at.partition("T")[0],
-        contributed=answer.contributed,
+        roster_digest=compute_roster_digest(
+            answer.contributed + answer.missed_deadline + answer.excluded
+        ),
+        contributed_count=len(answer.contributed),
         missed=answer.missed_deadline,
         excluded=answer.excluded,
         cited_silos=[citation.silo for citation in citations],

@@ -15,11 +15,12 @@ from typing import TypeVar
 
 import msgspec
 import zstandard
+from xxhash import xxh3_64_intdigest
 
 from fedanswer.workload.clocks import ClockOffset, ClockSample
 from fedanswer.workload.errors import WorkloadUsageError
 
-HEADER = b'{"format":"fedanswer-history","version":2}\n'
+HEADER = b'{"format":"fedanswer-history","version":3}\n'
 FILE_SUFFIX = ".history"
 
 _FRAME_HEADER = struct.Struct(">IB")  # The length of an event, and a zero byte.
@@ -32,15 +33,17 @@ _COMPRESSION = zstandard.ZstdCompressionParameters(
 class AnswerSummary(msgspec.Struct, omit_defaults=True, gc=False):
     """An answer, and how it compares with the planted truth.
 
-    `cited_silos` and `references` have one entry per citation. `references` is empty if the
-    question names no identifier, since no retractable document holds its words.
+    `roster_digest` covers the answer's three lists of silos, so `contributed_count` can replace the
+    longest. `cited_silos` and `references` have one entry per citation. `references` is empty if
+    the question names no identifier, since no retractable document holds its words.
     `other_finding_silos` has an entry for each finding beyond the first of each citation.
     """
 
     id: str
     digest: str
     day: str
-    contributed: list[str]
+    roster_digest: int
+    contributed_count: int
     missed: list[str] = []
     excluded: list[str] = []
     cited_silos: list[str] = []
@@ -119,11 +122,15 @@ class Usage(Operation):
 
 
 class Outage(msgspec.Struct, tag=True):
-    """An interval in which an injected fault made it impossible for `silo` to reply."""
+    """An interval in which an injected fault made it impossible for `silo` to reply.
+
+    A silo that was killed starts again at `finished_at`, and reports that it is ready at `ready_at`.
+    """
 
     silo: str
     started_at: float
     finished_at: float
+    ready_at: float | None = None
 
 
 class CpuTime(msgspec.Struct, tag=True):
@@ -133,9 +140,22 @@ class CpuTime(msgspec.Struct, tag=True):
     cpu_s: float
 
 
-Event = Ask | Fetch | Import | Retraction | Usage | Outage | CpuTime | ClockSample
+class ByteCount(msgspec.Struct, tag=True):
+    """What some processes of `role` sent and received over TCP during a load run."""
+
+    role: str
+    sent_bytes: int
+    received_bytes: int
+
+
+Event = Ask | Fetch | Import | Retraction | Usage | Outage | CpuTime | ByteCount | ClockSample
 Recorder = Callable[[Event], object]
 EventT = TypeVar("EventT", bound=Event)
+
+
+def compute_roster_digest(silos: Iterable[str]) -> int:
+    """Return a hash of `silos` that ignores their order, but no repetition."""
+    return xxh3_64_intdigest("/".join(sorted(silos)).encode())
 
 
 def select_events(history: Iterable[Event], event_type: type[EventT]) -> list[EventT]:
@@ -206,7 +226,13 @@ def _align_operations(events: list[Event], epoch_s: float) -> None:
         return
     offset = ClockOffset(samples)
     for event in events:
-        if isinstance(event, Operation):
+        if isinstance(event, Outage):
+            # Only the part that is certain, since a promise's check adds only the ask's error.
+            event.started_at += epoch_s + offset.get_bounds(event.started_at, event.started_at)[1]
+            lower_s, upper_s = offset.get_bounds(event.finished_at, event.finished_at)
+            event.finished_at += epoch_s + lower_s
+            event.ready_at = event.ready_at and event.ready_at + epoch_s + upper_s
+        elif isinstance(event, Operation):
             lower_s, upper_s = offset.get_bounds(event.sent_at, event.finished_at)
             shift_s = epoch_s + (lower_s + upper_s) / 2
             event.clock_error_s = (upper_s - lower_s) / 2
@@ -226,10 +252,11 @@ def _pop_frames(buffer: bytearray) -> Iterator[bytearray]:
 
 
 def _share_silo_names(answer: AnswerSummary, name_lists: dict[str, list[str]]) -> None:
-    """Most answers have the same contributors, whose names would be most of a history's memory."""
-    if (key := "/".join(answer.contributed)) not in name_lists:
-        name_lists[key] = list(map(sys.intern, answer.contributed))
-    answer.contributed = name_lists[key]
+    """Many answers miss the same silos, whose names would be most of a history's memory."""
+    if (key := "/".join(answer.missed)) not in name_lists:
+        name_lists[key] = list(map(sys.intern, answer.missed))
+    answer.missed = name_lists[key]
+    answer.other_finding_silos = list(map(sys.intern, answer.other_finding_silos))
     answer.cited_silos = list(map(sys.intern, answer.cited_silos))
 
 
@@ -251,6 +278,9 @@ def _read_events(path: Path) -> Iterator[Event]:
                         _share_silo_names(answer, name_lists)
                         if event.second_answer:
                             _share_silo_names(event.second_answer, name_lists)
+                    elif isinstance(event, Usage):
+                        names = map(sys.intern, event.counts)
+                        event.counts = dict(zip(names, event.counts.values(), strict=True))
                     yield event
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise WorkloadUsageError("invalid_history", f"{path} is malformed: {error}") from error

@@ -8,7 +8,7 @@ import multiprocessing
 import os
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor, wait
 from contextlib import AsyncExitStack, contextmanager, suppress
 from dataclasses import dataclass
@@ -18,15 +18,16 @@ from threading import Barrier, BrokenBarrierError, Event
 
 import uvloop
 
-from fedanswer import AsyncClient, AsyncSiloAdmin
+from fedanswer import AsyncClient, AsyncSiloAdmin, parse_question
 from fedanswer.workload import operations
 from fedanswer.workload.clocks import read_clock, record_clock_samples
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import CpuTime, Recorder, open_recorder
+from fedanswer.workload.national import NationalTraffic, compute_relative_size
 from fedanswer.workload.questions import (
     HOT_SHARE,
     INVESTIGATOR_COUNT,
-    Question,
+    Arrival,
     QuestionKind,
     create_mix,
     create_question,
@@ -37,6 +38,7 @@ from fedanswer.workload.report import CLIENT_ROLE
 
 MAX_QUERIES_PER_S_PER_PROCESS = 100  # About half of a CPU.
 STOP_POLL_INTERVAL_S = 0.5
+PARSED_COUNT_PER_KIND = 20  # Enough text that the parser loads its compiled code.
 RETRACTION_BACKLOG = 8  # With `has_imports`, the documents that await their retraction.
 
 
@@ -48,6 +50,10 @@ class Load:
     `has_imports`. The processes divide `client_count` clients; by default, each has one for every
     profile. Generators that run together need distinct values of `stream_seed`, and on different
     machines the same coordinator as `clock_url`. `fetch_share` of the answers are fetched at once.
+
+    With `national`, each profile has one client, which sends its member's part of that traffic and
+    first connects for its first question. The profile's directory must have the member's name.
+    Small silos then write less often, in proportion to their size.
     """
 
     consortium: Consortium
@@ -67,22 +73,28 @@ class Load:
     clock_url: str | None = None
     https_proxy: str | None = None  # For `clock_url`.
     process_count: int | None = None  # By default, it follows from `queries_per_s`.
+    national: NationalTraffic | None = None
 
     @property
     def query_process_count(self) -> int:
         """The number of processes that send questions."""
         count = math.ceil(self.queries_per_s / MAX_QUERIES_PER_S_PER_PROCESS)
-        return (self.process_count or count) if self.profile_paths else 0
+        count = (self.process_count or count) if self.profile_paths else 0
+        return min(count, len(self.profile_paths)) if self.national else count
 
 
 @contextmanager
 def run_load(
-    load: Load, history_directory: Path, role_by_process_id: Mapping[int, str] | None = None
+    load: Load,
+    history_directory: Path,
+    role_by_process_id: Mapping[int, str] | None = None,
+    wait_for_start: Callable[[], object] = lambda: None,
 ) -> Iterator[Event]:
     """Run `load` in worker processes: enter when it starts, and exit when it has ended.
 
     Setting the yielded event ends it before `duration_s`. The history also gets the CPU time that
-    the processes of `role_by_process_id` used meanwhile.
+    the processes of `role_by_process_id` used meanwhile. `wait_for_start` is called when all
+    workers are prepared, and they start when it returns.
     """
     roles = role_by_process_id or {}
     worker_count = load.query_process_count + bool(load.silo_config_paths)
@@ -95,6 +107,8 @@ def run_load(
         ]
         try:
             barrier.wait()
+            wait_for_start()
+            barrier.wait()
             deadline = time.monotonic() + load.duration_s
             initial_cpu_s = {process_id: read_cpu_seconds(process_id) for process_id in roles}
             yield stop
@@ -102,6 +116,7 @@ def run_load(
             wait(workers)
         finally:
             stop.set()
+            barrier.abort()
             for worker in workers:
                 worker.result()
         with open_recorder(history_directory) as record:
@@ -113,6 +128,12 @@ def read_cpu_seconds(process_id: int) -> float:
     """Return the user and system CPU time of `process_id`."""
     fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def _generate_offsets(random: Random, rate: float) -> Iterator[float]:
+    """Yield the time of each arrival of a Poisson process."""
+    delays_s = (random.expovariate(rate) if rate else math.inf for _ in itertools.count())
+    return itertools.accumulate(delays_s)
 
 
 def _run_worker(load: Load, index: int, barrier: Barrier, stop: Event, directory: Path) -> None:
@@ -141,33 +162,45 @@ class _Worker:
                 await stack.enter_async_context(
                     record_clock_samples(url, self.load.https_proxy, self.record)
                 )
-            if self.index < self.load.query_process_count:
-                connections = (self._connect_client(stack, p) for p in self._list_profile_paths())
-                jobs = [self._send_questions(await asyncio.gather(*connections))]
-            else:
+            if self.index >= self.load.query_process_count:
                 imports = (self._import_documents(stack, p) for p in self.load.silo_config_paths)
                 jobs = [self._send_retractions(*silo) for silo in await asyncio.gather(*imports)]
+            elif self.load.national:
+                jobs = [self._send_questions(*await self._prepare_members(stack, self.load.national))]
+            else:
+                connections = (self._connect_client(stack, p) for p in self._list_profile_paths())
+                clients = await asyncio.gather(*connections)
+                jobs = [self._send_questions(clients, self._generate_arrivals(len(clients)))]
             gc.freeze()
-            await asyncio.to_thread(barrier.wait)
+            for _ in range(2):
+                await asyncio.to_thread(barrier.wait)
             initial_cpu_s = time.process_time()
             senders = asyncio.gather(*jobs)
             self.is_stopped = await asyncio.to_thread(stop.wait, self.load.duration_s)
             await senders
             self.record(CpuTime(CLIENT_ROLE, time.process_time() - initial_cpu_s))
 
-    async def _schedule_arrivals(self, random: Random, rate: float) -> AsyncIterator[float]:
-        """Yield the time of each arrival of a Poisson process, no earlier than that time."""
-        scheduled_at = read_clock()
-        ends_at = scheduled_at + self.load.duration_s
-        while True:
-            scheduled_at += random.expovariate(rate) if rate else math.inf
-            while (
-                delay_s := min(scheduled_at, ends_at) - read_clock()
-            ) > 0 and not self.is_stopped:
-                await asyncio.sleep(min(max(delay_s, 0.001), STOP_POLL_INTERVAL_S))
-            if scheduled_at >= ends_at or self.is_stopped:
-                return
-            yield scheduled_at
+    async def _wait_for_offset(self, started_at: float, offset_s: float) -> bool:
+        """Sleep until `offset_s` after `started_at`. Return False if the load ends first."""
+        wakes_at = started_at + min(offset_s, self.load.duration_s)
+        while (delay_s := wakes_at - read_clock()) > 0 and not self.is_stopped:
+            await asyncio.sleep(min(max(delay_s, 0.001), STOP_POLL_INTERVAL_S))
+        return offset_s < self.load.duration_s and not self.is_stopped
+
+    async def _prepare_members(
+        self, stack: AsyncExitStack, traffic: NationalTraffic
+    ) -> tuple[list[AsyncClient], Iterator[Arrival]]:
+        """Load the policy and the parser, as a member has before its day's first question."""
+        load, consortium = self.load, self.load.consortium
+        paths = {consortium.get_silo_index(path.parent.name): path for path in load.profile_paths}
+        silo_indexes = traffic.partition_members(paths, load.query_process_count)[self.index]
+        clients = operations.create_clients([paths[index] for index in silo_indexes])
+        for client in clients:
+            await (await stack.enter_async_context(client)).fetch_policy()
+        for kind, serial in itertools.product(create_mix(consortium), range(PARSED_COUNT_PER_KIND)):
+            question = create_question(consortium, kind, -1 - serial)
+            parse_question(question.text, **operations.select_options(parse_question, question))
+        return clients, traffic.generate_arrivals(silo_indexes)
 
     def _list_profile_paths(self) -> Sequence[Path]:
         """Return the profile of each client of this process."""
@@ -188,7 +221,7 @@ class _Worker:
             await operations.ask_question(client, "warm-up", question)
         return client
 
-    async def _send_questions(self, clients: Sequence[AsyncClient]) -> None:
+    def _generate_arrivals(self, client_count: int) -> Iterator[Arrival]:
         load = self.load
         random = Random(f"{load.stream_seed}/{self.index}")
         seed = random.getrandbits(32) if load.hot_share else load.stream_seed
@@ -197,54 +230,72 @@ class _Worker:
         )
         if not load.hot_share:  # Workers split one stream, so that no two send the same question.
             questions = itertools.islice(questions, self.index, None, load.query_process_count)
-
-        async def send_question(rank: int, question: Question, scheduled_at: float) -> None:
-            client, investigator = clients[rank % len(clients)], f"investigator-{rank}"
-            ask = await operations.ask_question(
-                client, investigator, question, scheduled_at, load.wait_for_all
-            )
-            self.record(ask)
-            if ask.answer and int(ask.answer.digest[:4], 16) < load.fetch_share * 2**16:
-                self.record(await operations.fetch_answer(client, investigator, ask.answer.id))
-
         investigator_count = load.investigator_count
         if load.client_count:  # Each process has its own clients, and so its own investigators.
             investigator_count = math.ceil(investigator_count / load.query_process_count)
         first_rank = self.index * investigator_count if load.client_count else 0
+        for offset_s in _generate_offsets(random, load.queries_per_s / load.query_process_count):
+            rank = first_rank + sample_zipf(random, investigator_count)
+            yield Arrival(offset_s, rank % client_count, f"investigator-{rank}", next(questions))
+
+    async def _send_questions(
+        self, clients: Sequence[AsyncClient], arrivals: Iterator[Arrival]
+    ) -> None:
+        async def send_question(arrival: Arrival) -> None:
+            offset_s, client_index, investigator, question = arrival
+            client = clients[client_index]
+            ask = await operations.ask_question(
+                client, investigator, question, started_at + offset_s, self.load.wait_for_all
+            )
+            self.record(ask)
+            if ask.answer and int(ask.answer.digest[:4], 16) < self.load.fetch_share * 2**16:
+                self.record(await operations.fetch_answer(client, investigator, ask.answer.id))
+
+        started_at = read_clock()
         async with asyncio.TaskGroup() as tasks:
-            rate = load.queries_per_s / load.query_process_count
-            async for scheduled_at in self._schedule_arrivals(random, rate):
-                rank = first_rank + sample_zipf(random, investigator_count)
-                tasks.create_task(send_question(rank, next(questions), scheduled_at))
+            for arrival in arrivals:
+                if not await self._wait_for_offset(started_at, arrival.offset_s):
+                    break
+                tasks.create_task(send_question(arrival))
+
+    def _compute_write_rate(self, silo_index: int) -> float:
+        share = min(compute_relative_size(silo_index), 1) if self.load.national else 1
+        return share * self.load.retractions_per_s
 
     async def _import_documents(
         self, stack: AsyncExitStack, config_path: Path
     ) -> tuple[AsyncSiloAdmin, deque[str]]:
         admin = await stack.enter_async_context(AsyncSiloAdmin.from_config(config_path))
         first_serial = time.time_ns()  # Retraction is permanent, so each run needs new serials.
-        count = math.ceil(self.load.retractions_per_s * self.load.duration_s)
+        silo_index = self.load.consortium.get_silo_index(admin.member)
+        count = math.ceil(self._compute_write_rate(silo_index) * self.load.duration_s)
         documents = [
-            self.load.consortium.create_retractable_row(first_serial + offset)
+            self.load.consortium.create_retractable_row(first_serial + offset, silo_index)
             for offset in range(min(count, RETRACTION_BACKLOG) if self.load.has_imports else count)
         ]
         await admin.import_documents(documents)
         return admin, deque(document["id"] for document in documents)
 
     async def _send_retractions(self, admin: AsyncSiloAdmin, document_ids: deque[str]) -> None:
+        silo_index = self.load.consortium.get_silo_index(admin.member)
+
         async def send_retraction(document_id: str) -> None:
             self.record(await operations.retract_documents(admin, [document_id]))
 
         async def send_import() -> None:
             # Half an interval later, so that it cannot share the retraction's write.
             await asyncio.sleep(min(0.5 / self.load.retractions_per_s, 1))
-            document = self.load.consortium.create_retractable_row(time.time_ns())
+            document = self.load.consortium.create_retractable_row(time.time_ns(), silo_index)
             self.record(operation := await operations.import_document(admin, document))
             if not operation.error:
                 document_ids.append(document["id"])
 
         async with asyncio.TaskGroup() as tasks:
             random = Random(f"{self.load.stream_seed}/{admin.member}")
-            async for _ in self._schedule_arrivals(random, self.load.retractions_per_s):
+            started_at, rate = read_clock(), self._compute_write_rate(silo_index)
+            for offset_s in _generate_offsets(random, rate):
+                if not await self._wait_for_offset(started_at, offset_s):
+                    break
                 if document_ids:
                     tasks.create_task(send_retraction(document_ids.popleft()))
                 if self.load.has_imports:

@@ -1,11 +1,14 @@
 """Calls of the public SDK that return a history event instead of raising a refusal."""
 
 import asyncio
+import inspect
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager
 from datetime import UTC, datetime
+from functools import cache
 from pathlib import Path
+from typing import Any
 
 from fedanswer import AsyncClient, AsyncSiloAdmin, FedanswerError
 from fedanswer.workload.clocks import read_clock
@@ -26,6 +29,26 @@ from fedanswer.workload.questions import Question
 
 OPERATION_TIMEOUT_S = 60
 FETCH_CONCURRENCY = 32
+
+_read_signature = cache(inspect.signature)
+
+
+def select_options(function: Callable[..., object], question: Question) -> dict[str, Any]:
+    """Return the arguments for `question` that `function` takes in the installed release."""
+    options = {"is_bulk": True} if question.query else {"select": question.select}
+    parameters = _read_signature(function).parameters
+    return {name: value for name, value in options.items() if name in parameters}
+
+
+def create_clients(profile_paths: Sequence[Path]) -> list[AsyncClient]:
+    """Return clients of one service. They share its policy, which has megabytes in a large one."""
+    from fedanswer.common.config import read_config
+    from fedanswer.common.protocol.policy import PolicyChain
+    from fedanswer.member.client.profile import Profile
+
+    profiles = [read_config(path, Profile) for path in profile_paths]
+    chain = PolicyChain(profiles[0].service_id)
+    return [AsyncClient(profile, chain) for profile in profiles]
 
 
 @asynccontextmanager
@@ -52,10 +75,10 @@ async def ask_question(
     ask = Ask(client.member, investigator, question.kind, scheduled_at or read_clock())
     async with _observe_operation(ask):
         answer = await client.ask(
-            question.text,
+            question.query or question.text,
             investigator=investigator,
-            select=question.select,
             wait_for_all=wait_for_all,
+            **select_options(AsyncClient.ask, question),
         )
     if ask.error:
         return ask

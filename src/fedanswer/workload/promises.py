@@ -14,10 +14,12 @@ from fedanswer.workload.history import (
     Outage,
     Retraction,
     Usage,
+    compute_roster_digest,
     select_answers,
     select_events,
     select_saved_answers,
 )
+from fedanswer.workload.outages import OutageIndex
 
 TRANSIENT_ERRORS = ("unavailable", "overloaded", "timeout")
 
@@ -63,22 +65,23 @@ def check_saved_answers(history: Sequence[Event]) -> Verdict:
 
 def check_contributors(history: Sequence[Event], contract: Contract) -> Verdict:
     """P3: the lists of silos are exact, and a quorum contributed. A case is an answer."""
-    roster, answers = sorted(contract.roster), select_saved_answers(history)
-    outages = select_events(history, Outage)
-    violations = []
+    roster, roster_digest = set(contract.roster), compute_roster_digest(contract.roster)
+    outages = OutageIndex(
+        (each.silo, each.started_at, each.finished_at) for each in select_events(history, Outage)
+    )
+    answers, violations = select_saved_answers(history), []
     for ask, answer in answers:
-        stopped_silos = {
-            outage.silo
-            for outage in outages
-            if outage.started_at + ask.clock_error_s < ask.sent_at
-            and ask.finished_at + ask.clock_error_s < outage.finished_at
-        }
-        listed_silos = sorted(answer.contributed + answer.missed + answer.excluded)
+        error_s = ask.clock_error_s
+        stopped_silos = outages.list_silos(ask.sent_at - error_s, ask.finished_at + error_s)
+        absent_silos = {*answer.missed, *answer.excluded}
+        listed_count = answer.contributed_count + len(answer.missed) + len(answer.excluded)
         problems = {
-            "does not partition the roster": listed_silos != roster,
-            f"is below quorum={contract.quorum}": len(answer.contributed) < contract.quorum,
-            "cites a non-contributor": set(answer.cited_silos).difference(answer.contributed),
-            "lists a stopped silo as a contributor": stopped_silos.intersection(answer.contributed),
+            "does not partition the roster": answer.roster_digest != roster_digest
+            or listed_count != len(roster),
+            f"is below quorum={contract.quorum}": answer.contributed_count < contract.quorum,
+            "cites a non-contributor": not absent_silos.isdisjoint(answer.cited_silos)
+            or not roster.issuperset(answer.cited_silos),
+            "lists a stopped silo as a contributor": not stopped_silos <= absent_silos,
         }
         violations += [f"answer {answer.id} {text}" for text, found in problems.items() if found]
     return Verdict(len(answers), violations)

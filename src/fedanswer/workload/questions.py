@@ -4,8 +4,9 @@ from collections.abc import Iterator, Mapping
 from random import Random
 from typing import Literal, NamedTuple
 
+from fedanswer import Part, Query, Subject
 from fedanswer.workload.corpus import Consortium
-from fedanswer.workload.parties import BUSINESS_INTERVAL
+from fedanswer.workload.parties import BUSINESS_INTERVAL, Party
 from fedanswer.workload.real_text import load_pasted_narratives, split_sentences
 from fedanswer.workload.subjects import create_identifier, create_pattern, sample_domain_words
 from fedanswer.workload.vocabulary import FUNCTION_WORDS, TYPOLOGIES, format_pseudoword
@@ -28,6 +29,11 @@ QuestionKind = Literal[
     "business",
     "reference",
     "case_narrative",
+    "account_lookup",
+    "absent_account_lookup",
+    "name_lookup",
+    "absent_name_lookup",
+    "wide_account",
 ]
 
 # 20% identifiers and names, 70% questions of 4 to 8 terms, and 10% narratives of about 50 terms.
@@ -100,6 +106,7 @@ class Question(NamedTuple):
 
     A right answer names every contributing silo of `expected_silos`. If `is_exact`, it asserts
     no other; otherwise background documents may match too. `subjects` must all be searched.
+    An automated caller sends `query` in place of `text`, as bulk work.
     """
 
     kind: QuestionKind
@@ -108,6 +115,16 @@ class Question(NamedTuple):
     is_exact: bool = False
     subjects: tuple[str, ...] = ()
     select: Literal["all", "none"] | tuple[str, ...] = "all"
+    query: Query | None = None
+
+
+class Arrival(NamedTuple):
+    """A question that one client sends, `offset_s` after the load's start."""
+
+    offset_s: float
+    client_index: int
+    investigator: str
+    question: Question
 
 
 def create_mix(
@@ -161,7 +178,8 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
             text += " in a {} {}?".format(*sample_domain_words(random, 2))
             return Question(kind, text, frozenset([consortium.silo_names[index]]), is_exact=True)
         case "retractable":
-            text = f"Who has seen account {consortium.get_retractable_account(serial)}"
+            index = sample_zipf(Random(serial), consortium.silo_count)
+            text = f"Who has seen account {consortium.get_retractable_account(serial, index)}"
             return Question(kind, text + " in a {} {}?".format(*sample_domain_words(random, 2)))
         case "pattern" | "absent_pattern":
             slots, words = create_pattern(consortium.seed, ring_index, is_planted=is_planted)
@@ -203,6 +221,21 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
             return Question(kind, text, holders, subjects=(str(party.reference),))
         case "case_narrative":
             return _create_case_narrative(consortium, random)
+        case "account_lookup" | "name_lookup":
+            return _create_lookup(kind, *consortium.sample_party(random))
+        case "absent_account_lookup" | "absent_name_lookup":
+            return _create_lookup(kind, consortium.sample_absent_party(random), frozenset())
+        case "wide_account":
+            account = consortium.wide_account
+            text = f"Who has seen account {account}?"
+            return Question(kind, text, consortium.wide_holders, True, subjects=(account,))
+
+
+def _create_lookup(kind: QuestionKind, party: Party, holders: frozenset[str]) -> Question:
+    is_account = "account" in kind
+    value = party.account if is_account else party.name
+    subject = Subject(identifiers=[Part("account", value)]) if is_account else Subject(name=value)
+    return Question(kind, value, holders, is_account, (value,), query=Query(subjects=[subject]))
 
 
 def _create_case_narrative(consortium: Consortium, random: Random) -> Question:

@@ -3,12 +3,14 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import chain
 
 import msgspec
 
 from fedanswer.workload.history import (
     AnswerSummary,
     Ask,
+    ByteCount,
     CpuTime,
     Event,
     Fetch,
@@ -20,6 +22,7 @@ from fedanswer.workload.history import (
     select_events,
     select_saved_answers,
 )
+from fedanswer.workload.outages import OutageIndex
 
 WINDOW_S = 10
 DEADLINE_S = 3
@@ -32,8 +35,9 @@ class Report(msgspec.Struct):
 
     Completeness is the share of (answer, silo) pairs in which the silo contributed to the first
     answer. `complete_answer_share` is the share of questions whose first or second answer was right
-    and missed no silo, within DEADLINE_S. It excuses only `unhealthy_silos`, and a silo that was
-    still stopped SILO_DEADLINE_S after the question.
+    and missed no silo, within DEADLINE_S. It excuses only `unhealthy_silos`, a silo that was
+    still stopped SILO_DEADLINE_S after the question, and a killed one that was not yet ready again.
+    The worst window is any WINDOW_S that start on a whole second of the run.
     `cpu_ms_per_query` covers every measured role but the load generator's, CLIENT_ROLE.
     """
 
@@ -45,6 +49,7 @@ class Report(msgspec.Struct):
     worst_window_p99_ms: float
     first_answer_p50_ms: float  # Both ignore correctness, but a refusal is infinite.
     first_answer_p99_ms: float
+    first_answer_worst_window_p99_ms: float
     answered_p99_ms: float  # For diagnosis: omits refusals, and ignores correctness.
     send_lag_p99_ms: float  # High if the load generator itself lacked CPU time.
     completeness: float
@@ -74,6 +79,9 @@ class Report(msgspec.Struct):
     clock_error_max_ms: float
     cpu_ms_per_query: float
     cpu_ms_per_query_by_role: dict[str, float]
+    sent_kb_per_query_by_role: dict[str, float]
+    received_kb_per_query_by_role: dict[str, float]
+    silo_recovery_max_ms: float  # From a killed silo's start until it was ready.
 
     def format_line(self) -> str:
         """Return all figures on one line."""
@@ -109,23 +117,25 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
     imports = select_events(history, Import)
     started_at = min((ask.scheduled_at for ask in asks), default=0)
     elapsed_s = max((ask.finished_at for ask in asks), default=0) - started_at
-    windows = defaultdict(list)
-    for ask, latency_s in zip(asks, latencies_s, strict=True):
-        windows[(ask.scheduled_at - started_at) // WINDOW_S].append(latency_s)
-
-    contributions = Counter[str]()
-    for silos, count in Counter(tuple(answer.contributed) for answer in answers).items():
-        contributions.update(dict.fromkeys(silos, count))
-    misses = Counter(silo for answer in answers for silo in answer.missed)
-    all_silos = {*contributions, *misses}
+    misses = Counter(chain.from_iterable(answer.missed for answer in answers))
+    exclusions = Counter(chain.from_iterable(answer.excluded for answer in answers))
+    contribution_count = sum(answer.contributed_count for answer in answers)
     outages = select_events(history, Outage)
     stopped_silos = {outage.silo for outage in outages}
-    complete_count = sum(_is_complete(ask, outages, unhealthy_silos) for ask in asks)
+    complete_count = len(asks) - len(list_incomplete_asks(history, unhealthy_silos))
     second_latencies_s = [_get_total_latency_s(ask) for ask in asks if ask.second_answer]
 
-    def compute_completeness(silos: set[str]) -> float:
-        count = sum(contributions[silo] for silo in silos)
-        return _compute_ratio(count, count + sum(misses[silo] for silo in silos), 6)
+    def compute_completeness(omitted_silos: set[str]) -> float:
+        omitted_misses = sum(misses[silo] for silo in omitted_silos)
+        omitted_pairs = sum(len(answers) - exclusions[silo] for silo in omitted_silos)
+        pair_count = contribution_count + misses.total() - omitted_pairs
+        return _compute_ratio(pair_count - misses.total() + omitted_misses, pair_count, 6)
+
+    def compute_kb_by_role(field: str) -> dict[str, float]:
+        totals = Counter[str]()
+        for event in select_events(history, ByteCount):
+            totals[event.role] += getattr(event, field)
+        return {role: _compute_ratio(total / 1000, len(asks), 1) for role, total in totals.items()}
 
     cpu_ms: defaultdict[str, float] = defaultdict(float)
     for event in select_events(history, CpuTime):
@@ -142,17 +152,16 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         p50_ms=compute_percentile_ms(latencies_s, 50),
         p99_ms=compute_percentile_ms(latencies_s, 99),
         max_ms=compute_percentile_ms(latencies_s, 100),
-        worst_window_p99_ms=max(
-            (compute_percentile_ms(window, 99) for window in windows.values()), default=math.nan
-        ),
+        worst_window_p99_ms=_compute_worst_window_p99_ms(asks, latencies_s),
         first_answer_p50_ms=compute_percentile_ms(waits_s, 50),
         first_answer_p99_ms=compute_percentile_ms(waits_s, 99),
+        first_answer_worst_window_p99_ms=_compute_worst_window_p99_ms(asks, waits_s),
         answered_p99_ms=compute_percentile_ms(
             (ask.finished_at - ask.scheduled_at for ask in asks if ask.answer), 99
         ),
         send_lag_p99_ms=compute_percentile_ms((ask.sent_at - ask.scheduled_at for ask in asks), 99),
-        completeness=compute_completeness(all_silos),
-        healthy_completeness=compute_completeness(all_silos - {*stopped_silos, *unhealthy_silos}),
+        completeness=compute_completeness(set()),
+        healthy_completeness=compute_completeness({*stopped_silos, *unhealthy_silos}),
         complete_answer_share=_compute_ratio(complete_count, len(asks), 6),
         second_answer_count=len(second_latencies_s),
         second_answer_p99_ms=compute_percentile_ms(second_latencies_s, 99),
@@ -192,6 +201,11 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
         cpu_ms_per_query_by_role={
             role: _compute_ratio(cpu_ms[role], len(asks), 2) for role in cpu_ms
         },
+        sent_kb_per_query_by_role=compute_kb_by_role("sent_bytes"),
+        received_kb_per_query_by_role=compute_kb_by_role("received_bytes"),
+        silo_recovery_max_ms=compute_percentile_ms(
+            (each.ready_at - each.finished_at for each in outages if each.ready_at), 100
+        ),
     )
 
 
@@ -199,13 +213,48 @@ def _get_total_latency_s(ask: Ask) -> float:
     return ask.finished_at + ask.second_delay_s - ask.scheduled_at
 
 
-def _is_complete(ask: Ask, outages: Iterable[Outage], unhealthy_silos: Collection[str]) -> bool:
-    answer = ask.second_answer or ask.answer
-    if answer is None or answer.defect or _get_total_latency_s(ask) > DEADLINE_S:
-        return False
-    deadline = ask.sent_at + SILO_DEADLINE_S
-    stopped_silos = (each.silo for each in outages if each.started_at < deadline < each.finished_at)
-    return not set(answer.missed).difference(unhealthy_silos, stopped_silos)
+def list_incomplete_asks(
+    history: Sequence[Event], unhealthy_silos: Collection[str] = ()
+) -> list[Ask]:
+    """Return the asks that `complete_answer_share` does not count."""
+    outages = select_events(history, Outage)
+    # An outage excuses the questions that were sent within these bounds.
+    excuses = OutageIndex(
+        [
+            *((silo, -math.inf, math.inf) for silo in unhealthy_silos),
+            *(
+                (
+                    each.silo,
+                    each.started_at - SILO_DEADLINE_S,
+                    each.ready_at or each.finished_at - SILO_DEADLINE_S,
+                )
+                for each in outages
+            ),
+        ]
+    )
+
+    def is_complete(ask: Ask) -> bool:
+        first, last = ask.answer, ask.second_answer or ask.answer
+        if not (first and last) or first.defect or last.defect:
+            return False
+        excused_silos = excuses.list_silos(ask.sent_at, ask.sent_at)
+        if excused_silos.issuperset(first.missed):
+            return ask.finished_at - ask.scheduled_at <= DEADLINE_S
+        return excused_silos.issuperset(last.missed) and _get_total_latency_s(ask) <= DEADLINE_S
+
+    return [ask for ask in select_events(history, Ask) if not is_complete(ask)]
+
+
+def _compute_worst_window_p99_ms(asks: Sequence[Ask], latencies_s: Iterable[float]) -> float:
+    started_at = min((ask.scheduled_at for ask in asks), default=0)
+    by_second = defaultdict(list)
+    for ask, latency_s in zip(asks, latencies_s, strict=True):
+        by_second[int(ask.scheduled_at - started_at)].append(latency_s)
+    windows = (
+        [latency_s for second in range(start, start + WINDOW_S) for latency_s in by_second[second]]
+        for start in range(max(max(by_second, default=0) + 2 - WINDOW_S, 1))
+    )
+    return max((compute_percentile_ms(each, 99) for each in windows if each), default=math.nan)
 
 
 def _compute_ratio(numerator: float, denominator: float, digit_count: int) -> float:
