@@ -20,7 +20,7 @@ import uvloop
 from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.main_job.cluster import Cluster
-from benchmarks.main_job.preparation import prepare_cluster
+from benchmarks.main_job.preparation import read_manifest
 from fedanswer import AsyncClient, RefusalError
 from fedanswer.common.config import read_config
 from fedanswer.member.client.profile import Profile
@@ -67,7 +67,7 @@ async def send_questions(clients: list[AsyncClient], texts: list[str], rate: flo
 
 async def measure_clients(options: argparse.Namespace) -> None:
     cluster = Cluster(options.directory)
-    consortium = prepare_cluster(cluster, options)
+    consortium = read_manifest(cluster.directory)
     paths = list(map(cluster.get_profile_path, consortium.silo_names))
     urls = read_config(paths[0], Profile).coordinators
     questions = generate_questions(consortium, secrets.randbits(32), mix=create_mix(consortium, 0))

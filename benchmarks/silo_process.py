@@ -22,7 +22,7 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.main_job.cluster import Cluster
-from benchmarks.main_job.preparation import prepare_cluster, start_cluster
+from benchmarks.main_job.preparation import read_manifest, start_cluster
 from benchmarks.reply_timing import REPLICA, create_identity
 from benchmarks.retrieval.common import Batch, Query, count_failures, pack_batches
 from benchmarks.silo_load import SILO_NAME, WRITE_INTERVAL_S, create_batches, format_distribution
@@ -212,7 +212,7 @@ def main() -> None:
         nodes, cluster = Cluster(options.directory.resolve()), LocalCluster(options.directory)
         if not options.keep_running:
             stack.callback(nodes.run_command, "down")
-        consortium = prepare_cluster(nodes, options)
+        consortium = read_manifest(nodes.directory)
         for node in start_cluster(nodes, options.cores_per_silo).values():
             if node.role == "coordinator" or node.name == REPLICA.name:
                 cluster.stop_node(node.name)  # The probe does not serve health checks.

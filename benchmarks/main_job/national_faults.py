@@ -87,7 +87,7 @@ class FaultInjector:
             phase_s = PAUSE_PERIOD_S * pausing_silos.index(name) / len(pausing_silos)
             jobs.append(partial(self._pause_silo, name, phase_s))
         for name in self.machine.select_names(self.plan.offline_silos):
-            self.outages.append(Outage(name, self.started_at - 60, self.started_at + duration_s + 60))
+            self.outages.append(Outage(name, -math.inf, math.inf))
         with ThreadPoolExecutor(len(jobs) or 1) as pool:
             futures = [pool.submit(job) for job in jobs]
             try:

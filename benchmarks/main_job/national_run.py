@@ -13,14 +13,23 @@ from benchmarks.main_job.national_faults import ALL_EVENTS, FaultInjector, parse
 from benchmarks.timeline import print_timeline
 from fedanswer.workload.clocks import read_clock, sample_clock_in_background
 from fedanswer.workload.corpus import Consortium
-from fedanswer.workload.history import Event, open_recorder
+from fedanswer.workload.history import (
+    Event,
+    Import,
+    Outage,
+    Retraction,
+    open_recorder,
+    select_events,
+)
 from fedanswer.workload.load import Load, run_load
 from fedanswer.workload.national import NationalTraffic
+from fedanswer.workload.outages import OutageIndex
 from fedanswer.workload.promises import Contract, check_history
 from fedanswer.workload.report import format_figures, summarize_history
 
 DAILY_LIMIT = 100_000  # The silos' default.
 TIMELINE_WINDOW_S = 5
+KILL_DURATION_S = 1  # An outage is recorded from when all of its processes have ended.
 
 
 def add_run_options(parser: argparse.ArgumentParser) -> None:
@@ -29,7 +38,7 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     add("--duration-s", type=float, default=40, help="from the clients' start")
     add("--investigator-count", type=int, help="by default, 30,000 for every 2,700 members")
     add("--process-count", type=int, default=6, help="that send this machine's questions")
-    add("--no-bursts", action="store_true", help="omit 1.5 times the rate at 10 s, 30 s, ... for 5 s")
+    add("--no-bursts", action="store_true", help="omit the 5 s of bursts from 10 s, 30 s, ...")
     add("--no-background-faults", action="store_true", help="no silo is offline or pauses")
     add("--no-writes", action="store_true", help="no silo imports or retracts")
     example = " ".join(ALL_EVENTS)
@@ -48,14 +57,14 @@ def run_machine(
     """Ask as `asking_members`, write at the local silos, and inject the local nodes' faults."""
     roster = consortium.silo_names
     plan = plan_faults(roster, consortium.seed, options.events, not options.no_background_faults)
-    writing_silos = [name for name in machine.select_names(roster) if name not in plan.offline_silos]
+    running_silos = machine.select_names(sorted(set(roster) - set(plan.offline_silos)))
     load = Load(
         consortium,
         options.duration_s,
         profile_paths=list(map(machine.layout.get_profile_file, asking_members)),
         silo_config_paths=[
             machine.layout.get_config_file(machine.nodes[name])
-            for name in ([] if options.no_writes else writing_silos)
+            for name in ([] if options.no_writes else running_silos)
         ],
         process_count=options.process_count,
         stream_seed=options.stream_seed,
@@ -90,6 +99,20 @@ def run_machine(
         wait_for_start()  # No offline silo returns while another machine's question is open.
 
 
+def _omit_interrupted_writes(history: Sequence[Event]) -> list[Event]:
+    """A silo that is stopped or starting cannot be expected to import or retract."""
+    outages = OutageIndex(
+        (each.silo, each.started_at - KILL_DURATION_S, each.ready_at or each.finished_at)
+        for each in select_events(history, Outage)
+    )
+    return [
+        event
+        for event in history
+        if not isinstance(event, Import | Retraction)
+        or event.silo not in outages.list_silos(event.finished_at, event.sent_at)
+    ]
+
+
 def print_figures(history: Sequence[Event], consortium: Consortium, duration_s: float) -> bool:
     """Print all figures, a timeline and then the key figures. Return whether every promise held."""
     roster = consortium.silo_names
@@ -97,7 +120,7 @@ def print_figures(history: Sequence[Event], consortium: Consortium, duration_s: 
     violations = [violation for verdict in verdicts.values() for violation in verdict.violations]
     for violation in violations[:10]:
         print(violation, file=sys.stderr)
-    report = summarize_history(history)
+    report = summarize_history(_omit_interrupted_writes(history))
     print(report.format_line(), end="\n\n")
     print_timeline(history, TIMELINE_WINDOW_S)
     cpu_ms = report.cpu_ms_per_query_by_role

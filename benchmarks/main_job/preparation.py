@@ -2,10 +2,13 @@
 
 import argparse
 import os
+import secrets
+import signal
 import sys
 import tempfile
 import time
-from dataclasses import replace
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -13,6 +16,7 @@ import msgspec
 from benchmarks.main_job.cluster import Cluster, Node, read_cpu_times, set_affinity
 from benchmarks.main_job.faults import override_silo_config
 from fedanswer.workload.corpus import Consortium
+from fedanswer.workload.national import compute_nominal_sizes
 from fedanswer.workload.population import populate_silos
 
 MANIFEST_NAME = "benchmark.json"  # Written once every corpus is imported.
@@ -26,31 +30,89 @@ class Manifest(msgspec.Struct):
     seed: int
     text_file: str
     document_counts: tuple[int, ...]
+    wide_holder_share: float = 0
 
 
-def prepare_cluster(cluster: Cluster, options: argparse.Namespace) -> Consortium:
+def add_cluster_options(parser: argparse.ArgumentParser) -> argparse._ArgumentGroup:
+    """Add the options of every load on a local cluster. Return the group for a new cluster."""
+    add = parser.add_argument
+    add("--directory", type=Path, help="keep the cluster here, or reuse the one that is here")
+    add("--prepare-only", action="store_true", help="import the corpora, and send no load")
+    add("--keep-running", action="store_true", help="leave the nodes of --directory running")
+    add("--stream-seed", type=int, default=secrets.randbits(32), help="of the new questions")
+    add("--round-trip-ms", type=float, default=0, help="added to every silo's links")
+    add("--history-directory", type=Path, help="keep the history here")
+    add = (group := parser.add_argument_group("a new cluster")).add_argument
+    add("--text-file", type=Path, help="real narratives, as CSV")
+    add("--population", type=int, help="of the policy; by default, one person a document")
+    add("--replica-count", type=int, default=3, help="enclave replicas")
+    add("--aggregator-count", type=int, help="per replica; by default, the release's choice")
+    add("--seed", type=int, default=0, help="of the corpora and the hot questions")
+    add("--import-process-count", type=int, help="fill one silo at a time, with this many workers")
+    return group
+
+
+def check_cluster_options(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
+    if not options.directory and (options.prepare_only or options.keep_running):
+        parser.error("--prepare-only and --keep-running need --directory")
+    is_prepared = options.directory and (options.directory / MANIFEST_NAME).exists()
+    if not is_prepared and not (options.text_file and options.text_file.is_file()):
+        parser.error("a new cluster needs an existing --text-file")
+
+
+@contextmanager
+def open_cluster(options: argparse.Namespace) -> Iterator[Cluster]:
+    """Yield the cluster of `--directory` or a temporary one, and stop it afterwards."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Nodes outlive their parent.
+    with ExitStack() as stack:
+        directory = options.directory or stack.enter_context(tempfile.TemporaryDirectory())
+        cluster = Cluster(Path(directory).resolve())
+        if not options.keep_running:
+            stack.callback(cluster.run_command, "down")
+        yield cluster
+
+
+def write_manifest(directory: Path, consortium: Consortium) -> None:
+    manifest = Manifest(
+        consortium.seed,
+        str(consortium.text_file),
+        consortium.document_counts,
+        consortium.wide_holder_share,
+    )
+    (directory / MANIFEST_NAME).write_bytes(msgspec.json.encode(manifest))
+
+
+def read_manifest(directory: Path) -> Consortium:
+    manifest = msgspec.json.decode((directory / MANIFEST_NAME).read_bytes(), type=Manifest)
+    counts, text_file = manifest.document_counts, directory / manifest.text_file
+    return Consortium(manifest.seed, len(counts), text_file, counts, manifest.wide_holder_share)
+
+
+def prepare_cluster(
+    cluster: Cluster,
+    options: argparse.Namespace,
+    create_consortium: Callable[[argparse.Namespace], Consortium],
+) -> Consortium:
     """Return the consortium that `cluster` holds, after creating and filling it if it is new."""
-    manifest_path = cluster.directory / MANIFEST_NAME
-    if not manifest_path.exists():
-        consortium = Consortium(options.seed, options.silo_count, options.text_file.resolve(True))
-        consortium = consortium.add_parties(options.document_count)
-        if counts := tuple(options.silo_sizes):
-            consortium = replace(consortium, silo_count=len(counts), document_counts=counts)
-        create_cluster(cluster, consortium, options)
-        manifest = Manifest(consortium.seed, str(consortium.text_file), consortium.document_counts)
-        manifest_path.write_bytes(msgspec.json.encode(manifest))
-    manifest = msgspec.json.decode(manifest_path.read_bytes(), type=Manifest)
-    counts = manifest.document_counts
-    return Consortium(manifest.seed, len(counts), Path(manifest.text_file), counts)
+    if not (cluster.directory / MANIFEST_NAME).exists():
+        create_cluster(cluster, consortium := create_consortium(options), options)
+        write_manifest(cluster.directory, consortium)
+    return read_manifest(cluster.directory)
 
 
 def create_cluster(cluster: Cluster, consortium: Consortium, options: argparse.Namespace) -> None:
     document_count = sum(consortium.document_counts)
-    arguments = ["--replicas", options.replica_count, "--aggregators", options.aggregator_count]
+    arguments = ["--replicas", options.replica_count]
+    arguments += ["--aggregators", options.aggregator_count] if options.aggregator_count else []
     usage = cluster.run_command("up", "--help")
     arguments += ["--sar", "excerpt"] if "--sar" in usage else []
     if "--population" in usage:
         arguments += ["--population", options.population or document_count]
+    if "--document-count" in usage:
+        is_national = bool(consortium.wide_holder_share)
+        sizes = compute_nominal_sizes(consortium.silo_count) if is_national else None
+        pairs = zip(consortium.silo_names, sizes or consortium.document_counts, strict=True)
+        arguments += [f"--document-count={name}={size}" for name, size in pairs]
     with tempfile.TemporaryDirectory() as corpus_directory:
         for name in consortium.silo_names:
             Path(corpus_directory, f"{name}.jsonl").touch()
@@ -67,7 +129,9 @@ def import_corpora(cluster: Cluster, consortium: Consortium, worker_count: int |
     paths = list(map(cluster.get_silo_config_path, consortium.silo_names))
     if not worker_count:
         process_count = min(len(os.sched_getaffinity(0)), 2 * len(paths))
-        populate_silos(consortium, paths[::-1], max(consortium.document_counts), process_count)
+        sizes = dict(zip(paths, consortium.document_counts, strict=True))
+        largest_first = sorted(paths, key=sizes.get, reverse=True)
+        populate_silos(consortium, largest_first, max(consortium.document_counts), process_count)
         return
     generator_count = -(-worker_count // WORKERS_PER_GENERATOR)
     for index, name in enumerate(consortium.silo_names):

@@ -4,38 +4,31 @@ The last line holds the key figures. The exit code is 1 after a broken promise.
 """
 
 import argparse
-import secrets
-import signal
 import sys
-import tempfile
 from contextlib import ExitStack
-from pathlib import Path
+from dataclasses import replace
 
-from benchmarks.main_job.cluster import Cluster
 from benchmarks.main_job.faults import delay_links
 from benchmarks.main_job.measurement import create_load, measure_load, print_figures
-from benchmarks.main_job.preparation import MANIFEST_NAME, prepare_cluster, start_cluster
+from benchmarks.main_job.preparation import (
+    add_cluster_options,
+    check_cluster_options,
+    open_cluster,
+    prepare_cluster,
+    start_cluster,
+)
 from benchmarks.main_job.screening import HEADERS
+from fedanswer.workload.corpus import Consortium
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    add = parser.add_argument
-    add("--directory", type=Path, help="keep the cluster here, or reuse the one that is here")
-    add("--prepare-only", action="store_true", help="import the corpora, and send no load")
-    add("--keep-running", action="store_true", help="leave the nodes of --directory running")
-    add = parser.add_argument_group("a new cluster").add_argument
-    add("--text-file", type=Path, help="real narratives, as CSV")
+    add = add_cluster_options(parser).add_argument
     add("--silo-count", type=int, default=120, help="silos, which differ tenfold in size")
     add("--document-count", type=int, default=5000, help="the silos' mean")
     add("--silo-sizes", type=int, nargs="+", default=[], help="replaces the two options above")
-    add("--population", type=int, help="of the policy; by default, one person a document")
-    add("--replica-count", type=int, default=3, help="enclave replicas")
-    add("--aggregator-count", type=int, default=1, help="per replica")
-    add("--seed", type=int, default=0, help="of the corpora and the hot questions")
-    add("--import-process-count", type=int, help="fill one silo at a time, with this many workers")
     add = parser.add_argument_group("a run").add_argument
     add("--rate", type=float, default=400, help="queries per second")
     add("--duration-s", type=float, default=60, help="of the measurement")
@@ -43,10 +36,7 @@ def parse_options() -> argparse.Namespace:
     add("--narrative-percent", type=float, default=5, help="of the questions")
     add("--hot-percent", type=float, default=25, help="of the questions; the others are new")
     add("--client-count", type=int, default=120, help="separate clients")
-    add("--stream-seed", type=int, default=secrets.randbits(32), help="of the new questions")
     add("--cores-per-silo", type=int, default=0, help="pin each silo to its own CPUs")
-    add("--round-trip-ms", type=float, default=0, help="added to every silo's links")
-    add("--history-directory", type=Path, help="keep the history here")
     add("--screen", choices=HEADERS, help="screen such a list after a third of --duration-s")
     add("--screen-row-count", type=int, default=10_000, help="of that list")
     add = parser.add_argument_group("faults").add_argument
@@ -56,25 +46,24 @@ def parse_options() -> argparse.Namespace:
     add("--jitter", nargs="+", default=[], metavar="SILO", help="give each link --jitter-ms")
     add("--jitter-ms", type=float, default=150, help="the largest extra round-trip time")
     options = parser.parse_args()
-    if not options.directory and (options.prepare_only or options.keep_running):
-        parser.error("--prepare-only and --keep-running need --directory")
+    check_cluster_options(parser, options)
     if options.jitter and options.round_trip_ms:
         parser.error("--jitter and --round-trip-ms exclude each other")
-    is_prepared = options.directory and (options.directory / MANIFEST_NAME).exists()
-    if not is_prepared and not (options.text_file and options.text_file.is_file()):
-        parser.error("a new cluster needs an existing --text-file")
     return options
+
+
+def create_consortium(options: argparse.Namespace) -> Consortium:
+    consortium = Consortium(options.seed, options.silo_count, options.text_file.resolve(True))
+    if counts := tuple(options.silo_sizes):
+        return replace(consortium, silo_count=len(counts), document_counts=counts)
+    return consortium.add_parties(options.document_count)
 
 
 def main() -> None:
     options = parse_options()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Nodes outlive their parent.
     with ExitStack() as stack:
-        directory = options.directory or stack.enter_context(tempfile.TemporaryDirectory())
-        cluster = Cluster(Path(directory).resolve())
-        if not options.keep_running:
-            stack.callback(cluster.run_command, "down")
-        consortium = prepare_cluster(cluster, options)
+        cluster = stack.enter_context(open_cluster(options))
+        consortium = prepare_cluster(cluster, options, create_consortium)
         if options.prepare_only:
             return
         if options.jitter:

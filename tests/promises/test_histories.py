@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from benchmarks.faults.injection import copy_disk, pause_nodes, replace_disk
 from fedanswer.workload import operations
-from fedanswer.workload.history import Outage, select_answers
+from fedanswer.workload.history import Outage, compute_roster_digest, select_answers
 from fedanswer.workload.promises import Contract, check_history
 from fedanswer.workload.questions import create_question
 from tests.promises.support import ASKER, BYSTANDER, CONSORTIUM, OWNER
@@ -41,7 +41,7 @@ async def repeat_until(operation, predicate):
 async def ask_owner(client, investigator, question=CANARY_QUESTION):
     return await repeat_until(
         lambda: operations.ask_question(client, investigator, question),
-        lambda ask: ask.answer and OWNER in ask.answer.contributed,
+        lambda ask: ask.answer and OWNER not in ask.answer.missed,
     )
 
 
@@ -103,7 +103,8 @@ async def test_answers_list_a_paused_silo_and_need_a_quorum(cluster, client):
     assert list_broken_promises(history, CONTRACT._replace(quorum=3)) == ["P3"]
     for false_lists in (
         {"missed": []},
-        {"missed": [], "contributed": CONSORTIUM.silo_names},
+        {"missed": [], "contributed_count": CONSORTIUM.silo_count},
+        {"roster_digest": compute_roster_digest([ASKER, ASKER, BYSTANDER])},
         {"cited_silos": [BYSTANDER]},
     ):
         false_ask = replace(ask, answer=replace(ask.answer, **false_lists))

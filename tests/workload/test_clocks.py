@@ -44,7 +44,7 @@ def test_step_of_the_system_clock_does_not_move_recorded_times(monkeypatch):
 def test_retraction_check_corrects_the_offset(tmp_path, silo_offset_s, delay_s, expected):
     acknowledged_at = 50 - silo_offset_s
     retraction = Retraction("a", ["ref"], sent_at=acknowledged_at, finished_at=acknowledged_at)
-    answer = AnswerSummary("id", "digest", "day", ["a"], cited_silos=["a"], references=["ref"])
+    answer = AnswerSummary("id", "digest", "day", 0, 1, cited_silos=["a"], references=["ref"])
     ask = Ask("b", "alice", "retractable", 0, answer, sent_at=50 + delay_s, finished_at=51)
     for events in (
         [retraction, *create_samples(lambda _: silo_offset_s)],

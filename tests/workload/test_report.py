@@ -16,7 +16,7 @@ from fedanswer.workload.report import summarize_history
 
 
 def create_ask(scheduled_at, latency_s=0.1, error=None, **answer_fields):
-    answer = AnswerSummary("id", "digest", "1970-01-01", ["a"], **answer_fields)
+    answer = AnswerSummary("id", "digest", "1970-01-01", 0, 1, **answer_fields)
     finished_at = scheduled_at + latency_s
     times = {"sent_at": finished_at - 0.001, "finished_at": finished_at}
     return Ask("a", "alice", "topic", scheduled_at, None if error else answer, error=error, **times)
@@ -91,3 +91,21 @@ def test_complete_answer_holds_every_running_silo_in_time(
     ask.second_delay_s = second_delay_s
     report = summarize_history([ask, Outage("b", 0, outage_end_s)])
     assert (report.complete_answer_share, report.p99_ms) == (expected_share, 100)
+
+
+@pytest.mark.parametrize(("asked_at", "expected_share"), [(5, 0), (15, 1), (22, 1), (24, 0)])
+def test_killed_silo_is_excused_until_it_is_ready(asked_at, expected_share):
+    report = summarize_history([create_ask(asked_at, missed=["b"]), Outage("b", 10, 20, 23)])
+    assert (report.complete_answer_share, report.silo_recovery_max_ms) == (expected_share, 3000)
+
+
+def test_wrong_first_answer_is_incomplete_despite_a_right_second_one():
+    ask = create_ask(0, missed=["b"], defect="missing_member")
+    ask.second_answer = create_ask(0).answer
+    assert summarize_history([ask]).complete_answer_share == 0
+
+
+def test_worst_window_may_start_at_any_second():
+    asks = [create_ask(index / 10) for index in range(300)]
+    report = summarize_history([*asks, create_ask(9.5, 4), create_ask(10.5, error="overloaded")])
+    assert (report.first_answer_p99_ms, report.first_answer_worst_window_p99_ms) == (100, 4000)

@@ -9,6 +9,7 @@ import msgspec
 from typer import Argument, Option
 
 from fedanswer.cli.application import create_app
+from fedanswer.cli.document_counts import DocumentCountsOption, parse_document_counts
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
 from fedanswer.cluster.status import NodeStatus
@@ -40,6 +41,7 @@ def start_cluster(
     population: Annotated[
         int | None, Option(help="People in all silos. Default: from the corpus.")
     ] = None,
+    document_counts: DocumentCountsOption = None,
     word_vectors: Annotated[bool | None, Option(help="Match related words. Default: yes.")] = None,
     word_vector_directory: Annotated[Path | None, Option(help="Default: download them.")] = None,
     gateway: Annotated[bool | None, Option(help="Run the web console. Default: yes.")] = None,
@@ -63,6 +65,7 @@ def start_cluster(
         "quote_latency_ms": quote_latency_ms,
         "evidence_lifetime_s": evidence_lifetime_s,
         "population": population,
+        "document_counts": parse_document_counts(document_counts) or None,
         "word_vectors": word_vectors,
         "word_vector_directory": word_vector_directory and str(word_vector_directory.resolve()),
         "gateway": gateway,

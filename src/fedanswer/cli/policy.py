@@ -13,6 +13,7 @@ from typer import Argument, Option
 
 from fedanswer.cli import policy_approval
 from fedanswer.cli.application import create_app
+from fedanswer.cli.document_counts import DocumentCountsOption, parse_document_counts
 from fedanswer.common.config import read_json
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.encoding import encode_message
@@ -51,9 +52,6 @@ AggregatorsOption = Annotated[
 PopulationOption = Annotated[
     int | None, Option(help="People in all silos' records, which decides how rare a name is.")
 ]
-DocumentCountsOption = Annotated[
-    list[str] | None, Option("--document-count", help="MEMBER=N: a member's declared size.")
-]
 WordVectorOption = Annotated[
     str | None, Option(help="SHA-256 of the word-vector model, or `none` for exact words only.")
 ]
@@ -69,17 +67,6 @@ def _select_values(**options: object) -> dict[str, object]:
     """Return the Policy fields that `options` set. The value `none` clears a field."""
     given = {name: value for name, value in options.items() if value is not None}
     return {name: None if value == "none" else value for name, value in given.items()}
-
-
-def _parse_document_counts(declarations: list[str] | None) -> dict[str, int]:
-    counts = {}
-    for declaration in declarations or ():
-        name, _, count = declaration.rpartition("=")
-        if not (name and count.isdecimal() and len(count) <= 12):
-            message = f"--document-count={declaration!r} is not MEMBER=N, with up to 12 digits"
-            raise UsageError("invalid_argument", message)
-        counts[name] = int(count)
-    return counts
 
 
 def _read_members(paths: list[Path] | None) -> list[Member]:
@@ -163,7 +150,7 @@ def propose_genesis(
         enclave_addresses=_list_enclave_addresses(stores, aggregators, replicas),
         quorum=quorum,
         population=population,
-        document_counts=_parse_document_counts(document_counts),
+        document_counts=parse_document_counts(document_counts),
         word_vector_digest=word_vector_digest,
         investigator_lookup_limit=investigator_lookup_limit,
         member_lookup_limit=member_lookup_limit,
@@ -251,7 +238,7 @@ def propose_changes(
         retired_at_s=retired_at_s,
         added_roots=list(map(_read_root, add_platform_root or ())),
         removed_roots=list(map(_read_root, remove_platform_root or ())),
-        document_counts=_parse_document_counts(document_counts),
+        document_counts=parse_document_counts(document_counts),
         values=values,
     )
     policy = create_successor(chain, changes)

@@ -31,6 +31,11 @@ def check_settings(
         if previous and name not in previous.silo_names:
             message = f"silo={name!r} is not in this cluster; use a new directory for a new roster"
             raise UsageError("unknown_silo", message)
+    if previous and settings.document_counts not in ({}, previous.settings.document_counts):
+        message = "document_counts of an existing cluster change by `fedanswer policy propose`"
+        raise UsageError("invalid_argument", message)
+    if not previous and (unknown_names := sorted(settings.document_counts.keys() - silo_names)):
+        raise UsageError("unknown_silo", f"document_counts has unknown silos={unknown_names}")
     silo_count = len(previous.silo_names if previous else silo_names)
     if silo_count > MAX_MEMBERS:
         message = f"silo_count={silo_count} exceeds {MAX_MEMBERS}; group files in subdirectories"

@@ -7,8 +7,10 @@ reference is read inside each round trip, which bounds the offset however the de
 import asyncio
 import time
 from bisect import bisect
-from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, contextmanager, suppress
+from threading import Event
 
 import aiohttp
 import msgspec
@@ -68,6 +70,24 @@ async def record_clock_samples(
             if sampler.done():
                 sampler.result()
             sampler.cancel()
+
+
+@contextmanager
+def sample_clock_in_background(url: str) -> Iterator[list[ClockSample]]:
+    """Yield a list to which a thread adds samples, for a caller without an event loop."""
+    samples, stop = list[ClockSample](), Event()
+
+    async def sample_until_stopped() -> None:
+        async with record_clock_samples(url, None, samples.append):
+            await asyncio.to_thread(stop.wait)
+
+    with ThreadPoolExecutor(1) as pool:
+        sampler = pool.submit(asyncio.run, sample_until_stopped())
+        try:
+            yield samples
+        finally:
+            stop.set()
+        sampler.result()
 
 
 class ClockOffset:

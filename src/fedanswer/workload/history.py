@@ -4,6 +4,7 @@ Every writer has its own file, so histories from several machines merge by copyi
 seconds from `read_clock`. A history holds no question or excerpt.
 """
 
+import math
 import statistics
 import struct
 import sys
@@ -124,7 +125,7 @@ class Usage(Operation):
 class Outage(msgspec.Struct, tag=True):
     """An interval in which an injected fault made it impossible for `silo` to reply.
 
-    A silo that was killed starts again at `finished_at`, and reports that it is ready at `ready_at`.
+    A silo that was killed starts again at `finished_at`, and reports being ready at `ready_at`.
     """
 
     silo: str
@@ -225,13 +226,17 @@ def _align_operations(events: list[Event], epoch_s: float) -> None:
     if not (samples := select_events(events, ClockSample)):
         return
     offset = ClockOffset(samples)
+
+    def align_time(time_s: float) -> list[float]:
+        bounds = offset.get_bounds(time_s, time_s) if math.isfinite(time_s) else (0, 0)
+        return [time_s + epoch_s + bound_s for bound_s in bounds]
+
     for event in events:
         if isinstance(event, Outage):
             # Only the part that is certain, since a promise's check adds only the ask's error.
-            event.started_at += epoch_s + offset.get_bounds(event.started_at, event.started_at)[1]
-            lower_s, upper_s = offset.get_bounds(event.finished_at, event.finished_at)
-            event.finished_at += epoch_s + lower_s
-            event.ready_at = event.ready_at and event.ready_at + epoch_s + upper_s
+            event.started_at = max(align_time(event.started_at))
+            event.finished_at = min(align_time(event.finished_at))
+            event.ready_at = event.ready_at and max(align_time(event.ready_at))
         elif isinstance(event, Operation):
             lower_s, upper_s = offset.get_bounds(event.sent_at, event.finished_at)
             shift_s = epoch_s + (lower_s + upper_s) / 2

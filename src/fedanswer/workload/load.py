@@ -166,7 +166,8 @@ class _Worker:
                 imports = (self._import_documents(stack, p) for p in self.load.silo_config_paths)
                 jobs = [self._send_retractions(*silo) for silo in await asyncio.gather(*imports)]
             elif self.load.national:
-                jobs = [self._send_questions(*await self._prepare_members(stack, self.load.national))]
+                clients, arrivals = await self._prepare_members(stack, self.load.national)
+                jobs = [self._send_questions(clients, arrivals)]
             else:
                 connections = (self._connect_client(stack, p) for p in self._list_profile_paths())
                 clients = await asyncio.gather(*connections)

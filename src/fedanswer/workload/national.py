@@ -48,11 +48,16 @@ def compute_relative_size(silo_index: int) -> float:
     return (LARGE_SILO_COUNT / (silo_index + 1)) ** 2
 
 
+def compute_nominal_sizes(silo_count: int) -> list[int]:
+    """Return the documents that each of the `silo_count` largest members declares."""
+    return [round(MIN_LARGE_DOCUMENT_COUNT * compute_relative_size(i)) for i in range(silo_count)]
+
+
 def create_national_consortium(
     seed: int, silo_count: int, text_file: Path | None, size_divisor: float
 ) -> Consortium:
     """Return the `silo_count` largest members, with 1 / `size_divisor` of their documents."""
-    sizes = (MIN_LARGE_DOCUMENT_COUNT * compute_relative_size(i) for i in range(silo_count))
+    sizes = compute_nominal_sizes(silo_count)
     counts = tuple(max(round(size / size_divisor), MIN_DOCUMENT_COUNT) for size in sizes)
     return Consortium(seed, silo_count, text_file, counts, WIDE_HOLDER_SHARE)
 
