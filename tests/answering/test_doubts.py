@@ -77,12 +77,13 @@ def test_inserted_word_requires_one_word_without_a_typing_error(record, is_liste
 @pytest.mark.parametrize(
     ("record", "expected"),
     [
-        ("Branch visit 12 was routine.", "possible"),
+        ("It took 12 visits.", "possible"),
         ("The account had 12 deposits.", "possible"),
         ("Account 12 was closed.", "match"),
         ("We closed acct #12 after visit 12.", "match"),
         ("Visit 12 was routine. Account number 12 was closed.", "match"),
         ("Accounts 12 and 40 were closed.", "match"),
+        ("Branch visit 12 was routine.", None),
         ("Account 13 was closed.", None),
     ],
 )
@@ -93,7 +94,7 @@ def test_short_number_is_a_full_match_only_after_a_label(kind, record, expected)
 
 @pytest.mark.parametrize(
     ("record", "expected"),
-    [("Branch visit 12 was routine.", "possible"), ("Account 0000000012 was closed.", "match")],
+    [("It took 12 visits.", "possible"), ("Account 0000000012 was closed.", "match")],
 )
 def test_leading_zeros_do_not_make_a_short_number_distinctive(record, expected):
     query = Query(subjects=[Subject(identifiers=[Part("account", "0000000012")])])

@@ -158,7 +158,7 @@ def test_sensitive_number_beside_other_digits_is_masked(text, secret):
         "10250 Constellation Holdings, 418 N Larkspur Ave Ste 200, Tampa, FL 33602",
         "Agent: And the account number?\nCaller: Sure, it's 48392017.",
         "My account is four eight three nine two zero one seven. I lost five hundred dollars.",
-        "Agent: Your PIN, please?\nCaller: I sent 4500 to him.",
+        "Agent: Your PIN, please?\nCaller: I paid 4500 to him.",
     ],
 )
 def test_shareable_value_is_shown(text):
@@ -237,10 +237,9 @@ def test_number_beside_a_party_is_masked(template, secret):
     assert secret not in disclose_text(template.format(secret)).text
 
 
-def test_blind_secrets_of_three_or_more_digits_are_masked():
+def test_blind_secrets_are_masked():
     for case in read_cases("unusual_secrets.jsonl"):
-        is_trivial = case["secret"] in ("47", "83")
-        assert (case["secret"] in disclose_text(case["text"]).text) == is_trivial, case
+        assert case["secret"] not in disclose_text(case["text"]).text, case
 
 
 @pytest.mark.parametrize(
@@ -261,13 +260,77 @@ def test_pin_before_an_account_is_not_confirmed(pin):
     assert not is_match("account", f"{pin}48392017", f"He gave {pin} 48392017 to him.")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
     ("written", "asked"),
     [
         *[("805539 71569380", "80553971569380"), ("52201652 99577602", "5220165299577602")],
         *[("JS:7243:A", "JS7243A"), ("TAWPN 0381 F", "TAWPN0381F")],
+        *[("77-74-76 16827521", "77747616827521"), ("35783153/851236/0", "357831538512360")],
+        *[("0591935 05646108", "059193505646108"), ("5942198 L35", "5942198L35")],
     ],
 )
 def test_unlabelled_identifier_that_is_masked_in_parts_is_found_whole(written, asked):
     assert is_match("identifier", asked, f"Is {written} yours?")
+
+
+def test_run_of_masked_values_needs_a_charged_lookup_and_confirms_no_short_part():
+    text = "Is 805539 71569380 yours?"
+    assert is_match("account", "805539 71569380", text)
+    assert not is_match("identifier", "80553971569380", text, NO_LOOKUP)
+    assert not is_match("identifier", "805539", text)
+
+
+@pytest.mark.parametrize("text", ["He gave 7316 4839201755.", "He gave 4839201755 7316."])
+def test_run_with_a_part_as_short_as_a_pin_is_not_confirmed(text):
+    assert not is_match("identifier", get_digits(text), text)
+
+
+def test_run_with_a_likely_secret_is_not_confirmed():
+    text = "He gave 805539 71569380 to log in."
+    assert not is_match("identifier", "80553971569380", text)
+
+
+@pytest.mark.parametrize(
+    "wording",
+    [
+        *["She unlocked the phone with {}.", "RSA token {}", "GATE {} NOW", "Entered {} twice."],
+        *[
+            "The token {} works.",
+            "{} opens the locker.",
+            "The match, {}, was tapped.",
+            "Answer: {}",
+        ],
+        *[
+            "What opens her account is {}.",
+            "She sent {} to the caller.",
+            "She told Ann Lee {} then.",
+        ],
+        *["He asked for {} and got in.", "A combination of {} was used.", "It showed ({})."],
+    ],
+)
+@pytest.mark.parametrize("secret", ["47", "4-7", "4 7", "B4", "forty-seven", "7300", "450"])
+def test_short_or_round_secret_is_masked_and_never_confirmed(wording, secret):
+    text = wording.format(secret)
+    disclosed = disclose_text(text).text
+    assert get_digits(disclosed) == ""
+    assert "seven" not in disclosed
+    assert not any(is_match(kind, secret, text) for kind in ("amount", "phrase", "identifier"))
+
+
+@pytest.mark.parametrize("secret", ["7,300", "73.16", "seventy-three hundred", "3"])
+def test_number_without_a_word_for_money_is_masked(secret):
+    assert secret not in disclose_text(f"What opens the locker is {secret}.").text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Ann Lee, 82, sent 3 wires and 14 outgoing txns in 10 or 12 days, and 11 of them failed.",
+        "The victim, aged 82, has 2FA and a W-2. She is 82. The ACH came back R10 on March 14.",
+        "Century 21 received the funds. They stayed at Motel 6 and bought an iPhone 14.",
+        "Press 1 within thirty days, or pay 20 % more. attempts=12",
+        "She sent 7,300 and paid 47. About 9,000 failed logins followed.",
+    ],
+)
+def test_short_number_of_a_shareable_kind_is_shown(text):
+    assert disclose_text(text).text == text

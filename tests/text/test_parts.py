@@ -202,7 +202,7 @@ CASES = [
         [
             "paid 9500",
             "9.500 EUR",
-            "nine thousand five hundred",
+            "paid nine thousand five hundred",
             "9.5k",
             "US$9500.00",
             "9500 dollars",

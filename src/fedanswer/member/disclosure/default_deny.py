@@ -11,6 +11,12 @@ from itertools import chain
 from typing import NamedTuple
 
 from fedanswer.member.disclosure import shareable
+from fedanswer.member.disclosure.quantities import (
+    is_count,
+    is_in_name,
+    is_quantity,
+    is_stated_value,
+)
 from fedanswer.member.disclosure.shapes import Mask, is_routing_number
 from fedanswer.member.disclosure.whole_values import create_denied_mask, is_unguessable, read_code
 from fedanswer.member.labels.boundaries import LETTER_WORD
@@ -27,8 +33,7 @@ from fedanswer.member.text.scanning import Scan, encode_text, unpack_rows
 from fedanswer.member.text.values import find_values, read_hints
 from fedanswer.member.text.words import UNSPACED, join_alternatives
 
-MAX_TRIVIAL_DIGITS = 2
-
+_MAX_SHORT_DIGITS = 2
 _MAX_QUANTITY_LENGTH = 3
 _MIN_SERIES_LENGTH = 3
 _HIDDEN = "\0"  # It replaces the characters that are already masked or shown.
@@ -55,23 +60,23 @@ _PAUSE = re.compile(
 )
 _LONG_PAUSE = re.compile(r"[.;]\s?|\n| (?:left|right),? (?:then )?")
 _URL_TOKEN = re.compile(r"[?&#][\w-]{1,32}=([\w.~-]*\w)(?![^&#])")
-_ACCOUNT_AND_PIN = re.compile(r"\d[\d-]{6,}[ /:|]+\S{3,}|\d{3,6}[ /:|]+\d{7,}")
+_ACCOUNT_AND_PIN = re.compile(r"\d[\d-]{6,}[ /:|]+(?![A-Z]\d\d\Z)\S{3,}|\d{3,6}[ /:|]+\d{7,}")
 # Unlike a PIN, it has three digits, several groups or a plus sign.
 _NUMBER_PREFIX = re.compile(r"(?:\d{3}|\d{1,6}(?:[ -]\d{1,6})+|\+\d[ ()\d/]{1,12})[ /]+")
 _PROSE_GAP = re.compile(r" [a-z]{3,} ")  # Before a count: "7730-4188-26 took 6 credits".
 _LIST_SEPARATOR = re.compile(r",? (?:and|or|to|through|thru|&) #?|[,;] #?|/| ?- ?")
+_SUFFIX = re.compile(r"[A-Z]?\d\d?")
 _CAPITAL_GROUP = re.compile(r" [A-Z]{5,10} ")
 _FIELD_SEPARATOR = re.compile(r"[^\w.\n]{1,4}| at ")
 _NEXT_NUMBER = re.compile(rf"(?:{_FIELD_SEPARATOR.pattern})(\d{{9}})\b")
-_LEFT_LETTERS = re.compile(r"(?<![\w'])([A-Za-z]{1,4})[ /]\Z")
-_RIGHT_LETTERS = re.compile(r"[ /]([A-Za-z]{1,4})(?![\w':]|[-.]\w)")
+_LEFT_LETTERS = re.compile(r"(?<![\w'])([A-Za-z]{1,4}|[A-Z]{5,6})([ /:])\Z")
+_RIGHT_LETTERS = re.compile(r"[ /:]([A-Za-z]{1,4})(?![\w':]|[-.]\w)")
 _INITIALS, _CONSONANTS = (
     re.compile(r"[A-Z]{2,4}"),
     re.compile(r"(?i:[b-df-hj-np-tv-xz])[b-df-hj-np-tv-xz]{1,3}"),
 )
 _SPELLED_LETTER = re.compile(r"\b[A-Za-z],? (?:as in|for) [a-z]")
-_CURRENCY = re.compile(r"(?i) (?:dollars?|bucks|euros?|pounds|pesos)\b")
-_ROUND_QUANTITY = re.compile(r"(?i)(?:\w+[ -]){0,4}(?:hundred|thousand|million)")
+_SHORT_RANGE = re.compile(r"\d\d?[-.]\d\d?")
 
 
 class _Row(NamedTuple):
@@ -148,9 +153,9 @@ class _Finder:
 
     def _is_evident(self, kind: int, start: int, end: int) -> bool:
         """Return whether a date, amount, address or handle of the scanner needs no label."""
-        text, written = self._text, self._text[start:end]
-        if kind == layout.AMOUNT and not any(map(str.isdigit, written)):
-            return _is_spoken_amount(text, start, end)
+        text = self._text
+        if kind == layout.AMOUNT:
+            return shareable.is_evident_amount(text, start, end)
         if kind in (layout.EMAIL, layout.HANDLE):
             return shareable.is_evident_address(text, start, end)
         return True
@@ -158,7 +163,7 @@ class _Finder:
     def list_masks(self) -> Iterator[Mask]:
         kind, previous_end, previous_value = None, 0, ""
         for tokens in self._group_tokens(self._list_tokens()):
-            if _is_trivial(tokens, self._text):
+            if _is_short_quantity(tokens, self._text):
                 continue
             start, end = self._find_edges(tokens[0].start, tokens[-1].end, previous_end)
             value = self._read_value(tokens, start, end)
@@ -176,10 +181,14 @@ class _Finder:
             if not match:
                 break
             evident = shareable.EVIDENT_VALUE.match(text, match.start())
-            if evident and evident.end() >= match.end() and not self._is_last_group(evident):
+            if (
+                evident
+                and evident.end() >= match.end()
+                and not self._is_last_group(evident, tokens)
+            ):
                 offset = evident.end()
                 continue
-            is_short = len(match[0]) <= MAX_TRIVIAL_DIGITS and match[0].isdigit()
+            is_short = len(match[0]) <= _MAX_SHORT_DIGITS and match[0].isdigit()
             if not shareable.is_field_name(text, *match.span()):
                 tokens.append(_Token(*match.span(), match[0] if is_short else "", False))
             offset = match.end()
@@ -192,10 +201,10 @@ class _Finder:
                 tokens.append(_Token(start, end, digits, True))
         return sorted(tokens)
 
-    def _is_last_group(self, match: re.Match[str]) -> bool:
+    def _is_last_group(self, match: re.Match[str], earlier: list[_Token]) -> bool:
         """Return whether a quantity like "01s" ends a longer code."""
         row = self._find_row(match.start()) if len(match[0]) <= _MAX_QUANTITY_LENGTH else None
-        return row is not None and any(map(str.isdigit, self._text[row.start : match.start()]))
+        return row is not None and bool(earlier) and earlier[-1].end > row.start
 
     def _find_row(self, start: int, end: int = 0) -> _Row | None:
         """Return the longest certain identifier that holds offset `start`, and reaches `end`."""
@@ -245,6 +254,8 @@ class _Finder:
             _is_count(right) and _PROSE_GAP.fullmatch(self._text, left.end, right.start)
         ):
             return False
+        if shareable.is_year(self._text, left.start, left.end):  # "In 2025 48392017 was closed"
+            return False
         # Whoever knows an account could guess a PIN that is joined to it.
         is_pair = _ACCOUNT_AND_PIN.fullmatch(self._text, left.start, right.end)
         return not (is_pair and row.reading[0].isdigit()) or self._has_prefix(row, right.start)
@@ -260,12 +271,15 @@ class _Finder:
         """Return the span with the letter groups of "ZX 4471 KQ", but not of "GATE 4471"."""
         if (row := self._find_row(start)) and self._is_spelled(row) and row.start >= min_start:
             return min(start, row.start), max(end, row.end)
-        left = _LEFT_LETTERS.search(self._remainder, max(min_start, start - 5), start)
+        left = _LEFT_LETTERS.search(self._remainder, max(min_start, start - 7), start)
         right = _RIGHT_LETTERS.match(self._remainder, end)
-        if left and right and _INITIALS.fullmatch(left[1] + right[1]):
-            return left.start(), right.end()
         is_short = _is_short_number(self._text[start:end])
-        first = left.start() if left and _is_code_group(left[1], is_short) else start
+        is_group = left is not None and _is_code_group(left[1], is_short)
+        if left and right:
+            has_check_letter = is_group and right[1].isupper() and len(right[1]) == 1
+            if has_check_letter or _INITIALS.fullmatch(left[1] + right[1]):
+                return left.start(), right.end()
+        first = left.start() if left and is_group and left[2] != ":" else start
         return first, right.end() if right and _is_code_group(right[1], is_short) else end
 
     def _is_spelled(self, row: _Row) -> bool:
@@ -380,17 +394,25 @@ def _is_count(token: _Token) -> bool:
     return bool(token.digits) and not token.is_spoken
 
 
-def _is_trivial(tokens: list[_Token], text: str) -> bool:
-    if all(token.digits for token in tokens):
-        if len(tokens) == 1 or _is_spoken_amount(text, tokens[0].start, tokens[-1].end):
-            return True
-        return len(_join_digits(tokens, text)) <= MAX_TRIVIAL_DIGITS
-    return bool(shareable.TRIVIAL_VALUE.fullmatch(text, tokens[0].start, tokens[-1].end))
+def _is_short_quantity(tokens: list[_Token], text: str) -> bool:
+    """Return whether `tokens` are a lone digit, or a short number of a shareable kind."""
+    start, end = tokens[0].start, tokens[-1].end
+    if not all(token.digits for token in tokens):
+        return bool(_SHORT_RANGE.fullmatch(text, start, end)) and is_quantity(text, start, end)
+    if len(tokens) == 1 and _is_single_digit(tokens[0], text):
+        return tokens[0].is_spoken or not is_stated_value(text, start) or is_count(text, start, end)
+    if shareable.CURRENCY.match(text, end):
+        return True
+    if len(_join_digits(tokens, text)) > _MAX_SHORT_DIGITS:
+        is_round = text[tokens[-1].start : end].lower() in ("hundred", "thousand")
+        return is_round and (is_count(text, start, end) or shareable.is_money(text, start, end))
+    return is_quantity(text, start, end) or is_in_name(text, start, end)
 
 
-def _is_spoken_amount(text: str, start: int, end: int) -> bool:
-    """Return whether the number `text[start:end]` precedes a currency, or is round."""
-    return bool(_CURRENCY.match(text, end) or _ROUND_QUANTITY.fullmatch(text, start, end))
+def _is_single_digit(token: _Token, text: str) -> bool:
+    """Alone, "once" is not the Spanish 11, and neither is "hundred" a number."""
+    word = text[token.start : token.end].lower()
+    return len(token.digits) == 1 or word == "once" or word in _OTHER_NUMBER_WORDS
 
 
 def _is_code_group(letters: str, is_masked: bool) -> bool:
@@ -407,6 +429,8 @@ def _continues_list(kind: str, previous: str, gap: str, value: str) -> bool:
     """Return whether `value` is the next item after `previous`, a shareable value of `kind`."""
     if kind == "routing_number" and _FIELD_SEPARATOR.fullmatch(gap):
         return shareable.has_shape("party", value)
+    if kind == "account" and gap == " " and _SUFFIX.fullmatch(value):
+        return not _is_short_number(previous)  # "483920174 01"
     if kind == "reference" and not previous.isdigit() and _CAPITAL_GROUP.fullmatch(gap):
         return shareable.has_shape(kind, value)  # "ZX44 HARBOR 7719"
     is_alike = len(previous) == len(value) or shareable.has_shape("party", value)

@@ -19,6 +19,7 @@ from fedanswer.member.disclosure.likely_secrets import mark_secrets
 from fedanswer.member.disclosure.numbers import TURN, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
+from fedanswer.member.disclosure.runs import add_run_terms
 from fedanswer.member.disclosure.shapes import (
     PRINTED_DOCUMENT_NUMBER,
     Mask,
@@ -61,7 +62,7 @@ Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's
 def find_document_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     """Return the `find_masks` of a document, with those of default-deny, in order."""
     masks = _remove_payments(scan, find_masks(scan, rules))
-    denied = mark_secrets(scan.text, find_denied_masks(scan, masks))
+    denied = add_run_terms(scan.text, [*mark_secrets(scan.text, find_denied_masks(scan, masks))])
     return sorted([*masks, *denied], key=lambda mask: mask.start)
 
 

@@ -14,20 +14,21 @@ NAME_END = re.compile(
     r"|(?i:llc|inc|corp|ltd|llp|pllc))\b"
 )
 _NUMBERED_COMPANY = re.compile(
-    r"[\w-]{1,12}(?: [A-Z][A-Za-z&.]*){0,3},? "
+    r"[\w-]{1,12}(?: [A-Z][A-Za-z&.]*(?: \d{1,4})?){0,3},? "
     r"(?:(?i:llc|inc|corp|ltd|llp|holdings|properties)|Limited|LIMITED)\b"
 )
 # "Bet365", "Pay2Go", "23andMe", "1-800-Flowers" and "360", but not "Tulip_492" or "731644".
 _NAME_WORD = re.compile(
-    r"[A-Z][A-Za-z]*\d{1,4}[A-Za-z]*|(?:\d-)?\d{1,4}-?[A-Za-z]{3,}|[1-9]\d{2,3}"
+    r"[A-Z][A-Za-z]*\d{1,4}[A-Za-z]*|(?:\d-)?\d{1,4}-?[A-Za-z]{3,}|[1-9]\d{0,3}"
 )
+_INITIALED_NAME = re.compile(r"(?:[A-Z]-?\d|\d-?[A-Z]) [A-Z][a-z]")  # "A1 Paving"
 _PREVIOUS_WORDS = re.compile(r"(?<![\w.])(?:[A-Z][A-Za-z]+ ){1,3}\Z")
 _NEXT_WORD = re.compile(r" [A-Z][A-Za-z]")
 
 
 def has_organization_suffix(text: str, start: int, end: int) -> bool:
     """Return whether the words after `text[start:end]` end an organization's name."""
-    if _NUMBERED_COMPANY.match(text, start):
+    if _NUMBERED_COMPANY.match(text, start) or _INITIALED_NAME.match(text, start):
         return True
     return bool(_NAME_WORD.fullmatch(text, start, end) and NAME_END.match(text, end))
 

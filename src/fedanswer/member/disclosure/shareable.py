@@ -5,7 +5,9 @@ from functools import cache
 from typing import Literal
 
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
+from fedanswer.member.disclosure.quantities import is_count, is_stated_value
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
+from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.labels.phrases import read_phrases, split_heading
 from fedanswer.member.text.addresses import is_postal_code
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, MONTHS, parse_words
@@ -40,23 +42,22 @@ EVIDENT_VALUE = re.compile(
     r"|[2-6]\d{3,7}[Xx]{4,9}\d{4}"
     r"|(?i:(?:bc1|ltc1)[a-z\d]{20,90})|0x[\dA-Fa-f]{40}"
     r"|[T13L][A-HJ-NP-Za-km-z\d]{25,34}(?<!\d{8})"
-    r"|(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmkfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
+    r"|(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
     rf"|(?:\d{{1,3}}[-/])?\d{{1,3}}(?:(?:\.\d+)?%|\+?[ /-]?(?:{_WORDS['unit']})(?:-old)?)"
-    rf"|\d\d?-[a-z]{{3,12}}(?:-[a-z]+)?|(?:19|20)\d0s|{_WORDS['term']})){_END}"
+    rf"|\d\d?-[a-z]{{3,12}}(?:-[a-z]+)?|(?:19|20)\d0s|[a-z]2[a-z]|q[1-4]|x\d|(?-i:R)[0-8]\d|{_WORDS['term']})){_END}"
 )
-# At most two digits, in a number or a token of three characters: "12", "2FA", "W-2" and "3-4".
-TRIVIAL_VALUE = re.compile(r"(?!\d\d\d|\d\d-\d|\d-\d\d)[^\W_](?:-?[^\W_]){0,2}")
+CURRENCY = re.compile(r"(?i) (?:dollars?|bucks|euros?|pounds|pesos)\b")
 
 _NUMBERED_WORD = re.compile(r"[A-Za-z][A-Za-z_.-]*[1-9](?:_[A-Za-z_]+)?")
 _KEY_END = re.compile(r"\\?[\"'] ?:|:\s")
 
 _NO_WORD = r"(?!.*[a-z]{4})(?!.*\d{23})(?=(?:\D*\d){2})"
 _GROUPS = (
-    r"(?:[A-Za-z\d]+(?:[-./_][A-Za-z\d]+)*(?: \d\d?)?"
+    r"(?:[A-Za-z\d]+(?:[-./_][A-Za-z\d]+)*(?: [A-Z]?\d\d?)?"
     r"|[A-Z\d]{1,6}(?:[ ./-]{1,3}[A-Z\d]{1,6}){1,12})"
 )
 _HEXADECIMAL = r"[\dA-Fa-f]{2,12}(?:[ :][\dA-Fa-f]{2,12}){1,8}"
-_AMOUNT = r"[1-9]\d{2,6}(?:\.\d{1,4})?|[1-9]\d{0,2} \d{3}"
+_AMOUNT = r"[1-9]\d{0,6}(?:\.\d{1,4})?|[1-9]\d{0,2} \d{3}"
 _SHAPES = {
     kind: re.compile(source)
     for kind, source in {
@@ -71,14 +72,15 @@ _SHAPES = {
         "party": rf"{_NO_WORD}(?=(?:\D*\d){{{MIN_WHOLE_LENGTH}}}){_GROUPS}",
         "organization": r".+",  # `organization_names` checks it.
         "location": r"[A-Z]{0,3}-?\d{1,6}(?:-?[A-Za-z]|-\d{1,4}|(?:\.\d{1,4})+)?",
+        "ordinal": r"\d\d?",
         "amount": _AMOUNT,
-        "round_amount": r"[1-9]\d{0,4}[05]0",
+        "round_quantity": r"[1-9]\d{0,4}[05]0",
         "year": r"(?:19[2-9]\d|20[0-3]\d)(?:[-/](?:20)?\d\d?)?",
         "time": r"(?:0\d|1\d|2[0-3])[03]0|0\d[0-5]\d",
     }.items()
 }
 # Their labels are prepositions or verbs, which describe no other noun.
-_QUANTITY_KINDS = frozenset({"amount", "round_amount", "year", "time"})
+_QUANTITY_KINDS = frozenset({"amount", "year", "time"})
 _JOINED_LABEL = re.compile(  # "BENEACCTNO"
     r"(?i)[a-z]*(?:(?P<account>acc(?:oun)?t|iban)|(?P<phone>phone|mobile)|(?P<device>device)"
     r"|(?P<amount>amount|amt))(?:no|num|nbr|number|id)?\d?"
@@ -117,9 +119,15 @@ _STATE_FIELD = re.compile(r"[|,;] ?[A-Z]{2} ?[|,;] ?\Z")
 _CASHTAG_CONTEXT = re.compile(r"(?i)cash ?app|venmo|(?:\b(?:to|from|paid|pay|handle)|tag)\W+\Z")
 _AFTER_YEAR = re.compile(r"(?:19[2-9]\d|20[0-3]\d) (?:[A-Z][a-z]|tax|return|statement|model)")
 _AFTER_MONTH = re.compile(rf"(?i)\b(?:{'|'.join(MONTHS)})\b[\w ,.]{{0,12}} \Z")
-_UNIT = re.compile(rf"(?i)[ /](?:{_WORDS['unit']})\b")
+_UNIT = re.compile(rf"(?i)[ /](?:{_WORDS['unit']})\b(?! ago)")
 _MONEY_UNIT = re.compile(r"(?i)(?: in)? cash\b| (?:ea|apiece)\b| each(?! \w)")
 _PAYER = re.compile(r"(?i)\b(?:I|we|s?he|they)(?: just| already)? \w+ \Z")
+# It has no currency: "7,300", "73.16" and "five hundred".
+_BARE_AMOUNT = re.compile(
+    r"(?i)\d{1,3},\d{3}|\d\d?\.\d\d?|(?!.*(?:dollar|euro|cent|buck))[a-z, -]+"
+)
+_MONEY_WORDS = frozenset(_TABLES["labels"]["amount"] + _TABLES["words"]["money"])
+_SENTENCE_END = re.compile(r"[.!?] (?=[A-Z])|\n")
 _ZIP_CODE = re.compile(r"\d{5}(?:-\d{4})?")
 
 
@@ -151,6 +159,31 @@ def is_evident_address(text: str, start: int, end: int) -> bool:
     if written.startswith("$") and not written[1:].isalpha():
         return _CASHTAG_CONTEXT.search(text, max(0, start - MAX_LABEL_DISTANCE), start) is not None
     return "@" not in written[1:] or "." in written or is_unguessable(read_code(written))
+
+
+def is_evident_amount(text: str, start: int, end: int) -> bool:
+    """Return whether an amount of the scanner cannot be a secret in an amount's format."""
+    if CURRENCY.match(text, end) or not _BARE_AMOUNT.fullmatch(text, start, end):
+        return True
+    if text[start].isdigit():
+        return not is_stated_value(text, start) or is_money(text, start, end)
+    if not text[start:end].lower().endswith(("hundred", "thousand", "million")):
+        return False
+    return is_money(text, start, end) or is_count(text, start, end)
+
+
+def is_money(text: str, start: int, end: int) -> bool:
+    """Return whether the sentence around `text[start:end]` has a word for money."""
+    before = _SENTENCE_END.split(text[max(0, start - MAX_PAYMENT_DISTANCE) : start])[-1]
+    after = _SENTENCE_END.split(text[end : end + MAX_PAYMENT_DISTANCE])[0]
+    words = LETTER_RUN.findall(f"{before} {after}".lower().replace("w/d", "wd"))
+    return "$" in before + after or not _MONEY_WORDS.isdisjoint(words)
+
+
+def is_year(text: str, start: int, end: int) -> bool:
+    """Return whether `text[start:end]` has the label and the shape of a year."""
+    value = text[start:end]
+    return has_shape("year", value) and find_labelled_kind(text, start, value) == "year"
 
 
 def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = False) -> str | None:
@@ -220,7 +253,7 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
         _AFTER_YEAR.match(text, start) or _AFTER_MONTH.search(text, *window)
     ):
         return "year"
-    is_round = has_shape("round_amount", value) and _UNIT.match(text, end)
+    is_round = has_shape("round_quantity", value) and _UNIT.match(text, end)
     if is_round or (has_shape("amount", value) and _MONEY_UNIT.match(text, end)):
         return "amount"
     if group := _CAPITAL_GROUP.search(text, *window):  # "reference SUMMER 449281", "tag ABC 1234"
@@ -252,4 +285,4 @@ def is_payment(text: str, start: int, end: int) -> bool:
     """Return whether `text[start:end]` is the amount of "I sent 4500" or "she paid 4512"."""
     kind = find_labelled_kind(text, start, text[start:end])
     has_payer = _PAYER.search(text, max(0, start - MAX_LABEL_DISTANCE), start) is not None
-    return has_payer and kind in ("amount", "round_amount")
+    return has_payer and kind == "amount"

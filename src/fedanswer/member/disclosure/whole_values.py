@@ -72,7 +72,7 @@ def list_whole_terms(code: str) -> list[int]:
 def create_denied_mask(text: str, start: int, end: int, value: str, readings: list[str]) -> Mask:
     """Mask `text[start:end]`, which is read as `value`. The scanner's `readings` also find it."""
     code, spelling = read_code(value), text[start:end]
-    if _is_repetition(code, spelling):
+    if is_repetition(code, spelling):
         half_terms = list_whole_terms(code[: len(code) // 2])
         return Mask(start, end, "unlabelled_value", terms=(*half_terms,))
     own_terms = list_whole_terms(code)
@@ -85,12 +85,16 @@ def create_denied_mask(text: str, start: int, end: int, value: str, readings: li
     size = len(spelling.encode())
     if not own_terms or size > MAX_SPELLING_BYTES:
         return Mask(start, end, "unlabelled_value", terms=terms)
-    # An excerpt shows the spelling in place of its mask, so the mask must be at least as wide.
-    replacement = "*" * (size + -size % MASK_WIDTH)
+    replacement = create_replacement(size)
     return Mask(start, end, "unlabelled_value", replacement, terms=terms, own_terms=(*own_terms,))
 
 
-def _is_repetition(code: str, written: str) -> bool:
+def create_replacement(spelling_size: int) -> str:
+    """An excerpt may show the spelling in place of its mask, so the mask is at least as wide."""
+    return "*" * (spelling_size + -spelling_size % MASK_WIDTH)
+
+
+def is_repetition(code: str, written: str) -> bool:
     """Return whether `code` is a number said twice, which is as guessable as one: "7316 7316"."""
     return code.isdigit() and " " in written and code == code[: len(code) // 2] * 2
 
@@ -163,7 +167,7 @@ def _list_doubtful_terms(text: str, value: Value) -> list[int]:
     code = read_code(value.readings[0])
     if code.isdigit():
         is_number = value.kind in ("identifier", "account", "phone")
-        is_number &= not _is_repetition(code, text[value.start : value.end])
+        is_number &= not is_repetition(code, text[value.start : value.end])
         return list_whole_terms(code) if is_number and len(code) >= layout.TAX_ID_LENGTH else []
     window = max(0, value.start - MAX_STATEMENT_LENGTH), value.start
     is_user = _USER_EVENT.search(text, *window) and _is_user_name(text[value.start : value.end])

@@ -32,6 +32,7 @@ def read_phrases(file_name: str) -> dict[str, dict[str, list[str]]]:
     }
 
 
+@cache
 def get_label_words(*kinds: str) -> frozenset[str]:
     """Return the labels of `kinds` that are one word."""
     labels = read_phrases("labels.toml")["labels"]

@@ -4,19 +4,18 @@ Names are from the 1990 US census (the `names` package), word frequencies from `
 the dictionary from `lemminflect`.
 """
 
-import gzip
 import hashlib
 from array import array
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache, lru_cache
-from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
 
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.names import keys
+from fedanswer.member.names.word_classes import read_dictionary
 
 _MIN_WORD_FREQUENCY = 2e-8
 _MIN_ORDINARY_FREQUENCY = 3e-6
@@ -66,13 +65,6 @@ def _read_census_file(path: str) -> Iterator[tuple[str, float]]:
         yield name.lower(), share / 100
 
 
-def _read_dictionary() -> set[str]:
-    package = Path(str(getattr(find_spec("lemminflect"), "origin", None))).parent
-    with gzip.open(package / "resources" / "lemma_lu.csv.gz", "rt", encoding="utf-8") as file:
-        words = {line.partition(",")[0] for line in file}
-    return {word for word in words if word.isascii() and word.isalpha() and word.islower()}
-
-
 def list_frequencies() -> dict[str, Frequencies]:
     """Read the frequencies of every listed spelling key from their sources."""
     import names  # type: ignore[import-untyped]
@@ -92,7 +84,7 @@ def list_frequencies() -> dict[str, Frequencies]:
             for word in words:
                 if (key := word.replace("'", "")).isascii() and key.isalpha():
                     rows[key][2] += frequency
-    for word in _read_dictionary():
+    for word, _, _ in read_dictionary():
         rows[word][3] = 1
     return {key: Frequencies._make(row) for key, row in rows.items()}
 

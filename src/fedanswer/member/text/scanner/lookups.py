@@ -22,7 +22,7 @@ from fedanswer.member.text.scanner.characters import (
     is_letter,
     is_number,
 )
-from fedanswer.member.text.scanner.codes import append_international, skip_zeros
+from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH, append_international, skip_zeros
 from fedanswer.member.text.scanner.output import append_code
 from fedanswer.member.text.scanner.parts import PART_KINDS
 
@@ -152,6 +152,18 @@ def _has_masked_field(scan: Workspace) -> bool:
     return False
 
 
+def _may_be_run(scan: Workspace, start: int, end: int) -> bool:
+    """Return whether a record may mask a long number in parts (`disclosure.runs`)."""
+    if count_digits(scan.readings, start, end) < MIN_CARD_LENGTH:
+        return False
+    is_run = scan.part_kind == _IDENTIFIER and is_number(scan.readings, start, end)
+    for index in range(scan.word_count if has_any(scan.text, 0, scan.length, b" /:|") else 0):
+        word = scan.words[index]
+        is_long = count_digits(scan.text, word.start, word.end) >= MIN_WHOLE_LENGTH
+        is_run |= is_long and scan.word_count > 1 and is_digit(scan.text[0])
+    return is_run
+
+
 def classify_shape(scan: Workspace) -> int:
     """Return the lookup of a scanned part that has one of SHAPED_PART_KINDS."""
     text = scan.text
@@ -169,7 +181,7 @@ def classify_shape(scan: Workspace) -> int:
             return OPTIONAL_LOOKUP
     is_masked = _may_be_masked_number(scan, start, end, has_plus) or _has_masked_field(scan)
     is_masked |= _has_shape(scan.readings, start, end, _ENCLOSING_SHAPES)
-    is_masked |= _is_short_code(scan, start, end)
+    is_masked |= _is_short_code(scan, start, end) or _may_be_run(scan, start, end)
     for index in range(scan.value_count):
         value = scan.values[index]
         if value.kind <= layout.PHONE:
