@@ -62,9 +62,24 @@ Asking both releases about the same records found more than these sets did:
 Nine older rules were each switched off over the tests' inputs. Only one was redundant, the test for an account that follows a PIN in a reply, and it is deleted.
 The others keep a word secret masked, or keep a secret or a passport number from a lookup.
 
+## Short numbers, and runs of masks
+
+Every number of two digits, and every multiple of 50 after `sent`, `for` or `of`, was still quoted. Both now need a kind: a counted noun (a plural by `lemminflect`'s
+dictionary), a unit, an age's apposition, a label, or a capitalized word before it.
+
+| Option | Newly masked words of 24,930 in notes; of 407,826 in complaints | Outcome |
+|---|---|---|
+| Also mask every lone digit, and every formatted amount without a word for money | 137; 910 | It hid `press 1`, list numbers, Chinese menus, and amounts such as `Out 5,150` |
+| Mask those two only where a sentence states them as a value | 41; 37 | Chosen. None of the 50 blind secrets is quoted. |
+
+Requiring a label for every short code lost both holders of `A1 Quickfix Paving`, so a letter and a digit before a capitalized word start a name.
+
+`805539 71569380` was two masks, and its whole had no term. Any term for the whole lets someone who knows one part guess the other, and no notice can depend on the
+record. So the whole is as guessable as its weakest part: charged from six digits, and absent below, with a notice if it is asked in its groups.
+A typed account without separators stays free, and so misses such a record. A term of the long part alone would give a possible match, but would confirm a guessable number without a charge.
+
 ## Trade-offs
 
-- A lone number of two digits stays shown. Masking it would hide ages, days and counts, and would put a notice on `Century 21`.
 - A typed account of 10 or more digits must be free, and the first 10 to 12 digits of a card are guessable from its issuer's. If an unlabelled number forms a valid card with the next one, it
   is that card's part, and only a lookup of the kind `card` finds it. A true account is missed there if it has no label, begins like a card, and passes the checksum with its neighbor. Charging every such
   lookup a tenth would put a notice on automated lookups once the budget is half spent.

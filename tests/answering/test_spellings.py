@@ -146,7 +146,7 @@ def test_holder_of_an_ordinary_form_is_listed(question, record):
         ("We saw check washing, but was it kiting? No.", False),
         ("We saw check washing. Any loss? No.", False),
         ("We saw check washing. No, she said, no loss.", False),
-        ("Was it check washing?\nNo: 4", False),
+        ("Was it check washing?\nNo: 4 items", False),
         ("Check washing did not occur.", True),
         ("Negative for check washing.", True),
         ("Check washing: yes, kiting: no", False),

@@ -15,9 +15,10 @@ SHORT_NUMBER_REASON = (
 )
 PASSWORD_REASON = "Where a record may give that word as a password, it is never found."
 _PARTIAL_VALUE_REASON = "A value that a record gives without a label is found only whole."
+_GROUPS_REASON = "Where a record gives these groups without a label, only the long one is found."
 _NAME_DIGITS_REASON = (
     "The name has digits, so it is found only where a record gives it with a legal form, with a "
-    "label, or as a payment's party."
+    "label, or as a payment's party, or capitalizes the word before one or two digits."
 )
 _HOUSE_NUMBER_REASON = (
     "Where a record gives neither the street's type nor a label, its house number is masked, and "
@@ -31,11 +32,11 @@ _RESTRICTED_TERM_REASON = (
     "The name has a restricted term, so a record's sentences with it may be withheld."
 )
 
-_WHOLE_AMOUNT = re.compile(r"\D*(?:[1-9]\d{2,}|[1-9]\d{0,2}(?:,\d{3})+)(?:\.00)?\D*")
+_WHOLE_AMOUNT = re.compile(r"\D*(?:[1-9]\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.00)?\D*")
 _WORD = re.compile(r"[$\u00a3\u20ac]?\w+(?:(?:-+|[./:,])\w+)*%?")
 # Disclosure denies by default, so this lists the words with digits that no record masks.
 _SHOWN_WORD = re.compile(
-    r"(?i)(?!\d{3}|\d\d-\d|\d-\d\d)[^\W_](?:-?[^\W_]){0,2}"
+    r"(?i)\d|[a-z]2[a-z]|q[1-4]|r[0-8]\d|2fa|w-?[249]|\d\d?k"
     r"|[$\u00a3\u20ac][\d,.]+[km]?|\d{1,3}(?:,\d{3})+(?:\.\d\d)?|\d{1,3}%"
     r"|\d\d?(?:st|nd|rd|th|[ap]m|:[0-5]\d|-[a-z]{3,12})"
     r"|covid-?19|401k|403b|501c3|1099|1040|24/7|911|[om]365|ipv[46]|cv[vc]2|web3|[et]rc20"
@@ -50,10 +51,16 @@ _DIGIT_COUNTS = {
     )
     for word in words.split()
 }
-_MAX_SHOWN_DIGITS = 2
+_DURATION = re.compile(r"(?<![\w.,:/-])(?<!\d )\d{1,3} (?:minute|hour|day|week|month|year)s?\b")
 _BOX = re.compile(r"(?i)\W*(?:p\W{0,2}o\W{0,2}|post office )(?:b|drawer)|box\b")
 _STREET_START = re.compile(r"\d\S*(?: [^\s,]+){0,2}|[^,]*")
-_LETTERS_AND_NUMBER = re.compile(r"[A-Za-z]{2,4} ?\d{3,6}|\d{3,6} ?[A-Za-z]{2,4}")
+# A record may show the letters as words, and mask only the number. A shorter code has no lookup.
+_LETTERS_AND_NUMBER = re.compile(
+    r"[A-Za-z]{2,4}[ :/]?\d{3,6}|\d{3,6}[ :/]?[A-Za-z]{2,4}|[A-Z]{5,12}\d{3,6}[A-Z]{0,4}"
+    r"|[A-Za-z]{3,12}[ :/]\d{2,6}(?:[ :/][A-Za-z]{1,12})?|(?=.*\d)\w(?:-?\w){0,2}(?<!\d{3})"
+)
+# A record masks these groups separately, and a lookup of both would confirm a PIN.
+_PIN_AND_NUMBER = re.compile(r"\d{3,5}[ /:|]+\d{7,}|\d[\d-]{6,}[ /:|]+\d{3,5}")
 _RESTRICTED_TERM = re.compile(r"(?i)\b(?:sars?|nsls?|fincen|subpoenas?)\b")
 
 
@@ -85,6 +92,10 @@ def _find_reason(part: Part) -> str | None:
     if part.kind == "address":
         street = None if _BOX.match(part.value) else _STREET_START.match(part.value)
         return _HOUSE_NUMBER_REASON if street and _list_maskable_words(street[0]) else None
+    if part.kind in ("identifier", "account") and _PIN_AND_NUMBER.fullmatch(part.value):
+        return _GROUPS_REASON
+    if part.kind == "account" and len(part.value.lstrip("0")) == 2:
+        return SHORT_NUMBER_REASON
     shape = {"amount": _WHOLE_AMOUNT, "identifier": _LETTERS_AND_NUMBER}.get(part.kind)
     return SHORT_NUMBER_REASON if shape and shape.fullmatch(part.value) else None
 
@@ -93,7 +104,7 @@ def _list_maskable_words(text: str) -> list[str]:
     """Return the words of `text` that a record masks unless it labels them."""
     words = [
         word
-        for token in _WORD.findall(text.lower())
+        for token in _WORD.findall(_DURATION.sub("period", text.lower()))
         for word in (token.split("-") if token.replace("-", "").isalpha() else [token])
     ]
     maskable = []
@@ -105,11 +116,7 @@ def _list_maskable_words(text: str) -> list[str]:
 
 def _is_shown(run: list[str]) -> bool:
     """Return whether no record masks the adjacent words `run`, which may be one code's groups."""
-    if len(run) == 1:
-        return run[0] in _DIGIT_COUNTS or bool(_SHOWN_WORD.fullmatch(run[0]))
-    is_number = all(word.isdigit() or word in _DIGIT_COUNTS for word in run)
-    has_tens = run[0].endswith("ty") and _DIGIT_COUNTS.get(run[1]) == 1  # "twenty one"
-    return is_number and sum(map(_count_digits, run)) - has_tens <= _MAX_SHOWN_DIGITS
+    return len(run) == 1 and (_DIGIT_COUNTS.get(run[0]) == 1 or bool(_SHOWN_WORD.fullmatch(run[0])))
 
 
 def _count_digits(word: str) -> int:

@@ -175,7 +175,8 @@ class _Finder:
             previous_end, previous_value = end, value
 
     def _list_tokens(self) -> list[_Token]:
-        text, tokens, offset = self._remainder, [], 0
+        text, offset = self._remainder, 0
+        tokens: list[_Token] = []
         while digit := _DIGIT.search(text, offset):
             match = _WRITTEN_TOKEN.search(text, max(offset, text.rfind(" ", offset, digit.start())))
             if not match:

@@ -44,7 +44,7 @@ EVIDENT_VALUE = re.compile(
     r"|[T13L][A-HJ-NP-Za-km-z\d]{25,34}(?<!\d{8})"
     r"|(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
     rf"|(?:\d{{1,3}}[-/])?\d{{1,3}}(?:(?:\.\d+)?%|\+?[ /-]?(?:{_WORDS['unit']})(?:-old)?)"
-    rf"|\d\d?-[a-z]{{3,12}}(?:-[a-z]+)?|(?:19|20)\d0s|[a-z]2[a-z]|q[1-4]|x\d|(?-i:R)[0-8]\d|{_WORDS['term']})){_END}"
+    rf"|\d\d?-[a-z]{{3,12}}(?:-[a-z]+)?|(?:19|20)\d0s|[a-z]2[a-z]|q[1-4]|x\d|r[0-8]\d|{_WORDS['term']})){_END}"
 )
 CURRENCY = re.compile(r"(?i) (?:dollars?|bucks|euros?|pounds|pesos)\b")
 
