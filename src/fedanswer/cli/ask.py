@@ -41,6 +41,7 @@ async def _request_answers(
 ) -> AsyncIterator[Answer]:
     """Yield the first answer and then, except as JSON, the one that late replies complete."""
     fields = fields | {"investigator": options.investigator, "previous_page": options.previous_page}
+    fields["is_bulk"] = options.bulk
     yield (first := await client.ask(question, **fields))
     if options.json:
         return
@@ -84,6 +85,9 @@ def ask_question(arguments: list[str], prog_name: str) -> None:
         "--exclude-exhausted",
         action="store_true",
         help="Leave out silos that are at a daily limit.",
+    )
+    parser.add_argument(
+        "--bulk", action="store_true", default=None, help="Declare it as automated work."
     )
     parser.add_argument(
         "--dry-run", action="store_true", help="Print what members would receive, and send nothing."

@@ -47,6 +47,9 @@ def issue_credential(
     select: Annotated[
         Literal["all", "none"] | None, typer.Option(help="For questions that need a selection.")
     ] = None,
+    is_bulk: Annotated[
+        bool, typer.Option("--bulk", help="Declare its questions as automated work.")
+    ] = False,
 ) -> None:
     """Write a profile for an investigator, an auditor or a gateway, and readmit its holder."""
     from fedanswer.common.crypto.keys import PrivateKeys
@@ -82,6 +85,7 @@ def issue_credential(
         vetoes=controls.create_veto_list(settings.member) if controls.vetoed_measurements else None,
         not_before_s=revoked_at_s + PROFILE_DELAY_S,
         select=select,
+        is_bulk=is_bulk,
     )
     record_credential(settings, credential)
     print(f"Wrote {output} with public key {credential.public_key.hex()}")

@@ -80,6 +80,7 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     batch_key: bytes
     padding: bytes  # Hides the lengths of the strings.
     is_resent: bool = False  # By its aggregator, on a new link. It is no new attempt of its calls.
+    bulk_flags: bytes = b""  # `Ask.is_bulk`, one byte for each query. Empty means all false.
 
 
 def create_batch_key(timestamp_s: float) -> bytes:

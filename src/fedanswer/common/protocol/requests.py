@@ -35,7 +35,7 @@ PageToken = Annotated[bytes, msgspec.Meta(min_length=PAGE_TOKEN_BYTES, max_lengt
 
 
 class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
-    """A query and its options. Silos learn `purpose` but not `case_reference`.
+    """A query and its options. Silos learn `purpose` and `is_bulk`, but not `case_reference`.
 
     All attempts of one call have the same `call_id`, by which silos charge it only once.
     With `previous_answer_id`, it repeats a call whose late replies died with their aggregator.
@@ -50,6 +50,7 @@ class Ask(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, forbid_unkn
     call_id: CallId = msgspec.field(default_factory=partial(secrets.token_bytes, CALL_ID_BYTES))
     previous_answer_id: str | None = None
     page_token: PageToken = NO_PAGE_TOKEN  # Of the page that this one continues.
+    is_bulk: bool = False  # Declared by the caller: a program asks, and no person waits.
     # Silos learn neither of these.
     excerpt_silos: Annotated[frozenset[str], msgspec.Meta(max_length=MAX_MEMBERS)] = frozenset()
     exclude_exhausted: bool = False

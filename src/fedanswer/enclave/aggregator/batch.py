@@ -144,6 +144,7 @@ class Batch:
             batch_key=self.key,
             padding=bytes(padding_size),
             is_resent=is_resent,
+            bulk_flags=bytes([ask.is_bulk for ask in asks]),
         )
         return encode_message(batch)
 

@@ -153,6 +153,7 @@ class AsyncClient:
         exclude_silos: Iterable[str] = (),
         excerpt_silos: Iterable[str] = (),
         exclude_exhausted: bool = False,
+        is_bulk: bool | None = None,
         call_id: bytes | None = None,
     ) -> Answer:
         """Ask every silo and return the saved answer.
@@ -165,6 +166,7 @@ class AsyncClient:
         `wait_for_all` waits up to 2.5 s for slow silos.
         With `excerpt_silos`, only those members are quoted. With `exclude_exhausted`, a silo at a
         daily limit is excluded, and does not refuse the query.
+        `is_bulk` declares automated work, and defaults to the profile's setting.
         `call_id` is 16 unguessable bytes, random by default. A prompt repeat is charged once.
         """
         create_operation = partial(
@@ -182,6 +184,7 @@ class AsyncClient:
             exclude_silos=_list_names(exclude_silos),
             excerpt_silos=_list_names(excerpt_silos),
             exclude_exhausted=exclude_exhausted,
+            is_bulk=self._profile.is_bulk if is_bulk is None else is_bulk,
         )
         call = Call(self._validate_investigator(investigator), bool(wait_for_all))
         call.cost = estimate_cost(question)

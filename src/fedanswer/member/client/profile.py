@@ -26,6 +26,7 @@ class Profile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     minimum_policy_version: int = 1
     vetoed_measurements: list[str] = []
     select: Literal["all", "none"] | None = None  # For the questions that need a selection.
+    is_bulk: bool = False  # The default of `ask`, for a profile that a program uses.
     private_seed: Bytes32
     credential: Signed
     veto_list: Signed | None = None  # The member's VetoList when it issued the profile.
@@ -62,6 +63,7 @@ def issue_profile(
     vetoes: VetoList | None = None,
     not_before_s: float = 0,
     select: Literal["all", "none"] | None = None,
+    is_bulk: bool = False,
 ) -> Credential:
     """Write a new profile to `path`. With no `investigator`, it may act for anyone at `member`."""
     keys = PrivateKeys.generate()
@@ -76,6 +78,7 @@ def issue_profile(
         https_proxy=https_proxy,
         minimum_policy_version=minimum_policy_version,
         select=select,
+        is_bulk=is_bulk,
         private_seed=keys.seed,
         credential=member_keys.sign_message("credential", credential),
         veto_list=member_keys.sign_message("veto list", vetoes) if vetoes else None,

@@ -51,6 +51,7 @@ class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     previous_page: str | UnsetType = UNSET  # The ID of the answer that a later `page` continues.
     excerpt_silos: frozenset[str] | UnsetType = UNSET
     exclude_exhausted: bool | UnsetType = UNSET
+    is_bulk: bool | UnsetType = UNSET  # Automated work, which yields to investigators.
 
 
 class ReceivedSubject(msgspec.Struct, frozen=True):

@@ -331,6 +331,7 @@ class Watches:
                 silo for silo in excluded_silos if silo in self._client.policy.member_names
             ],
             wait_for_all=True,
+            is_bulk=True,
         )
 
     async def _fetch_lasting_gaps(self, person: Person, watch_id: str) -> list[NotSearched]:

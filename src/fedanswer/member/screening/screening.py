@@ -42,6 +42,7 @@ class ScreeningClient(Protocol):
         case_reference: str,
         wait_for_all: bool,
         exclude_silos: Iterable[str],
+        is_bulk: bool,
         call_id: bytes,
     ) -> Answer: ...
 
@@ -170,6 +171,7 @@ class Screening:
             case_reference=self.case_reference,
             exclude_silos=self.exclude_silos,
             wait_for_all=True,
+            is_bulk=True,
             call_id=os.urandom(CALL_ID_BYTES),  # Silos waive the charge of a retry.
         )
 

@@ -32,6 +32,7 @@ def decode_batch(payload: bytes) -> tuple[ReceivedBatch, Search]:
         and 0 < query_count <= MAX_BATCH_QUERIES
         and len(batch.call_ids) == CALL_ID_BYTES * query_count
         and len(batch.page_keys) == PAGE_KEY_BYTES * query_count
+        and len(batch.bulk_flags) in (0, query_count)
         and len(batch.batch_key) == BATCH_KEY_BYTES
         and (
             are_columns_ascii(bytes(batch.askers), bytes(batch.purposes), query_count)
