@@ -53,9 +53,31 @@ Tests by someone who had not written the code then found five more:
 | A program of 0.4.0 that passes a new `source=` for each export | Its updates were rejected, and the old text stayed | Tried and undone: a source without settings owned no keys. Two systems that both number their records from 1 then overwrote each other silently. The rejection is an error, and the changelog has the step. |
 | A list with an invalid document before a restricted one | The restriction did not apply | The error waits for the end of a list. A generator still stops at once, since it may never end. |
 
+## Telling an old snapshot from a current one
+
+The rule above saw only replaced rows. If the lost imports had only added or deleted rows, an old export made a recovering silo ready without confirmed records, or with deleted ones.
+
+The ledger already has every version, so it has every state of a source: one after each snapshot, and after each batch of a feed. `ingest/snapshot_age.py` counts how many documents
+of the input differ from each state, with one sort and a cumulative sum. Only a recovery pays for that. Retracted records, `silo delete` and `accept-loss` are left out, since the source did not make those changes.
+
+| Rule | Result |
+|---|---|
+| A digest of each imported file | Not built. It misses a reordered file, a source that a feed keeps current, and an export that was never imported. |
+| The file's modification time | Not built. A copy resets it, and a pipe has none. |
+| Old unless it has a new row | Not built. It refuses every current export that only deletes. |
+| Old if it equals an earlier state | One withheld, rejected or short-lived row hides an old export |
+| **Old if it lies between two successive states, or is more than twice as near to an earlier state as to the last** | Kept. In 330 seeded histories with old snapshots, none changed a ready silo. |
+
+**Content cannot decide every case.** After imports of `{a}` and `{a, b}`, the bytes `{a}` are Monday's export in one history, and today's, after `b` was deleted, in another. The silo receives the same inputs in both,
+so any rule is wrong in one. It refuses, because that costs one `accept-loss`, and accepting costs a false "no match". The same argument applies to two cases that it accepts, because refusing
+would stop ordinary recoveries: a subset of a source's only import (older, or current with deletions), and an export whose unknown rows are at least as many as the changes that it undoes.
+
+The model test found three faults of the first version. A row with an earlier `version` was compared as the stored one, which made an old export look newer. An empty export matched no state.
+And an old export's row was newer than a tombstone that a provisional version had left, so it returned.
+
 ## Checks
 
-`tests/ingest/test_model.py` runs seeded histories of four sources on the production code, and shows that it fails without each of eight safeguards.
+`tests/ingest/test_model.py` runs seeded histories of four sources on the production code, and shows that it fails without each of nine safeguards.
 The tests of similarity and of repeated files were deleted with that code. Their triggers are now refusals, in `tests/ingest/test_sources.py`.
 
 ## Cost

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Deletion, Document, Restriction
 from fedanswer.member.importers.identity import identify_by_content
-from fedanswer.member.ingest import changes, keyless, planning, recovery, session
+from fedanswer.member.ingest import changes, keyless, planning, recovery, session, snapshot_age
 from fedanswer.member.ingest.tracker import ImportTracker
 from tests.index.support import find_ids
 from tests.silo.machines import Machine, Stores
@@ -91,6 +91,8 @@ class History:
         self.tables, self.feeds = ({name: kind() for name in MODES} for kind in (dict, list))
         self.numbers, self.retracted_numbers, self.counts = count(1), set(), Counter()
         self.backups, self.deliveries, self.files = [None], [], {}
+        self.snapshots, self.deleted_ids, self.imported_versions = [], set(), []
+        self.backup_numbers = count()
         self.machine.start_silo()
 
     def run_steps(self):
@@ -150,6 +152,7 @@ class History:
     def start_import(self, source, rows, mode, rejected_count=0, confirms=False, percent=None):
         label, percent = f"/{source}-{next(self.numbers)}", percent or MAX_DELETED_PERCENT
         self.files[label] = source, rows, mode
+        self.imported_versions += [(row.id, row.version or row) for row in rows]
         expected_code = self.model.apply_import(
             source, rows, mode, rejected_count, confirms, percent
         )
@@ -168,6 +171,9 @@ class History:
         except FedanswerError as error:
             code = error.code
         assert code == expected_code
+        source, rows, mode = arguments[:3]
+        if mode == "snapshot" and not code:
+            self.snapshots.append((source, rows))
         return code
 
     def pop_feed(self, source):
@@ -226,6 +232,7 @@ class History:
         if name:
             assert self.machine.delete_documents([name]) == []
             self.model.held[source].remove(name)
+            self.deleted_ids.add(name)
 
     def retract_document(self):
         source, name = self.choose_document()
@@ -289,11 +296,47 @@ class History:
         if name:
             with self.crash_after_commit(1):
                 self.machine.delete_documents([name])
+            self.machine.record_imports()  # A silo does so before it answers.
             self.model.held[source].remove(name)
+            self.deleted_ids.add(name)
 
     def write_backup(self):
-        self.backups.append(self.directory / f"backup-{len(self.backups)}")
+        self.backups.append(self.directory / f"backup-{next(self.backup_numbers)}")
         self.machine.collection.write_backup(self.backups[-1])
+
+    def import_old_snapshots(self):
+        """Each is an export that once was its source's confirmed state."""
+        machine = self.machine
+        for source, rows in self.random.sample(self.snapshots, min(len(self.snapshots), 3)):
+            if machine.imports.is_complete:
+                return
+            if self.deleted_ids & {row.id for row in rows}:
+                continue  # The source may still have what `silo delete` removed.
+            try:
+                options = {"source": source, "mode": "snapshot", "max_deleted_percent": 100}
+                machine.import_documents("/old", rows, **options)
+            except FedanswerError as error:
+                self.counts["old", error.code] += 1
+
+    def is_export_refused(self, source):
+        """A current export counts as old only if it mostly undoes confirmed changes."""
+        rows, held = list(self.tables[source].values()), self.model.held[source]
+        options = {"source": source, "mode": "snapshot", "max_deleted_percent": 100}
+        try:
+            self.machine.import_documents("/dry", rows, is_dry_run=True, **options)
+        except FedanswerError as error:
+            if "earlier state" not in str(error):
+                return False
+            rows = [row for row in rows if row.id not in self.model.retracted_ids]
+            new_count = sum(
+                (row.id, row.version or row) not in self.imported_versions for row in rows
+            )
+            changed_count = sum(
+                row != self.model.rows.get(row.id) or row.id not in held for row in rows
+            )
+            assert 2 * new_count < changed_count + len(held - {row.id for row in rows})
+            return True
+        return False
 
     def restore_backup(self):
         """Repeat old feeds and some that `status` names, and then import current snapshots."""
@@ -312,11 +355,21 @@ class History:
             if mode != "snapshot" and label in machine.list_missing_sources():
                 with suppress(FedanswerError):
                     machine.import_documents(label, rows, source=source, mode=mode)
+        self.import_old_snapshots()
         self.check_retractions()
         sources = {item.source_name for item in machine.imports.get_missing_imports()}
         assert sources <= MODES.keys()  # The ledger repeats `silo delete`.
         self.counts["recovered", not sources] += 1
+        refused_sources = []
         for source in sorted(sources):
+            if self.is_export_refused(source):
+                refused_sources.append(source)
+            else:
+                self.import_snapshot(source, 100)
+        if refused_sources:
+            machine.accept_loss()
+            self.backups = [None]  # One that has the lost versions keeps them.
+        for source in refused_sources:
             self.import_snapshot(source, 100)
         self.deliveries.clear()  # A lost document that a snapshot lacks loses its version.
 
@@ -341,6 +394,7 @@ def test_ready_silo_equals_the_model(tmp_path, first_seed):
     codes = {key[2] for key in counts if len(key) == 3}
     assert codes == {None, "too_many_deletions", "confirmation_required", "incomplete_snapshot"}
     assert counts["restore", False] and counts["crash", 1] and counts["crash", 3]
+    assert counts["old", "recovery_incomplete"]
 
 
 FIRST_SEEDS = {"select_versions": 15}  # Earlier ones take seconds to detect nothing.
@@ -364,6 +418,7 @@ def block_nothing(self, check, indexes, stored):
         (session.ImportSession, "_check_deleted_count", lambda self, count: None),
         (planning._Planner, "_find_blocked", block_nothing),
         (recovery.Recovery, "select_versions", confirm_every_version),
+        (snapshot_age, "precedes_last_state", lambda history, rows: False),
         (ImportTracker, "_compare_versions", lambda self, chain: None),
         (ImportTracker, "_restore_tombstones", lambda *arguments: None),
     ],

@@ -1,6 +1,7 @@
 """Recovery of imports, one case at a time. See also test_model.py."""
 
 from contextlib import nullcontext, suppress
+from itertools import pairwise
 from unittest.mock import Mock, patch
 
 import pytest
@@ -355,7 +356,7 @@ def test_repeated_snapshot_undoes_no_later_import_without_versions(primary, has_
     primary.import_documents("feed", feed, source="cases", mode="upsert")
     expected_texts = primary.read_texts()
     primary.replace_disk(backup if has_backup else None)
-    with expect_error("recovery_incomplete") if has_backup else nullcontext():
+    with expect_error("recovery_incomplete"):
         primary.import_documents("monday", EXPORT, source="cases", mode="snapshot")
     assert primary.imports.get_missing_imports() == [MissingImport("feed", 2, "cases")]
     primary.import_documents("feed", feed, source="cases", mode="upsert")
@@ -372,6 +373,85 @@ def test_snapshot_reverts_a_lost_version_only_if_it_has_a_new_one(primary, has_b
         primary.import_documents("/nightly", EXPORT, source="cases")
     primary.import_documents("/nightly", rows := EXPORT + create_rows("z"), source="cases")
     assert_recovery(primary, {}, [], rows)
+
+
+def import_snapshot(machine, names, label="/nightly"):
+    return machine.import_documents(label, create_rows(names), source="cases", mode="snapshot")
+
+
+def import_states(machine, states, mode):
+    """Import the first of `states` as a snapshot, and the others in `mode`. Return a backup."""
+    import_snapshot(machine, states[0])
+    backup = write_backup(machine)
+    for before, after in pairwise(states):
+        feed = [*create_rows(sorted({*after} - {*before})), *map(Deletion, {*before} - {*after})]
+        rows = create_rows(after) if mode == "snapshot" else feed
+        machine.import_documents("/nightly", rows, source="cases", mode=mode)
+    return backup
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("mode", ["snapshot", "upsert"])
+@pytest.mark.parametrize(
+    ("states", "old_names"),
+    [
+        (["abcd", "abcdz"], "abcd"),
+        (["abcd", "bcdz"], "abcd"),
+        (["abcd", "abcdy", "bcdy", "bcdyz"], "abcdy"),
+        (["abcd", "abcdxyz"], "abcdxy"),  # Never imported.
+        (["abcd", "abcdvw", "bcdvwxyz"], "abcdt"),  # No import had `t`.
+    ],
+)
+def test_old_snapshot_undoes_no_addition_or_deletion(primary, has_backup, mode, states, old_names):
+    backup = import_states(primary, states, mode)
+    primary.replace_disk(backup if has_backup else None)
+    for _ in range(2):
+        with expect_error("recovery_incomplete"):
+            import_snapshot(primary, old_names)
+        assert primary.imports.recovery.old_snapshot_labels == {"cases": "/nightly"}
+        assert not primary.imports.is_complete
+        assert primary.read_texts().keys() <= {*states[-1]}
+        primary.start_silo()
+    import_snapshot(primary, states[-1])
+    assert_recovery(primary, {}, [], create_rows(states[-1]))
+
+
+def test_old_snapshot_restores_no_deleted_document_on_an_empty_disk(primary):
+    import_states(primary, ["abcd", "abc"], "snapshot")
+    primary.replace_disk()
+    with expect_error("recovery_incomplete"):
+        import_snapshot(primary, "abcd")
+    assert_recovery(primary, {}, [], create_rows("abc"))
+
+
+def test_old_snapshot_undoes_no_snapshot_of_the_same_recovery(primary):
+    import_snapshot(primary, "abcd")
+    primary.import_documents("calls", create_rows("x"), source="calls")
+    primary.replace_disk()
+    import_snapshot(primary, "abcdz")
+    with expect_error("recovery_incomplete"):
+        import_snapshot(primary, "abcd")
+    assert primary.read_texts().keys() == {*"abcdz"}
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("mode", ["snapshot", "upsert"])
+@pytest.mark.parametrize("names", ["bcdyz", "cdyz", "bcdyzn", "bcdzn", "abcdyzn", "cdzn", "mn"])
+def test_current_snapshot_with_its_own_changes_ends_the_recovery(primary, has_backup, mode, names):
+    backup = import_states(primary, ["abcd", "bcdyz"], mode)
+    primary.replace_disk(backup if has_backup else None)
+    import_snapshot(primary, names)
+    assert_recovery(primary, {}, [], create_rows(names))
+
+
+def test_current_snapshot_that_equals_an_old_one_needs_an_accepted_loss(primary):
+    import_states(primary, ["abcd", "abcdz"], "snapshot")
+    primary.replace_disk()
+    with pytest.raises(FedanswerError, match=r"earlier state of source='cases'.*accept-loss"):
+        import_snapshot(primary, "abcd")
+    primary.accept_loss()
+    import_snapshot(primary, "abcd")
+    assert_recovery(primary, {}, [], create_rows("abcd"))
 
 
 def test_current_snapshot_supersedes_a_marked_row_that_inherited_a_version(primary):

@@ -55,6 +55,19 @@ class VersionTable(NamedTuple):
         return digests, entry_indexes
 
 
+class SourceHistory(NamedTuple):
+    """The versions of a source's documents, oldest first. A deletion has NO_VERSION.
+
+    A step is one snapshot, or one batch of any other import, counted from 1. The last version of
+    each of `overridden_keys` came from `silo delete` or `accept-loss`, and not from the source.
+    """
+
+    keys: Array
+    digests: Array
+    steps: Array
+    overridden_keys: Array
+
+
 def create_table(keys: Array, digests: Array, entry_indexes: Array) -> VersionTable:
     """Return the last row of each key."""
     order = np.argsort(keys)

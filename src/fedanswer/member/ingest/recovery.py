@@ -1,7 +1,7 @@
 """The documents that a disk lacks, and which versions an import may confirm until it has them."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -10,9 +10,15 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.index.arrays import find_sorted
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.types import ANY_VERSION, NO_VERSION
+from fedanswer.member.index.types import ANY_VERSION, DELETED_VERSION, NO_VERSION
 from fedanswer.member.ingest.changes import Rules
-from fedanswer.member.ingest.history import VersionTable, create_table, list_imported_versions
+from fedanswer.member.ingest.history import (
+    SourceHistory,
+    VersionTable,
+    create_table,
+    list_imported_versions,
+    list_versions,
+)
 from fedanswer.member.silo.ledger.entries import Versions
 from fedanswer.member.storage.building import compute_digests
 
@@ -23,6 +29,7 @@ class Origin(NamedTuple):
     label: str | None
     source: str
     is_loss: bool = False
+    snapshot_token: bytes = b""
 
 
 class Candidates(NamedTuple):
@@ -55,6 +62,7 @@ class Recovery:
     """`is_missing` has one element for each row of `expected`.
 
     The caller serializes the changes. `missing_counts` is replaced and never modified.
+    `old_snapshot_labels` has each source's last snapshot that was found to be old.
     """
 
     def __init__(
@@ -73,6 +81,11 @@ class Recovery:
         origins = sorted(last_indexes, key=last_indexes.__getitem__)
         self.missing_counts = dict.fromkeys(origins, 0)  # Oldest first.
         self._count_missing(np.flatnonzero(is_missing), 1)
+        self.old_snapshot_labels: dict[str, str] = {}
+        self._versions = [list_versions(chain)]
+        self._snapshot_tokens = [entry.snapshot_token for entry in chain]
+        self._is_override = [entry.is_loss or entry.label == "" for entry in chain]
+        self._tombstone_digests = [compute_digests(t for e in chain for t in e.tombstones)]
 
     def is_id_known(self, document_id: str) -> bool:
         return self._find_row(document_id) is not None
@@ -98,6 +111,23 @@ class Recovery:
         keys, digests, _ = (column[self._is_missing] for column in self._expected)
         return np.asarray(keys[np.isin(keys ^ digests, self._marked_versions)])
 
+    def get_source_history(self, is_own: Callable[[Origin], bool]) -> SourceHistory:
+        """Return the history of the documents that an import which `is_own` has had."""
+        keys, digests, entry_indexes = map(np.concatenate, zip(*self._versions, strict=True))
+        is_override = np.array(self._is_override, np.bool_)
+        is_held = self._select_entries(entry_indexes, is_own) & ~is_override[entry_indexes]
+        is_selected = find_sorted(np.unique(keys[is_held]), keys)[0]
+        last = create_table(keys[is_selected], digests[is_selected], entry_indexes[is_selected])
+        is_selected &= ~is_override[entry_indexes]
+        is_held &= ~np.isin(digests, np.concatenate(self._tombstone_digests))
+        is_held &= digests != DELETED_VERSION
+        digests = np.where(is_held, digests, np.uint64(NO_VERSION))[is_selected]
+        indexes, positions = np.unique(entry_indexes[is_selected], return_inverse=True)
+        tokens = [self._snapshot_tokens[index] or index for index in indexes.tolist()]
+        steps = np.cumsum([a != b for a, b in zip([None, *tokens], tokens, strict=False)])
+        overridden_keys = last.keys[is_override[last.entry_indexes]]
+        return SourceHistory(keys[is_selected], digests, steps[positions], overridden_keys)
+
     def select_versions(self, candidates: Candidates, rules: Rules) -> Selection:
         """Confirm no version that may precede the confirmed one, unless a snapshot declares it."""
         keys, digests, other_digests, is_hidden, is_ordered, is_stricter_or_newer = candidates
@@ -107,12 +137,14 @@ class Recovery:
         history_indexes = self._history.find_versions(keys ^ digests)[1]
         is_known = self._history.find_versions(keys ^ other_digests)[1] >= 0
         is_known |= history_indexes >= 0
-        is_recorded = (expected == NO_VERSION) | (expected == ANY_VERSION)
+        is_recorded = (expected == NO_VERSION) & (not rules.is_old_snapshot)
+        is_recorded |= expected == ANY_VERSION
         is_recorded |= (expected == digests) | (expected == other_digests)
         is_recorded |= (is_hidden & ~is_known) | (rules.source is None)
         # The ledger does not have the earlier versions of the baseline's documents.
         is_old = is_known | self._select_entries(entry_indexes, lambda item: item.label is None)
-        is_recorded |= ~is_missing & (~is_old | is_stricter_or_newer)
+        if not rules.is_old_snapshot:
+            is_recorded |= ~is_missing & (~is_old | is_stricter_or_newer)
         is_later = history_indexes > self._history.find_versions(keys ^ expected)[1]
         is_recorded |= is_later & self._select_entries(entry_indexes, lambda item: item.is_loss)
         if rules.mode == "snapshot" and not rules.is_old_snapshot:
@@ -120,13 +152,19 @@ class Recovery:
             is_recorded |= ~(is_missing & (is_foreign | (is_ordered & is_known)))
         return Selection(is_recorded, ~is_recorded & is_missing, is_known | (is_old & ~is_missing))
 
-    def add_versions(self, keys: Array, digests: Array, origin: Origin) -> None:
+    def add_versions(
+        self, keys: Array, digests: Array, origin: Origin, tombstones: Iterable[bytes]
+    ) -> None:
         """Note that the ledger and the disk now have these versions of the distinct `keys`."""
         self.discard_keys(keys)
         is_found, positions = find_sorted(self._expected.keys, keys)
         self._expected.digests[positions] = digests[is_found]
         self._expected.entry_indexes[positions] = len(self._origins)
-        self._origins.append(origin)
+        self._versions.append((keys, digests, np.full(len(keys), len(self._origins), np.int32)))
+        self._origins.append(origin._replace(snapshot_token=b""))
+        self._snapshot_tokens.append(origin.snapshot_token)
+        self._is_override.append(origin.is_loss or origin.label == "")
+        self._tombstone_digests.append(compute_digests(tombstones))
 
     def find_unconfirmed(self, keys: Array, digests: Array) -> Array:
         """Return which of these versions are missing, or differ from the ledger's."""

@@ -1,10 +1,10 @@
 """One import: which changes wait for the end of its input, and whether it succeeds."""
 
+import secrets
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, closing
-from itertools import compress
-from typing import Self
+from typing import NoReturn, Self
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,20 +19,15 @@ from fedanswer.common.protocol.sources import (
 )
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import ImportCounts
-from fedanswer.member.ingest.changes import (
-    UNMARKED,
-    Outcome,
-    Rules,
-    extract_restriction,
-    get_marking_level,
-)
+from fedanswer.member.ingest.changes import Outcome, Rules, extract_restriction
 from fedanswer.member.ingest.commands import list_source_keys, split_deletions
 from fedanswer.member.ingest.keyless import KeylessReview, count_keyless_rows
 from fedanswer.member.ingest.planning import BatchPlan
 from fedanswer.member.ingest.recovery import Origin
+from fedanswer.member.ingest.snapshot_age import SnapshotReview
 from fedanswer.member.ingest.sources import SourceState, merge_settings
 from fedanswer.member.ingest.spool import Spool
-from fedanswer.member.ingest.tracker import ImportTracker
+from fedanswer.member.ingest.tracker import TOKEN_BYTES, ImportTracker
 from fedanswer.member.ingest.writing import ImportWriter, ReportResult
 from fedanswer.member.silo.admin.messages import StartImport
 
@@ -68,10 +63,11 @@ class ImportSession:
             self._remembered = merge_settings(state.settings, changes)
         self._mode, self._is_append = self._settings.mode, self._remembered.mode == "append"
         keeps_legacy_markings = self._mode is None and tracker.collection.outdated_count > 0
+        snapshot_token = secrets.token_bytes(TOKEN_BYTES) * (self._mode == "snapshot")
         self._writer = ImportWriter(
             tracker,
             Rules(source, self._mode, keeps_legacy_markings),
-            Origin(command.label, source),
+            Origin(command.label, source, snapshot_token=snapshot_token),
             report_result,
             process_count,
             command.is_dry_run,
@@ -79,7 +75,7 @@ class ImportSession:
         self._spools_by_id: dict[str, Spool] = {}
         self._seen_keys: list[Array] = []
         self._deleted_count = 0
-        self._has_replaced_versions = self._has_new_versions = False
+        self._review: SnapshotReview | None = None
 
     def __enter__(self) -> Self:
         tracker, source = self._tracker, self._source
@@ -92,6 +88,14 @@ class ImportSession:
             self._new_rows = stack.enter_context(closing(Spool(directory)))
             self._keyless = KeylessReview(tracker, source, self._mode)
             self._source_keys = self._list_source_keys()
+            if (recovery := self._writer.recovery) and self._mode == "snapshot":
+                with tracker.lock:
+                    history = recovery.get_source_history(self._is_own_import)
+                self._review = (
+                    SnapshotReview(recovery, source, history)
+                    if len(history.keys) or len(self._source_keys)
+                    else None
+                )
             self._is_missing = self._is_label_missing()
             # The ledger of a release before 0.4.0 cannot tell that these rows are not new.
             self._is_replay = self._is_missing and tracker.replay is not None
@@ -126,8 +130,9 @@ class ImportSession:
         absent_keys = np.setdiff1d(
             self._source_keys, np.concatenate([self._source_keys[:0], *self._seen_keys])
         )
-        if self._has_replaced_versions and not self._has_new_versions:
-            writer.rules, absent_keys = writer.rules._replace(is_old_snapshot=True), absent_keys[:0]
+        find_retracted_keys = self._tracker.collection.find_retracted_keys
+        if self._review and self._review.is_snapshot_old(find_retracted_keys):
+            self._refuse_old_snapshot()
         self._check_deleted_count(len(absent_keys) + self._deleted_count)
         writer.write_batches(self._changes.read_batches())
         ambiguity = None if self._is_append else keyless.find_ambiguity()
@@ -165,6 +170,30 @@ class ImportSession:
         self._check_recovery()
         self._check_unadopted_rows()
 
+    def _refuse_old_snapshot(self) -> NoReturn:
+        """It still supplies the confirmed versions that it has."""
+        writer, label, source = self._writer, self._command.label, self._source
+        writer.rules = writer.rules._replace(is_old_snapshot=True)
+        writer.write_batches(self._changes.read_batches())
+        writer.write_batches(self._new_rows.read_batches())
+        if writer.recovery and not self._command.is_dry_run:
+            writer.recovery.old_snapshot_labels[source] = label
+        remedy = (
+            "Import a current export. If this one is current, or no later one exists, run "
+            "`fedanswer silo accept-loss` and repeat the import."
+        )
+        if self._tracker.is_complete:
+            remedy = "The silo now has all of them. If the export is current, repeat the import."
+        message = (
+            f"The snapshot matches an earlier state of {source=}, so it would undo confirmed "
+            f"additions, edits or deletions. It supplied only confirmed versions. {remedy}"
+        )
+        raise FedanswerError("recovery_incomplete", message)
+
+    def _is_own_import(self, origin: Origin) -> bool:
+        """Release 0.4.0 knew only the paths."""
+        return origin.source == self._source or origin == Origin(self._command.label, "")
+
     def _is_label_missing(self) -> bool:
         label = self._command.label
         return any(item.source == label for item in self._tracker.get_missing_imports())
@@ -175,12 +204,9 @@ class ImportSession:
             return np.empty(0, np.uint64)
         keys = list_source_keys(self._tracker, self._source)
         if recovery := self._writer.recovery:
-            earlier = Origin(self._command.label, "")  # Release 0.4.0 knew only the paths.
             with self._tracker.lock:
                 keys = np.setdiff1d(keys, recovery.list_missing_keys())
-                own_keys = recovery.list_missing_keys(
-                    lambda item: item.source == self._source or item == earlier
-                )
+                own_keys = recovery.list_missing_keys(self._is_own_import)
             keys = np.append(keys, own_keys)
         return keys
 
@@ -188,7 +214,7 @@ class ImportSession:
         self, changes: Sequence[Document]
     ) -> tuple[Sequence[Document], BatchPlan | None]:
         """Return the changes to commit now, with their plan if they are all. Spool the others."""
-        keyless, is_guarded = self._keyless, len(self._source_keys) > 0
+        keyless, is_guarded = self._keyless, bool(len(self._source_keys) or self._review)
         keyless.count_rows(changes)
         is_declared = self._is_append or self._is_replay
         is_reviewed = not is_declared and keyless.needs_review(changes)
@@ -197,7 +223,10 @@ class ImportSession:
         plan, immediate = self._writer.plan_changes(changes), []
         spooled_count = self._changes.change_count + self._new_rows.change_count
         keyless.add_plan(changes, plan)
-        replaced_ids = self._review_versions(plan) if is_guarded else set()
+        replaced_ids: set[str] = set()
+        if self._review:
+            with self._tracker.lock:
+                replaced_ids = self._review.add_plan(changes, plan)
         if is_guarded:
             self._seen_keys.append(plan.change_keys)
             self._deleted_count += plan.outcomes.count(Outcome.DELETED)
@@ -219,22 +248,6 @@ class ImportSession:
         is_whole = spooled_count == self._changes.change_count + self._new_rows.change_count
         return immediate, plan if is_whole else None
 
-    def _review_versions(self, plan: BatchPlan) -> set[str]:
-        """Return the missing documents of which a snapshot has a version that was replaced.
-
-        Unless it also has a version that the ledger never had, it cannot be told from an old one.
-        """
-        if not (recovery := self._writer.recovery):
-            return set()
-        with self._tracker.lock:
-            is_known = recovery.find_imported(plan.keys, plan.digests)
-            is_replaced = is_known & recovery.find_replaced(plan.keys, plan.digests)
-        replaced = list(compress(plan.records, is_replaced))
-        # A marked row can differ from its lost version only by the version that it inherited.
-        self._has_replaced_versions |= UNMARKED in map(get_marking_level, replaced)
-        self._has_new_versions |= not is_known.all()
-        return {item.id for item in replaced}
-
     def _check_deleted_count(self, deleted_count: int) -> None:
         max_deleted_percent = self._settings.max_deleted_percent
         if max_deleted_percent is None:
@@ -254,10 +267,12 @@ class ImportSession:
         if self._command.is_dry_run:
             writer.report_counts(ImportCounts(deleted_count=len(keys)))
             return
+        unconfirmed_ids = writer.unconfirmed_ids.copy()
         writer.write_batches(
             split_deletions(d.id for d in store.read_by_keys(keys) if not d.tombstone)
         )
         if writer.recovery:
+            writer.unconfirmed_ids = unconfirmed_ids  # A tombstone may equal an earlier one.
             deleted_count = self._tracker.record_absence(keys, writer.origin)
             writer.report_counts(ImportCounts(deleted_count=deleted_count))
 
@@ -278,8 +293,6 @@ class ImportSession:
         """An import that `status` names may have rows that later imports have replaced."""
         unconfirmed = self._writer.unconfirmed_ids.copy()
         is_awaited = self._is_missing
-        if self._writer.rules.is_old_snapshot and not self._command.is_dry_run:
-            is_awaited &= not self._is_label_missing()  # Else the path has had a later snapshot.
         if ids := [name for name, is_old in unconfirmed.items() if not (is_old and is_awaited)]:
             examples = ", ".join(map(repr, sorted(ids)[:MAX_NAMED_IDS]))
             message = (

@@ -423,8 +423,9 @@ class ImportTracker:
         token: bytes = b"",
     ) -> None:
         """Add entries that count only all together. The last one has `token`, if that is set."""
+        encoded_tombstones = [encode_message(item) for item in records if item.tombstone]
         if self.recovery:
-            self.recovery.add_versions(keys, digests, origin)
+            self.recovery.add_versions(keys, digests, origin, encoded_tombstones)
         if len(self._lost_keys) or len(self._unlabeled_keys):
             self._lost_keys = np.setdiff1d(self._lost_keys, keys)
             self._unlabeled_keys = np.setdiff1d(self._unlabeled_keys, keys)
@@ -432,7 +433,7 @@ class ImportTracker:
         size = MAX_ENTRY_PAIRS * PAIR_BYTES
         parts = zip_longest(
             _split_bytes(earlier_pairs + encode_pairs(keys, digests), size),
-            split_by_size((encode_message(item) for item in records if item.tombstone), len),
+            split_by_size(encoded_tombstones, len),
             _split_bytes((keys[marked] ^ digests[marked]).astype("<u8").tobytes(), size),
         )
         contents = list(parts) or [(b"", (), b"")]
@@ -452,6 +453,7 @@ class ImportTracker:
                 source=origin.source,
                 tombstones=tombstones or (),
                 marked_versions=marked_versions or b"",
+                snapshot_token=origin.snapshot_token,
             )
             self.pending_entries.append(entry)
             self._head_token = entry.token

@@ -106,6 +106,12 @@ def _find_recovery_blocker(silo: Silo) -> Blocker | None:
         return Blocker("recovering", "ledger", "its ledger from the stores")
     if missing := silo.imports.get_missing_imports():
         need = describe_missing_imports(missing, silo.imports.sources.get_states())
+        labels = recovery.old_snapshot_labels if (recovery := silo.imports.recovery) else {}
+        if old_labels := sorted({labels[s] for s in {m.source_name for m in missing} & {*labels}}):
+            need += (
+                f". The snapshots {old_labels} precede confirmed changes. Without a later one, run "
+                "`fedanswer silo accept-loss`"
+            )
         return Blocker("recovering", "missing_import", need)
     if silo.gate.lacks_word_vectors:
         need = "the policy's word vectors, from their hub or word_vector_directory"

@@ -123,7 +123,8 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True)
     arrived after `last_arrival_s`, unless that is 0. `source` is empty before 0.5.0. An entry that
     `is_continued` counts only together with its child. One that `is_loss` has what a disk held in
     place of the missing versions, at `accept-loss`. `tombstones` are encoded documents, and
-    `marked_versions` has the XOR of the pair of each restricted document and SAR.
+    `marked_versions` has the XOR of the pair of each restricted document and SAR. The entries of
+    one snapshot share a `snapshot_token`.
 
     Only release 0.4.0 set and read the fields whose names start with `unused`.
     """
@@ -143,6 +144,7 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, tag=11, order=True)
     source: str = ""
     tombstones: tuple[bytes, ...] = ()
     marked_versions: bytes = b""
+    snapshot_token: bytes = b""
 
 
 class SourceValue(msgspec.Struct, frozen=True, array_like=True, tag=20, order=True):

@@ -1,0 +1,108 @@
+"""Whether a snapshot that arrives during a recovery precedes its source's confirmed changes.
+
+The ledger's versions give every state that the source has had. See journal/sources.md.
+"""
+
+from collections.abc import Callable, Sequence
+from itertools import compress
+
+import numpy as np
+
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.member.index.arrays import find_sorted
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.types import NO_VERSION
+from fedanswer.member.ingest.changes import UNMARKED, Outcome, get_marking_level, get_stored_form
+from fedanswer.member.ingest.history import SourceHistory, VersionTable, create_table
+from fedanswer.member.ingest.planning import BatchPlan
+from fedanswer.member.ingest.recovery import Recovery
+from fedanswer.member.storage.building import compute_digests
+
+# A row with any other outcome is retracted or rejected.
+_COMPARED_OUTCOMES = (
+    Outcome.ADDED,
+    Outcome.UPDATED,
+    Outcome.UNCHANGED,
+    Outcome.DELETED,
+    Outcome.SUPERSEDED,
+)
+
+
+def compute_distances(history: SourceHistory, rows: VersionTable) -> tuple[Array, Array]:
+    """Return how many documents of `rows` differ from the source after each of its changes.
+
+    The second result counts those that differ both before and after that change.
+    """
+    order = np.argsort(history.keys, kind="stable")
+    keys, digests, steps = (column[order] for column in history[:3])
+    is_kept = (keys != np.roll(keys, -1)) | (steps != np.roll(steps, -1))
+    is_kept[-1:] = True
+    keys, digests, steps = keys[is_kept], digests[is_kept], steps[is_kept]
+    previous = np.roll(digests, 1)
+    previous[keys != np.roll(keys, 1)] = previous[:1] = NO_VERSION
+    is_change, row_digests = digests != previous, rows.find_versions(keys)[0]
+    changed_steps, positions = np.unique(steps[is_change], return_inverse=True)
+    gains, losses = (
+        np.bincount(positions[(column == row_digests)[is_change]], minlength=len(changed_steps))
+        for column in (digests, previous)
+    )
+    distances = np.count_nonzero(rows.digests != NO_VERSION) + np.cumsum(losses - gains)
+    return distances, distances - losses
+
+
+def precedes_last_state(history: SourceHistory, rows: VersionTable) -> bool:
+    """Return whether `rows` lie between two earlier states, or are twice as near to one of them."""
+    distances, partial_distances = compute_distances(history, rows)
+    if not len(distances) or not distances[-1]:
+        return False
+    if len(distances) == 1 and history.steps[0] == 1 and len(rows.keys):
+        return False  # The source's only state has no earlier one.
+    return bool(2 * distances.min() < distances[-1] or not partial_distances.all())
+
+
+class SnapshotReview:
+    """Collects the versions of one snapshot. `add_plan` needs the tracker's lock."""
+
+    def __init__(self, recovery: Recovery, source: str, history: SourceHistory) -> None:
+        self._recovery, self._source, self._history = recovery, source, history
+        self._keys, self._digests = [history.keys[:0]], [history.digests[:0]]
+        self._ignored_keys = [history.overridden_keys]
+        self._has_replaced_versions = self._has_new_versions = False
+
+    def add_plan(self, changes: Sequence[Document], plan: BatchPlan) -> set[str]:
+        """Return the missing documents of which `plan` has a version that was replaced."""
+        recovery, keys, digests = self._recovery, plan.keys, plan.digests
+        is_known = recovery.find_imported(keys, digests)
+        is_deleted = np.array([bool(item.tombstone) for item in plan.records], np.bool_)
+        if plan.candidates:
+            other_digests = plan.candidates.other_digests
+            is_legacy = ~is_known & ~is_deleted & recovery.find_imported(keys, other_digests)
+            digests, is_known = np.where(is_legacy, other_digests, digests), is_known | is_legacy
+        replaced = list(compress(plan.records, is_known & recovery.find_replaced(keys, digests)))
+        # A marked row can differ from its lost version only by the version that it inherited.
+        self._has_replaced_versions |= UNMARKED in map(get_marking_level, replaced)
+        self._has_new_versions |= not is_known.all()
+        self._keys.append(keys)
+        self._digests.append(np.where(is_deleted, np.uint64(NO_VERSION), digests))
+        # The plan has the stored version in place of a row with an earlier `version`.
+        is_superseded = [each is Outcome.SUPERSEDED for each in plan.outcomes]
+        rows = (get_stored_form(item, self._source) for item in compress(changes, is_superseded))
+        self._keys.append(plan.change_keys[is_superseded])
+        self._digests.append(compute_digests(map(encode_message, rows)))
+        is_ignored = np.array([each not in _COMPARED_OUTCOMES for each in plan.outcomes], np.bool_)
+        self._ignored_keys.append(plan.change_keys[is_ignored])
+        return {item.id for item in replaced}
+
+    def is_snapshot_old(self, find_retracted_keys: Callable[[Array], Array]) -> bool:
+        """Call this after the last plan."""
+        if self._has_replaced_versions and not self._has_new_versions:
+            return True
+        ignored_keys = np.unique(np.concatenate(self._ignored_keys))
+        keys, digests = np.concatenate(self._keys), np.concatenate(self._digests)
+        is_used = ~find_sorted(ignored_keys, keys)[0]
+        rows = create_table(keys[is_used], digests[is_used], np.zeros(is_used.sum(), np.int32))
+        keys, digests, steps, _ = self._history
+        is_used = ~find_sorted(ignored_keys, keys)[0] & ~find_retracted_keys(keys)
+        history = SourceHistory(keys[is_used], digests[is_used], steps[is_used], keys[:0])
+        return precedes_last_state(history, rows)
