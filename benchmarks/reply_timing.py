@@ -23,9 +23,11 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import (
+    OWN_ROOT_KEY,
     REPLY_HEADER,
     FanoutKind,
     SearchBatch,
+    Section,
     create_batch_key,
     create_page_key,
 )
@@ -77,7 +79,7 @@ class Probe:
             purposes=["fraud"],
             call_ids=secrets.token_bytes(CALL_ID_BYTES),
             page_keys=create_page_key(f"{self._member}/probe", plan),
-            batch_key=create_batch_key(time.time()),
+            sections=[Section(OWN_ROOT_KEY, create_batch_key(time.time()), 1)],
             padding=b"",
         )
         sent_at_s = time.perf_counter()

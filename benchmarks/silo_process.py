@@ -32,9 +32,11 @@ from fedanswer.common.config import parse_address
 from fedanswer.common.network.links import Link, Network
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import (
+    OWN_ROOT_KEY,
     REPLY_HEADER,
     FanoutKind,
     SearchBatch,
+    Section,
     create_batch_key,
     create_page_key,
 )
@@ -116,7 +118,7 @@ def create_messages(batches: list[Batch], policy_version: int) -> Iterator[Searc
             purposes=["fraud investigation"] * len(ranks),
             call_ids=secrets.token_bytes(CALL_ID_BYTES * len(ranks)),
             page_keys=b"".join(map(create_page_key, askers, batch.plans.plans)),
-            batch_key=create_batch_key(time.time()),
+            sections=[Section(OWN_ROOT_KEY, create_batch_key(time.time()), len(ranks))],
             padding=bytes(PADDING_BYTES_PER_QUERY * len(ranks)),
         )
 

@@ -37,8 +37,9 @@ async def test_batch_without_a_quorum_is_sent_again_when_its_silo_reconnects(is_
         harness.fan_out.handle_close(harness.links[1])
     harness.send_replies(batch := harness.send_batch(), 0)
     [first], [repeat] = list_batches(harness.links[0]), reconnect_silo(harness, 1)
-    assert (repeat.batch_key, repeat.call_ids) == (first.batch_key, first.call_ids)
-    assert (first.is_resent, repeat.is_resent) == (False, True)
+    [first_section], [section] = first.sections, repeat.sections
+    assert (section.batch_key, repeat.call_ids) == (first_section.batch_key, first.call_ids)
+    assert (first_section.is_resent, section.is_resent) == (False, True)
     assert repeat.timeout_s < first.timeout_s
     harness.send_replies(batch, 1)
     assert await batch.wait_for_replies(batch.expires_at_s, False) == "responsive_replied"

@@ -35,7 +35,9 @@ def count_calls(harness, plans):  # noqa: F811
     gc.disable()  # A collection would count the finalizers of earlier tests' objects.
     sys.setprofile(count_call)
     try:
-        harness.releaser.handle_batch(harness, MEASUREMENT, *receive_batch(batch))
+        harness.releaser.handle_batch(
+            releasing.Recipient(harness, MEASUREMENT), {}, *receive_batch(batch)
+        )
         harness.releaser._run_inline_group()
     finally:
         sys.setprofile(None)

@@ -10,7 +10,6 @@ from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.member.index.kernels.accounts import MEMBER_TEMPLATE
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
 from fedanswer.member.silo.release.account_table import NO_COUNTS, AccountTable
-from fedanswer.member.silo.release.quota import list_query_indexes
 
 
 @pytest.mark.parametrize("multiplier", [0, 0x9E3779B97F4A7C1], ids=["colliding", "random"])
@@ -37,13 +36,13 @@ def test_call_is_linked_to_its_latest_attempt_that_has_not_expired(multiplier):
     random, table, latest_numbers, number = Random(0), np.zeros(1, CALL_TABLE_DTYPE), {}, 1
     table["multiplier"] = multiplier
     while number < 2 * RING_SIZE:
-        keys = [random.randrange(RING_SIZE) for _ in range(random.randint(1, 64))]
+        keys = [random.randrange(RING_SIZE) for _ in range(random.randint(1, 256))]
         oldest_number, expected = max(number + len(keys) - RING_SIZE, 1), {}
         for index, key in enumerate(keys):
             if latest_numbers.get(key, 0) >= oldest_number:
                 expected[index] = latest_numbers[key]
             latest_numbers[key] = number + index
         call_ids = b"".join(key.to_bytes(8).ljust(CALL_ID_BYTES) for key in keys)
-        indexes = list_query_indexes(add_call_ids(table, call_ids, oldest_number, number))
-        assert {index: table["repeated_numbers"][0, index] for index in indexes} == expected
+        count = add_call_ids(table, call_ids, oldest_number, number)
+        assert dict(table["repeats"][0, :count].tolist()) == expected
         number += len(keys)

@@ -13,8 +13,11 @@ BOOT = Boot(1, bytes(32))
 
 
 def request_share(identity, is_open=True):
-    links, link = AggregatorLinks(identity, Mock(), Mock(), Mock()), Mock(is_open=is_open)
-    links.measurements[link] = MEASUREMENT
+    links, link = (
+        AggregatorLinks(identity, Mock(), Mock(by_link={}), Mock(), Mock()),
+        Mock(is_open=is_open),
+    )
+    links.roots.by_link[link] = Mock(measurement=MEASUREMENT)
     links.handle_message(link, FanoutKind.SHARE_REQUEST, b"")
     return links, link
 
@@ -53,6 +56,7 @@ def test_stored_revocation_outlasts_the_key_that_signed_it():
         for signer, investigator in (("bank-0", "alice"), ("bank-1", "bob"))
     )
     consortium.adopt_policy(signers=old_keys, updated_members=[consortium.create_member("bank-0")])
-    links = AggregatorLinks(consortium.create_member_identity(), Mock(), Mock(), Mock())
+    identity = consortium.create_member_identity()
+    links = AggregatorLinks(identity, Mock(), Mock(by_link={}), Mock(), Mock())
     links.add_revocations([own, forged])
     assert [signed.body for signed in links.revocations.signed_revocations] == [own.body]

@@ -23,7 +23,7 @@ from fedanswer.member.silo.release.budgets import Budgets
 from fedanswer.member.silo.release.gate import Gate
 from fedanswer.member.silo.release.inline_budget import InlineBudget
 from fedanswer.member.silo.release.log import read_releases
-from fedanswer.member.silo.release.releasing import WORKER_THREAD_COUNT, Releaser
+from fedanswer.member.silo.release.releasing import WORKER_THREAD_COUNT, Recipient, Releaser
 from tests.consortium import MEASUREMENT, MemoryConsortium
 from tests.index.support import create_plan, get_document_ids, open_collection
 from tests.silo.batches import ALICE, create_batch, receive_batch
@@ -40,7 +40,7 @@ class Harness:
     queued_bytes = 0
 
     def __init__(self, collection, log, log_directory):
-        self.closed = asyncio.Event()
+        self.is_open, self.roots = True, {}
         self.collection = collection
         self.log = log
         self.consortium = MemoryConsortium()
@@ -78,7 +78,7 @@ class Harness:
             future,
             get_reply_dtype(search.plans.shape),
         )
-        self.releaser.handle_batch(self, MEASUREMENT, batch, search)
+        self.releaser.handle_batch(Recipient(self, MEASUREMENT), self.roots, batch, search)
         return future
 
     def ask(self, *questions, **fields):

@@ -15,7 +15,8 @@ from tests.silo.test_releasing import HIT, MISS, harness  # noqa: F401
 async def test_four_attempts_that_are_each_resent_are_charged_once(harness):  # noqa: F811
     batch = create_batch(HIT)
     for is_resent in [False, True] * 4:
-        await harness.submit_batch(replace(batch, is_resent=is_resent))
+        section = replace(batch.sections[0], is_resent=is_resent)
+        await harness.submit_batch(replace(batch, sections=[section]))
     assert harness.get_usage() == {ALICE: 3}
 
 
@@ -26,6 +27,6 @@ async def test_finding_reference_resolves_to_the_record_of_the_last_reply(harnes
         harness.collection.add_documents([Document(document_id, f"{document_id} 483920171")])
         await harness.submit_batch(batch)
     first, last = (release.findings for release in harness.read_releases())
-    reference = create_finding_reference(create_query_id(batch.batch_key, 0), 0).hex()
+    reference = create_finding_reference(create_query_id(batch.sections[0].batch_key, 0), 0).hex()
     copy = mock.Mock()  # The log itself has the record.
     assert first != last == resolve_finding_references(tmp_path / "releases", [reference], copy)

@@ -3,6 +3,7 @@
 import secrets
 import struct
 from enum import IntEnum
+from typing import Annotated
 
 import msgspec
 
@@ -12,7 +13,11 @@ from fedanswer.common.protocol.grades import BATCH_KEY_BYTES
 from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.signatures import Signed
 
-MAX_BATCH_QUERIES = 64
+MAX_BATCH_QUERIES = 64  # Of a root's batch, which is one section of a silo's.
+MAX_SILO_BATCH_QUERIES = 256
+MAX_ROOT_COUNT = 256
+ROOT_KEY_PREFIX_BYTES = 8
+OWN_ROOT_KEY = b""  # A section's root is the aggregator at the other end of the link.
 MAX_CLOCK_DIFFERENCE_S = 60  # A silo rejects a batch whose timestamp is further from its clock.
 PAGE_KEY_BYTES = 8
 SECONDS_PER_DAY = 86_400
@@ -34,6 +39,7 @@ class FanoutKind(IntEnum):
     ACKNOWLEDGMENT = 8  # Silo: REPLY_HEADER, for each batch that it does not answer at once.
     DEFERRAL = 9  # Silo: REPLY_HEADER, for a searched batch whose reply waits for the stores.
     CLOCK = 10  # Aggregator: its Unix time, after each SiloHello.
+    VERIFIED_ROOTS = 11  # Silo: VerifiedRoots, on every link, soon after they change.
     CHALLENGE = 16  # Aggregator: an integer that is greater than the last.
     CONFIRMATION = 17  # Silo: Confirmation.
     SAVED_RANGES = 18  # Aggregator: list[SavedRange], to a silo with a `boot`.
@@ -64,12 +70,29 @@ class KnownAskers(msgspec.Struct, frozen=True):
     askers: list[str]
 
 
+class VerifiedRoots(msgspec.Struct, frozen=True):
+    """The signing keys of the aggregators whose sections a leaf may pass to this silo and back."""
+
+    keys: Annotated[list[bytes], msgspec.Meta(max_length=MAX_ROOT_COUNT)]
+
+
+class Section(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The next `query_count` queries of a SearchBatch, which are one root's batch."""
+
+    root_key: bytes  # The first ROOT_KEY_PREFIX_BYTES of its signing key, or OWN_ROOT_KEY.
+    batch_key: Annotated[
+        bytes, msgspec.Meta(min_length=BATCH_KEY_BYTES, max_length=BATCH_KEY_BYTES)
+    ]
+    query_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_BATCH_QUERIES)]
+    is_resent: bool = False  # On another link. It is no new attempt of its calls.
+
+
 class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Queries for one silo. Lists have one item per query."""
+    """Queries for one silo. Its sections have one policy version, and times within one day."""
 
     batch_id: int
     policy_version: int
-    timestamp_s: float  # The aggregator's wall clock, which selects the day that is charged.
+    timestamp_s: float  # The first root's wall clock, which selects the day that is charged.
     timeout_s: float  # After this long from receipt, no reply can be used.
     top_k: int
     plans: bytes  # From `encode_plans`.
@@ -77,9 +100,8 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     purposes: list[str]
     call_ids: bytes  # CALL_ID_BYTES for each query.
     page_keys: bytes  # `create_page_key` of each query.
-    batch_key: bytes
+    sections: list[Section]
     padding: bytes  # Hides the lengths of the strings.
-    is_resent: bool = False  # By its aggregator, on a new link. It is no new attempt of its calls.
     bulk_flags: bytes = b""  # `Ask.is_bulk`, one byte for each query. Empty means all false.
 
 

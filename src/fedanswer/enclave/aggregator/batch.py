@@ -11,7 +11,13 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import EARLY_RULES, DeadlineRule, Outcome
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import SearchBatch, create_batch_key, create_page_key
+from fedanswer.common.protocol.fanout import (
+    OWN_ROOT_KEY,
+    SearchBatch,
+    Section,
+    create_batch_key,
+    create_page_key,
+)
 from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.pages import attach_page_token
 from fedanswer.common.protocol.plans import create_plan, encode_plan
@@ -141,9 +147,8 @@ class Batch:
             purposes=purposes,
             call_ids=b"".join([attach_page_token(a.call_id, a.page, a.page_token) for a in asks]),
             page_keys=b"".join(map(create_page_key, self.askers, self.plans.plans)),
-            batch_key=self.key,
+            sections=[Section(OWN_ROOT_KEY, self.key, len(plans), is_resent)],
             padding=bytes(padding_size),
-            is_resent=is_resent,
             bulk_flags=bytes([ask.is_bulk for ask in asks]),
         )
         return encode_message(batch)

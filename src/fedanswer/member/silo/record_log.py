@@ -95,14 +95,24 @@ def locate_records(content: bytes) -> Iterator[LocatedRecord]:
     """Yield each intact record."""
     offset = 0
     while 0 <= (offset := content.find(MAGIC, offset)) <= len(content) - HEADER.size:
-        _, size, checksum = HEADER.unpack_from(content, offset)
-        start = offset + HEADER.size
-        payload = content[start : start + size]
-        if size and len(payload) == size and zlib.crc32(payload) == checksum:
+        if payload := _read_payload(content, offset):
             yield offset, payload
-            offset = start + size
-        else:
-            offset += 1
+        offset += HEADER.size + len(payload) if payload else 1
+
+
+def read_enclosing_record(content: bytes | mmap.mmap, offset: int) -> bytes:
+    """Return the intact payload that has the byte at `offset`, or else an empty one."""
+    start = max(offset - HEADER.size + len(MAGIC), 0)
+    while (start := content.rfind(MAGIC, 0, start)) >= 0:
+        if payload := _read_payload(content, start):
+            return payload if offset < start + HEADER.size + len(payload) else b""
+    return b""
+
+
+def _read_payload(content: bytes | mmap.mmap, offset: int) -> bytes:
+    _, size, checksum = HEADER.unpack_from(content, offset)
+    payload = content[offset + HEADER.size : offset + HEADER.size + size]
+    return payload if len(payload) == size and zlib.crc32(payload) == checksum else b""
 
 
 class RecordLog:

@@ -28,6 +28,7 @@ from fedanswer.member.silo.ledger.retraction_groups import RetractionGroups
 from fedanswer.member.silo.ledger.retraction_replay import RetractionReplayer
 from fedanswer.member.silo.links.aggregators import AggregatorLinks
 from fedanswer.member.silo.links.connections import Connections, create_tunnel_opener
+from fedanswer.member.silo.links.roots import Roots
 from fedanswer.member.silo.links.saved_ranges import RangeKeeper
 from fedanswer.member.silo.release.budgets import Budgets
 from fedanswer.member.silo.release.gate import TICK_INTERVAL_S, Gate
@@ -98,8 +99,9 @@ class Silo:
             self._review_quota,
         )
         self._range_keeper = RangeKeeper(self.trust)
+        roots = Roots(self._stretch_interval)
         self.aggregators = AggregatorLinks(
-            identity, self.releaser, self._range_keeper, self._trust_changed.set
+            identity, self.releaser, roots, self._range_keeper, self._trust_changed.set
         )
         self._network = Network(identity, create_tunnel_opener(config))
         self.connections = Connections(
@@ -267,6 +269,7 @@ class Silo:
         self.identity.vetoed_measurements = set(controls.vetoed_measurements)
         self.identity.pending_vetoes = controls.vetoed_measurements & controls.pending.keys()
         self._network.review_links()
+        self.aggregators.roots.announce_roots()
         self.aggregators.add_revocations(controls.revocations)
 
     async def _recover_and_top_up(self) -> None:

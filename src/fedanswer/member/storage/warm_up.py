@@ -73,8 +73,9 @@ def _load_admission_kernels() -> None:
     subtract_passages(Snapshot([]).table, counts, np.zeros(0, np.int32), get_workspace())
     are_columns_ascii(askers, askers, 0)
     add_call_ids(np.zeros(1, CALL_TABLE_DTYPE), b"", 1, 1)
-    find_accounts(accounts, slots, np.zeros(0, np.uint8), 1, askers, counts, counts)
-    charge_accounts(accounts, counts, counts, counts, counts)
+    flags = np.zeros(0, np.uint8)
+    find_accounts(accounts, slots, np.zeros(0, np.uint8), 1, askers, counts, counts, flags)
+    charge_accounts(accounts, counts, counts, counts, counts, flags)
 
 
 _GROUPS = {

@@ -1,6 +1,6 @@
 """Finds, checks and charges a whole batch in one day's accounts (`member.silo.quota`).
 
-`rows` has the account of each query's investigator. Results are bitmaps of queries.
+`rows` has the account of each query's investigator. `flags` gets EXHAUSTED and DUE for each query.
 """
 
 import numpy as np
@@ -14,6 +14,7 @@ from fedanswer.member.index.kernels.strings import SLASH, locate_string, open_ar
 # The first rows are the initial values of each kind of account. A member's investigators beyond its
 # `free_count` share the account `MEMBER/`, which refuses everything.
 INVESTIGATOR_TEMPLATE, MEMBER_TEMPLATE, OVERFLOW_TEMPLATE, TEMPLATE_COUNT = range(4)
+EXHAUSTED, DUE = 1, 2
 
 ACCOUNT_DTYPE = np.dtype(
     [
@@ -126,11 +127,12 @@ def find_accounts(
     askers: bytes,
     rows: Array,
     max_counts: Array,
+    flags: Array,
 ) -> tuple[int, int, int]:
     """Fill `rows` for a MessagePack array of names, and create the missing accounts.
 
-    Return the new numbers of rows and of name bytes, and the queries whose investigator or member
-    has less than their `max_counts` left. The first two passes overlap the batch's cache misses.
+    Return the new numbers of rows and of name bytes, and whether any query's investigator or member
+    has less than its `max_counts` left. The first two passes overlap the batch's cache misses.
     """
     table, exhausted = (accounts, slots, names), 0
     stop = first_offset = open_array(askers)[0]
@@ -148,20 +150,26 @@ def find_accounts(
         if rows[index] == ABSENT:
             rows[index], row_count = _add_account(table, row_count, askers, start, stop)
     for index in range(len(max_counts)):
-        exhausted |= _is_exhausted(accounts, rows[index], max_counts[index]) << index
+        flags[index] = EXHAUSTED * _is_exhausted(accounts, rows[index], max_counts[index])
+        exhausted |= flags[index]
     return row_count, accounts[row_count - 1].name_stop, exhausted
 
 
 @short_kernel
 def charge_accounts(
-    accounts: Array, rows: Array, max_counts: Array, counts: Array, optional_counts: Array
-) -> tuple[int, int]:
-    """Charge `counts` in order. Return the exhausted queries, and those that make a top-up due.
+    accounts: Array,
+    rows: Array,
+    max_counts: Array,
+    counts: Array,
+    optional_counts: Array,
+    flags: Array,
+) -> int:
+    """Charge `counts` in order, and return the union of `flags`. DUE makes a top-up due.
 
     `optional_counts` may be empty. Each is added to its query's `counts` and `max_counts` if over
     half of both limits remains. Counts that are not charged become zero.
     """
-    exhausted = due = 0
+    union = 0
     for index in range(len(rows)):
         account = accounts[rows[index]]
         member = accounts[account.parent_row]
@@ -170,10 +178,12 @@ def charge_accounts(
             optional_counts[index] *= _keeps_half(account, total) and _keeps_half(member, total)
             counts[index] += optional_counts[index]
             max_counts[index] += optional_counts[index]
-        if _is_exhausted(accounts, rows[index], max_counts[index]):
-            counts[index], exhausted = 0, exhausted | 1 << index
+        flags[index] = EXHAUSTED * _is_exhausted(accounts, rows[index], max_counts[index])
+        if flags[index]:
+            counts[index] = 0
         for level in (account, member):
             level.remaining_count -= counts[index]
             level.planned_count += max_counts[index]
-            due |= (max_counts[index] > 0 and level.planned_count >= level.due_count) << index
-    return exhausted, due
+            flags[index] |= DUE * (max_counts[index] > 0 and level.planned_count >= level.due_count)
+        union |= flags[index]
+    return union

@@ -5,7 +5,7 @@ Attempts are numbered from 1. A chain ends at a number that has expired, so noth
 
 import numpy as np
 
-from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
+from fedanswer.common.protocol.fanout import MAX_SILO_BATCH_QUERIES
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.member.index.kernels.compiler import short_kernel
 from fedanswer.member.index.kernels.intrinsics import get_pointer, prefetch_line
@@ -17,12 +17,9 @@ RING_SIZE = 1 << RING_BITS
 CALL_TABLE_DTYPE = np.dtype(
     [
         ("multiplier", "i8"),  # Odd and secret, because clients choose their call IDs.
-        (
-            "repeated_numbers",
-            "i8",
-            MAX_BATCH_QUERIES,
-        ),  # For the latest batch.
-        ("keys", "i8", MAX_BATCH_QUERIES),
+        # Of the latest batch: a query's index, and the number of its earlier attempt.
+        ("repeats", "i8", (MAX_SILO_BATCH_QUERIES, 2)),
+        ("keys", "i8", MAX_SILO_BATCH_QUERIES),
         ("heads", "i8", RING_SIZE),  # The latest attempt with each hash.
         ("ring", [("key", "i8"), ("previous", "i8")], RING_SIZE),
     ]
@@ -31,8 +28,8 @@ CALL_TABLE_DTYPE = np.dtype(
 
 @short_kernel
 def add_call_ids(tables: Array, call_ids: bytes, oldest_number: int, first_number: int) -> int:
-    """Add the next attempts, and return a bitmap of those whose key is that of an earlier one."""
-    table, repeats, count = tables[0], 0, len(call_ids) // CALL_ID_BYTES
+    """Add the next attempts, and return how many `repeats` have an earlier one's key."""
+    table, repeat_count, count = tables[0], 0, len(call_ids) // CALL_ID_BYTES
     for index in range(count):
         key = 0
         for offset in range(index * CALL_ID_BYTES, index * CALL_ID_BYTES + 8):
@@ -45,9 +42,9 @@ def add_call_ids(tables: Array, call_ids: bytes, oldest_number: int, first_numbe
         number = table.heads[slot]
         while number >= oldest_number and table.ring[number % RING_SIZE].key != key:
             number = table.ring[number % RING_SIZE].previous
-        table.repeated_numbers[index] = number
-        repeats |= (number >= oldest_number) << index
+        table.repeats[repeat_count, 0], table.repeats[repeat_count, 1] = index, number
+        repeat_count += number >= oldest_number
         entry = table.ring[(first_number + index) % RING_SIZE]
         entry.key, entry.previous = key, table.heads[slot]
         table.heads[slot] = first_number + index
-    return repeats
+    return repeat_count

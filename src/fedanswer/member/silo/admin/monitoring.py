@@ -63,7 +63,7 @@ class _SiloCollector:
             "registration_end_timestamp_seconds": ("When it lapses", status.registered_until_s),
             "index_bytes": ("Size of the documents and their index", status.disk_bytes),
             "policy_version": ("Newest verified policy", status.policy_version),
-            "aggregator_links": ("Verified aggregators", len(silo.aggregators.measurements)),
+            "aggregator_links": ("Verified aggregators", len(silo.aggregators.roots.by_link)),
             "store_links": ("Verified stores", len(silo.store.connected_slots)),
             "pending_batches": ("Admitted, unanswered batches", silo.releaser.pending_batch_count),
         }

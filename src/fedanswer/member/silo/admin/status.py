@@ -129,7 +129,7 @@ def _find_serving_blocker(silo: Silo) -> Blocker | None:
         return Blocker("paused", "limit", f"{need} of at least {MIN_MEMBER_LIMIT_FACTOR * minimum}")
     if time.monotonic() > silo.gate.lease_end_s:
         return _describe_store_majority(silo)
-    if not silo.aggregators.measurements:
+    if not silo.aggregators.roots.by_link:
         return Blocker("recovering", "aggregator", "a verified aggregator")
     if silo.gate.awaits_import:
         return Blocker("recovering", "first_import", "its first import")

@@ -23,6 +23,7 @@ from fedanswer.common.protocol.fanout import (
 )
 from fedanswer.common.protocol.saved_ranges import SavedRange
 from fedanswer.common.protocol.signatures import Signed, verify_signature
+from fedanswer.member.silo.links.roots import Roots
 from fedanswer.member.silo.links.saved_ranges import RangeKeeper
 from fedanswer.member.silo.release.batches import ReceivedBatch, decode_batch
 from fedanswer.member.silo.release.releasing import Releaser
@@ -37,10 +38,11 @@ class AggregatorLinks:
         self,
         identity: Identity,
         releaser: Releaser,
+        roots: Roots,
         range_keeper: RangeKeeper,
         handle_revocations: Callable[[], None],
     ) -> None:
-        self.measurements: dict[Link, str] = {}
+        self.roots = roots
         self.revocations = RevocationSet()
         self.boot: Boot | None = None
         self._identity = identity
@@ -58,7 +60,7 @@ class AggregatorLinks:
     def announce_boot(self, boot: Boot) -> None:
         """Call this once the ledger's vetoes and revocations are in effect."""
         self.boot = boot
-        for link in self.measurements:
+        for link in self.roots.by_link:
             self._send_hello(link)
         self._repeat_share_releases()
 
@@ -80,14 +82,14 @@ class AggregatorLinks:
     def _spread_revocations(self, revocations: Iterable[Signed]) -> bool:
         """Send the new and valid `revocations` to every aggregator, and return whether any was."""
         added = self.revocations.add(revocations, self._identity.chain)
-        for link in self.measurements if added else ():
+        for link in self.roots.by_link if added else ():
             link.send(FanoutKind.REVOCATIONS, encode_message(added))
         return bool(added)
 
     def handle_open(self, link: Link) -> None:
         if not isinstance(link.peer, VerifiedEnclave):
             raise ProtocolError("wrong_role", f"role={link.peer.role} is not an enclave")
-        self.measurements[link] = link.peer.measurement
+        self.roots.add_link(link, link.peer.measurement)
         log_event("aggregator_verified", slot=link.peer.slot, measurement=link.peer.measurement)
         self._send_hello(link)
 
@@ -95,7 +97,7 @@ class AggregatorLinks:
         if kind == FanoutKind.BATCH:
             batch, search = decode_batch(payload)
             self._record_arrival(link, batch)
-            self._releaser.handle_batch(link, self.measurements[link], batch, search)
+            self._releaser.handle_batch(self.roots.by_link[link], self.roots.by_key, batch, search)
         elif kind == FanoutKind.ASKERS:
             known = decode_message(remove_padding(payload), KnownAskers)
             self._releaser.quota.add_askers(known.timestamp_s, known.askers)
@@ -119,7 +121,7 @@ class AggregatorLinks:
             self._handle_revocations()
 
     def handle_close(self, link: Link) -> None:
-        self.measurements.pop(link, None)
+        self.roots.remove_link(link)
         self._share_requesters.discard(link)
         self._min_batch_ages_s.pop(link, None)
         self._clock_offsets_s.pop(link, None)
@@ -155,5 +157,5 @@ class AggregatorLinks:
             return
         identity = self._identity
         if share := decrypt_share(identity.chain.current, identity.member or "", identity.keys):
-            log_event("share_released", measurement=self.measurements[link])
+            log_event("share_released", measurement=self.roots.by_link[link].measurement)
             link.send(FanoutKind.SHARE, share)

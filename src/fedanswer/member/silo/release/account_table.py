@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from fedanswer.common.protocol.fanout import MAX_SILO_BATCH_QUERIES
 from fedanswer.member.index.arrays import create_slots
 from fedanswer.member.index.kernels.accounts import (
     ACCOUNT_DTYPE,
@@ -26,9 +27,10 @@ class AccountTable:
         self.counts["key"] = secrets.randbits(63) | 1
         self.row_count, self._name_size = TEMPLATE_COUNT, 0
         self._slots, self._names = create_slots(0), np.empty(0, np.uint8)
+        self.flags = np.zeros(MAX_SILO_BATCH_QUERIES, np.uint8)  # From the latest kernel call.
 
     def find_rows(self, encoded_names: bytes, count: int, max_counts: Array) -> tuple[Array, int]:
-        """Return the rows of a MessagePack array of `count` names, and the exhausted ones' bitmap.
+        """Return the rows of a MessagePack array of `count` names, and whether any is exhausted.
 
         `max_counts` may be empty.
         """
@@ -41,9 +43,12 @@ class AccountTable:
             self._names = _grow(self._names, name_size)
         rows, table = np.empty(count, np.int64), (self.counts, self._slots, self._names)
         self.row_count, self._name_size, exhausted = find_accounts(
-            *table, self.row_count, encoded_names, rows, max_counts
+            *table, self.row_count, encoded_names, rows, max_counts, self.flags
         )
         return rows, exhausted
+
+    def list_flagged_queries(self, flag: int, query_count: int) -> list[int]:
+        return np.flatnonzero(self.flags[:query_count] & flag).tolist()
 
     def get_names(self, rows: Sequence[int]) -> Iterator[str]:
         names, accounts = self._names.data, self.counts[np.array(rows, np.int64)]

@@ -1,11 +1,18 @@
 """A batch as a silo holds it: columns of bytes, with no object for each query."""
 
+from collections.abc import Iterator, Sequence
+
 import msgspec
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, PAGE_KEY_BYTES, SearchBatch
-from fedanswer.common.protocol.grades import BATCH_KEY_BYTES, CALL_ID_BYTES
+from fedanswer.common.protocol.fanout import (
+    MAX_SILO_BATCH_QUERIES,
+    PAGE_KEY_BYTES,
+    SearchBatch,
+    Section,
+)
+from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.policy import MAX_TOP_K
 from fedanswer.member.index.kernels.strings import are_columns_ascii
 from fedanswer.member.index.search import Search
@@ -21,6 +28,17 @@ class ReceivedBatch(SearchBatch, frozen=True, gc=False):
     def list_askers(self) -> list[str]:
         return decode_message(memoryview(self.askers), list[str])
 
+    def is_resent(self, query_index: int) -> bool:
+        sections = locate_sections(self.sections)
+        return any(section.is_resent and query_index in indexes for section, indexes in sections)
+
+
+def locate_sections(sections: Sequence[Section]) -> Iterator[tuple[Section, range]]:
+    """Yield each section with the indexes of its queries in the batch."""
+    start = 0
+    for section in sections:
+        yield section, range(start, start := start + section.query_count)
+
 
 def decode_batch(payload: bytes) -> tuple[ReceivedBatch, Search]:
     """Return a batch whose fields agree with each other and its plans, or raise ProtocolError."""
@@ -29,11 +47,11 @@ def decode_batch(payload: bytes) -> tuple[ReceivedBatch, Search]:
     query_count = search.query_count
     if not (
         batch.top_k <= MAX_TOP_K
-        and 0 < query_count <= MAX_BATCH_QUERIES
+        and 0 < query_count <= MAX_SILO_BATCH_QUERIES
         and len(batch.call_ids) == CALL_ID_BYTES * query_count
         and len(batch.page_keys) == PAGE_KEY_BYTES * query_count
         and len(batch.bulk_flags) in (0, query_count)
-        and len(batch.batch_key) == BATCH_KEY_BYTES
+        and sum([section.query_count for section in batch.sections]) == query_count
         and (
             are_columns_ascii(bytes(batch.askers), bytes(batch.purposes), query_count)
             or _are_columns_valid(decode_message(payload, SearchBatch), query_count)

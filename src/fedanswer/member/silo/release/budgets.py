@@ -183,11 +183,11 @@ class Budgets:
     ) -> Outcome | None:
         """Waive or charge one of several attempts of `call`, or return why it is refused."""
         batch, result = charge.batch, charge.get_result(index)
-        if call.payment and call.payment.add_attempt(result, monotonic_s, batch.is_resent):
+        if call.payment and call.payment.add_attempt(result, monotonic_s, batch.is_resent(index)):
             charge.payments[index] = call.payment
             charge.waived_indexes += bytes([index])
             return None
-        payment, askers = Payment([], 0, result, monotonic_s), [batch.list_askers()[index]]
+        payment, askers = Payment([], 0, result, monotonic_s), [charge.askers[index]]
         lookup_count = search.get_field("lookup_counts")[index] + charge.shape_counts[index]
         max_count = search.get_field("max_finding_counts")[index]
         for quota, counts, renamed_refusals in (

@@ -5,10 +5,11 @@ own, and is compared with the earlier attempt byte for byte.
 """
 
 import secrets
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from operator import attrgetter
 
 import numpy as np
@@ -20,17 +21,17 @@ from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.types import decode_findings
+from fedanswer.member.index.types import FINDING_BYTES
 from fedanswer.member.silo.ledger.entries import get_day
 from fedanswer.member.silo.release.batches import ReceivedBatch
-from fedanswer.member.silo.release.quota import Admission, Quota, list_query_indexes
+from fedanswer.member.silo.release.quota import Admission, Quota
 
 MAX_WAIVER_COUNT = 3
 # Aggregators accept a request within MAX_CLOCK_SKEW_S on either side of its client's time, and a
 # partition can delay it that long. The rest covers the deadlines of the call and of its batch.
 WAIVER_INTERVAL_S = 2 * MAX_CLOCK_SKEW_S + 10
 
-Result = tuple[list[tuple[int, int, bytes]], bytes]  # A query's findings and excerpts.
+Result = tuple[bytes, bytes]  # A query's findings and excerpts.
 
 
 @dataclass(slots=True)
@@ -86,7 +87,6 @@ class Charge:
     charged_at_s: float | None = None  # None before the search, and after a refund.
     findings: bytes | bytearray = b""
     texts: bytes | bytearray = b""
-    _plans: PlanBatch | None = None
 
     def __init__(self, batch: ReceivedBatch, monotonic_s: float, shape_counts: Array) -> None:
         self.batch, self.admitted_at_s, self.shape_counts = batch, monotonic_s, shape_counts
@@ -103,14 +103,15 @@ class Charge:
         """Return what must be equal in all attempts of the call of query `index`."""
         batch = self.batch
         call_id = batch.call_ids[index * CALL_ID_BYTES : (index + 1) * CALL_ID_BYTES]
-        plan = self._get_plans().plans[index]
-        return call_id, batch.list_askers()[index], plan, get_day(batch.timestamp_s)
+        return call_id, self.askers[index], self._plans.plans[index], get_day(batch.timestamp_s)
 
     def get_result(self, index: int) -> Result:
         """Return what query `index` reveals about records."""
-        start, stop = self._get_plans().text_offsets[index : index + 2]
-        findings = [row[1:] for row in decode_findings(self.findings) if row.query_index == index]
-        return findings, bytes(self.texts[start:stop])
+        start, stop = self._plans.text_offsets[index : index + 2]
+        query_indexes = self.findings[::FINDING_BYTES]
+        rows = range(bisect_left(query_indexes, index), bisect_right(query_indexes, index))
+        findings = [self.findings[FINDING_BYTES * n + 1 : FINDING_BYTES * (n + 1)] for n in rows]
+        return b"".join(findings), bytes(self.texts[start:stop])
 
     def get_call(self, index: int) -> Call:
         """Return the call of query `index`, which is created when its second attempt arrives."""
@@ -126,10 +127,13 @@ class Charge:
         for quota, admission in self.admissions:
             quota.refund_queries(admission, indexes)
 
-    def _get_plans(self) -> PlanBatch:
-        if self._plans is None:
-            self._plans = PlanBatch(decode_plans(self.batch.plans), self.batch.top_k)
-        return self._plans
+    @cached_property
+    def askers(self) -> list[str]:
+        return self.batch.list_askers()
+
+    @cached_property
+    def _plans(self) -> PlanBatch:
+        return PlanBatch(decode_plans(self.batch.plans), self.batch.top_k)
 
 
 class RecentCalls:
@@ -155,13 +159,12 @@ class RecentCalls:
         ):
             charges.popleft()
         numbers = charges[0].first_number, charge.first_number
-        if repeats := add_call_ids(self._table, charge.batch.call_ids, *numbers):
-            self._link_repeats(charge, list_query_indexes(repeats))
+        if count := add_call_ids(self._table, charge.batch.call_ids, *numbers):
+            self._link_repeats(charge, self._table["repeats"][0, :count].tolist())
 
-    def _link_repeats(self, charge: Charge, indexes: list[int]) -> None:
+    def _link_repeats(self, charge: Charge, repeats: list[tuple[int, int]]) -> None:
         repeat_indexes = []
-        for index in indexes:
-            number = self._table["repeated_numbers"].item(0, index)
+        for index, number in repeats:
             position = bisect_right(self._charges, number, key=attrgetter("first_number"))
             earlier = self._charges[position - 1]
             earlier_index = number - earlier.first_number

@@ -5,7 +5,6 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
-from itertools import islice
 from pathlib import Path
 
 from fedanswer.common.protocol.fanout import BATCH_KEY_TIME
@@ -16,12 +15,15 @@ from fedanswer.common.protocol.grades import (
     create_query_id,
 )
 from fedanswer.member.index.types import FindingFlag, decode_findings
-from fedanswer.member.silo.record_log import list_log_files, parse_records, select_file_names
-from fedanswer.member.silo.release.log import MAX_WRITE_OFFSET_S, ReleaseRecord, decode_record
+from fedanswer.member.silo.record_log import (
+    list_log_files,
+    read_enclosing_record,
+    select_file_names,
+)
+from fedanswer.member.silo.release.log import MAX_WRITE_OFFSET_S, ReleaseRecord, decode_records
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory
 
 _REFERENCE_LENGTH = 2 * (BATCH_KEY_BYTES + 2)
-_MAX_RECORD_BYTES = 128 * 1024
 
 
 def resolve_finding_references(
@@ -50,42 +52,39 @@ def resolve_finding_references(
 def _find_records(
     directory: Path, copy: CopyDirectory, batch_keys: set[bytes]
 ) -> Iterator[ReleaseRecord]:
-    """Yield the record of each of `batch_keys`. Read `copy` only for those that the log lacks."""
+    """Yield the records of each of `batch_keys`. Read `copy` only for those that the log lacks.
+
+    A section that was sent again has several, oldest first. Its root may have used any reply.
+    """
     names, missing_keys = [path.name for path in list_log_files(directory)], []
     for key in batch_keys:
-        records = (_search_file(directory / name, key) for name in _select_files(names, key))
-        if record := next(filter(None, records), None):
-            yield record
-        else:
+        paths = [directory / name for name in _select_files(names, key)]
+        if not (records := [record for path in paths for record in _search_file(path, key)]):
             missing_keys.append(key)
+        yield from records
     parts = copy.list_parts() if missing_keys else {}
     read_content = lru_cache(2)(lambda name: copy.read_content(name, parts[name]))
     for key in sorted(missing_keys, key=BATCH_KEY_TIME.unpack_from):
-        records = (_search_content(read_content(name), key) for name in _select_files(parts, key))
-        yield from islice(filter(None, records), 1)
+        for name in _select_files(parts, key):
+            yield from _search_content(read_content(name), key)
 
 
-def _select_files(names: Iterable[str], batch_key: bytes) -> Iterator[str]:
+def _select_files(names: Iterable[str], batch_key: bytes) -> list[str]:
     [time_s] = BATCH_KEY_TIME.unpack_from(batch_key)
-    return select_file_names(names, time_s - MAX_WRITE_OFFSET_S, time_s + MAX_WRITE_OFFSET_S)
+    bounds_s = time_s - MAX_WRITE_OFFSET_S, time_s + MAX_WRITE_OFFSET_S
+    return sorted(select_file_names(names, *bounds_s))
 
 
-def _search_file(path: Path, batch_key: bytes) -> ReleaseRecord | None:
+def _search_file(path: Path, batch_key: bytes) -> list[ReleaseRecord]:
     if not path.stat().st_size:
-        return None
+        return []
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
-        return _search_content(content, batch_key)
+        return list(_search_content(content, batch_key))
 
 
-def _search_content(content: bytes | mmap.mmap, batch_key: bytes) -> ReleaseRecord | None:
-    """Search a file's bytes for the random `batch_key`, and decode only the records around it.
-
-    The last record counts, because a batch is sent again only if its first reply was lost.
-    """
-    offset = len(content)
-    while (offset := content.rfind(batch_key, 0, offset)) >= 0:
-        window = content[max(offset - _MAX_RECORD_BYTES, 0) : offset + _MAX_RECORD_BYTES]
-        payloads = (each for each in parse_records(window) if each and batch_key in each)
-        if records := [r for r in map(decode_record, payloads) if r.batch_key == batch_key]:
-            return records[-1]
-    return None
+def _search_content(content: bytes | mmap.mmap, batch_key: bytes) -> Iterator[ReleaseRecord]:
+    """Search a file's bytes for the random `batch_key`, and decode only the records with it."""
+    offset = -1
+    while (offset := content.find(batch_key, offset + 1)) >= 0:
+        if payload := read_enclosing_record(content, offset):
+            yield from (each for each in decode_records(payload) if each.batch_key == batch_key)

@@ -1,8 +1,10 @@
 """The member's record of who asked, why, which documents were found, and for which measurement."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
+from itertools import chain
 from pathlib import Path
 from typing import Literal
 
@@ -11,9 +13,15 @@ import msgspec
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
+from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S, Section
 from fedanswer.common.protocol.grades import REFERENCE_BYTES, create_query_id
-from fedanswer.member.index.types import NO_SUBJECT, Finding, FindingFlag, decode_findings
+from fedanswer.member.index.types import (
+    FINDING_BYTES,
+    NO_SUBJECT,
+    Finding,
+    FindingFlag,
+    decode_findings,
+)
 from fedanswer.member.silo.ledger.entries import LogAnchor
 from fedanswer.member.silo.record_log import (
     list_log_files,
@@ -21,6 +29,7 @@ from fedanswer.member.silo.record_log import (
     parse_records,
     select_file_names,
 )
+from fedanswer.member.silo.release.batches import locate_sections
 from fedanswer.member.silo.release_chain import GAP_PREFIX, create_empty_anchor, extend_anchor
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory
 
@@ -30,7 +39,7 @@ _CITED, _SKIPPED = FindingFlag.CITED.value, FindingFlag.SKIPPED.value
 
 
 class _RecordHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     timestamp_s: float
     policy_version: int
     measurement: str
@@ -47,11 +56,21 @@ class _Format1Record(_RecordHeader, frozen=True, gc=False):
 
 
 class ReleaseRecord(_RecordHeader, frozen=True, gc=False):
-    """One batch, durable before its reply is sent."""
+    """One root's batch, whose code has `measurement`. This is also format 2."""
 
     batch_key: bytes
     findings: bytes  # See `decode_findings`.
     waived_indexes: bytes  # The queries that repeat a charged call, and so cost nothing.
+    leaf_measurement: str = ""  # Empty before format 3.
+
+
+class BatchRecord(_RecordHeader, frozen=True, gc=False):
+    """Format 3: a leaf's batch, durable before its reply is sent. `measurement` is the leaf's."""
+
+    sections: list[Section]
+    findings: bytes
+    waived_indexes: bytes
+    root_measurements: dict[bytes, str]  # By `root_key`, where they differ from the leaf's.
 
 
 class Release(msgspec.Struct, frozen=True, gc=False):
@@ -73,13 +92,41 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     skipped: list[str]
     is_waived: bool
     query_id: str
+    leaf_measurement: str
 
 
-def decode_record(payload: bytes) -> ReleaseRecord:
-    """Return the record of either format. One of format 1 has an empty `batch_key`."""
-    if decode_message(payload, _RecordHeader).format_version > 1:
-        return decode_message(payload, ReleaseRecord)
-    old = decode_message(payload, _Format1Record)
+def decode_records(payload: bytes) -> list[ReleaseRecord]:
+    """Return a record for each section. One of format 1 has an empty `batch_key`."""
+    format_version = decode_message(payload, _RecordHeader).format_version
+    if format_version == 1:
+        return [_convert_format_1(decode_message(payload, _Format1Record))]
+    if format_version == 2:
+        return [decode_message(payload, ReleaseRecord)]
+    batch = decode_message(payload, BatchRecord)
+    return [_extract_section(batch, *each) for each in locate_sections(batch.sections)]
+
+
+def _extract_section(batch: BatchRecord, section: Section, indexes: range) -> ReleaseRecord:
+    start, stop, query_indexes = indexes.start, indexes.stop, batch.findings[::FINDING_BYTES]
+    first, last = (FINDING_BYTES * bisect_left(query_indexes, bound) for bound in (start, stop))
+    findings = bytearray(batch.findings[first:last])
+    findings[::FINDING_BYTES] = [index - start for index in findings[::FINDING_BYTES]]
+    return ReleaseRecord(
+        format_version=batch.format_version,
+        timestamp_s=batch.timestamp_s,
+        policy_version=batch.policy_version,
+        measurement=batch.root_measurements.get(section.root_key, batch.measurement),
+        askers=batch.askers[start:stop],
+        purposes=batch.purposes[start:stop],
+        outcomes=batch.outcomes[start:stop],
+        batch_key=section.batch_key,
+        findings=bytes(findings),
+        waived_indexes=bytes(index - start for index in batch.waived_indexes if index in indexes),
+        leaf_measurement=batch.measurement,
+    )
+
+
+def _convert_format_1(old: _Format1Record) -> ReleaseRecord:
     top_k = len(old.kinds) // len(old.askers)
     findings = b"".join(
         bytes([slot // top_k, NO_SUBJECT, _CITED])
@@ -132,8 +179,8 @@ def read_releases(
         problem, intact = max(results, key=lambda result: (len(result[1]), not result[0]))
         if problem:
             problems[name] = problem
-        for payload in intact:
-            if start_s <= (record := decode_record(payload)).timestamp_s < end_s:
+        for record in chain.from_iterable(map(decode_records, intact)):
+            if start_s <= record.timestamp_s < end_s:
                 yield from _expand_record(record)
     if problems:
         listed = "; ".join(f"{name} {problem}" for name, problem in sorted(problems.items()))
@@ -150,8 +197,8 @@ def read_last_records(directory: Path, interval_s: float) -> Iterator[ReleaseRec
     """Yield the records of the log's last `interval_s`, newest first."""
     start_s = None
     for path in reversed(list_log_files(directory)):
-        for payload in filter(None, reversed(list(parse_records(path.read_bytes())))):
-            record = decode_record(payload)
+        payloads = filter(None, reversed(list(parse_records(path.read_bytes()))))
+        for record in chain.from_iterable(map(decode_records, payloads)):
             if start_s is None:
                 start_s = record.timestamp_s - interval_s
             if record.timestamp_s < start_s:
@@ -180,4 +227,5 @@ def _expand_record(record: ReleaseRecord) -> Iterator[Release]:
             skipped=sorted({f.reference.hex() for f in findings[index] if f.flags == _SKIPPED}),
             is_waived=index in record.waived_indexes,
             query_id=create_query_id(record.batch_key, index).hex() if record.batch_key else "",
+            leaf_measurement=record.leaf_measurement,
         )

@@ -10,7 +10,7 @@ from fedanswer.common.protocol.grades import CALL_ID_BYTES, PageState
 from fedanswer.common.protocol.pages import PAGE_TOKEN_BYTES, create_page_token
 from fedanswer.member.index.kernels.findings import EMPTY_DIGEST
 from fedanswer.member.index.search import Search
-from fedanswer.member.silo.release.batches import ReceivedBatch
+from fedanswer.member.silo.release.batches import ReceivedBatch, locate_sections
 
 CAPACITY = 2**20  # Queries. Each takes 17 bytes.
 
@@ -56,7 +56,9 @@ class PageHistory:
             self._end = end = start + len(keys)
             self._keys[start:end] = keys
             self._digests[start:end] = search.get_field("page_digests")
-            self._tokens[start:end] = int.from_bytes(create_page_token(batch.batch_key))
+            for section, indexes in locate_sections(batch.sections):
+                token = int.from_bytes(create_page_token(section.batch_key))
+                self._tokens[start + indexes.start : start + indexes.stop] = token
             self._is_closed[start:end] = False
             for index in closed_indexes:
                 self._is_closed[start + index] = True

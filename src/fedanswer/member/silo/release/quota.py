@@ -20,8 +20,10 @@ import msgspec
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SECONDS_PER_DAY
+from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.member.index.kernels.accounts import (
+    DUE,
+    EXHAUSTED,
     INVESTIGATOR_TEMPLATE,
     MEMBER_TEMPLATE,
     OVERFLOW_TEMPLATE,
@@ -129,10 +131,6 @@ def _halve_block(block: int) -> int:
     return (block + 1) // 2
 
 
-def list_query_indexes(bitmap: int) -> list[int]:
-    return [index for index in range(MAX_BATCH_QUERIES) if bitmap >> index & 1]
-
-
 @dataclass(slots=True)
 class Admission:
     """An admitted batch, with an element of each array for each query."""
@@ -220,7 +218,7 @@ class Quota:
                 self._unnamed_days[day_number] = day
             admission = Admission(day_number, day, rows, max_counts, {}, {})
             if exhausted:
-                _refuse_queries(admission, exhausted)
+                _refuse_queries(admission)
         return admission
 
     def charge_batch(
@@ -239,12 +237,12 @@ class Quota:
                 counts[index] = 0
                 optional_counts[index : index + 1] = 0
             admission.charged_counts, admission.sequence = counts, self._sequence
-            exhausted, due = charge_accounts(
-                day.counts, rows, admission.max_counts, counts, optional_counts
+            flags = charge_accounts(
+                day.counts, rows, admission.max_counts, counts, optional_counts, day.flags
             )
-            if exhausted:
-                _refuse_queries(admission, exhausted)
-            for index in list_query_indexes(due) if due else ():
+            if flags & EXHAUSTED:
+                _refuse_queries(admission)
+            for index in day.list_flagged_queries(DUE, len(rows)) if flags & DUE else ():
                 for row in filter(day.is_due, day.list_levels(rows[index])):
                     self._due.setdefault(admission.day_number, set()).add(row)
                     admission.required_counts[row] = day.counts["planned_count"].item(row)
@@ -402,8 +400,8 @@ class Quota:
         return Reservation(self._boot_key, day_number, *blocks, records, final_count, self._budget)
 
 
-def _refuse_queries(admission: Admission, bitmap: int) -> None:
-    for index in list_query_indexes(bitmap):
+def _refuse_queries(admission: Admission) -> None:
+    for index in admission.day.list_flagged_queries(EXHAUSTED, len(admission.rows)):
         max_count = admission.max_counts.item(index)
         refusal = admission.day.get_refusal(admission.rows[index], max_count)
         admission.refusals.setdefault(index, refusal)  # A block takes precedence.

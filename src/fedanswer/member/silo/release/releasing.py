@@ -17,20 +17,21 @@ import resource
 import time
 from bisect import bisect_left
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from fedanswer.common.logs import log_error
 from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
+from fedanswer.common.protocol.fanout import OWN_ROOT_KEY, REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.grades import SiloFlag
 from fedanswer.member.index.search import Search
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release.batch_queue import BatchQueue
-from fedanswer.member.silo.release.batches import ReceivedBatch
+from fedanswer.member.silo.release.batches import ReceivedBatch, locate_sections
 from fedanswer.member.silo.release.budgets import Budgets
 from fedanswer.member.silo.release.calls import Charge
 from fedanswer.member.silo.release.gate import Gate
@@ -41,7 +42,7 @@ from fedanswer.member.silo.release.inline_budget import (
     estimate_reading_work,
     estimate_work,
 )
-from fedanswer.member.silo.release.log import ReleaseRecord
+from fedanswer.member.silo.release.log import BatchRecord
 from fedanswer.member.silo.release.page_history import PageHistory
 from fedanswer.member.silo.release.run_clock import RunClock
 from fedanswer.member.storage.collection import Collection
@@ -59,10 +60,18 @@ STAGES = ("arrival", "queue", "search", "reservation", "release", "total")
 DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
 
 
-@dataclass(slots=True, eq=False)
-class _Job:
+class Recipient(NamedTuple):
+    """A verified aggregator. A veto or revocation of `measurement` closes `link` at once."""
+
     link: Link
     measurement: str
+
+
+@dataclass(slots=True, eq=False)
+class _Job:
+    link: Link  # To the leaf.
+    measurement: str
+    roots: list[Recipient | None]  # Of each section, or None if it is not verified.
     batch: ReceivedBatch
     search: Search
     deadline_s: float
@@ -72,9 +81,19 @@ class _Job:
     stage_start_s: float
     is_acknowledged: bool = False
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
-    record: bytes = b""  # The ReleaseRecord, once the reply is charged.
+    record: bytes = b""  # The BatchRecord, once the reply is charged.
     work: int = 0
     outcome: Outcome | None = None  # None after its turn if it waits for a top-up.
+
+
+def _list_unverified_queries(job: _Job) -> dict[int, Outcome]:
+    """Return the outcome of each query whose root may not receive a result now."""
+    refusals: dict[int, Outcome] = {}
+    if not all(root and root.link.is_open for root in job.roots):
+        for root, (_, indexes) in zip(job.roots, locate_sections(job.batch.sections), strict=True):
+            if not (root and root.link.is_open):
+                refusals |= dict.fromkeys(indexes, Outcome.POLICY_MISMATCH)
+    return refusals
 
 
 def _sleep_until(monotonic_s: float) -> None:
@@ -122,9 +141,14 @@ class Releaser:
         return len(self._jobs)
 
     def handle_batch(
-        self, link: Link, measurement: str, batch: ReceivedBatch, search: Search
+        self,
+        leaf: Recipient,
+        roots: Mapping[bytes, Recipient],
+        batch: ReceivedBatch,
+        search: Search,
     ) -> None:
-        now_s, monotonic_s = time.time(), time.monotonic()
+        """Answer `leaf`, with results only for the sections of `roots`, which are by `root_key`."""
+        link, now_s, monotonic_s = leaf.link, time.time(), time.monotonic()
         if rejection := self._gate.find_rejection(batch, now_s, monotonic_s):
             return self._send_blank_reply(link, batch, search, rejection)
         deadline_s = self._gate.get_deadline(batch, now_s, monotonic_s)
@@ -138,7 +162,8 @@ class Releaser:
         column_count = search.get_parameter("term_count") + search.get_parameter("subject_count")
         job = _Job(
             link,
-            measurement,
+            leaf.measurement,
+            [leaf if s.root_key == OWN_ROOT_KEY else roots.get(s.root_key) for s in batch.sections],
             batch,
             search,
             deadline_s,
@@ -240,6 +265,8 @@ class Releaser:
                 result = Outcome.POLICY_MISMATCH
             self._jobs.discard(job)
             if result is Outcome.CONTRIBUTED:
+                if refusals := _list_unverified_queries(job):  # A veto may follow the log's write.
+                    job.search.clear_queries(refusals)
                 self.query_counts["searched"] += job.search.query_count
                 job.link.send(FanoutKind.REPLY, job.search.encode_reply(job.batch.batch_id))
             else:
@@ -346,29 +373,37 @@ class Releaser:
             job.search.get_field("silo_flags")[...] |= SiloFlag.STALE.value
 
     def _refuse_blocked_queries(self, job: _Job) -> list[int]:
-        """Refuse the queries of blocked members, and return their indexes."""
-        members = self._gate.blocked_members
-        askers = job.batch.list_askers() if members else ()
-        indexes = [i for i, asker in enumerate(askers) if asker.partition("/")[0] in members]
-        job.charge.refusals.update(dict.fromkeys(indexes, Outcome.BLOCKED))
-        return indexes
+        """Refuse the queries of unverified roots and blocked members, and return their indexes."""
+        if refusals := _list_unverified_queries(job):  # Their calls may come through another root.
+            job.charge.refund_queries(list(refusals))
+        if members := self._gate.blocked_members:
+            for index, asker in enumerate(job.charge.askers):
+                if asker.partition("/")[0] in members:
+                    refusals.setdefault(index, Outcome.BLOCKED)
+        job.charge.refusals.update(refusals)
+        return list(refusals)
 
     def _charge_reply(self, job: _Job) -> None:
         batch, search = job.batch, job.search
         if refusals := self.quota.charge_findings(job.charge, search, time.monotonic()):
             search.clear_queries(refusals)
         self._page_history.add_pages(batch, search, job.charge.repeat_indexes)
-        record = ReleaseRecord(
-            format_version=2,
+        record = BatchRecord(
+            format_version=3,
             timestamp_s=batch.timestamp_s,
             policy_version=batch.policy_version,
             measurement=job.measurement,
             askers=batch.askers,  # type: ignore[arg-type]
             purposes=batch.purposes,  # type: ignore[arg-type]
             outcomes=bytes(search.copy_bytes("outcomes", "query_count")),
-            batch_key=batch.batch_key,
+            sections=batch.sections,
             findings=bytes(search.copy_findings()),
             waived_indexes=job.charge.waived_indexes,
+            root_measurements={
+                section.root_key: root.measurement if root else ""
+                for section, root in zip(batch.sections, job.roots, strict=True)
+                if not root or root.measurement != job.measurement
+            },
         )
         job.record = encode_message(record)
 
@@ -376,7 +411,7 @@ class Releaser:
         """Log `jobs` with one write, or change their outcomes."""
         logged_jobs = []
         for job in jobs:
-            if job.link.closed.is_set():
+            if not job.link.is_open:
                 job.outcome = Outcome.EXPIRED
             elif self._gate.is_paused:
                 job.outcome = Outcome.PAUSED
