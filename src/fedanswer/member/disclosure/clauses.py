@@ -9,6 +9,7 @@ from itertools import pairwise
 
 from fedanswer.member.disclosure.fragments import find_restricted_fragments
 from fedanswer.member.disclosure.topics import ScoredSentence, ScoredText, score_text
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.text.scanning import encode_label_kinds, scan_text
 
 MIN_SENTENCE_WORDS = 40
@@ -74,7 +75,7 @@ def divide_sentences(scored: ScoredText, max_prior: int) -> ScoredText:
 def _is_unpunctuated(text: str, sentence: ScoredSentence, min_word_count: int) -> bool:
     start, end = sentence.start, sentence.end
     word_count = text.count(" ", start, end) + 1
-    is_written = text[start].isupper() and text[end - 1] in ".!?"
+    is_written = text[start].isupper() and text[end - 1] in SENTENCE_MARKS
     if word_count < (MAX_WRITTEN_WORDS if is_written else min_word_count):
         return False
     return text.count(", ", start, end) <= MAX_COMMA_SHARE * word_count

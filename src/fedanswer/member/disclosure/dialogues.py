@@ -12,6 +12,7 @@ from typing import NamedTuple
 from fedanswer.member.disclosure.sentences import split_sentences
 from fedanswer.member.disclosure.turns import Turn, find_loose_turns, find_turns, is_given_name
 from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.labels.phrases import get_phrase_kind
 from fedanswer.member.text.lexicon import NUMBER_WORDS
 from fedanswer.member.text.scanning import Scan, encode_label_kinds, scan_text
@@ -95,7 +96,8 @@ _LONE_VALUE = re.compile(
 _REPLY_END = r"(?=(?:,? (?:thanks|thank you|I think|I believe))?(?:[.!;]*(?:\n|\Z)|[.!;]+ ))"
 # The rest of the request, at most one more sentence, and a sentence that is only a value.
 _NEXT_REPLY = re.compile(
-    r"(?i)[^.?!;\n\d]{0,40}[.?!;\n]+\s?(?:[^.?!;\n\d]{1,60}[.!;\n]+\s?)??"
+    rf"(?i)[^{SENTENCE_MARKS};\n\d]{{0,40}}[{SENTENCE_MARKS};\n]+\s?"
+    rf"(?:[^{SENTENCE_MARKS};\n\d]{{1,60}}[.!;\n]+\s?)??"
     # A table's cells may have lost their separator.
     rf"(?:(?<=\n)(?:caller|customer|member) (?=(?:{_FILLERS}|it's|I)\b))?"
     rf"{_OPENING}(?P<usage>{_USAGE} )?"

@@ -13,6 +13,7 @@ from fedanswer.member.disclosure.concepts import ORDINARY, TOPICS, encode_concep
 from fedanswer.member.disclosure.form_numbers import find_form_numbers
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence, score_text
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 
 FRAGMENT_WORD_COUNTS = (4, 6, 8, 10, 12, 15)
 # The best of many fragments is high by chance, the more so where every clause is about the bank.
@@ -45,7 +46,7 @@ def find_restricted_fragments(text: str, sentence: ScoredSentence) -> Iterator[F
     for match in find_form_numbers(text[sentence.start : sentence.end]):
         yield MAX_SCORE, sentence.start + match.start(), sentence.start + match.end()
     matches = list(_CHUNK.finditer(text, sentence.start, sentence.end))
-    words = [match[0].rstrip(".!?") for match in matches]
+    words = [match[0].rstrip(SENTENCE_MARKS) for match in matches]
     min_score = MIN_NARRATIVE_SCORE if sentence.prior < 0 else MIN_NOTE_SCORE
     firsts = [index for index, word in enumerate(words) if _may_start_statement(word)]
     for offset in range(0, len(firsts), _BATCH_SIZE):

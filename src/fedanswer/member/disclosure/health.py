@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fedanswer.member.disclosure.lexicon import Lexicon, fold_text
 from fedanswer.member.disclosure.organization_names import NAME_END
+from fedanswer.member.disclosure.sentences import get_sentence_sides
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.names.frequencies import get_frequencies
@@ -81,8 +82,7 @@ def _is_in_organization(text: str, start: int, end: int) -> bool:
         return False
     if not (name := NAME_END.match(text, end) or _ORGANIZATION_END.match(text, end)):
         return False
-    before = text[max(0, start - _MAX_SENTENCE_DISTANCE) : start].rpartition(". ")[2]
-    after = text[name.end() : name.end() + _MAX_SENTENCE_DISTANCE].partition(". ")[0]
+    before, after = get_sentence_sides(text, start, name.end(), _MAX_SENTENCE_DISTANCE)
     return not (_CARE.search(before) or _CARE.search(after))
 
 

@@ -12,6 +12,7 @@ from fedanswer.member.disclosure.dialogues import REPLY_MARK
 from fedanswer.member.disclosure.shapes import Mask, MaskRule, canonicalize_value
 from fedanswer.member.disclosure.turns import is_given_name
 from fedanswer.member.disclosure.whole_values import list_whole_terms
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.labels.phrases import get_heading_kind
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, NUMBER_WORDS, parse_words
@@ -210,7 +211,7 @@ LABEL_KINDS = encode_label_kinds(*[kind for rule in _RULES for kind in rule.kind
 
 # A password's label ends with its clause, at another value's label, or at a proper noun.
 _NEARBY_TOKEN = (
-    r"[.?!;]\s|\n|\b(?i:and|but|then|by|via|on|at)\b"
+    rf"[{SENTENCE_MARKS};]\s|\n|\b(?i:and|but|then|by|via|on|at)\b"
     rf"|{_OTHER_LABEL}|\bfor \S{{1,40}}(?=: | is )|{_PASSWORD}|\b[A-Z][a-z]+\b"
 )
 _BEFORE_LABEL = (

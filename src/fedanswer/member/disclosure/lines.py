@@ -6,6 +6,7 @@ from itertools import pairwise
 from fedanswer.member.disclosure.concepts import TOPICAL, TOPICS
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.turns import is_speaker, match_turn
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.lexicon import FUNCTION_WORDS
 
@@ -95,7 +96,11 @@ def _starts_item(line: str) -> bool:
 
 def _is_wrapped(previous: str, line: str, is_new_paragraph: bool) -> bool:
     """Return whether `line` continues the sentence at the end of `previous`."""
-    if previous[-1] in ".!?" or _starts_item(line) or _NEGATIVE_AMOUNT.search(previous[-8:]):
+    if (
+        previous[-1] in SENTENCE_MARKS
+        or _starts_item(line)
+        or _NEGATIVE_AMOUNT.search(previous[-8:])
+    ):
         return False
     if _ASSIGNMENT.match(line) and _ASSIGNMENT.match(previous):
         return False

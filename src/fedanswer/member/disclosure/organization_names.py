@@ -23,6 +23,8 @@ _NAME_WORD = re.compile(
 )
 _INITIALED_NAME = re.compile(r"(?:[A-Z]-?\d|\d-?[A-Z]) [A-Z][a-z]")  # "A1 Paving"
 _PREVIOUS_WORDS = re.compile(r"(?<![\w.])(?:[A-Z][A-Za-z]+ ){1,3}\Z")
+_PREVIOUS_NOUN = re.compile(r"\b(?!code|pin|token|number)[a-z]{4,16} \Z")
+_MAX_SHORT_DIGITS = 2
 _NEXT_WORD = re.compile(r" [A-Z][A-Za-z]")
 
 
@@ -42,7 +44,10 @@ def list_name_starts(text: str, start: int, end: int) -> list[int]:
         return []
     is_number = text[start:end].isdigit()
     starts = [] if is_number and not _NEXT_WORD.match(text, end) else [start]
-    previous = _PREVIOUS_WORDS.search(text, max(0, start - MAX_NAME_LENGTH), start)
+    window = max(0, start - MAX_NAME_LENGTH), start
+    previous = _PREVIOUS_WORDS.search(text, *window)
+    if not previous and is_number and end - start <= _MAX_SHORT_DIGITS:
+        previous = _PREVIOUS_NOUN.search(text, *window)  # "paid studio 54"
     for word in reversed(previous[0].split() if previous else []):
         if not get_frequencies(word.lower()).is_ordinary:
             break

@@ -29,7 +29,7 @@ from fedanswer.member.disclosure.withholding import withhold_sentences
 from fedanswer.member.text.scanning import Scan, scan_text
 
 _BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
-_WORD = re.compile(r"(?=.*[A-Za-z])[^@: ]+")
+_USER_NAME = re.compile(r"(?=.*[A-Za-z])[^@: ]+")
 
 MaskedKind = Literal["card", "tax_id", "identity_document", "secret", "unlabelled_value"]
 
@@ -159,8 +159,8 @@ def find_redactions(
 
 def _may_be_sent(text: str, mask: Mask) -> bool:
     """A question does not send a user name in a password's position, which would show it."""
-    is_word = _WORD.fullmatch(text, mask.start, mask.end)
-    return mask.rule == "secret" and bool(mask.terms) and not is_word
+    is_user_name = _USER_NAME.fullmatch(text, mask.start, mask.end)
+    return mask.rule == "secret" and bool(mask.terms) and not is_user_name
 
 
 def _normalize_document(document: Document) -> str:

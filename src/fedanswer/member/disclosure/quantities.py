@@ -5,6 +5,7 @@ A number that is none of these could be a secret, however short it is.
 
 import re
 
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.labels.phrases import get_label_words, read_phrases
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.names.word_classes import WordClass, get_word_classes
@@ -16,7 +17,8 @@ MAX_MODIFIER_COUNT = 3
 UNITS = "|".join(read_phrases("shareable.toml")["words"]["unit"])
 _MONTHS = "|".join(MONTHS)
 _PREVIOUS_WORD = re.compile(
-    r"(?:(?P<opening>\A|[.!?:;\n\"(] ?)|[\W_])(?P<word>[A-Za-z]+)(?P<gap>[ =]|[,:] | \()\Z"
+    rf"(?:(?P<opening>\A|[{SENTENCE_MARKS}:;\n\"(] ?)|[\W_])"
+    r"(?P<word>[A-Za-z]+)(?P<gap>[ =]|[,:] | \()\Z"
 )
 _NEXT_WORDS = re.compile(rf"\+?(?: [A-Za-z][A-Za-z-]*){{1,{MAX_MODIFIER_COUNT + 1}}}")
 # The rest of a range or a ratio: "10 or 12 wires", "12 of 15 wires".

@@ -6,6 +6,7 @@ from fedanswer.member.disclosure.concepts import TOPICAL, encode_concepts
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence
 from fedanswer.member.disclosure.turns import match_turn
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 
 # In a text with a withheld sentence, these scores suffice: anywhere, and directly beside it.
 CONTEXT_SCORE = -100
@@ -41,7 +42,7 @@ _OPEN_END = re.compile(
 )
 _CAPTION_TIMES = re.compile(r"\n[\d:.,]+ --> ")
 _CAPTION_LINE = re.compile(r"[\d:.,>\[\] -]+")
-_COMPLETE_END = re.compile(r"""[.!?]["')\]]*\Z""")
+_COMPLETE_END = re.compile(rf"""[{SENTENCE_MARKS}]["')\]]*\Z""")
 
 
 def add_references(

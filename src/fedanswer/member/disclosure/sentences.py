@@ -14,6 +14,7 @@ from fedanswer.member.disclosure.classifier.layout import (
     Workspace,
 )
 from fedanswer.member.disclosure.vocabulary import build_lexicon, build_spellings
+from fedanswer.member.labels import boundaries
 from fedanswer.member.native.library import NativeLibrary, hash_sources
 from fedanswer.member.native.memory import Memory, ThreadMemory
 from fedanswer.member.text import layout
@@ -28,7 +29,7 @@ _DIRECTORY = Path(__file__).parent
 SOURCES = [
     *_DIRECTORY.glob("classifier/*.py"),
     *(_DIRECTORY / name for name in ("concepts.py", "concepts.toml", "vocabulary.py")),
-    *(Path(str(module.__file__)) for module in (characters, layout)),
+    *(Path(str(module.__file__)) for module in (boundaries, characters, layout)),
 ]
 CLASSIFIER = NativeLibrary(
     [entry_points.split_text, entry_points.extract_features, entry_points.score_text], SOURCES
@@ -77,6 +78,16 @@ def split_sentences(text: str) -> Spans:
     memory = _reserve_memory(len(text))
     run_classifier(memory.workspace, entry_points.split_text, text)
     return list_spans(copy_sentences(memory), SENTENCE_FIELDS.index("marker_start"))
+
+
+def get_sentence_sides(text: str, start: int, end: int, max_length: int) -> tuple[str, str]:
+    """Return up to `max_length` characters of the sentence on each side of `text[start:end]`."""
+    before, after = text[max(0, start - max_length) : start], text[end : end + max_length]
+    spans = split_sentences(before + text[start:end] + after)
+    first = max((each for each, _ in spans if each <= len(before)), default=0)
+    offset = len(before) + end - start
+    last = min((each for _, each in spans if each >= offset), default=offset)
+    return before[first:], after[: last - offset]
 
 
 def extract_features(text: str) -> tuple[int, list[int]]:

@@ -6,6 +6,7 @@ from typing import Literal
 
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
 from fedanswer.member.disclosure.quantities import is_count, is_stated_value
+from fedanswer.member.disclosure.sentences import get_sentence_sides
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.labels.phrases import read_phrases, split_heading
@@ -127,7 +128,6 @@ _BARE_AMOUNT = re.compile(
     r"(?i)\d{1,3},\d{3}|\d\d?\.\d\d?|(?!.*(?:dollar|euro|cent|buck))[a-z, -]+"
 )
 _MONEY_WORDS = frozenset(_TABLES["labels"]["amount"] + _TABLES["words"]["money"])
-_SENTENCE_END = re.compile(r"[.!?] (?=[A-Z])|\n")
 _ZIP_CODE = re.compile(r"\d{5}(?:-\d{4})?")
 
 
@@ -174,8 +174,7 @@ def is_evident_amount(text: str, start: int, end: int) -> bool:
 
 def is_money(text: str, start: int, end: int) -> bool:
     """Return whether the sentence around `text[start:end]` has a word for money."""
-    before = _SENTENCE_END.split(text[max(0, start - MAX_PAYMENT_DISTANCE) : start])[-1]
-    after = _SENTENCE_END.split(text[end : end + MAX_PAYMENT_DISTANCE])[0]
+    before, after = get_sentence_sides(text, start, end, MAX_PAYMENT_DISTANCE)
     words = LETTER_RUN.findall(f"{before} {after}".lower().replace("w/d", "wd"))
     return "$" in before + after or not _MONEY_WORDS.isdisjoint(words)
 

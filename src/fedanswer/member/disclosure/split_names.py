@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.views import Edit
-from fedanswer.member.labels.boundaries import LETTER_WORD
+from fedanswer.member.labels.boundaries import LETTER_RUN, LETTER_WORD
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_words
 from fedanswer.member.text.qualifiers import list_party_words
 
@@ -35,10 +35,10 @@ _LABEL = re.compile(
     r"(?:\\*[\"']? ?[:=>] ?\\*[\"']?|(?:,? please)?\?\s(?:[\w ]{1,24}: )?"
     r"(?i:(?:sure|yes|yeah|ok|okay|um|uh|it's|it is)[,.]? )*)"
 )
-_WORD = LETTER_WORD.pattern
 # Further words count only up to a delimiter, since they may otherwise be the next field's label.
 _VALUE = re.compile(
-    rf"(?:{_WORD}(?: {_WORD}){{0,3}}(?=[.,;|<\"'\\\n]| \[|\s*\Z)|{_WORD})(?![\w:=/@]|[.'-]\w)"
+    rf"(?:{LETTER_WORD.pattern}(?: {LETTER_WORD.pattern}){{0,3}}(?=[.,;|<\"'\\\n]| \[|\s*\Z)"
+    rf"|{LETTER_WORD.pattern})(?![\w:=/@]|[.'-]\w)"
 )
 # All the words before a label say whose it is, except those of a plain request.
 _OWNER = re.compile(r"[A-Za-z' _]*\Z")
@@ -76,7 +76,7 @@ def _find_parts(text: str) -> Iterator[_Part]:
     labels, end = list(_LABEL.finditer(text)), 0
     for label, following in zip(labels, [*labels[1:], None], strict=False):
         before = _OWNER.findall(text, max(end, label.start() - MAX_OWNER_LENGTH), label.start())[0]
-        owner = " ".join(w for w in re.findall("[a-z]+", before.lower()) if w not in _REQUEST_WORDS)
+        owner = " ".join(w for w in LETTER_RUN.findall(before.lower()) if w not in _REQUEST_WORDS)
         value = _VALUE.match(text, label.end(), following.start() if following else len(text))
         words = value[0].split() if value else []
         is_prose = len(words) > 1 and not FUNCTION_WORDS.isdisjoint(words)

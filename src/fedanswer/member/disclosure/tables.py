@@ -40,8 +40,8 @@ _SENSITIVE_KINDS = frozenset(
 _OWNERS = ("applicant", "beneficiary", "client", "customer", "member", "payee", "suspect", "victim")
 _PADDING = "  "
 _DELIMITERS = ("|", "\u2502", "\t", ";", ",", _PADDING)
-_WORD = r"[^\s|\u2502;,]{1,64}"
-_SHORT_CELL = rf"{_WORD}(?: {_WORD}){{0,{MAX_HEADING_WORDS - 1}}}"
+_CELL_TOKEN = r"[^\s|\u2502;,]{1,64}"
+_SHORT_CELL = rf"{_CELL_TOKEN}(?: {_CELL_TOKEN}){{0,{MAX_HEADING_WORDS - 1}}}"
 # A table's first line starts with a short cell. Where a space follows each comma, all are short.
 _TABLE_START = re.compile(
     rf"[\s|\u2502;,]*(?=({_SHORT_CELL}))\1"

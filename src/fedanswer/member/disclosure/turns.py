@@ -4,6 +4,7 @@ import re
 from functools import lru_cache
 from typing import NamedTuple
 
+from fedanswer.member.labels.boundaries import LETTER_RUN, SENTENCE_MARKS
 from fedanswer.member.labels.phrases import get_heading_kind
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.lexicon import parse_words
@@ -60,7 +61,7 @@ _NUMBERED_SPEAKER = re.compile(
 )
 _NEXT_CAPTION = re.compile(rf"(?:\d{{1,5}}\n)?(?:{_TIME}|{_CAPTION_TIME})")
 _NUMBER_LINE = re.compile(r"\d+\n")
-_BOUNDARY = re.compile(r"\n|\. |\? |! |\[(?<= \[)(?=\d)")
+_BOUNDARY = re.compile(rf"\n|[{SENTENCE_MARKS}] |\[(?<= \[)(?=\d)")
 _JSON_PREFIX = re.compile(
     r"""(?i)(?:"[^"{}]{0,40}\},? ?\s?)?\{[^{}]{0,80}?"""
     r""""(?:speaker|role|participant|author|from)\w*": ?"""
@@ -74,7 +75,6 @@ _ROW_PREFIX = re.compile(
     r"(?:text|content|message|body|transcript(?:ion)?|utterance|dialog(?:ue)?|speech|said"
     r"|(?(speaker)[\w ]{1,24}(?!: [^\n;]{0,80}; [\w ]{1,24}: )|(?!))): "
 )
-_WORD = re.compile(r"[a-z]+")
 
 
 class Turn(NamedTuple):
@@ -96,7 +96,7 @@ def is_given_name(word: str) -> bool:
 @lru_cache(maxsize=4096)
 def is_speaker(name: str) -> bool:
     """Return whether `name` is a role or a person's name, and not a field's such as "PIN"."""
-    words = _WORD.findall(name.lower())
+    words = LETTER_RUN.findall(name.lower())
     if not words or get_heading_kind(name) not in (None, "name"):
         return False
     if words[0] in _ROLES or words[-1] in _ROLES:
@@ -128,7 +128,7 @@ def _create_named_turn(match: re.Match[str]) -> Turn:
 
 
 def _create_row_turn(match: re.Match[str]) -> Turn:
-    has_role = match["speaker"] or not _ROLES.isdisjoint(_WORD.findall(match["name"].lower()))
+    has_role = match["speaker"] or not _ROLES.isdisjoint(LETTER_RUN.findall(match["name"].lower()))
     return _create_named_turn(match)._replace(is_message=not has_role)
 
 
@@ -161,7 +161,7 @@ def find_loose_turns(text: str, turns: list[Turn]) -> list[Turn]:
 
 def _create_turn(match: re.Match[str]) -> Turn | None:
     name = match["name"]
-    words = _WORD.findall(f"{name} {match['role'] or ''}".lower())
+    words = LETTER_RUN.findall(f"{name} {match['role'] or ''}".lower())
     has_role = _ROLES.issuperset(words) or bool(match["role"] and words[-1] in _ROLES)
     is_marked = match["time"] or match["late_time"] or match["separator"].startswith(":")
     if not (has_role or (is_marked and is_speaker(name))):

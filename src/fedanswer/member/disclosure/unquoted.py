@@ -9,12 +9,12 @@ from typing import Literal, NamedTuple
 
 from fedanswer.member.disclosure.disclaimers import find_claims, is_mail_footer
 from fedanswer.member.disclosure.sentences import Spans
+from fedanswer.member.labels.boundaries import LETTER_RUN
 
 # The topic model misses a statement whose bounds it does not know.
 RUN_ON_WORDS = 40
 
 _PUNCTUATION = re.compile(r"""[,;:.!?)\]"\u201d] | [(\["\u201c]| [-/|>=\u2013\u2022]+ |\u2014""")
-_WORD = re.compile(r"(?<!\S)[^\W\d]")  # A list of numbers holds no statement.
 
 
 class UnquotedSpan(NamedTuple):
@@ -53,4 +53,6 @@ def list_unquoted_spans(text: str, sentences: Spans, privileged: range) -> list[
 
 
 def _is_run_on(sentence: str) -> bool:
-    return any(len(_WORD.findall(run)) >= RUN_ON_WORDS for run in _PUNCTUATION.split(sentence))
+    """Only the chunks that start with a word count, since a list of numbers holds no statement."""
+    runs = map(str.split, _PUNCTUATION.split(sentence))
+    return any(sum(map(bool, map(LETTER_RUN.match, run))) >= RUN_ON_WORDS for run in runs)

@@ -1,12 +1,12 @@
 """The spans of an excerpt that a query searched for, and those that can be asked about next."""
 
-import re
 from itertools import groupby
 from typing import Literal
 
 import msgspec
 
 from fedanswer.common.protocol.query import NAME_KINDS, PartKind, Query
+from fedanswer.member.labels.boundaries import ALPHANUMERIC_RUN
 from fedanswer.member.text.parts import list_phrases
 from fedanswer.member.text.terms import hash_word
 from fedanswer.member.text.values import find_values
@@ -82,7 +82,9 @@ def _list_subject_terms(query: Query) -> set[int]:
 
 
 def _find_spans(excerpt: str, terms: set[int]) -> list[Span]:
-    found = [word.span() for word in re.finditer(r"\w+", excerpt) if hash_word(word[0]) in terms]
+    found = [
+        word.span() for word in ALPHANUMERIC_RUN.finditer(excerpt) if hash_word(word[0]) in terms
+    ]
     found += [
         (value.start, value.end)
         for value in find_values(excerpt)

@@ -7,6 +7,7 @@ import re
 from collections.abc import Iterable, Sequence
 
 from fedanswer.member.importers.marking_words import normalize_name
+from fedanswer.member.labels.boundaries import LETTER_RUN
 
 # The labels tell the analyzer and the masking rules what a number is.
 PARTY_FIELDS = {
@@ -59,7 +60,7 @@ def select_party_labels(labels: Iterable[str], role: str | None) -> dict[str, fr
     qualifiers = {
         label: words - own_words
         for label in labels
-        if _AMOUNT_WORDS.isdisjoint(words := frozenset(re.findall(r"[^\W\d_]+", label.lower())))
+        if _AMOUNT_WORDS.isdisjoint(words := frozenset(LETTER_RUN.findall(label.lower())))
     }
     own_labels = {label: words for label, words in qualifiers.items() if not words}
     return own_labels or (qualifiers if len(set(qualifiers.values())) == 1 else {})

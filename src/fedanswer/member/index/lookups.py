@@ -10,7 +10,8 @@ from fedanswer.member.index.kernels.names.layout import MAX_NAME_WORDS
 from fedanswer.member.index.kernels.subjects.terms import HEADER_SIZE, write_lookups
 from fedanswer.member.index.phrase_spacings import create_phrase_lookup
 from fedanswer.member.index.search import Search
-from fedanswer.member.names.keys import EXACT_SCRIPT, WORD, get_spelling_key
+from fedanswer.member.labels.boundaries import NAME_WORD
+from fedanswer.member.names.keys import EXACT_SCRIPT, get_spelling_key
 from fedanswer.member.text.checks import TextCheck
 from fedanswer.member.text.chunks import list_word_terms
 from fedanswer.member.text.parts import Lookup, create_lookup
@@ -52,7 +53,7 @@ def _create_name_lookup(value: str) -> Lookup:
         word if has_words else ""
         for chunk in text.split()
         for has_words in [chunk.isalpha() or list_word_terms(chunk)]  # A long number has none.
-        for word in WORD.findall(chunk)
+        for word in NAME_WORD.findall(chunk)
         if get_spelling_key(word)
     ]
     if not 0 < len(words) <= MAX_NAME_WORDS or "*" in text:

@@ -6,6 +6,7 @@ The result is only reported to the importing member. It never affects a search (
 import re
 
 from fedanswer.member.disclosure import Disclosed
+from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.names.frequencies import get_frequencies
 
 _CAPITALIZED_WORDS = re.compile(r"\b[A-ZÀ-Þ][^\W\d]+(?:(?: [A-Z]\.)? [A-ZÀ-Þ][^\W\d]+)+")
@@ -40,7 +41,7 @@ def _has_name(text: str) -> bool:
 def _is_name(text: str) -> bool:
     if _OFFICIAL.search(text):
         return False
-    words = [get_frequencies(word) for word in re.findall(r"\w\w+", text.lower())]
+    words = [get_frequencies(word) for word in LETTER_RUN.findall(text.lower()) if word[1:]]
     return any(
         word.given_name >= _MIN_GIVEN_NAME_SHARE or not word.is_word for word in words[:-1]
     ) or bool(_LEGAL_FORM.search(text))

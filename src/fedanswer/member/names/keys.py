@@ -4,7 +4,6 @@ import re
 
 from anyascii import anyascii
 
-WORD = re.compile(r"[^\W_]+(?:['\u2019`][^\W_]+)*")
 # South and East Asian scripts, whose transliterations merge different names.
 EXACT_SCRIPT = re.compile(r"[\u0900-\u109f\u1780-\u17ff\u3040-\u9fff\uac00-\ud7af]")
 

@@ -9,9 +9,9 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from fedanswer.member.labels.phrases import split_heading
 from fedanswer.member.screening.columns import NAME_PART_ROLES, Role
 
-_HEADING_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|\d+")
 _ALIAS_HEADING = re.compile(r"alias|\ba\W?k\W?a\b|known as|nickname", re.IGNORECASE)
 # These say what a column holds, and not whose it is.
 _FIELD_WORDS = """name names full legal first given middle initial last family surname firstname
@@ -48,7 +48,7 @@ def list_fields(headings: Sequence[str], roles: Sequence[Role | None]) -> list[F
 
 def _get_party(heading: str) -> frozenset[str]:
     """A format, as in `DOB (MM/DD/YYYY)`, names no party."""
-    words = map(str.lower, _HEADING_WORD.findall(heading))
+    words = map(str.lower, split_heading(heading))
     return frozenset(word for word in words if word.strip("mdy")).difference(_FIELD_WORDS.split())
 
 

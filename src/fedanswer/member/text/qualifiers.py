@@ -7,11 +7,11 @@ unknown wording lowers a grade and removes no record. Editing these lists change
 import re
 from collections.abc import Container
 
-from fedanswer.member.labels.boundaries import LETTER_RUN
+from fedanswer.member.labels.boundaries import LETTER_RUN, SENTENCE_MARKS
 from fedanswer.member.text.lexicon import parse_words
 
 _MAX_NAME_WORDS = 4
-_CLAUSE_BREAK = re.compile(r"[\n|;]|(?<=\w{4})[.!?] |(?<=[\d)])[.!?] ")
+_CLAUSE_BREAK = re.compile(rf"[\n|;]|(?:(?<=\w{{4}})|(?<=[\d)]))[{SENTENCE_MARKS}] ")
 _FIELD_LABEL = re.compile(r"(?:^|[\n|;,.])([^\n|;,.:]+):[ \t\"]*\Z")
 # A mention can continue over a line break or rare words, which are no part of its first name.
 _NAME_END = re.compile(r"\n| (?:a|[a-z]{4,})\b")

@@ -4,6 +4,7 @@ from fedanswer.member.disclosure.classifier import layout
 from fedanswer.member.disclosure.classifier.layout import Workspace
 from fedanswer.member.disclosure.classifier.markers import continues_list, match_marker, starts_list
 from fedanswer.member.disclosure.classifier.words import get_properties
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.text.layout import IDEOGRAPHIC_PERIOD
 from fedanswer.member.text.scanner.characters import (
     is_blank,
@@ -16,7 +17,7 @@ from fedanswer.member.text.scanner.characters import (
     skip_letters,
 )
 
-_TERMINATORS = b".!?\n" + bytes([IDEOGRAPHIC_PERIOD])
+_TERMINATORS = f"{SENTENCE_MARKS}\n".encode() + bytes([IDEOGRAPHIC_PERIOD])
 
 
 def _is_final_period(scan: Workspace, index: int) -> bool:
