@@ -2,7 +2,8 @@
  * Recovery and fencing of the replicated store.
  *
  * A silo boot (WRITER) appends one ledger entry while its successor (READER) fences and reads.
- * Stores crash, lose their disks and are cloned. Two properties are checked:
+ * Stores crash, lose their disks and are cloned. A spare is a new disk or, if the replaced process
+ * still runs, a clone. Two properties are checked:
  *
  *   is_durable   An acknowledged entry, and a completed fence, are held by the latest voting
  *                incarnations of a majority of slots.
@@ -31,6 +32,12 @@
 #ifndef DISCARD_ALL
 #define DISCARD_ALL 1 /* 0: a new incarnation discards only its own slot's coverage. */
 #endif
+#ifndef LOSE_MAJORITY
+#define LOSE_MAJORITY 0 /* 1: any number of slots start on new disks, and none is cloned. */
+#endif
+#ifndef NEED_CONSENT
+#define NEED_CONSENT 1 /* 0: a majority of new disks votes without the members' consent. */
+#endif
 #ifndef USE_READER
 #define USE_READER 1 /* 0: check only the entry's durability, in far fewer states. */
 #endif
@@ -44,7 +51,7 @@
 typedef Store {
     bool is_running, is_operational, has_entry, has_fence;
     byte vector[SLOTS];
-    bool is_covered[SLOTS], was_operational[SLOTS];
+    bool is_covered[SLOTS], was_operational[SLOTS], was_new[SLOTS];
 }
 typedef Client {
     bool is_complete;
@@ -63,13 +70,15 @@ Voter voters[SLOTS];
 bool is_damaged[SLOTS];
 bool has_read_entry;
 byte fault_count;
-hidden byte slot, total, other_total, is_changed, is_durable, is_replayed, lower, sort_pass, spare;
+hidden byte slot, total, other_total, new_total, is_changed, is_durable, is_replayed, lower;
+hidden byte sort_pass, spare;
 hidden int keys[SLOTS], spare_key;
 
 inline discard_coverage(p) {
     for (slot : 0 .. SLOTS - 1) {
         stores[p].is_covered[slot] = false;
-        stores[p].was_operational[slot] = false
+        stores[p].was_operational[slot] = false;
+        stores[p].was_new[slot] = false
     }
 }
 
@@ -118,7 +127,7 @@ inline boot_with_empty_disk(p) {
     total = 0;
     for (slot : 0 .. SLOTS - 1) { total = total + (is_damaged[slot] || slot == SLOT_OF(p)) }
     if
-    :: 2 * total < SLOTS -> boot_store(p, true)
+    :: (LOSE_MAJORITY -> p != CLONE : 2 * total < SLOTS) -> boot_store(p, true)
     :: else
     fi
 }
@@ -126,12 +135,14 @@ inline boot_with_empty_disk(p) {
 inline complete_recovery(p) {
     total = 0;
     other_total = 0;
+    new_total = LOSE_MAJORITY && is_damaged[SLOT_OF(p)];
     for (slot : 0 .. SLOTS - 1) {
+        new_total = new_total + stores[p].was_new[slot];
         total = total + stores[p].is_covered[slot];
         other_total = other_total + stores[p].was_operational[slot]
     }
     if
-    :: total == SLOTS - 1 || other_total >= MAJORITY ->
+    :: (total == SLOTS - 1 || other_total >= MAJORITY) && !(NEED_CONSENT && new_total >= MAJORITY) ->
         stores[p].is_operational = true;
         is_damaged[SLOT_OF(p)] = SLOT_OF(p) == 0 && stores[CLONE].vector[0] > 0;
         discard_coverage(p)
@@ -151,6 +162,7 @@ inline synchronize_stores(p, q) {
         :: !is_changed && !stores[p].is_operational ->
             stores[p].is_covered[SLOT_OF(q)] = true;
             stores[p].was_operational[SLOT_OF(q)] = stores[q].is_operational;
+            stores[p].was_new[SLOT_OF(q)] = LOSE_MAJORITY && is_damaged[SLOT_OF(q)];
             complete_recovery(p)
         :: else
         fi
@@ -217,6 +229,7 @@ inline swap_slots() {
     for (slot : 0 .. SLOTS) {
         SWAP_ITEMS(stores[slot].vector);
         SWAP_ITEMS(stores[slot].is_covered);
+        SWAP_ITEMS(stores[slot].was_new);
         SWAP_ITEMS(stores[slot].was_operational)
     }
     for (slot : WRITER .. READER) {
@@ -226,6 +239,7 @@ inline swap_slots() {
     for (slot : 0 .. SLOTS - 1) {
         SWAP_FIELDS(stores, vector[slot]);
         SWAP_FIELDS(stores, is_covered[slot]);
+        SWAP_FIELDS(stores, was_new[slot]);
         SWAP_FIELDS(stores, was_operational[slot])
     }
     SWAP_FIELDS(stores, is_running);

@@ -29,7 +29,7 @@ class Deployment(Network):
         self.operator = self.add_machine("operator", {"outside": "10.0.0.2"})
         self.replicas = [
             self.add_machine(f"replica-{slot}", {"outside": f"10.0.0.1{slot}"}, SLOT=str(slot))
-            for slot in range(3)
+            for slot in range(4)
         ]
         proxy = self.add_machine("proxy", {"outside": "10.0.0.23", "inside": "10.0.1.1"})
         arguments = ["10.0.1.1", "3128", "silo:p@ss"]
@@ -65,6 +65,7 @@ class Deployment(Network):
         return {
             "the operator": [self.operator],
             "each replica": self.replicas,
+            "the spare": self.replicas[-1:],
             "each member": members,
             "each joining member": joining_members,
             "any member": members[:1],

@@ -113,8 +113,16 @@ def remove_second_member(deployment):
     expect_refusal(deployment.members.pop("second-bank"), "invalid_credential")
     manifest = read_chain(deployment).current.key_manifest
     assert (manifest.epoch, set(manifest.shares)) == (3, remaining_silos)
-    logs = [machine.directory / "fedanswer-replica.log" for machine in deployment.replicas]
+    logs = [machine.directory / "fedanswer-replica.log" for machine in deployment.replicas[:3]]
     wait_until(lambda: all('"storage_key_recovered", "epoch": 3' in p.read_text() for p in logs))
+
+
+def replace_third_replica(deployment):
+    lost_machine = deployment.replicas.pop(2)
+    lost_machine.run_command("sudo systemctl stop fedanswer-replica fedanswer-platform")
+    version = read_chain(deployment).version
+    deployment.run_section("replace-a-lost-replica")
+    assert read_chain(deployment).version == version
 
 
 def check_public_files(deployment):
@@ -147,6 +155,7 @@ def test_guide_deploys_and_changes_a_consortium_with_no_failed_query(deployment)
     upgrade_enclave_code(deployment)
     remove_second_member(deployment)
     deployment.run_section("renew-a-registration-or-the-policy")
+    replace_third_replica(deployment)
     wait_for_answers(deployment, set(deployment.members))
     for process in processes:
         process.terminate()

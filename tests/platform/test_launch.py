@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.attestation.nitro import verify_document
-from fedanswer.common.config import read_config, write_config
+from fedanswer.common.config import read_config, read_json, write_config
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.operator.replica import launch_replica
@@ -146,11 +146,15 @@ def test_sigterm_stops_all_enclaves_and_succeeds(directory):
     assert not any(map(is_running, reports))
 
 
-def test_replica_fails_as_a_unit(directory):
+def test_replica_outlives_an_aggregator_and_fails_with_its_store(directory):
     with start_replica(directory) as (process, reports):
         os.kill(reports[1]["pid"], signal.SIGKILL)
+        wait_until(lambda: reports[1]["pid"] not in read_json(directory / "pids.json", list[int]))
+        store_pid, aggregator_pid = read_json(directory / "pids.json", list[int])
+        assert store_pid == reports[0]["pid"] and is_running({"pid": aggregator_pid})
+        os.kill(store_pid, signal.SIGKILL)
         assert process.wait() == 1
-        assert not any(map(is_running, reports))
+        assert not any(map(is_running, [*reports, {"pid": aggregator_pid}]))
 
 
 def get_launch_error(directory, **changes):

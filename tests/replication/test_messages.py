@@ -59,7 +59,7 @@ def generate_payload(draw):
 @given(st.lists(generate_payload() | st.binary(), min_size=1, max_size=8))
 def test_no_client_payload_crashes_a_store_or_reaches_another_ledger(payloads):
     log = MemoryLog()
-    replica = Replica(0, b"store", Storage(log, 1, snapshot_interval_bytes=1))
+    replica = Replica(0, b"store", Storage(log, 1, snapshot_interval_bytes=1), lambda: True)
     replica.process_batch([], 0)
     (expected_reply,) = replica.process_batch([(OTHER_MEMBER, OTHER_APPEND)], 0).replies
     for payload in payloads:

@@ -41,15 +41,22 @@ class ScriptedGroup:
         self.replicas, self.logs = {}, {}
         self._clock_s = count(step=0.25)
         self._boot_numbers = count()
+        self.has_consent = True
         for slot in self.slots:
             self.wipe_store(slot)
-        for slot in [*self.slots] * 2:
-            self.synchronize_store(slot)
+        self.synchronize_stores()
 
     def wipe_store(self, slot):
-        self.logs[slot] = MemoryLog()
-        storage = Storage(self.logs[slot], len(self.slots))
-        self.replicas[slot] = Replica(slot, b"%04d" % next(self._boot_numbers), storage)
+        self.restart_store(slot, MemoryLog())
+
+    def restart_store(self, slot, log):
+        self.logs[slot] = log.copy_durable_state()
+        storage, boot_key = Storage(self.logs[slot], len(self.slots)), next(self._boot_numbers)
+        self.replicas[slot] = Replica(slot, b"%04d" % boot_key, storage, lambda: self.has_consent)
+
+    def synchronize_stores(self):
+        for slot in [*self.slots] * 2:
+            self.synchronize_store(slot)
 
     def synchronize_store(self, slot, reachable_slots=None):
         replies = []
@@ -312,3 +319,22 @@ def test_full_store_lets_a_peer_recover_only_once_its_incarnation_is_durable(is_
     assert group.replicas[0].is_ready is not is_failed
     durable_vector = Storage(group.logs[1].copy_durable_state(), 3).vector
     assert (durable_vector[0] == group.replicas[0].incarnation) is not is_failed
+
+
+@pytest.mark.parametrize("remedy", ["consent", "old disk"])
+def test_majority_of_new_disks_waits_even_after_it_has_copied_and_restarted(remedy):
+    group = ScriptedGroup(3)
+    _, key, _ = group.save_answer([0, 1, 2])
+    old_log, group.has_consent = group.logs[1], False
+    for restart in (group.wipe_store, lambda slot: group.restart_store(slot, group.logs[slot])):
+        restart(1), restart(2)
+        group.synchronize_stores()
+        assert all(group.replicas[slot].lacks_consent for slot in (1, 2))
+        assert not any(group.replicas[slot].is_operational for slot in (1, 2))
+    if remedy == "consent":
+        group.has_consent = True
+    else:
+        group.restart_store(1, old_log)
+    group.synchronize_stores()
+    assert all(replica.is_operational for replica in group.replicas.values())
+    assert group.list_holders(key) == [0, 1, 2]

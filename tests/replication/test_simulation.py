@@ -24,6 +24,7 @@ def test_seed_determines_every_message():
         ("no-catch-up", "durability|ledger"),
         ("no-verification", "content|durability"),
         ("no-retention", "durability|ledger"),
+        ("no-consent", "durability|ledger|limit|fencing"),
         ("no-fencing", "ledger|limit"),
         ("no-reservations", "limit"),
     ],

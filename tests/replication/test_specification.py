@@ -19,3 +19,10 @@ def test_model_checker_detects_a_removed_safeguard(definition):
     report = check_model(["FAULTS=1", definition])
     assert "assertion violated" in report
     assert not is_verified(report)
+
+
+def test_majority_of_new_disks_loses_nothing_only_because_it_needs_consent():
+    definitions = ["FAULTS=2", "USE_READER=0", "LOSE_MAJORITY=1"]
+    report = check_model(definitions)
+    assert is_verified(report), report
+    assert "assertion violated" in check_model([*definitions, "NEED_CONSENT=0"])

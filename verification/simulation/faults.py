@@ -26,6 +26,7 @@ class FaultInjector:
             self._step_clock,
             self._crash_client,
             self._start_standby,
+            self._replace_majority,
         ]
         # Each run omits some faults, so that the others occur in long sequences.
         self._weights = [self._random.choice([0.01, 1, 3]) for _ in self._faults]
@@ -34,6 +35,8 @@ class FaultInjector:
 
     def inject_fault(self):
         self.restart_clients()
+        if len(self._world.checker.latest_voters) == self._world.slot_count:
+            self._world.has_consent = False
         self._damaged_slots = {slot for slot in self._damaged_slots if not self._is_recovered(slot)}
         store = self._random.choice(self._world.stores)
         (fault,) = self._random.choices(self._faults, self._weights)
@@ -86,6 +89,25 @@ class FaultInjector:
 
     def _wipe_store(self, store):
         return self._mark_damaged(store) and self._restart_store(store, MemoryLog())
+
+    def _replace_majority(self, _):
+        """Start a majority on new disks. Those that do not vote later get their old disks back."""
+
+        def restore_disk(slot, old_log):
+            for store in world.get_stores(slot):
+                if store.is_alive and store.replica.storage.is_disk_new:
+                    self._restart_store(store, old_log)
+                elif not store.is_alive:
+                    world.schedule_call(0.1, restore_disk, slot, old_log)
+
+        world = self._world
+        if world.has_consent or self._damaged_slots or not all(s.is_alive for s in world.stores):
+            return False
+        for store in self._random.sample(world.stores, world.slot_count // 2 + 1):
+            self._damaged_slots.add(store.sender.slot)
+            self._restart_store(store, MemoryLog())
+            world.schedule_call(MAX_FAULT_DURATION_S, restore_disk, store.sender.slot, store.log)
+        return True
 
     def _roll_back_store(self, store):
         backup = self._random.choice(self._backups[store.sender.slot])

@@ -37,6 +37,7 @@ MUTATIONS = {
     "no-catch-up": (Synchronizer, "is_caught_up", lambda *_: True),
     "no-verification": (replica.Replica, "scrub_records", lambda *_: iter(())),
     "no-retention": (Storage, "retain_records", lambda *_: None),
+    "no-consent": (Synchronizer, "has_new_majority", lambda *_: False),
     "no-fencing": (replica.Replica, "_check_fence", lambda *_: None),
     "no-reservations": (Quota, "is_reserved", lambda *_: True),
 }

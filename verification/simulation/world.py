@@ -36,6 +36,7 @@ class World:
         self.trace_checksum = 0
         self.stores = []
         self.clients = []
+        self.has_consent = True  # To a majority of new disks, as before the first storage key.
         self.partitions = {}  # By (source, destination): the time at which the link heals.
         self._events = []
         self._event_ids = count()
@@ -119,7 +120,7 @@ class StoreProcess(Process):
         self.log = log
         log.retained_log = log.retained_log or MemoryLog()
         storage = Storage(log, world.slot_count, SNAPSHOT_INTERVAL_BYTES, log.retained_log)
-        self.replica = Replica(slot, self.sender.boot_key, storage)
+        self.replica = Replica(slot, self.sender.boot_key, storage, lambda: world.has_consent)
         self._archive_steps = archive_log(self) if world.has_archives else iter(())
         world.stores.append(self)
 

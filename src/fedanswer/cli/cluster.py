@@ -29,6 +29,7 @@ def start_cluster(
         Path | None, Option(help="One silo per file or subdirectory. Default: generated data.")
     ] = None,
     replicas: Annotated[int | None, Option(help="Enclave replicas. Default: 3.")] = None,
+    spare_replicas: Annotated[int | None, Option(help="For `replica replace`. Default: 0.")] = None,
     quorum: Annotated[int | None, Option(help="Silos per answer. Default: two thirds.")] = None,
     daily_limit: Annotated[int | None, Option(help="Passages per investigator and silo.")] = None,
     sar: Annotated[
@@ -57,6 +58,7 @@ def start_cluster(
     cluster = LocalCluster(directory, partial(print, file=sys.stderr))
     options = {
         "replica_count": replicas,
+        "spare_replica_count": spare_replicas,
         "aggregator_count": aggregators,
         "coordinator_count": coordinators,
         "quorum": quorum,

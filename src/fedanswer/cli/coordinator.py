@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from fedanswer.cli.application import create_app
+from fedanswer.cli.spares import SpareAggregatorsOption, SpareStoresOption
 from fedanswer.common.config import read_config, write_config
 from fedanswer.common.logs import run_service
 from fedanswer.operator.coordinator.config import CoordinatorConfig
@@ -22,12 +23,19 @@ def create_config(
     listen: Annotated[str, typer.Option(help="HOST:PORT to serve HTTP on.")],
     aggregator: Annotated[list[str], typer.Option(help="HOST:PORT of an aggregator; repeatable.")],
     store: Annotated[list[str], typer.Option(help="HOST:PORT of a store; repeat in slot order.")],
+    spare_stores: SpareStoresOption = None,
+    spare_aggregators: SpareAggregatorsOption = None,
 ) -> None:
     """Write a configuration. Give enclave addresses as the silos reach them."""
+    spare_stores, spare_aggregators = spare_stores or [], spare_aggregators or []
     write_config(
         config,
         CoordinatorConfig(
-            listen_address=listen, aggregator_addresses=aggregator, store_addresses=store
+            listen_address=listen,
+            aggregator_addresses=aggregator + spare_aggregators,
+            store_addresses=store + spare_stores,
+            spare_aggregator_count=len(spare_aggregators),
+            spare_store_count=len(spare_stores),
         ),
     )
 

@@ -14,6 +14,7 @@ from typer import Argument, Option
 from fedanswer.cli import policy_approval
 from fedanswer.cli.application import create_app
 from fedanswer.cli.document_counts import DocumentCountsOption, parse_document_counts
+from fedanswer.cli.spares import SpareAggregatorsOption, SpareStoresOption
 from fedanswer.common.config import read_json
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.encoding import encode_message
@@ -93,6 +94,10 @@ def _compute_expiry(valid_days: int) -> int:
     return int(time.time()) + valid_days * 86_400
 
 
+def _convert_utc_time(value: datetime | None) -> int | None:
+    return int(value.replace(tzinfo=UTC).timestamp()) if value else None
+
+
 def _write_proposal(path: Path, policy: Policy, chain_file: Path | None) -> Proposal:
     proposal = Proposal(encode_message(policy))
     chain = _read_chain(chain_file, proposal)
@@ -111,10 +116,13 @@ def _update_chain_file(chain_file: Path, coordinators: list[str] | None) -> Poli
 
 
 def _list_enclave_addresses(
-    stores: list[str] | None, aggregators: list[str] | None, store_slot_count: int
+    stores: list[str] | None,
+    aggregators: list[str] | None,
+    store_slot_count: int,
+    *spares: list[str] | None,
 ) -> list[str] | None:
     """The result replaces the policy's whole list, so it must be complete."""
-    if not (stores or aggregators):
+    if not (stores or aggregators or any(spares)):
         return None
     if not (stores and aggregators and len(set(stores)) == len(stores) == store_slot_count):
         message = (
@@ -122,7 +130,7 @@ def _list_enclave_addresses(
             "change, and --aggregator for every aggregator"
         )
         raise UsageError("invalid_change", message)
-    return stores + aggregators
+    return stores + aggregators + [address for each in spares for address in each or ()]
 
 
 @app.command("init")
@@ -134,6 +142,8 @@ def propose_genesis(
     replicas: Annotated[int, Option(help="The number of stores. It cannot change later.")] = 3,
     stores: StoresOption = None,
     aggregators: AggregatorsOption = None,
+    spare_stores: SpareStoresOption = None,
+    spare_aggregators: SpareAggregatorsOption = None,
     quorum: QuorumOption = None,
     population: PopulationOption = None,
     document_counts: DocumentCountsOption = None,
@@ -147,7 +157,9 @@ def propose_genesis(
     roots = list(map(_read_root, platform_root))
     expiry_s = _compute_expiry(valid_days)
     values = _select_values(
-        enclave_addresses=_list_enclave_addresses(stores, aggregators, replicas),
+        enclave_addresses=_list_enclave_addresses(
+            stores, aggregators, replicas, spare_stores, spare_aggregators
+        ),
         quorum=quorum,
         population=population,
         document_counts=parse_document_counts(document_counts),
@@ -174,6 +186,10 @@ def propose_changes(
     retire_old_code: Annotated[
         datetime | None, Option(help="UTC date on which all but --approve-measurement is refused.")
     ] = None,
+    allow_empty_start_until: Annotated[
+        datetime | None,
+        Option(help="UTC time until which a majority of stores may start empty, and lose answers."),
+    ] = None,
     add_platform_root: RootsOption = None,
     remove_platform_root: RootsOption = None,
     new_storage_key: Annotated[
@@ -186,6 +202,8 @@ def propose_changes(
     coordinators: CoordinatorsOption = None,
     stores: StoresOption = None,
     aggregators: AggregatorsOption = None,
+    spare_stores: SpareStoresOption = None,
+    spare_aggregators: SpareAggregatorsOption = None,
     quorum: QuorumOption = None,
     signature_threshold: int | None = None,
     minimum_daily_limit: int | None = None,
@@ -208,7 +226,7 @@ def propose_changes(
     chain = _update_chain_file(chain_file, coordinators)
     values = _select_values(
         enclave_addresses=_list_enclave_addresses(
-            stores, aggregators, chain.current.store_slot_count
+            stores, aggregators, chain.current.store_slot_count, spare_stores, spare_aggregators
         ),
         quorum=quorum,
         signature_threshold=signature_threshold,
@@ -222,8 +240,9 @@ def propose_changes(
         member_lookup_limit=member_lookup_limit,
         silence_margin_ms=silence_margin_ms,
         expires_at_s=_compute_expiry(valid_days),
+        empty_start_until_s=_convert_utc_time(allow_empty_start_until),
     )
-    retired_at_s = int(retire_old_code.replace(tzinfo=UTC).timestamp()) if retire_old_code else None
+    retired_at_s = _convert_utc_time(retire_old_code)
     if retired_at_s is not None and retired_at_s <= time.time():
         message = "--retire-old-code is not in the future. To end an approval at once, revoke it"
         raise UsageError("invalid_change", message)

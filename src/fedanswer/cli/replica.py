@@ -6,10 +6,11 @@ from typing import Annotated
 from typer import Argument, Option
 
 from fedanswer.cli.application import create_app
+from fedanswer.cli.spares import SpareAggregatorsOption, SpareStoresOption
 from fedanswer.common.config import parse_address, read_config, write_config
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.operator import replica
+from fedanswer.operator import replacement, replica
 from fedanswer.operator.archive.locations import (
     check_locations,
     normalize_location,
@@ -23,7 +24,9 @@ app = create_app("Set up and run one replica's enclaves.")
 @app.command("init")
 def initialize_replica(
     directory: Path,
-    slot: Annotated[int, Option(min=0, help="This replica's index among the --store options.")],
+    slot: Annotated[
+        int, Option(min=0, help="This replica's index among the stores, and then the spares.")
+    ],
     platform_socket: Annotated[Path, Option(help="The socket of this machine's platform.")],
     image: Annotated[Path, Option(help="The file from `fedanswer image build`.")],
     policy: Annotated[Path, Option(help="The signed policy chain.")],
@@ -31,11 +34,15 @@ def initialize_replica(
     aggregators: Annotated[
         list[str], Option("--aggregator", help="HOST:PORT of every aggregator.")
     ],
+    spare_stores: SpareStoresOption = None,
+    spare_aggregators: SpareAggregatorsOption = None,
     archives: Annotated[
         list[str] | None, Option("--archive", help="A directory or an S3 URL. Give two or none.")
     ] = None,
 ) -> None:
     """Write DIRECTORY/replica.toml. The replica runs the aggregators on its store's HOST."""
+    slot_count = len(stores)
+    stores, aggregators = stores + (spare_stores or []), aggregators + (spare_aggregators or [])
     hosts = [parse_address(address)[0] for address in stores]
     if slot >= len(stores):
         raise UsageError("invalid_argument", f"slot={slot} is not below store_count={len(stores)}")
@@ -45,7 +52,7 @@ def initialize_replica(
     if not own_aggregators:
         raise UsageError("invalid_argument", f"slot={slot} has no --aggregator on {hosts[slot]}")
     config = ReplicaConfig(
-        slot=slot,
+        slot=slot if slot < slot_count else None,
         platform_socket_file=platform_socket.absolute(),
         image_file=image.absolute(),
         policy_file=policy.absolute(),
@@ -82,10 +89,21 @@ def initialize_archive(
     print("Initialized. Replicas that run with these archives need no restart.")
 
 
+@app.command("replace")
+def replace_replica(
+    slot: Annotated[int, Option(min=0, help="The lost replica's slot.")],
+    config: Annotated[Path, Option(help="The spare's replica.toml.")],
+    timeout_s: Annotated[float, Option(min=0, help="Wait this long for it to catch up.")] = 600,
+) -> None:
+    """Start a lost replica's slot on this spare. It needs no vote, and returns when it serves."""
+    replacement.wait_until_ready(replacement.assign_slot(config, slot), timeout_s)
+    print(f"This machine now serves slot {slot}.")
+
+
 @app.command("run")
 def run_replica(
     config: Annotated[Path, Option(help="replica.toml")],
     pid_file: Annotated[Path | None, Option(help="Receives the enclaves' PIDs as JSON.")] = None,
 ) -> None:
-    """Run the store and the aggregators until SIGTERM. Exits with 1 if any of them exits."""
-    replica.run_replica(read_config(config, ReplicaConfig), pid_file)
+    """Run the store and the aggregators until SIGTERM. Exits with 1 if the store exits."""
+    replica.run_replica(replica.wait_for_slot(config), pid_file)

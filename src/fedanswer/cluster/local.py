@@ -24,6 +24,7 @@ from fedanswer.cluster.provisioning import (
     rotate_exposed_key,
 )
 from fedanswer.cluster.settings import ClusterSettings, Layout, Node, Role, Topology
+from fedanswer.cluster.slots import find_idle_replicas
 from fedanswer.cluster.status import ClusterStatus, NodeStatus, fetch_cluster_status
 from fedanswer.common.config import read_json, write_json
 from fedanswer.common.directories import lock_directory
@@ -164,6 +165,8 @@ class LocalCluster:
         """Return when `name` serves, or waits for stopped peers or a missing import."""
         node = self._find_node(name)
         if node.role == "replica":
+            if find_idle_replicas(self.layout, self.topology).get(node) == "replaced":
+                raise UsageError("invalid_argument", f"A spare has taken the slot of node={name!r}")
             with lock_directory(self.directory):
                 if not self.layout.image_file.exists():
                     measurement = build_image(self.layout.image_file)
@@ -262,7 +265,10 @@ class LocalCluster:
     def _start_all_nodes(self, fork_server: ForkServer) -> None:
         roster = PolicyChain.read(self.layout.policy_file).current.members_by_name
         silos = [node for node in self._list_nodes("silo") if node.name in roster]
-        replicas = self._list_nodes("replica")
+        idle_roles = find_idle_replicas(self.layout, self.topology)
+        replicas = [
+            each for each in self._list_nodes("replica") if idle_roles.get(each) != "replaced"
+        ]
         self._report(f"Starting {len(replicas)} attested replicas and {len(silos)} silos.")
         self._start_nodes(self._list_nodes("platform"))
         operator_nodes = replicas + self._list_nodes("coordinator")

@@ -46,6 +46,9 @@ def check_settings(
     if previous and settings.replica_count != previous.settings.replica_count:
         message = f"replica_count={previous.settings.replica_count} of a cluster cannot change"
         raise UsageError("invalid_argument", message)
+    if previous and settings.spare_replica_count < previous.settings.spare_replica_count:
+        message = f"spare_replica_count={previous.settings.spare_replica_count} cannot decrease"
+        raise UsageError("invalid_argument", message)
 
 
 @contextmanager
@@ -53,9 +56,8 @@ def plan_topology(
     settings: ClusterSettings, silo_names: list[str], previous: Topology | None
 ) -> Iterator[Topology]:
     """Yield a topology on reserved loopback ports, which are the `previous` ones if still free."""
-    count = (
-        settings.coordinator_count + 1 + settings.replica_count * (1 + settings.aggregator_count)
-    )
+    machine_count = settings.replica_count + settings.spare_replica_count
+    count = settings.coordinator_count + 1 + machine_count * (1 + settings.aggregator_count)
     first_port = parse_address(previous.coordinator_addresses[0])[1] if previous else None
     silo_names = previous.silo_names if previous else silo_names
     with reserve_addresses(count, first_port) as reserved_addresses:
@@ -64,10 +66,9 @@ def plan_topology(
             settings=settings,
             silo_names=silo_names,
             coordinator_addresses=list(islice(addresses, settings.coordinator_count)),
-            store_addresses=list(islice(addresses, settings.replica_count)),
+            store_addresses=list(islice(addresses, machine_count)),
             gateway_address=next(addresses) if settings.gateway else None,
             aggregator_addresses=[
-                list(islice(addresses, settings.aggregator_count))
-                for _ in range(settings.replica_count)
+                list(islice(addresses, settings.aggregator_count)) for _ in range(machine_count)
             ],
         )

@@ -51,8 +51,8 @@ class Supervisor:
         return [pid for pid in pids if _read_process_info(pid).state != "stopped"]
 
     def get_state(self, node: Node) -> ProcessState:
-        states = {_read_process_info(pid).state for pid in self._get_all_pids(node)}
-        if not states or "stopped" in states:
+        states = [_read_process_info(pid).state for pid in self._get_all_pids(node)]
+        if not states or "stopped" in states[:2]:  # The platform restarts an aggregator.
             return "stopped"
         return "paused" if "paused" in states else "running"
 
@@ -65,7 +65,7 @@ class Supervisor:
                 self.signal_node(node, signal.SIGCONT)
 
     def _start_process(self, node: Node, fork_server: ForkServer | None) -> None:
-        self.stop_nodes([node])  # A replica that lost one enclave may still be stopping the rest.
+        self.stop_nodes([node])  # A replica that lost its store may still be stopping the rest.
         self._get_enclave_pid_file(node).unlink(missing_ok=True)
         self._layout.get_log_file(node).parent.mkdir(exist_ok=True)
         self._layout.get_data_directory(node).mkdir(mode=0o700, parents=True, exist_ok=True)

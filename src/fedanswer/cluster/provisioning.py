@@ -24,10 +24,12 @@ from fedanswer.common.config import (
 )
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.members import sign_policy
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Disclosure
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import Member, PolicyChain
 from fedanswer.common.protocol.policy_rules import find_key_exposure
+from fedanswer.common.protocol.policy_types import MAX_TIMESTAMP_S
 from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.profile import issue_profile
@@ -76,8 +78,11 @@ def provision_cluster(
         if value != getattr(chain.current, name)
         and (value != previous_values[name] or name in given_settings)
     }
-    if values:
-        _append_policy(layout, topology, chain, PolicyChanges(values=values))
+    known_count = len((previous or topology).store_addresses)
+    added_roots = _create_platform_roots(layout, topology)[known_count:]
+    if values or added_roots:
+        changes = PolicyChanges(values=values, added_roots=added_roots)
+        _append_policy(layout, topology, chain, changes)
     if (addresses := _list_enclave_addresses(topology)) != chain.current.enclave_addresses:
         changes = PolicyChanges(values={"enclave_addresses": addresses})
         _append_policy(layout, topology, chain, changes)
@@ -94,8 +99,17 @@ def create_storage_key(layout: Layout, topology: Topology) -> None:
     """Complete genesis, unless that is done. Needs a running aggregator and coordinator."""
     chain = PolicyChain.read(layout.policy_file)
     if chain.current.storage_key is None:
+        if topology.settings.spare_replica_count:
+            _require_voting_stores(topology)
         _append_storage_key(layout, topology, chain)
     CoordinatorApi(topology.coordinator_urls).apply_policies(chain.signed_policies)
+
+
+def _require_voting_stores(topology: Topology) -> None:
+    """Once the policy has a storage key, stores on new disks would need the members' consent."""
+    stores = CoordinatorApi(topology.coordinator_urls).fetch_directory().stores
+    if any(store.state != "ready" for store in stores):
+        raise FedanswerError("unavailable", "A store has not finished its first start")
 
 
 def has_exposed_key(layout: Layout) -> bool:
@@ -135,17 +149,25 @@ def _list_enclave_addresses(topology: Topology) -> tuple[str, ...]:
     return tuple(address for node in replicas for address in node.addresses)
 
 
+def _create_platform_roots(layout: Layout, topology: Topology) -> list[bytes]:
+    """Return each platform's root, after creating the keys that are missing."""
+    platforms = [node for node in topology.list_nodes() if node.role == "platform"]
+    key_files = [layout.get_config_file(node).with_name(KEY_FILE.name) for node in platforms]
+    return [
+        Attester.from_pem(file.read_bytes()).root
+        if file.exists()
+        else create_platform_key(file.parent)
+        for file in key_files
+    ]
+
+
 def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str) -> None:
     expires_at_s = int(time.time()) + LIFETIME_S
-    members, roots = [], []
+    members, roots = [], _create_platform_roots(layout, topology)
     for node in topology.list_nodes():
         config_file = layout.get_config_file(node)
         directory = config_file.parent
-        if node.role == "platform":
-            if not (directory / KEY_FILE).exists():
-                create_platform_key(directory)
-            roots.append(Attester.from_pem((directory / KEY_FILE).read_bytes()).root)
-        elif node.role == "silo":
+        if node.role == "silo":
             if not config_file.exists():
                 # No policy names the key that an interrupted attempt may have left.
                 (directory / membership.DEFAULT_PATHS["key_file"]).unlink(missing_ok=True)
@@ -161,7 +183,13 @@ def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str)
                     **{name: getattr(topology.settings, name) for name in _SILO_SETTINGS},
                 )
             members.append(read_json(directory / membership.JOIN_REQUEST_NAME, Member))
-    policy = create_genesis(members, measurement, roots, len(roots), expires_at_s)
+    policy = create_genesis(
+        members,
+        measurement,
+        roots,
+        len(roots) - topology.settings.spare_replica_count,
+        expires_at_s,
+    )
     policy = replace(policy, **_get_policy_values(topology))
     policy = replace(policy, document_counts=topology.settings.document_counts)
     policy = replace(policy, enclave_addresses=_list_enclave_addresses(topology))
@@ -184,6 +212,8 @@ def _get_policy_values(topology: Topology) -> dict[str, int | str | None]:
         "minimum_daily_limit": limit,
         "population": topology.settings.population,
         "word_vector_digest": topology.word_vector_digest,
+        # One person plays every member. Spares are for rehearsing a replacement, with its vote.
+        "empty_start_until_s": 0 if topology.settings.spare_replica_count else MAX_TIMESTAMP_S,
     }
 
 
@@ -263,9 +293,11 @@ def _create_node_config(layout: Layout, topology: Topology, node: Node) -> msgsp
             quote_latency_ms=topology.settings.quote_latency_ms,
             evidence_lifetime_s=topology.settings.evidence_lifetime_s,
         )
+    slot_count = len(topology.store_addresses) - topology.settings.spare_replica_count
     if node.role == "replica":
+        index = topology.store_addresses.index(node.addresses[0])
         return ReplicaConfig(
-            slot=topology.store_addresses.index(node.addresses[0]),
+            slot=index if index < slot_count else None,
             platform_socket_file=relative.get_socket_file(node.platform),
             image_file=relative.image_file,
             policy_file=relative.policy_file,
@@ -281,6 +313,8 @@ def _create_node_config(layout: Layout, topology: Topology, node: Node) -> msgsp
         listen_address=node.addresses[0],
         aggregator_addresses=aggregator_addresses,
         store_addresses=topology.store_addresses,
+        spare_aggregator_count=sum(map(len, topology.aggregator_addresses[slot_count:])),
+        spare_store_count=topology.settings.spare_replica_count,
     )
 
 

@@ -23,6 +23,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     """`quorum=None` is two thirds of the silos. Any other None is the silos' own default."""
 
     replica_count: Annotated[int, msgspec.Meta(ge=1, le=15)] = 3
+    spare_replica_count: Annotated[int, msgspec.Meta(ge=0, le=15)] = 0
     aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 1  # Per replica.
     coordinator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 2
     quorum: Annotated[int, msgspec.Meta(ge=1)] | None = None
@@ -40,7 +41,10 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Topology(msgspec.Struct, frozen=True, kw_only=True):
-    """The nodes of a cluster. Addresses are HOST:PORT, and enclaves' are listed by slot."""
+    """The nodes of a cluster. Addresses are HOST:PORT, and enclaves' are listed by machine.
+
+    The last `spare_replica_count` machines are spares.
+    """
 
     format_version: Literal[1] = 1
     settings: ClusterSettings

@@ -11,8 +11,10 @@ import msgspec
 
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Layout, Node, Role, Topology
+from fedanswer.cluster.slots import find_idle_replicas
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.host_client import fetch_enclave_status
+from fedanswer.common.replication.messages import CONSENT_CAUSE
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.platform.connection import is_platform_listening
@@ -27,7 +29,7 @@ class NodeStatus(msgspec.Struct):
     """`is_blocked` means that a recovering node waits for stopped peers or an administrator."""
 
     name: str
-    role: Role
+    role: Role | Literal["spare", "replaced"]
     state: State
     pids: list[int]
     data_directory: str
@@ -38,7 +40,7 @@ class NodeStatus(msgspec.Struct):
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
-    """`ready` means that every node is."""
+    """`ready` means that every node is, but for replaced ones."""
 
     ready: bool
     nodes: list[NodeStatus]
@@ -58,11 +60,13 @@ class _Report:
 
 
 def fetch_cluster_status(layout: Layout, topology: Topology) -> ClusterStatus:
-    supervisor = Supervisor(layout)
+    supervisor, idle_roles = Supervisor(layout), find_idle_replicas(layout, topology)
 
     def fetch_report(node: Node) -> _Report:
         if (state := supervisor.get_state(node)) != "running":
             return _Report(state)
+        if idle_roles.get(node) == "spare":
+            return _Report("ready")
         try:
             return _probe_node(layout, node)
         except (FedanswerError, OSError, http.client.HTTPException):
@@ -72,11 +76,11 @@ def fetch_cluster_status(layout: Layout, topology: Topology) -> ClusterStatus:
     with ThreadPoolExecutor(16) as executor:
         reports = dict(zip(nodes, executor.map(fetch_report, nodes), strict=True))
     _mark_connecting_nodes(reports)
-    _mark_blocked_nodes(reports, topology)
+    _mark_blocked_nodes({node: reports[node] for node in nodes if node not in idle_roles}, topology)
     statuses = [
         NodeStatus(
             name=node.name,
-            role=node.role,
+            role=idle_roles.get(node, node.role),
             state=report.state,
             pids=supervisor.get_pids(node),
             data_directory=str(layout.get_data_directory(node)),
@@ -87,7 +91,8 @@ def fetch_cluster_status(layout: Layout, topology: Topology) -> ClusterStatus:
         )
         for node, report in reports.items()
     ]
-    return ClusterStatus(all(status.state == "ready" for status in statuses), statuses)
+    is_ready = all(each.state == "ready" or each.role == "replaced" for each in statuses)
+    return ClusterStatus(is_ready, statuses)
 
 
 def _probe_node(layout: Layout, node: Node) -> _Report:
@@ -153,10 +158,12 @@ def _mark_blocked_nodes(reports: dict[Node, _Report], topology: Topology) -> Non
     stopped_silos = [node.name for node in stopped if node.role == "silo"]
     stopped_silos += [node.name for node, report in reports.items() if report.lacks_ledger]
     silo_count = len(topology.silo_names)
+    lacks_consent = any(CONSENT_CAUSE in replica.waiting_for for replica in replicas)
     for node, report in reports.items():
         names = []
-        if len(ready_stores) <= len(stores) // 2:
+        if len(ready_stores) <= (len(stores) - topology.settings.spare_replica_count) // 2:
             names = [peer.name for peer in stopped if peer.role == "replica"]
+            report.is_blocked |= lacks_consent and report.state == "recovering"
         elif node.role == "replica" and node.addresses[0] in ready_stores:
             share_count = silo_count // 2 + 1 if "storage key" in report.waiting_for else 0
             if silo_count - len(stopped_silos) < max(topology.quorum, share_count):

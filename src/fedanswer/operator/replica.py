@@ -1,13 +1,17 @@
 """The operator's side of a launch. The enclaves run for as long as this process does."""
 
+import os
 import signal
 import socket
 import sys
+import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from fedanswer.common.config import parse_address, read_json, write_json
-from fedanswer.common.errors import FedanswerError
+import msgspec
+
+from fedanswer.common.config import parse_address, read_config, read_json, write_json
+from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.launch import ArchiveSettings, EnclaveConfig, EnclaveRole
@@ -22,11 +26,26 @@ from fedanswer.platform.messages import (
     LaunchResponse,
 )
 
+SLOT_POLL_INTERVAL_S = 0.2
+
+
+def wait_for_slot(config_file: Path) -> ReplicaConfig:
+    """Return the configuration once it has a slot, which a spare gets from `replica replace`."""
+    if (config := read_config(config_file, ReplicaConfig)).slot is None:
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        log_event("spare_waiting")
+    while config.slot is None:
+        time.sleep(SLOT_POLL_INTERVAL_S)
+        config = read_config(config_file, ReplicaConfig)
+    return config
+
 
 def launch_replica(
     connection: socket.socket, config: ReplicaConfig, archive: ArchiveSettings | None = None
 ) -> LaunchResponse:
     """Have the platform start the store and the aggregators, which log to standard error."""
+    if config.slot is None:
+        raise UsageError("invalid_config", "A spare has no slot to launch")
     policies = read_json(config.policy_file, list[SignedPolicy])
     addresses = [config.store_listen_address, *config.aggregator_listen_addresses]
     roles: list[EnclaveRole] = [
@@ -57,7 +76,7 @@ def launch_replica(
 
 
 def run_replica(config: ReplicaConfig, pid_file: Path | None = None) -> None:
-    """Run the replica until SIGTERM or SIGINT, or raise FedanswerError when an enclave exits."""
+    """Run the replica until SIGTERM or SIGINT, or raise FedanswerError when its store exits."""
     is_stopping = False
     proxy: ProxyProcess | None = None
 
@@ -79,12 +98,21 @@ def run_replica(config: ReplicaConfig, pid_file: Path | None = None) -> None:
         response = launch_replica(connection, config, proxy.settings if proxy else None)
         if pid_file is not None:
             write_json(pid_file, response.pids)
+        pid_stream = resources.enter_context(pid_file.open("r+b")) if pid_file else None
         if not proxy:  # A restarted proxy would inherit the confinement, and lose its archives.
             confine_operator_process()
         log_event("replica_launched", slot=config.slot, measurement=response.measurement)
-        if proxy:
-            proxy.supervise_until_readable(connection)
-        while connection.recv(MAX_MESSAGE_BYTES):
-            pass
+        while True:
+            if proxy:
+                proxy.supervise_until_readable(connection)
+            if not (message := connection.recv(MAX_MESSAGE_BYTES)):
+                break
+            if pid_stream and (pids := decode_message(message, LaunchResponse).pids):
+                _rewrite_pids(pid_stream.fileno(), pids)
     if not is_stopping:
         raise FedanswerError("enclave_exited", f"An enclave of slot={config.slot} exited")
+
+
+def _rewrite_pids(descriptor: int, pids: list[int]) -> None:
+    """A confined process cannot replace the file, so one write covers all of its old content."""
+    os.pwrite(descriptor, msgspec.json.encode(pids).ljust(os.fstat(descriptor).st_size), 0)

@@ -35,20 +35,23 @@ class PlatformConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
 
 class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """One store, and one aggregator for each of `aggregator_listen_addresses`."""
+    """One store, and one aggregator for each of `aggregator_listen_addresses`.
+
+    A spare has no `slot`, and launches nothing until it gets one.
+    """
 
     removed_keys: ClassVar = ("concentrates_load",)
 
     format_version: Literal[1] = 1
-    slot: Annotated[int, msgspec.Meta(ge=0)]
+    slot: Annotated[int, msgspec.Meta(ge=0)] | None = None
     platform_socket_file: Path
     image_file: Path
     policy_file: Path
     volume: VolumeName  # The store's disk: a subdirectory of the platform's volume_directory.
     store_listen_address: str
     aggregator_listen_addresses: _Addresses
-    store_addresses: _Addresses  # Of all replicas, by slot.
-    aggregator_addresses: _Addresses  # Of all replicas.
+    store_addresses: _Addresses  # Of all replicas, by slot, and then of the spares.
+    aggregator_addresses: _Addresses  # Of all replicas and spares.
     archives: list[str] = []  # Two absolute directories or S3 URLs. With none, nothing is deleted.
     archive_after_s: ArchiveDelay = DEFAULT_ARCHIVE_AFTER_S
     # While the log exceeds half of this, the oldest answers are archived whatever their age.

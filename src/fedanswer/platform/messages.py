@@ -1,7 +1,8 @@
 """The launch protocol between an operator and a platform, over a SOCK_SEQPACKET UNIX socket.
 
-The operator sends one LaunchRequest and gets one LaunchResponse. The enclaves then run until
-either side shuts the connection down, and the platform closes it when the last one has exited.
+The operator sends one LaunchRequest and gets a LaunchResponse, and another after each restart of an
+aggregator. The enclaves run until either side shuts the connection down, and the platform closes it
+when the last one has exited.
 """
 
 from typing import Annotated, Literal

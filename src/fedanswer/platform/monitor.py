@@ -1,6 +1,7 @@
 """The platform's process for one replica: it launches the enclaves and signs their evidence.
 
-A replica fails as a unit, like a machine: when one enclave exits, the monitor stops the others.
+It restarts an aggregator that exits, so that the store keeps its vote. When the store exits, it
+stops the aggregators.
 """
 
 import fcntl
@@ -10,8 +11,10 @@ import signal
 import socket
 import sys
 import time
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -30,13 +33,51 @@ from fedanswer.platform.messages import MAX_MESSAGE_BYTES, LaunchRequest, Launch
 IMAGE_DESCRIPTOR = 5
 REQUEST_TIMEOUT_S = 10
 STOP_TIMEOUT_S = 10
+MIN_RESTART_DELAY_S, MAX_RESTART_DELAY_S = 0.1, 10.0
+# An earlier exit doubles the restart delay. A first process's error then fails the launch.
+STARTUP_PERIOD_S = 10.0
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Enclave:
+    """`quote_socket` is None while no process runs. `start_at_s` is the last or the next start."""
+
     role: EnclaveRole
-    pid: int
-    quote_socket: socket.socket
+    spawn_process: Callable[[], tuple[int, socket.socket]]
+    pid: int = 0
+    quote_socket: socket.socket | None = None
+    start_at_s: float = 0
+    restart_delay_s: float = 0
+
+    def start_process(self) -> None:
+        self.pid, self.quote_socket = self.spawn_process()
+        self.start_at_s = time.monotonic()
+
+    def reap_process(self, deadline_s: float) -> int:
+        """Return the exit code. A process that runs beyond `deadline_s` is killed."""
+        while not (result := os.waitpid(self.pid, os.WNOHANG))[0]:
+            if time.monotonic() > deadline_s:
+                os.kill(self.pid, signal.SIGKILL)
+            time.sleep(0.01)
+        if self.quote_socket:
+            self.quote_socket.close()
+        self.quote_socket, exit_code = None, os.waitstatus_to_exitcode(result[1])
+        log_event("enclave_exited", role=self.role, exit_code=exit_code)
+        return exit_code
+
+    def schedule_restart(self) -> bool:
+        """Reap an aggregator that has exited. Return False if its configuration cannot work."""
+        now_s = time.monotonic()
+        exit_code, is_early = (
+            self.reap_process(now_s + 1),
+            now_s - self.start_at_s < STARTUP_PERIOD_S,
+        )
+        if is_early and exit_code > 0 and not self.restart_delay_s:
+            return False
+        delay_s = max(2 * self.restart_delay_s * is_early, MIN_RESTART_DELAY_S)
+        self.restart_delay_s = min(delay_s, MAX_RESTART_DELAY_S)
+        self.start_at_s = now_s + self.restart_delay_s
+        return True
 
 
 class Monitor:
@@ -89,11 +130,16 @@ class Monitor:
         for role, config_descriptor in zip(request.roles, config_descriptors, strict=True):
             inherited = {1: log_descriptor, 2: log_descriptor}
             inherited[device.CONFIG_DESCRIPTOR] = config_descriptor
-            self._enclaves.append(_spawn_enclave(role, image_directory, volume, inherited))
+            spawn_process = partial(_spawn_enclave, role, image_directory, volume, inherited)
+            self._enclaves.append(enclave := _Enclave(role, spawn_process))
+            enclave.start_process()
         log_event("replica_launched", volume=request.volume, measurement=self._measurement)
+        self._report_pids()
+        return True
+
+    def _report_pids(self) -> None:
         pids = [enclave.pid for enclave in self._enclaves]
         self._send_response(LaunchResponse(self._measurement, pids))
-        return True
 
     def _attach_volume(self, name: str) -> Path:
         volume = self._config.volume_directory / name
@@ -108,38 +154,52 @@ class Monitor:
         return volume
 
     def _serve_quotes(self) -> None:
-        """Sign one quote at a time, as hardware does, until any party closes its socket."""
-        roles = {enclave.quote_socket: enclave.role for enclave in self._enclaves}
-        sockets = [self._connection, *roles]
+        """Sign one quote at a time, as hardware does, until the operator or the store has ended."""
         while True:
-            for peer in select.select(sockets, [], [])[0]:
-                if peer is self._connection or not (message := peer.recv(MAX_MESSAGE_BYTES)):
+            timeout_s = self._restart_aggregators()
+            running = {each.quote_socket: each for each in self._enclaves if each.quote_socket}
+            for peer in select.select([self._connection, *running], [], [], timeout_s)[0]:
+                if peer is self._connection:
                     return
-                request = decode_message(message, device.QuoteRequest)
-                # The platform chose the module that runs, so it states the role itself.
-                claims = decode_message(request.user_data, dict[str, Any]) | {"role": roles[peer]}
-                time.sleep(self._config.quote_latency_ms / 1000)
-                document = self._attester.sign_document(
-                    self._measurement,
-                    request.public_key,
-                    encode_message(claims),
-                    time.time(),
-                    self._config.evidence_lifetime_s,
-                )
-                peer.send(document)
+                enclave, message = running[peer], b""
+                with suppress(ConnectionError):  # The enclave exited with an unread quote.
+                    if message := peer.recv(MAX_MESSAGE_BYTES):
+                        peer.send(self._sign_quote(message, enclave.role))
+                if not message and (enclave.role == "store" or not enclave.schedule_restart()):
+                    return
+
+    def _restart_aggregators(self) -> float | None:
+        """Start those that are due, and return the time until the next one is."""
+        delays_s = []
+        for enclave in (each for each in self._enclaves if not each.quote_socket):
+            if (delay_s := enclave.start_at_s - time.monotonic()) > 0:
+                delays_s.append(delay_s)
+            else:
+                enclave.start_process()
+                self._report_pids()
+        return min(delays_s, default=None)
+
+    def _sign_quote(self, message: bytes, role: EnclaveRole) -> bytes:
+        request = decode_message(message, device.QuoteRequest)
+        # The platform chose the module that runs, so it states the role itself.
+        claims = decode_message(request.user_data, dict[str, Any]) | {"role": role}
+        time.sleep(self._config.quote_latency_ms / 1000)
+        return self._attester.sign_document(
+            self._measurement,
+            request.public_key,
+            encode_message(claims),
+            time.time(),
+            self._config.evidence_lifetime_s,
+        )
 
     def _stop_enclaves(self, role: EnclaveRole) -> None:
-        pids = [enclave.pid for enclave in self._enclaves if enclave.role == role]
-        for pid in pids:
-            os.kill(pid, signal.SIGTERM)
-            os.kill(pid, signal.SIGCONT)
+        enclaves = [each for each in self._enclaves if each.role == role and each.quote_socket]
+        for enclave in enclaves:
+            os.kill(enclave.pid, signal.SIGTERM)
+            os.kill(enclave.pid, signal.SIGCONT)
         deadline_s = time.monotonic() + STOP_TIMEOUT_S
-        for pid in pids:
-            while not (result := os.waitpid(pid, os.WNOHANG))[0]:
-                if time.monotonic() > deadline_s:
-                    os.kill(pid, signal.SIGKILL)
-                time.sleep(0.01)
-            log_event("enclave_exited", role=role, exit_code=os.waitstatus_to_exitcode(result[1]))
+        for enclave in enclaves:
+            enclave.reap_process(deadline_s)
 
     def _send_response(self, response: LaunchResponse) -> None:
         self._connection.send(encode_message(response))
@@ -147,12 +207,12 @@ class Monitor:
 
 def _spawn_enclave(
     role: EnclaveRole, image_directory: Path, volume: Path, descriptors: dict[int, int]
-) -> _Enclave:
+) -> tuple[int, socket.socket]:
     monitor_pid = os.getpid()
     monitor_socket, enclave_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
     with enclave_socket:
         if pid := os.fork():
-            return _Enclave(role, pid, monitor_socket)
+            return pid, monitor_socket
         try:
             descriptors[0] = os.open(os.devnull, os.O_RDONLY)
             descriptors[device.QUOTE_DESCRIPTOR] = enclave_socket.fileno()

@@ -28,7 +28,9 @@ class FileGroup:
             for prefix in ("", RETAINED_PREFIX)
         )
         storage = Storage(self.logs[slot], len(SLOTS), 30_000, retained_log)
-        self.replicas[slot] = Replica(slot, b"%08d" % next(self._boot_numbers), storage)
+        self.replicas[slot] = Replica(
+            slot, b"%08d" % next(self._boot_numbers), storage, lambda: True
+        )
 
     def write_records(self, records):
         for replica in self.replicas.values():

@@ -49,7 +49,7 @@ requests = st.one_of(
 def open_replica(stack, directory, boot_key):
     log = stack.enter_context(closing(FileLog(directory)))
     retained_log = stack.enter_context(closing(FileLog(directory, prefix=RETAINED_PREFIX)))
-    replica = Replica(0, boot_key, Storage(log, 1, retained_log=retained_log))
+    replica = Replica(0, boot_key, Storage(log, 1, retained_log=retained_log), lambda: True)
     while not replica.is_operational:
         replica.process_batch([], 0)
     return replica

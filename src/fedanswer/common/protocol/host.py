@@ -100,7 +100,7 @@ class DirectoryEntry(msgspec.Struct, frozen=True):
 
 
 class Directory(msgspec.Struct, frozen=True):
-    """An untrusted list of hints. `stores` is ordered by slot, and `policies` is one page."""
+    """An untrusted list of hints. `policies` is one page."""
 
     aggregators: list[DirectoryEntry]
     stores: list[DirectoryEntry]

@@ -1,8 +1,11 @@
 """The host's side of unauthenticated requests to an enclave."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 
+from fedanswer.common.attestation.enclave import EnclaveClaims
+from fedanswer.common.attestation.nitro import read_own_document
 from fedanswer.common.config import parse_address
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.encoding import decode_message
@@ -59,3 +62,18 @@ async def fetch_enclave_status(address: str, timeout_s: float = 2) -> EnclaveSta
         return decode_message(response, EnclaveStatus)
     except FedanswerError:
         return EnclaveStatus(state="unreachable")
+
+
+async def find_running_stores(
+    addresses: Sequence[str], service_id: str, timeout_s: float = 2
+) -> dict[str, tuple[int, EnclaveStatus]]:
+    """Return the slot and the status of each store that responds. Neither is verified."""
+    statuses = await asyncio.gather(*(fetch_enclave_status(each, timeout_s) for each in addresses))
+    stores = {}
+    for address, status in zip(addresses, statuses, strict=True):
+        with suppress(FedanswerError):
+            user_data = read_own_document(status.evidence).user_data
+            claims = decode_message(user_data or b"", EnclaveClaims)
+            if (claims.service_id, claims.role) == (service_id, "store"):
+                stores[address] = claims.slot, status
+    return stores

@@ -25,7 +25,7 @@ class EnclaveConfig(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     slot: int
     listen_address: str
-    store_addresses: list[str]  # By slot.
+    store_addresses: list[str]  # By slot, and then the spares'. A spare can hold any slot.
     aggregator_addresses: list[str]  # May include this enclave's own.
     policies: list[SignedPolicy]  # From genesis; peers supply newer ones.
     data_directory: str = ""  # Stores only.

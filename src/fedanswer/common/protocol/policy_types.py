@@ -12,6 +12,7 @@ from fedanswer.common.protocol.signatures import Signed
 
 POLICY_FORMAT_VERSION: Final = 2
 MAX_TOP_K = 10
+MAX_TIMESTAMP_S = 253_402_300_799  # The end of the year 9999.
 MAX_MEMBERS = 3000
 DEFAULT_PEOPLE_PER_MEMBER = 5_000_000
 
@@ -19,7 +20,7 @@ DEFAULT_PEOPLE_PER_MEMBER = 5_000_000
 MemberName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w .,&'()+@-]*\Z", max_length=128)]
 Measurement = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{96}\Z")]
 Address = Annotated[str, msgspec.Meta(pattern=r"\A[\w.:\[\]-]+:\d{1,5}\Z", max_length=260)]
-Timestamp = Annotated[int, msgspec.Meta(ge=0, le=253_402_300_799)]  # Up to the year 9999.
+Timestamp = Annotated[int, msgspec.Meta(ge=0, le=MAX_TIMESTAMP_S)]
 DocumentCount = Annotated[int, msgspec.Meta(ge=1, le=10**12)]
 
 
@@ -105,6 +106,11 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     word_vector_digest: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     storage_key: AttestedManifest | None = None
     document_counts: dict[MemberName, DocumentCount] = {}  # The sizes that members declared.
+    empty_start_until_s: Timestamp = 0
+
+    def allows_empty_start(self, now_s: float) -> bool:
+        """Whether a majority of stores may start on new disks. Without a key, nothing is saved."""
+        return self.storage_key is None or now_s < self.empty_start_until_s
 
     def get_population(self) -> int:
         return self.population or DEFAULT_PEOPLE_PER_MEMBER * len(self.members)

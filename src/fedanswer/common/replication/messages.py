@@ -28,6 +28,8 @@ MAX_REPLY_BYTES = MAX_MEMBER_REQUEST_BYTES = 4 * 2**20
 # A message to a link with a longer send queue is dropped; every request is retransmitted.
 MAX_SEND_QUEUE_BYTES = 24 * 2**20
 
+CONSENT_CAUSE = "its slots' old disks, or the members' consent to start a majority of stores empty"
+
 NO_BOOT = Boot(0, b"")
 
 # The greatest known incarnation of each slot. A store's own entry is always its own incarnation.
@@ -163,7 +165,10 @@ class LedgerPage(_Message, frozen=True, tag=9):
 
 
 class Changes(_Message, frozen=True, tag=10):
-    """What changed since the request's cursor. `is_complete` is false if more changes follow."""
+    """What changed since the request's cursor. `is_complete` is false if more changes follow.
+
+    `is_disk_new` means that the sender's disk is not the one on which its slot last voted.
+    """
 
     vector: Vector
     is_ready: bool
@@ -171,6 +176,7 @@ class Changes(_Message, frozen=True, tag=10):
     extents: list[Extent]
     cursor: Cursor
     is_complete: bool
+    is_disk_new: bool = False
 
 
 class Records(_Message, frozen=True, tag=11):

@@ -6,7 +6,7 @@ acknowledgment carries every incarnation whose listing preceded the acknowledged
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import count, islice, takewhile
 from typing import NamedTuple
@@ -62,10 +62,13 @@ class Replica:
     """Votes only while `is_operational`, which never holds at boot, whatever is on the disk.
 
     `is_verified` means that this boot has read every record. `is_repairing` means that one was
-    corrupt, and the peers' copies have not been collected yet.
+    corrupt, and the peers' copies have not been collected yet. `has_consent` returns whether the
+    members allow a majority of new disks, which can have lost acknowledged records.
     """
 
-    def __init__(self, slot: int, boot_key: bytes, storage: Storage) -> None:
+    def __init__(
+        self, slot: int, boot_key: bytes, storage: Storage, has_consent: Callable[[], bool]
+    ) -> None:
         self.slot = slot
         self.storage = storage
         self.is_operational = self.is_verified = self.is_repairing = False
@@ -75,6 +78,7 @@ class Replica:
         self.manifest_stream = MANIFEST_PREFIX + boot_key
         self._manifest_indexes = count()
         self._boot_key = boot_key
+        self._has_consent = has_consent
         self._rejoin_at_s: float | None = None
         self._rejoin_delay_s = 0.0
         self._synchronize_at_s = float("-inf")
@@ -90,6 +94,11 @@ class Replica:
     def is_superseded(self) -> bool:
         """Whether this slot has a greater incarnation: a clone, or a boot that the disk forgot."""
         return self.storage.vector[self.slot] != self.incarnation
+
+    @property
+    def lacks_consent(self) -> bool:
+        is_needed = not self.is_operational and self.synchronizer.has_new_majority()
+        return is_needed and not self._has_consent()
 
     def process_batch(self, batch: Sequence[tuple[Sender, Message]], now_s: float) -> BatchOutput:
         """Process messages from `decode_store_message`. An empty batch advances the timers."""
@@ -108,8 +117,10 @@ class Replica:
         if self.is_superseded or now_s < self._synchronize_at_s:
             return BatchOutput(replies, [])
         requests = self.synchronizer.create_requests(now_s)
-        if self.is_verified and self.synchronizer.is_caught_up():
-            self.is_operational, self.is_repairing = True, False
+        if self.is_verified and self.synchronizer.is_caught_up() and not self.lacks_consent:
+            self.storage.is_disk_new = False
+            if not self.storage.was_disk_new or self._commit_records({}, now_s):
+                self.is_operational, self.is_repairing = True, False
         return BatchOutput(replies, requests)
 
     def scrub_records(self) -> Iterator[int]:
@@ -312,6 +323,7 @@ class Replica:
             extents,
             messages.Cursor(self._boot_key, storage.head_history.version, stream_version),
             is_complete=stream_version == inventory.history.version,
+            is_disk_new=storage.is_disk_new,
         )
 
     def _read_ledger(self, member: str, request: messages.FenceAndRead) -> Reply:

@@ -17,6 +17,7 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.network.session import Peer, VerifiedMember
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.host import EnclaveStatus
+from fedanswer.common.protocol.host_client import find_running_stores
 from fedanswer.common.replication import messages
 from fedanswer.common.replication.messages import Message, Sender
 from fedanswer.common.tasks import start_supervised_task, start_task
@@ -35,6 +36,7 @@ MEMBER_BATCH_DELAY_S = 0.008
 RESERVED_DISK_BYTES = 64 * 2**20
 LOW_DISK_SHARE = 0.2
 MAX_ARCHIVE_READS = 1024
+PROBE_TIMEOUT_S = 1.0
 SCRUB_STEP_S = 0.002
 SCRUB_DUTY_CYCLE = 0.03
 SCRUB_PASS_INTERVAL_S = 600.0
@@ -230,6 +232,8 @@ class StoreService:
             return "the verification of its disk"
         if replica.is_superseded:
             return f"another store process of replica-{replica.slot} to stop"
+        if replica.lacks_consent:
+            return messages.CONSENT_CAUSE
         slots = replica.synchronizer.list_uncovered_slots()
         return "catch-up from " + ", ".join(f"replica-{slot}" for slot in slots)
 
@@ -254,6 +258,21 @@ async def _send_archived(link: Link, archiver: Archiver, request: messages.ReadA
         _send_message(link, messages.Payloads(request.request_id, payloads))
 
 
+async def _wait_while_replaced(enclave: Enclave, storage: Storage) -> None:
+    """Keep a lost machine that returns from competing with its replacement for the slot."""
+    config, service_id = enclave.config, enclave.chain.service_id
+    addresses = [each for each in config.store_addresses if each != config.listen_address]
+    while not enclave.stop.is_set():
+        stores = await find_running_stores(addresses, service_id, PROBE_TIMEOUT_S)
+        if not any(slot == config.slot and each.state == "ready" for slot, each in stores.values()):
+            return
+        if not storage.is_disk_new:
+            log_event("store_replaced", slot=config.slot)
+            storage.is_disk_new = True
+            storage.commit_records([])
+        await asyncio.sleep(PROBE_TIMEOUT_S)
+
+
 async def serve_store(enclave: Enclave) -> None:
     config = enclave.config
     data_directory = Path(config.data_directory)
@@ -266,13 +285,22 @@ async def serve_store(enclave: Enclave) -> None:
         storage.bind_service(enclave.chain.service_id)
         with suppress(OSError):  # This reserves the space, unless the disk is full already.
             storage.write_reserved_vector()
-        replica = Replica(config.slot, enclave.keys.signing_key, storage)
+        if len(config.store_addresses) > slot_count:
+            await _wait_while_replaced(enclave, storage)
+        if enclave.stop.is_set():
+            return
+        replica = Replica(
+            config.slot,
+            enclave.keys.signing_key,
+            storage,
+            lambda: enclave.chain.current.allows_empty_start(time.time()),
+        )
         archiver = Archiver(replica, log, config.archive) if config.archive else None
         service = StoreService(replica, data_directory, archiver)
         log.handle_deletion = retained_log.handle_deletion = service.restart_scrubber
         await enclave.listen(service, service.get_status)
-        for slot, address in enumerate(config.store_addresses):
-            if slot != config.slot:
+        for address in config.store_addresses:  # A peer's evidence states its slot.
+            if address != config.listen_address:
                 enclave.network.dial(address, "store", service)
         tasks = list(map(start_supervised_task, archiver.list_loops() if archiver else ()))
         try:

@@ -73,6 +73,7 @@ class Log(Protocol):
 
 class _Owner(msgspec.Struct, array_like=True, kw_only=True):
     service_id: str = ""  # Encoded after a subclass's fields. Version 0.1 wrote none.
+    is_disk_new: bool = False
 
 
 class _Metadata(_Owner, tag=1):
@@ -116,6 +117,7 @@ class Storage:
     `inventory` lists both, but omits a record whose last read failed. That failure may be
     transient, so it is never persisted. `archived` lists the answers that `manifests` cover.
     `discovered` has the archives' other segments. It is not trusted, and only directs reads.
+    `is_disk_new` holds until a store has caught up on this disk. `was_disk_new` is durable.
     """
 
     def __init__(
@@ -126,6 +128,7 @@ class Storage:
         retained_log: Log | None = None,
     ) -> None:
         self.vector: Vector = (NO_BOOT,) * slot_count
+        self.is_disk_new = True
         self.committed = Inventory()
         self.inventory = Inventory()
         self.manifests = ManifestIndex()
@@ -152,7 +155,7 @@ class Storage:
                 self.inventory.add_extent(extent)
             keys = iterate_keys(list(self.inventory.iterate_extents(MANIFEST_PREFIX, FIRST_KEY)))
             self._add_manifests(filter(None, map(self.read_record, keys)))
-        self._durable_vector = self.vector
+        self._durable_vector, self.was_disk_new = self.vector, self.is_disk_new
         self._durable_head_version = self.head_history.version
 
     def bind_service(self, service_id: str) -> None:
@@ -185,18 +188,18 @@ class Storage:
 
     def write_reserved_vector(self) -> None:
         """Make only the vector durable, which a full disk allows once this has succeeded."""
-        metadata = _Metadata(self.vector, {}, service_id=self._service_id)
+        metadata = _Metadata(self.vector, {}, **self._get_owner_fields())
         self._log.write_reserved_frame(encode_message(metadata))
         self._durable_vector = self.vector
 
     def commit_records(self, records: Iterable[Record]) -> None:
         """Make `records`, the vector and the heads durable with one sync, or raise OSError."""
         heads = self.get_changed_heads(self._durable_head_version)
-        if heads or not self.is_vector_durable:
-            self._stage_frame(_Metadata(self.vector, heads, service_id=self._service_id))
+        if heads or not self.is_vector_durable or self.is_disk_new != self.was_disk_new:
+            self._stage_frame(_Metadata(self.vector, heads, **self._get_owner_fields()))
         staged = [(record, self._stage_frame(record)) for record in records]
         self._log.sync_frames()
-        self._durable_vector = self.vector
+        self._durable_vector, self.was_disk_new = self.vector, self.is_disk_new
         self._durable_head_version = self.head_history.version
         self._index_records(staged)
         self._add_manifests(record for record, _ in staged)
@@ -273,11 +276,14 @@ class Storage:
             return
         extents = self.committed.list_all_extents()
         fields = self.vector, self._heads, self._roots, extents, self._recent_positions
-        body = encode_message(_Snapshot(*fields, service_id=self._service_id))
+        body = encode_message(_Snapshot(*fields, **self._get_owner_fields()))
         self._log.write_snapshot(body)
         self._bytes_until_snapshot = max(
             self._snapshot_interval_bytes, SNAPSHOT_AMORTIZATION * len(body)
         )
+
+    def _get_owner_fields(self) -> dict[str, Any]:
+        return {"service_id": self._service_id, "is_disk_new": self.is_disk_new}
 
     def _list_needed(self, extent: Extent) -> list[Extent]:
         """Omit the archived answers, and the ledger entries that a checkpoint has superseded."""
@@ -359,6 +365,7 @@ class Storage:
                 message = f"The log has {len(frame.vector)} slots, not {len(self.vector)}"
                 raise ProtocolError("wrong_slot_count", message)
             self._service_id = frame.service_id or self._service_id
+            self.is_disk_new = frame.is_disk_new
             self.merge_vector(frame.vector)
             for member, head in frame.heads.items():
                 self.merge_head(member, head)

@@ -50,6 +50,7 @@ class _Peer:
     copies: dict[int, _Copy] = field(default_factory=dict)
     is_covered: bool = False
     is_ready: bool = False
+    is_disk_new: bool = False
 
 
 class Synchronizer:
@@ -67,6 +68,11 @@ class Synchronizer:
         ready_count = sum(peer.is_ready for peer in covered)
         majority = get_majority(len(self._vector))
         return len(covered) == len(self._peers) or ready_count >= majority
+
+    def has_new_majority(self) -> bool:
+        """Return whether the covered slots with new disks could be all that saved some record."""
+        peer_count = sum(peer.is_covered and peer.is_disk_new for peer in self._peers.values())
+        return peer_count + self._storage.is_disk_new >= get_majority(len(self._vector))
 
     def is_on_majority(self, manifest_key: RecordKey) -> bool:
         """Count this store, and the peers whose latest process has listed the manifest."""
@@ -118,6 +124,7 @@ class Synchronizer:
                 peer.cursor = peer.listing.cursor
                 if peer.listing.is_complete:
                     peer.is_covered, peer.is_ready = True, peer.listing.is_ready
+                    peer.is_disk_new = peer.listing.is_disk_new
                 else:
                     peer.list_at_s = now_s
                 self._discard_listing(peer)

@@ -40,6 +40,11 @@ def describe_policy(policy: Policy) -> list[str]:
     counts = fields.pop("document_counts").items()
     lines += [f"member {name!r} document_count: {count}" for name, count in counts]
     fields["expires_at"] = _format_time(fields.pop("expires_at_s"))
+    if until_s := fields.pop("empty_start_until_s"):
+        fields["empty_start"] = (
+            f"until {_format_time(until_s)}, a majority of stores may start empty, "
+            "which can lose saved answers"
+        )
     fields["previous_digest"] = policy.previous_digest.hex()
     fields["population"] = policy.population or f"{policy.get_population()} (by member count)"
     fields["word_vector_digest"] = policy.word_vector_digest or "none (words match only exactly)"

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import Iterator
 from functools import partial
 from itertools import accumulate
@@ -46,6 +48,11 @@ class Monitor(Collector):
             **dict.fromkeys(config.aggregator_addresses, "aggregator"),
             **dict.fromkeys(config.store_addresses, "store"),
         }
+        self._spare_counts = {
+            "aggregator": config.spare_aggregator_count,
+            "store": config.spare_store_count,
+        }
+        self._reached_at_s = dict.fromkeys(self._roles, -math.inf)
         self._statuses: dict[str, EnclaveStatus] = {}
         self._entries: dict[str, DirectoryEntry] = {}
         for address in self._roles:
@@ -84,8 +91,8 @@ class Monitor(Collector):
                 families[name] = family_type(f"fedanswer_{name}", description, labels=list(labels))
             families[name].add_metric(list(labels.values()), value)
 
-        for address, status in self._statuses.items():
-            role = self._roles[address]
+        for entry in (*self._list_entries("aggregator"), *self._list_entries("store")):
+            role, address, status = entry.role, entry.address, self._statuses[entry.address]
             add_sample("enclave_ready", status.state == "ready", role=role, address=address)
             add_sample("enclave_policy_version", status.policy_version, role=role, address=address)
             for name, value in status.metrics.items():
@@ -111,10 +118,16 @@ class Monitor(Collector):
         return family
 
     def _list_entries(self, role: EnclaveRole) -> list[DirectoryEntry]:
-        return [entry for entry in self._entries.values() if entry.role == role]
+        """Omit as many unreachable ones as there are spares: those that ran least recently."""
+        entries = [entry for entry in self._entries.values() if entry.role == role]
+        idle = [entry.address for entry in reversed(entries) if entry.state == "unreachable"]
+        omitted = sorted(idle, key=self._reached_at_s.__getitem__)[: self._spare_counts[role]]
+        return [entry for entry in entries if entry.address not in omitted]
 
     def _set_status(self, address: str, status: EnclaveStatus) -> None:
         self._statuses[address] = status
+        if status.state != "unreachable":
+            self._reached_at_s[address] = time.monotonic()
         self._entries[address] = DirectoryEntry(
             role=self._roles[address],
             address=address,
