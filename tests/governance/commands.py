@@ -13,7 +13,7 @@ def invoke_command(group, *arguments, **options):
 
 
 def apply_proposal(cluster, proposal_file):
-    chain_file, [url] = cluster.layout.policy_file, cluster.topology.coordinator_urls
+    chain_file, url = cluster.layout.policy_file, cluster.topology.coordinator_urls[0]
     signature_files = [proposal_file.with_name(silo) for silo in cluster.silo_names]
     config_files = [cluster.get_silo_config_path(silo) for silo in cluster.silo_names]
     for config_file, signature_file in zip(config_files, signature_files, strict=True):
