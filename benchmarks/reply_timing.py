@@ -34,7 +34,6 @@ from fedanswer.common.protocol.fanout import (
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import Plan, create_plan, encode_plan
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
 from fedanswer.member.client.arguments import create_ask
 from fedanswer.platform.attester import Attester
 from fedanswer.platform.config import PlatformConfig
@@ -67,7 +66,6 @@ class Probe:
 
     async def measure_reply_us(self, plan: Plan) -> float:
         link = await self._link
-        shape = PlanBatch([plan], self._policy.top_k).shape
         batch = SearchBatch(
             batch_id=1,
             policy_version=self._policy.version,
@@ -85,8 +83,7 @@ class Probe:
         sent_at_s = time.perf_counter()
         link.send(FanoutKind.BATCH, encode_message(batch))
         received_at_s, payload = await self._replies.get()
-        [reply] = np.frombuffer(payload, get_reply_dtype(shape), offset=REPLY_HEADER.size)
-        if (outcome := Outcome(reply["outcomes"][0])) != Outcome.CONTRIBUTED:
+        if (outcome := Outcome(payload[REPLY_HEADER.size])) != Outcome.CONTRIBUTED:
             raise RuntimeError(f"outcome={outcome.name} is not CONTRIBUTED")
         return 1e6 * (received_at_s - sent_at_s)
 

@@ -17,12 +17,12 @@ from itertools import islice
 from pathlib import Path
 from random import Random
 
-import numpy as np
 import uvloop
 from msgspec.structs import replace
 
 from benchmarks.main_job.cluster import Cluster
 from benchmarks.main_job.preparation import read_manifest, start_cluster
+from benchmarks.reply_records import decode_reply
 from benchmarks.reply_timing import REPLICA, create_identity
 from benchmarks.retrieval.common import Batch, Query, count_failures, pack_batches
 from benchmarks.silo_load import SILO_NAME, WRITE_INTERVAL_S, create_batches, format_distribution
@@ -42,7 +42,6 @@ from fedanswer.common.protocol.fanout import (
 )
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import Plan, encode_plans
-from fedanswer.common.protocol.replies import get_reply_dtype
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import (
     INVESTIGATOR_COUNT,
@@ -53,7 +52,7 @@ from fedanswer.workload.questions import (
 from fedanswer.workload.report import format_figures
 
 MEMBER_COUNT = 120
-PADDING_BYTES_PER_QUERY = 160  # About what an aggregator adds.
+PADDING_BYTES_PER_QUERY = 30  # About what an aggregator adds.
 TIMEOUT_S = 2.5
 
 
@@ -178,8 +177,7 @@ async def print_figures(
     network.close()
     failure_count = 0
     for batch_id, payload in probe.payloads.items():
-        dtype = get_reply_dtype(batches[batch_id].plans.shape)
-        reply = np.ndarray((), dtype, payload, REPLY_HEADER.size)
+        reply = decode_reply(batches[batch_id].plans, payload[REPLY_HEADER.size :])
         failure_count += count_failures(batches[batch_id], reply)
     query_count = sum(len(batch.queries) for batch in batches[warmup_count:])
     figures = {

@@ -9,6 +9,7 @@ from unittest import mock
 from benchmarks.quality.cases import Options
 from benchmarks.quality.in_process import SearchedBatch, search_silos
 from benchmarks.quality.patterns import list_datasets
+from benchmarks.reply_records import read_cells
 from fedanswer.enclave.answering.patterns import grade_patterns
 from fedanswer.member.index import searching
 from fedanswer.member.index.kernels.search import search_batch
@@ -19,9 +20,11 @@ QUESTION_COUNT = 60
 def measure_enclave_us(batches: list[SearchedBatch]) -> str:
     """Return the range of CPU microseconds per query over five runs."""
 
+    readers = [read_cells(batch.plans, batch.replies) for batch in batches]
+
     def grade_batches() -> None:
-        for queries, plans, replies, has_word_vectors in batches:
-            grade_patterns(queries, plans, replies, replies["outcomes"] > 0, has_word_vectors)
+        for (queries, plans, _, has_word_vectors), cells in zip(batches, readers, strict=True):
+            grade_patterns(queries, plans.plans, cells, has_word_vectors)
 
     durations = timeit.repeat(grade_batches, timer=time.process_time, number=10)
     return "-".join(f"{bound(durations) * 1e5 / QUESTION_COUNT:.0f}" for bound in (min, max))

@@ -23,6 +23,7 @@ from benchmarks.quality.patterns import list_datasets
 from benchmarks.quality.scale import add_statistics, search_large_silos
 from benchmarks.quality.training import Examples, format_model, train_model
 from benchmarks.quality.tuning_sets import COSTS, SET_COSTS, TUNING_SETS, TuningSet
+from benchmarks.reply_records import read_cells
 from fedanswer.common.protocol.query import Query
 from fedanswer.enclave.answering import parameters
 from fedanswer.enclave.answering.features import Features
@@ -65,11 +66,11 @@ def create_examples(
     inputs_by_case, all_queries = [], [query for batch in batches for query in batch.queries]
     for queries, plans, replies, _ in batches:
         rows = {}
-        for group in group_passages(queries, plans, replies, replies["outcomes"] > 0):
+        for indexes, group in group_passages(queries, plans.plans, read_cells(plans, replies)):
             inputs = stack_inputs(group.compute_features())
             rows |= zip(
-                group.query_indexes,
-                inputs.reshape(*inputs.shape[:2], -1, TOP_K),
+                indexes,
+                inputs.reshape(*inputs.shape[:2], TOP_K, -1).swapaxes(2, 3),
                 strict=True,
             )
         inputs_by_case += map(rows.get, range(len(queries)))

@@ -9,16 +9,18 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.quality.cases import CitedDocument, Dataset, Observation
+from benchmarks.reply_records import create_table
 from fedanswer.common.errors import RefusalError, UsageError
 from fedanswer.common.protocol.document import Document, DocumentType
 from fedanswer.common.protocol.findings import Findings, decompress_details
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query, validate_query
-from fedanswer.common.protocol.replies import PlanBatch, Records, get_reply_dtype
+from fedanswer.common.protocol.replies import Records
 from fedanswer.common.selection import Selection
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.answers.citations import read_citations
+from fedanswer.member.index.reply_columns import PlanColumns, get_reply_dtype
 from fedanswer.member.query import parse_question
 from fedanswer.member.storage.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
@@ -31,12 +33,15 @@ class SearchedBatch(NamedTuple):
     """Queries, and all silos' replies to them."""
 
     queries: list[Query]
-    plans: PlanBatch
+    plans: PlanColumns
     replies: Records
     has_word_vectors: bool = False
 
     def compose_findings(self) -> list[Findings]:
-        return compose_findings(*self[:3], self.replies["outcomes"], self.has_word_vectors)
+        table = create_table(self.plans, self.replies)
+        return compose_findings(
+            self.queries, self.plans, table, self.replies["outcomes"], self.has_word_vectors
+        )
 
 
 class SearchResults(NamedTuple):
@@ -79,7 +84,7 @@ def search_silos(
     batches, document_ids = [], {}
     for start in range(0, len(questions), batch_size):
         queries = list(map(read_question, questions[start : start + batch_size]))
-        plans = PlanBatch(list(map(create_plan, queries)), TOP_K)
+        plans = PlanColumns(list(map(create_plan, queries)), TOP_K)
         replies = np.zeros(len(silos), get_reply_dtype(plans.shape))
         batches.append(SearchedBatch(queries, plans, replies, has_word_vectors))
     for index, documents in enumerate(silos):

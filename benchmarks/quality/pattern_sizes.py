@@ -22,8 +22,8 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.findings import decompress_details
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import create_plan
-from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
 from fedanswer.member.answers.citations import read_citations
+from fedanswer.member.index.reply_columns import PlanColumns, get_reply_dtype
 from fedanswer.member.storage.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
@@ -91,7 +91,7 @@ def search_members(
 ) -> tuple[SearchedBatch, dict[bytes, str]]:
     """Return all replies, and the text of each reference. Large members share their filler."""
     queries = [read_question(pattern.question) for pattern in patterns]
-    plans = PlanBatch(list(map(create_plan, queries)), TOP_K)
+    plans = PlanColumns(list(map(create_plan, queries)), TOP_K)
     batch = SearchedBatch(
         queries, plans, np.zeros(member_count, get_reply_dtype(plans.shape)), has_word_vectors
     )

@@ -10,7 +10,8 @@ import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.plans import Plan, create_plan
-from fedanswer.common.protocol.replies import PlanBatch, Records
+from fedanswer.common.protocol.replies import Records
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.query import parse_question
 from fedanswer.member.storage.collection import Collection
 from fedanswer.workload.corpus import Consortium
@@ -29,7 +30,7 @@ class Query(NamedTuple):
 
 class Batch(NamedTuple):
     queries: Sequence[Query]
-    plans: PlanBatch
+    plans: PlanColumns
     is_active: np.ndarray
 
 
@@ -53,7 +54,7 @@ def generate_queries(count: int, seed: int, mix: Mapping = DEFAULT_MIX) -> list[
 def pack_batches(queries: Sequence[Query], batch_size: int, top_k: int = 3) -> list[Batch]:
     groups = [queries[start : start + batch_size] for start in range(0, len(queries), batch_size)]
     return [
-        Batch(group, PlanBatch([query.plan for query in group], top_k), np.ones(len(group), bool))
+        Batch(group, PlanColumns([query.plan for query in group], top_k), np.ones(len(group), bool))
         for group in groups
     ]
 

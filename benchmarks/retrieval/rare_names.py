@@ -21,7 +21,7 @@ from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import Plan, SubjectPlan
 from fedanswer.common.protocol.policy import DEFAULT_PEOPLE_PER_MEMBER
 from fedanswer.common.protocol.query import Part
-from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.index.types import ImportBatch
 from fedanswer.member.storage.collection import Collection
 from fedanswer.workload.parties import PartyTable
@@ -45,7 +45,7 @@ def import_parties(collection: Collection, parties: PartyTable, document_count: 
 
 
 def grade_name(collection: Collection, name: str) -> int:
-    plans = PlanBatch([Plan((SubjectPlan((Part("name", name),)),))], top_k=3)
+    plans = PlanColumns([Plan((SubjectPlan((Part("name", name),)),))], top_k=3)
     return int(collection.search(plans, np.ones(1, bool), math.inf)["subject_grades"][0])
 
 

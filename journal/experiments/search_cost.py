@@ -17,7 +17,7 @@ import numpy as np
 
 try:
     from fedanswer.common.protocol.plans import create_plan
-    from fedanswer.common.protocol.replies import PlanBatch
+    from fedanswer.member.index.reply_columns import PlanColumns
     from fedanswer.member.storage.collection import Collection
     from fedanswer.member.index.subjects import compiling  # isort: skip
     from fedanswer.member.index.types import ImportBatch
@@ -32,7 +32,7 @@ try:
         return collection
 
     def pack_questions(questions):
-        return (PlanBatch([create_plan(parse_question(text)) for text in questions], 3),)
+        return (PlanColumns([create_plan(parse_question(text)) for text in questions], 3),)
 
     def clear_caches():
         compiling._compile_name.cache_clear()

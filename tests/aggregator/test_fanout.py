@@ -62,8 +62,8 @@ class Harness:
         self.fan_out.handle_message(self.links[silo], FanoutKind.ACKNOWLEDGMENT, header)
 
     def send_replies(self, batch, *silos):
-        reply = np.zeros((), batch.replies.dtype)
-        reply["outcomes"] = Outcome.CONTRIBUTED
+        reply = np.zeros_like(batch.replies.cells[0])
+        reply[batch.replies.cell_offsets[:-1]] = Outcome.CONTRIBUTED
         for silo in silos:
             self.send_acknowledgment(batch, silo)
             payload = REPLY_HEADER.pack(batch.id) + reply.tobytes()
@@ -206,8 +206,8 @@ async def test_reply_is_rechecked_before_each_answer(harness, change):
 
 
 def send_outcomes(harness, batch, silo, outcomes):
-    reply = np.zeros((), batch.replies.dtype)
-    reply["outcomes"] = outcomes
+    reply = np.zeros_like(batch.replies.cells[0])
+    reply[batch.replies.cell_offsets[:-1]] = outcomes
     payload = REPLY_HEADER.pack(batch.id) + reply.tobytes()
     harness.fan_out.handle_message(harness.links[silo], FanoutKind.REPLY, payload)
 

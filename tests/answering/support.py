@@ -3,7 +3,9 @@
 from datetime import UTC, date, datetime, time
 
 from benchmarks.quality.in_process import search_silos
+from benchmarks.reply_records import create_table
 from fedanswer.common.protocol.document import Document
+from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.answers.expansion import expand_answer
 from tests.answers.replies import get_chain, save_findings
 from tests.query.support import parse_text
@@ -17,13 +19,13 @@ def search_texts(silos, *questions, has_word_vectors=False):
     return batch
 
 
-def compose_answers(batch):
-    """Return the answers that bank-0 gets."""
-    columns = batch.queries, batch.compose_findings(), batch.replies["outcomes"].T
-    return [
-        expand_answer(saved, get_chain(len(batch.replies)))
-        for saved in map(save_findings, *columns)
-    ]
+def compose_answers(batch, table=None):
+    """Return the answers that bank-0 gets, by default from `batch.replies`."""
+    table = table or create_table(batch.plans, batch.replies)
+    outcomes = table.get_outcomes()
+    findings = compose_findings(batch.queries, batch.plans, table, outcomes, batch.has_word_vectors)
+    saved_answers = map(save_findings, batch.queries, findings, outcomes.T)
+    return [expand_answer(saved, get_chain(len(outcomes))) for saved in saved_answers]
 
 
 def ask_question(silos, question, has_word_vectors=False):

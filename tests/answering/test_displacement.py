@@ -10,12 +10,14 @@ from hypothesis import strategies as st
 
 from benchmarks.quality.in_process import TOP_K
 from benchmarks.quality.training import FEATURE_SIGNS
+from benchmarks.reply_records import read_cells
+from fedanswer.common.protocol.cells import RARITY_SCALE
 from fedanswer.common.protocol.grades import Grade, PassageKind
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.replies import RARITY_SCALE, PlanBatch, get_reply_dtype
 from fedanswer.enclave.answering.model import load_model
 from fedanswer.enclave.answering.patterns import grade_patterns
+from fedanswer.member.index.reply_columns import PlanColumns, get_reply_dtype
 
 pytestmark = pytest.mark.parametrize("is_vector_model", [False, True])
 
@@ -31,7 +33,7 @@ HONEST_PASSAGES = st.tuples(
 
 def grade_passages(term_count, silos, passage_frequency, is_vector_model):
     query = Query(pattern=" ".join(f"word{index:02}" for index in range(term_count)))
-    batch = PlanBatch([create_plan(query)], TOP_K)
+    batch = PlanColumns([create_plan(query)], TOP_K)
     replies = np.zeros(len(silos), get_reply_dtype(batch.shape))
     replies["passage_count"], replies["total_length"] = 10_000, 500_000
     replies["passage_frequencies"], replies["term_rarities"] = passage_frequency, 7 * RARITY_SCALE
@@ -43,8 +45,11 @@ def grade_passages(term_count, silos, passage_frequency, is_vector_model):
             reply["term_frequencies"][slot, columns] = similarity == 255
             reply["term_similarities"][slot, columns] = similarity
             reply["term_positions"][slot, columns] = distance * columns
-    is_contributed = np.ones((len(silos), 1), bool)
-    return grade_patterns([query], batch, replies, is_contributed, is_vector_model).grades[:, 0]
+    return (
+        grade_patterns([query], batch.plans, read_cells(batch, replies), is_vector_model)
+        .grades[0]
+        .T
+    )
 
 
 @pytest.mark.parametrize("term_count", [3, 9, 32])

@@ -3,8 +3,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.common.protocol.replies import BatchShape, get_reply_dtype
 from fedanswer.enclave.answering.statistics import sum_robustly
+from fedanswer.member.index.reply_columns import BatchShape, get_reply_dtype
 from tests.answering.support import (
     ROUTINE_NOTE,
     compose_answers,
@@ -12,6 +12,7 @@ from tests.answering.support import (
     get_matching_silos,
     search_texts,
 )
+from tests.answers.replies import create_random_table
 
 HOSTILE_INDEX = 4
 FIELD_NAMES = sorted({*get_reply_dtype(BatchShape(1, 1, 1, 1, 1)).names} - {"outcomes"})
@@ -68,11 +69,8 @@ def test_one_reply_changes_no_other_members_match(batch, corruptions):
     silo_count=st.integers(1, 130),
 )
 def test_arbitrary_replies_cite_only_silos_that_contributed(batch, seed, max_byte, silo_count):
-    generator, dtype = np.random.default_rng(seed), batch.replies.dtype
-    replies = generator.integers(0, max_byte + 1, silo_count * dtype.itemsize, np.uint8).view(dtype)
-    replies["kinds"] %= 4
-    replies["outcomes"] = outcomes = generator.integers(0, 3, replies["outcomes"].shape, np.uint8)
-    answers = compose_answers(batch._replace(replies=replies))
+    table = create_random_table(batch.plans, silo_count, max_byte, seed)
+    answers, outcomes = compose_answers(batch, table), table.get_outcomes()
     for answer, query_outcomes in zip(answers, outcomes.T, strict=True):
         assert get_grades(answer).keys() <= set(np.flatnonzero(query_outcomes == 1))
 

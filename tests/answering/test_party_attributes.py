@@ -7,8 +7,8 @@ import pytest
 from fedanswer import Part, Query, Subject
 from fedanswer.common.protocol.grades import encode_party_attributes
 from fedanswer.common.protocol.plans import create_plan
-from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.importers import ImportOptions, read_documents
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.storage.collection import Collection
 from tests.answering.support import compose_answers, search_silos
 
@@ -78,7 +78,7 @@ def test_silo_that_searches_sars_or_does_not_quote_sends_none(
     tmp_path, is_quoting, excluded_types, is_sent
 ):
     options = {"is_quoting": is_quoting, "excluded_types": frozenset(excluded_types)}
-    batch = PlanBatch([create_plan(Query(subjects=[Subject(identifiers=[OWN_ACCOUNT])]))], 3)
+    batch = PlanColumns([create_plan(Query(subjects=[Subject(identifiers=[OWN_ACCOUNT])]))], 3)
     with Collection(tmp_path / "data", bytes(32), **options) as collection:
         collection.add_documents(read_table(tmp_path, "fields"))
         reply = collection.search(batch, bytearray([True]), math.inf)

@@ -4,15 +4,18 @@ from functools import cache
 
 import numpy as np
 
+from benchmarks.reply_records import create_table
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.cells import get_subject_capacity
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.findings import get_findings_capacity
 from fedanswer.common.protocol.grades import Grade, PassageKind
 from fedanswer.common.protocol.plans import create_plan
-from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype, get_subject_capacity
+from fedanswer.common.protocol.replies import ReplyTable
 from fedanswer.common.protocol.requests import AnswerRecord, SavedAnswer
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.answers.expansion import expand_answer
+from fedanswer.member.index.reply_columns import PlanColumns, get_reply_dtype
 from tests.consortium import MemoryConsortium
 
 QUERY_ID = bytes(range(15))
@@ -46,14 +49,25 @@ def save_findings(query, findings, outcomes, page=1):
     return SavedAnswer("id", encode_message(record), b"", 1)
 
 
+def create_random_table(batch, silo_count, max_byte, seed=0):
+    """Return arbitrary replies, of which every third has full excerpts and most contribute."""
+    generator = np.random.default_rng(seed)
+    table = ReplyTable(batch.size_classes, batch.top_k, np.arange(silo_count) % 3 == 0)
+    for content in (table.cells, table.extensions):
+        content[:] = generator.integers(0, max_byte + 1, content.shape, np.uint8)
+    table.cells[:, table.cell_offsets[:-1]] = generator.random((silo_count, len(batch.plans))) < 0.8
+    return table
+
+
 class Replies:
     """The replies of `silo_count` silos to one query of bank-0."""
 
     def __init__(self, query, silo_count, page=1):
         self.query, self.page = query, page
-        self.batch = PlanBatch([create_plan(query, page)], top_k=3)
+        self.batch = PlanColumns([create_plan(query, page)], top_k=3)
         self.records = np.zeros(silo_count, get_reply_dtype(self.batch.shape))
         self.outcomes = np.full((silo_count, 1), Outcome.CONTRIBUTED, np.uint8)
+        self.hostile_rows = {}  # What some silos send in place of their records.
         self.generator = np.random.default_rng(0)
 
     def add_subject(
@@ -77,10 +91,13 @@ class Replies:
         records["passage_grades"][silo, slot, subjects] = records["subject_grades"][silo, subjects]
 
     def save_answer(self, excerpt_silos=()):
+        table = create_table(self.batch, self.records)
+        for row, content in self.hostile_rows.items():
+            assert table.store_reply(row, content)
         (findings,) = compose_findings(
             [self.query],
             self.batch,
-            self.records,
+            table,
             self.outcomes,
             False,
             {0: excerpt_silos} if excerpt_silos else {},

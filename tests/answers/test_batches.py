@@ -5,17 +5,21 @@ import pytest
 
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
+from fedanswer.common.protocol.replies import PlanBatch, ReplyTable
 from fedanswer.enclave.answering.compose import compose_findings
+from tests.answers.replies import create_random_table
 from tests.answers.test_composition import create_query
-from tests.support import profile_calls
+from tests.support import expect_error, profile_calls
 
 QUERIES = [
     create_query(1),
     Query(pattern="courier cash bail"),
     create_query(5, pattern="courier cash", is_ranking_only=True),
+    create_query(1, pattern="gift card", is_ranking_only=True),
     create_query(64, pattern="bail"),
     Query(pattern="mule account", cues=["recruiter", "commission"]),
+    Query(pattern="romance", cues=[f"cue{index}" for index in range(20)]),
+    Query(pattern="gift card payment"),
 ]
 
 
@@ -23,39 +27,30 @@ def create_batch(queries):
     return PlanBatch(list(map(create_plan, queries)), top_k=3)
 
 
-def create_replies(batch, silo_count, max_byte, seed=0):
-    generator, dtype = np.random.default_rng(seed), get_reply_dtype(batch.shape)
-    replies = generator.integers(0, max_byte + 1, silo_count * dtype.itemsize, np.uint8).view(dtype)
-    replies["kinds"] %= 4
-    replies["outcomes"] = generator.random(replies["outcomes"].shape) < 0.8
-    replies["texts"] = generator.integers(97, 100, replies["texts"].shape)
-    return replies
-
-
 @pytest.mark.parametrize("silo_count", [1, 7, 130])
 @pytest.mark.parametrize("max_byte", [2, 3, 255])
-def test_findings_do_not_depend_on_the_rest_of_the_batch(silo_count, max_byte):
+def test_section_gives_the_findings_of_the_whole_batch(silo_count, max_byte):
     batch = create_batch(QUERIES)
-    replies = create_replies(batch, silo_count, max_byte)
-    findings = compose_findings(QUERIES, batch, replies, replies["outcomes"])
-    for index, query in enumerate(QUERIES):
-        single = create_batch([query])
-        own_replies = np.zeros(silo_count, get_reply_dtype(single.shape))
-        for name in ("passage_count", "total_length", "silo_flags"):
-            own_replies[name] = replies[name]
-        fields = zip(batch.locate_query_fields(index), single.locate_query_fields(0), strict=True)
-        for (name, source), (_, target) in fields:
-            own_replies[name][:, *target] = replies[name][:, *source]
-        expected = compose_findings([query], single, own_replies, own_replies["outcomes"])
-        assert [findings[index]] == expected
+    table = create_random_table(batch, silo_count, max_byte)
+    findings = compose_findings(QUERIES, batch, table, table.get_outcomes())
+    leaves = np.arange(0, silo_count, 2), np.arange(1, silo_count, 2)
+    for start, stop in [*((index, index + 1) for index in range(len(QUERIES))), (2, 7)]:
+        part = create_batch(queries := QUERIES[start:stop])
+        root = ReplyTable(part.size_classes, part.top_k, table.has_full_excerpts)
+        for rows in leaves:
+            root.store_section(rows, content := table.encode_section(start, stop, rows))
+            assert len(content) == table.get_size(start, stop, rows)
+        assert compose_findings(queries, part, root, root.get_outcomes()) == findings[start:stop]
+    with expect_error("malformed_message"):
+        root.store_section(leaves[0], content + b"\0")
 
 
 def test_function_calls_do_not_grow_with_the_silos():
     def count_calls(silo_count):
         batch, events = create_batch(QUERIES), []
-        replies = create_replies(batch, silo_count, 3)
+        table = create_random_table(batch, silo_count, 3)
         with profile_calls(lambda _frame, event, _argument: events.append(event)):
-            compose_findings(QUERIES, batch, replies, replies["outcomes"])
+            compose_findings(QUERIES, batch, table, table.get_outcomes())
         return len(events)
 
     max_count = count_calls(2000)  # Only the subject findings that could fit are decoded.

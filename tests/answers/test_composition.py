@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import Grade, Omission, PassageKind
 from fedanswer.common.protocol.query import NotSearched, Query, Subject
-from tests.answers.replies import QUERY_ID, Replies
+from tests.answers.replies import QUERY_ID, Replies, create_random_table
 
 
 def create_query(subject_count=1, **fields):
@@ -135,8 +135,9 @@ def test_arbitrary_reply_changes_no_other_members_subject_match(seed, max_byte, 
         replies.add_subject(silo, silo - 1, grade)
         replies.add_passage(silo, [silo - 1], f"Record of silo {silo}.")
     expected = summarize_matches()
-    content = replies.records[3:].view(np.uint8)
-    content[:] = np.random.default_rng(seed).integers(0, max_byte + 1, len(content))
+    replies.hostile_rows[3] = create_random_table(replies.batch, 1, max_byte, seed).encode_section(
+        0, 1
+    )
     assert len(expected) == 2
     assert summarize_matches() == expected
 

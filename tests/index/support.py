@@ -6,7 +6,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.plans import Plan, SubjectPlan
 from fedanswer.common.protocol.query import Part
-from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.storage.collection import Collection
 
 REFERENCE_KEY = bytes(range(32))
@@ -41,7 +41,7 @@ def create_plan(words="", subjects=(), **options):
 
 
 def search_plans(collection, plans, top_k=3, deadline=math.inf):
-    return collection.search(PlanBatch(plans, top_k), np.ones(len(plans), bool), deadline)
+    return collection.search(PlanColumns(plans, top_k), np.ones(len(plans), bool), deadline)
 
 
 def get_document_ids(collection, reply, query_index=0):

@@ -4,9 +4,9 @@ import random
 
 import pytest
 
+from fedanswer.common.protocol.cells import MAX_EXCERPT_BYTES
 from fedanswer.common.protocol.document import Document, Field
 from fedanswer.common.protocol.grades import Grade, PassageKind
-from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES
 from tests.index.support import create_plan, get_text, open_collection, search_plans
 
 FILLER = "The analyst reviewed one more statement page and found nothing unusual. "

@@ -8,11 +8,12 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
+from benchmarks.reply_records import decode_reply
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.plans import PART_KINDS, Plan, SubjectPlan, encode_plans
 from fedanswer.common.protocol.query import QUALIFIER_KINDS, Part
-from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.index.search import Search
 from fedanswer.member.text.lexicon import WORD_GROUPS
 from fedanswer.member.text.terms import hash_word
@@ -63,7 +64,7 @@ def small_collection(tmp_path_factory):
 @given(plans=st.lists(PLANS, min_size=1, max_size=4), top_k=st.integers(1, 10))
 @example(plans=[Plan(terms=("Wired", "caf\u00e9", "$9,500", "didn't", "@", "["))], top_k=3)
 def test_columns_equal_the_plans(small_collection, plans, top_k):
-    search, expected = Search(encode_plans(plans), top_k), PlanBatch(plans, top_k)
+    search, expected = Search(encode_plans(plans), top_k), PlanColumns(plans, top_k)
     small_collection.run_search(search, math.inf)
     assert search.plans.plans == plans
     for name in ("term_offsets", "subject_offsets", "text_offsets"):
@@ -75,8 +76,11 @@ def test_columns_equal_the_plans(small_collection, plans, top_k):
     assert list(map(search.decode_part, range(search.get_parameter("part_count")))) == parts
     reply = search.get_reply()
     assert all((reply[name] == search.get_field(name)).all() for name in reply.dtype.names)
-    assert search.encode_reply(0)[8:] == reply.tobytes()
-    assert len(search.encode_blank_reply(0, Outcome.FAILED)) == 8 + reply.itemsize
+    assert search.get_field("size_classes").tobytes() == expected.size_classes
+    decoded = decode_reply(expected, search.encode_reply(0)[8:])
+    for name in ("outcomes", "kinds", "references", "text_ends", "passage_grades", "subject_grades"):
+        assert (decoded[name] == reply[name]).all()
+    assert len(search.encode_blank_reply(0, Outcome.FAILED)) == len(search.encode_reply(0))
 
 
 @settings(deadline=None)

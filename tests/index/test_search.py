@@ -8,7 +8,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Grade, Omission, PassageKind
 from fedanswer.common.protocol.plans import encode_plans
-from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.index.search import Search
 from fedanswer.member.storage import merging
 from tests.index.support import (
@@ -155,7 +155,7 @@ def test_expired_search_is_truncated_and_releases_nothing(collection):
 
 def test_inactive_queries_are_not_searched(collection):
     add_texts(collection, hit="Mule.")
-    batch = PlanBatch([create_plan("mule", ["mule"])] * 2, 3)
+    batch = PlanColumns([create_plan("mule", ["mule"])] * 2, 3)
     reply = collection.search(batch, np.array([False, True]), math.inf)
     assert reply["outcomes"].tolist() == [0, Outcome.CONTRIBUTED]
     assert not any(reply[name][index].any() for name, index in batch.locate_query_fields(0))
@@ -165,7 +165,7 @@ def test_inactive_queries_are_not_searched(collection):
 def test_document_retracted_after_search_is_replaced_by_the_next_best(collection, monkeypatch):
     monkeypatch.setattr(merging, "MAX_DELETED_FRACTION", 1)  # A compaction changes the statistics.
     add_texts(collection, best="Mule mule.", second="Mule cash.", other="Wire.")
-    batch = PlanBatch([create_plan("mule"), create_plan("wire")], 1)
+    batch = PlanColumns([create_plan("mule"), create_plan("wire")], 1)
     search = Search(encode_plans(batch.plans), 1)
     collection.run_search(search, math.inf)
     version = collection.retraction_version

@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 from benchmarks.quality.in_process import observe_answers, search_silos
+from benchmarks.reply_records import read_cells
 from fedanswer import AsyncClient, Client
 from fedanswer.common.config import parse_address
 from fedanswer.enclave.answering.patterns import grade_patterns
@@ -45,11 +46,12 @@ def recomputed_search(cluster):
 @pytest.fixture(scope="module")
 def secrets(recomputed_search):
     ((queries, plans, replies, has_word_vectors),) = recomputed_search.batches
-    grades = grade_patterns(queries, plans, replies, np.ones((3, 1), bool), has_word_vectors)
+    grades = grade_patterns(queries, plans.plans, read_cells(plans, replies), has_word_vectors)
     scores = grades.scores.ravel()
     return {
         "passage": CANARY,
-        "index_size": replies[0]["passage_count"].tobytes() + replies[0]["total_length"].tobytes(),
+        "index_size": replies[0]["passage_count"].astype("<u4").tobytes()
+        + replies[0]["total_length"].tobytes(),
         "term_statistics": replies[0]["passage_frequencies"][:8].tobytes(),
         # A single score is so short that it would also occur by chance.
         **{f"scores_{i}": scores[i : i + 2].tobytes() for i in range(0, len(scores) - 1, 2)},

@@ -64,7 +64,7 @@ class MockSilo:
             return
         batch, search = decode_batch(payload)
         self.collection.run_search(search, np.inf)
-        reply = search.get_reply()
+        reply = np.frombuffer(search.encode_reply(0), np.uint8, offset=REPLY_HEADER.size)
         link.send(self.reply_kind, REPLY_HEADER.pack(batch.batch_id) + self.encode_reply(reply))
 
     def handle_close(self, link):
@@ -151,9 +151,7 @@ async def test_random_reply_of_the_right_size_removes_no_honest_match(cluster, c
     random = Random(0)
 
     def encode_random_reply(reply):
-        record = np.frombuffer(bytearray(random.randbytes(reply.nbytes)), reply.dtype)
-        record["outcomes"], record["kinds"] = reply["outcomes"], reply["kinds"].max()
-        return record.tobytes()
+        return reply[:1].tobytes() + random.randbytes(reply.nbytes - 1)  # The outcome is first.
 
     async with connect_silo(cluster, MockSilo(collection, encode_random_reply)):
         for _ in range(30):

@@ -12,10 +12,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.reply_records import decode_reply
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
-from fedanswer.common.protocol.replies import get_reply_dtype
+from fedanswer.common.protocol.replies import ReplyTable
 from fedanswer.member.silo.record_log import RecordLog
 from fedanswer.member.silo.release import calls, releasing
 from fedanswer.member.silo.release.batch_queue import BatchQueue
@@ -74,10 +75,7 @@ class Harness:
     def submit_batch(self, batch):
         batch, search = receive_batch(replace(batch, batch_id=len(self._pending)))
         future = asyncio.get_running_loop().create_future()
-        self._pending[batch.batch_id] = (
-            future,
-            get_reply_dtype(search.plans.shape),
-        )
+        self._pending[batch.batch_id] = future, search.plans
         self.releaser.handle_batch(Recipient(self, MEASUREMENT), self.roots, batch, search)
         return future
 
@@ -88,9 +86,12 @@ class Harness:
         self.sent_kinds.append(kind)
         if kind != FanoutKind.REPLY:
             return
-        future, dtype = self._pending[REPLY_HEADER.unpack_from(payload)[0]]
-        assert len(payload) == REPLY_HEADER.size + dtype.itemsize
-        future.set_result(np.ndarray((), dtype, bytes(payload[REPLY_HEADER.size :])))
+        future, plans = self._pending[REPLY_HEADER.unpack_from(payload)[0]]
+        cell_size = ReplyTable(plans.size_classes, plans.top_k, np.ones(1, bool)).get_size(
+            0, len(plans.plans)
+        )
+        assert len(payload) == REPLY_HEADER.size + cell_size
+        future.set_result(decode_reply(plans, payload[REPLY_HEADER.size :]))
 
     def get_usage(self):
         return self.releaser.quota.get_usage(NOW_S)

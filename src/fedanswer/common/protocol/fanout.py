@@ -31,7 +31,7 @@ class FanoutKind(IntEnum):
 
     SILO_HELLO = 1  # Silo: SiloHello; first on a link, and again whenever `boot` changes.
     BATCH = 2  # Aggregator: SearchBatch.
-    REPLY = 3  # Silo: REPLY_HEADER, then one record of `get_reply_dtype`. In any order.
+    REPLY = 3  # Silo: REPLY_HEADER, then the cells of `replies`. In any order.
     SHARE_REQUEST = 4  # Aggregator: empty.
     SHARE = 5  # Silo: its decrypted share of the current policy's manifest, if it has one.
     REVOCATIONS = 6  # Either side: list[Signed] that are new to the sender.

@@ -1,128 +1,147 @@
-"""A silo's reply to a batch of plans.
+"""Replies to a batch: each query's cell, and then, with full excerpts, each query's extension.
 
-It is one numpy record whose dtype, and therefore size, depends only on the plans' size classes.
-Both sides process whole columns, so the interpreter does no work per passage.
+No cell depends on another query, so the replies to a range of queries are two slices.
 """
 
-from bisect import bisect_left
-from collections.abc import Iterator, Sequence
-from functools import lru_cache
-from typing import Any, NamedTuple
+from collections.abc import Sequence
+from functools import cache
+from itertools import accumulate
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.grades import REFERENCE_BYTES
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.cells import SIZE_CLASSES, get_size_class, list_cell_layouts
 from fedanswer.common.protocol.plans import Plan
-from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, MAX_SUBJECTS
-
-TERM_CAPACITIES = (8, MAX_PATTERN_TERMS)
-SUBJECT_CAPACITIES = (0, 4, 16, MAX_SUBJECTS)
-MAX_EXCERPT_BYTES = 704
-SUBJECT_EXCERPT_BYTES = 512  # The share of each passage in the text slot of a plan with subjects.
-SPELLING_BYTES = 48
-RARITY_SCALE = 16
-OWN_TERM_WEIGHT = 0.35  # Beside cues, because a record that rules a pattern out has its words too.
-MAX_PHRASE_DISTANCE = 2  # Between the `term_positions` of two words of one phrase.
+from fedanswer.common.protocol.policy import Policy
 
 Records = NDArray[Any]
+Rows = NDArray[np.intp] | slice | None  # None selects all.
 
+# A larger roster has full excerpts only for its largest members (journal/compact-replies.md).
+MAX_SMALL_ROSTER_MEMBERS, FULL_EXCERPT_MEMBER_COUNT = 256, 64
+MIN_EXCESS_PLAN_BYTES = 128
 
-class BatchShape(NamedTuple):
-    """The public values that determine a reply's size. The counts include padding."""
-
-    query_count: int
-    term_count: int
-    subject_count: int
-    text_size: int
-    top_k: int
-
-
-# Name, element type and axes of each column, by descending alignment. Unused cells are zero.
-REPLY_COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
-    ("passage_count", "<u8", ()),  # Of the silo's whole index.
-    ("total_length", "<u8", ()),  # The sum of the lengths of those passages, in terms.
-    ("passage_frequencies", "<u4", ("term",)),  # Passages of the silo that hold the term.
-    ("negated_terms", "<u4", ("query", "slot")),  # Bit i: the word closest to term i is negated.
-    ("denied_terms", "<u4", ("query", "slot")),  # The most terms that any one sentence negates.
-    ("lengths", "<u2", ("query", "slot")),  # Of the whole passage, in terms.
-    ("months", "<u2", ("query", "slot")),  # 12 * year + month - 1, or 0 for an undated record.
-    ("text_ends", "<u2", ("query", "slot")),  # Cumulative, from the start of the query's text slot.
-    ("silo_flags", "u1", ()),  # `SiloFlag` values.
-    ("outcomes", "u1", ("query",)),  # `Outcome` values.
-    ("page_states", "u1", ("query",)),  # `PageState` values.
-    ("record_counts", "u1", ("query",)),  # Records of any subject, up to MAX_RECORD_COUNT.
-    ("kinds", "u1", ("query", "slot")),  # `PassageKind` values, best passage first.
-    ("record_flags", "u1", ("query", "slot")),  # `RecordFlag` values.
-    ("references", "u1", ("query", "slot", REFERENCE_BYTES)),  # Distinct within a query.
-    ("texts", "u1", ("text",)),  # Finished excerpts, as masked UTF-8.
-    # The pattern's features. A passage's window is its best sentence and two on each side.
-    ("term_rarities", "u1", ("term",)),  # RARITY_SCALE times the term's IDF in general English.
-    ("similarities", "u1", ("query", "slot")),  # 255 * cosine of the best sentence.
-    ("sentence_coverages", "u1", ("query", "slot")),  # 255 * its share that the pattern covers.
-    ("term_frequencies", "u1", ("slot", "term")),  # In the whole passage.
-    ("term_similarities", "u1", ("slot", "term")),  # Of the window's closest word; 255 if equal.
-    ("term_positions", "u1", ("slot", "term")),  # Of that word in the passage, modulo 256.
-    # The grade of each passage's record.
-    ("passage_grades", "u1", ("slot", "subject")),
-    # The best record of each subject in the whole index, whether or not it is released.
-    ("subject_grades", "u1", ("subject",)),  # `Grade` values.
-    ("subject_omissions", "u1", ("subject",)),  # `Omission` values.
-    ("subject_reasons", "u1", ("subject",)),  # `Reason` flags.
-    ("subject_parts", "u1", ("subject",)),  # Bit i: `SubjectPlan.parts[i]` was found.
-    ("subject_spellings", "u1", ("subject", SPELLING_BYTES)),  # The name as found, in UTF-8.
-    ("subject_record_counts", "u1", ("subject",)),  # Of that grade, up to MAX_RECORD_COUNT.
-)
-
-
-@lru_cache(maxsize=4096)
-def get_reply_dtype(shape: BatchShape) -> np.dtype[Any]:
-    """Return the layout of one silo's reply to a batch."""
-    sizes: dict[Any, int] = dict(
-        zip(("query", "term", "subject", "text", "slot"), shape, strict=True)
-    )
-    fields = [
-        (name, element, tuple([sizes.get(axis, axis) for axis in axes]))
-        for name, element, axes in REPLY_COLUMNS
-    ]
-    return np.dtype(fields, align=True)
-
-
-def get_subject_capacity(subject_count: int) -> int:
-    """Return the size class of a plan with `subject_count` subjects."""
-    return SUBJECT_CAPACITIES[bisect_left(SUBJECT_CAPACITIES, subject_count)]
+# What a plan of each size class usually needs, with its asker and its purpose.
+_PLAN_CAPACITIES = [
+    72 + 32 * capacity + 4 * terms.word_count + 8 * terms.term_count * terms.is_graded
+    for terms, capacity in SIZE_CLASSES
+]
 
 
 class PlanBatch:
-    """Plans, and where each one's cells are in a reply.
-
-    Query q owns `offsets[q]:offsets[q + 1]` of the term, subject and text axes. Its terms, then its
-    cues, and its subjects come first, in the plan's order, and padding follows.
-    """
-
-    __slots__ = ("plans", "shape", "subject_offsets", "term_offsets", "text_offsets")
+    """Plans, and the public values that determine the size of their replies."""
 
     def __init__(self, plans: Sequence[Plan], top_k: int) -> None:
-        terms, subjects, texts = [0], [0], [0]
-        subject_text_size = max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES)
-        for plan in plans:
-            term_count = len(plan.terms) + len(plan.cues)
-            terms.append(terms[-1] + TERM_CAPACITIES[bisect_left(TERM_CAPACITIES, term_count)])
-            subjects.append(subjects[-1] + get_subject_capacity(len(plan.subjects)))
-            texts.append(texts[-1] + (subject_text_size if plan.subjects else MAX_EXCERPT_BYTES))
-        self.plans = plans
-        self.term_offsets, self.subject_offsets, self.text_offsets = terms, subjects, texts
-        self.shape = BatchShape(len(plans), terms[-1], subjects[-1], texts[-1], top_k)
+        self.plans, self.top_k = plans, top_k
+        self.size_classes = bytes(map(get_size_class, plans))
 
-    def locate_query_fields(self, query_index: int) -> Iterator[tuple[str, Any]]:
-        """Yield each per-query column's name, and the numpy index of `query_index` in it."""
-        bounds = slice(query_index, query_index + 2)
-        indexes: dict[str | int, int | slice] = {
-            "query": query_index,
-            "term": slice(*self.term_offsets[bounds]),
-            "subject": slice(*self.subject_offsets[bounds]),
-            "text": slice(*self.text_offsets[bounds]),
-        }
-        for name, _, axes in REPLY_COLUMNS:
-            if axes:
-                yield name, tuple(indexes.get(axis, slice(None)) for axis in axes)
+
+def compute_plan_padding(size_classes: bytes, content_size: int) -> int:
+    """Return the bytes that pad the encoded plans, askers and purposes of a batch together.
+
+    Their size is the sum of the classes' capacities, and a power of two more if they exceed that.
+    """
+    excess = content_size - sum(map(_PLAN_CAPACITIES.__getitem__, size_classes))
+    if excess <= 0:
+        return -excess
+    return max(MIN_EXCESS_PLAN_BYTES, 1 << (excess - 1).bit_length()) - excess
+
+
+def get_full_excerpt_mask(policy: Policy) -> NDArray[np.bool_]:
+    """Return whether each member's replies have extensions. Ties in size are in roster order."""
+    if "full_excerpt_mask" not in (cached := vars(policy)):
+        mask = np.full(len(policy.members), len(policy.members) <= MAX_SMALL_ROSTER_MEMBERS)
+        order = np.argsort(np.negative(policy.member_sizes), kind="stable")
+        mask[order[:FULL_EXCERPT_MEMBER_COUNT]] = True
+        mask.flags.writeable, cached["full_excerpt_mask"] = False, mask
+    result: NDArray[np.bool_] = cached["full_excerpt_mask"]
+    return result
+
+
+@cache
+def _list_sizes(top_k: int) -> tuple[list[int], list[int]]:
+    layouts = list_cell_layouts(top_k)
+    return [each.size for each in layouts], [each.extension_size for each in layouts]
+
+
+class ReplyTable:
+    """The replies of many silos to one batch, a row each. A row of zeros is a TIMEOUT.
+
+    Query q has the columns `cell_offsets[q]:cell_offsets[q + 1]` of `cells`, and likewise of
+    `extensions`. That has only the rows with full excerpts, which `extension_rows` maps to it.
+    """
+
+    def __init__(
+        self, size_classes: bytes, top_k: int, has_full_excerpts: NDArray[np.bool_]
+    ) -> None:
+        if max(size_classes, default=0) >= len(SIZE_CLASSES):
+            raise ProtocolError("malformed_message", f"size_class={max(size_classes)} is unknown")
+        self.size_classes, self.top_k = size_classes, top_k
+        self.has_full_excerpts = has_full_excerpts
+        self.cell_offsets, self.extension_offsets = (
+            [0, *accumulate(map(sizes.__getitem__, size_classes))] for sizes in _list_sizes(top_k)
+        )
+        self.extension_rows = has_full_excerpts.cumsum() - 1
+        extension_count = np.count_nonzero(has_full_excerpts)
+        self.cells = np.zeros((len(has_full_excerpts), self.cell_offsets[-1]), np.uint8)
+        self.extensions = np.zeros((extension_count, self.extension_offsets[-1]), np.uint8)
+        self._cell_bytes = self.cells.reshape(-1).data
+        self._extension_bytes = self.extensions.reshape(-1).data
+
+    def get_size(self, start: int, stop: int, rows: Rows = None) -> int:
+        """Return the size of `encode_section`."""
+        is_full = self.has_full_excerpts[_select_rows(rows)]
+        cell_size = self.cell_offsets[stop] - self.cell_offsets[start]
+        extension_size = self.extension_offsets[stop] - self.extension_offsets[start]
+        return len(is_full) * cell_size + int(np.count_nonzero(is_full)) * extension_size
+
+    def store_reply(self, row: int, reply: bytes | memoryview) -> bool:
+        """Copy one silo's untrusted reply, or return False if its size is wrong.
+
+        Both sizes are valid, since a silo with another policy must be able to report that.
+        """
+        size, extension_size = self.cell_offsets[-1], self.extension_offsets[-1]
+        if len(reply) == size:
+            self._cell_bytes[row * size : (row + 1) * size] = reply
+            return True
+        if len(reply) != size + extension_size:
+            return False
+        reply = memoryview(reply)
+        self._cell_bytes[row * size : (row + 1) * size] = reply[:size]
+        if self.has_full_excerpts[row]:
+            start = int(self.extension_rows[row]) * extension_size
+            self._extension_bytes[start : start + extension_size] = reply[size:]
+        return True
+
+    def encode_section(self, start: int, stop: int, rows: Rows = None) -> bytes:
+        """Return the replies of `rows` to the queries `start:stop`, for `store_section`."""
+        rows, cells, extensions = _select_rows(rows), self.cell_offsets, self.extension_offsets
+        content = self.cells[rows, cells[start] : cells[stop]].tobytes()
+        if len(full_rows := self.extension_rows[rows][self.has_full_excerpts[rows]]):
+            content += self.extensions[full_rows, extensions[start] : extensions[stop]].tobytes()
+        return content
+
+    def store_section(self, rows: Rows, content: bytes | memoryview) -> None:
+        """Copy what another table encoded for the same silos and all queries of this one."""
+        if len(content) != (size := self.get_size(0, len(self.size_classes), rows)):
+            message = f"The replies have {len(content)} bytes, and not expected_size={size}"
+            raise ProtocolError("malformed_message", message)
+        is_full = self.has_full_excerpts[rows := _select_rows(rows)]
+        shape = len(is_full), self.cell_offsets[-1]
+        self.cells[rows] = np.ndarray(shape, np.uint8, content)
+        if len(full_rows := self.extension_rows[rows][is_full]):
+            offset, shape = shape[0] * shape[1], (len(full_rows), self.extension_offsets[-1])
+            self.extensions[full_rows] = np.ndarray(shape, np.uint8, content, offset)
+
+    def get_outcomes(self, rows: Rows = None) -> NDArray[np.uint8]:
+        """Return a new array of the untrusted outcomes, by row and query."""
+        offsets = self.cell_offsets[:-1]
+        if isinstance(rows, np.ndarray):
+            return self.cells[rows[:, None], offsets]
+        return np.ascontiguousarray(self.cells[_select_rows(rows), offsets])
+
+
+def _select_rows(rows: Rows) -> NDArray[np.intp] | slice:
+    return slice(None) if rows is None else rows

@@ -5,8 +5,6 @@ import math
 import time
 from contextlib import suppress
 
-import numpy as np
-
 from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.answer import EARLY_RULES, DeadlineRule, Outcome
 from fedanswer.common.protocol.boot import Boot
@@ -22,20 +20,18 @@ from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.pages import attach_page_token
 from fedanswer.common.protocol.plans import create_plan, encode_plan
 from fedanswer.common.protocol.policy import Policy
-from fedanswer.common.protocol.replies import PlanBatch, get_reply_dtype
+from fedanswer.common.protocol.replies import (
+    PlanBatch,
+    ReplyTable,
+    compute_plan_padding,
+    get_full_excerpt_mask,
+)
 from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S
 from fedanswer.enclave.aggregator.deadline import Collector, SiloMonitor
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 
-MIN_PLAN_CAPACITY = 256
 # So many bytes of padding, up to 64 KiB, keep the size of its own length prefix constant.
 MIN_PADDING_BYTES = 256
-
-
-def compute_plan_padding(plan: bytes, asker: str, purpose: str) -> int:
-    """Return the bytes that pad the encoded plan, asker and purpose to a power of two."""
-    size = len(plan) + len(encode_message((asker, purpose)))
-    return max(MIN_PLAN_CAPACITY, 1 << (size - 1).bit_length()) - size
 
 
 class Batch:
@@ -77,13 +73,8 @@ class Batch:
         self.resent_silos: set[int] = set()
         self.timer: asyncio.TimerHandle | None = None
         self.timer_due_at_s = math.inf
-        dtype = get_reply_dtype(self.plans.shape)
-        buffer = np.zeros(len(policy.members) * dtype.itemsize, np.uint8)
-        self.replies = buffer.view(dtype)
-        self._buffer = buffer.data
-        self._reply_size = dtype.itemsize
-        outcomes_offset = dict(dtype.fields or {})["outcomes"][1]
-        self._outcomes = slice(outcomes_offset, outcomes_offset + len(queries))
+        mask = get_full_excerpt_mask(policy)
+        self.replies = ReplyTable(self.plans.size_classes, policy.top_k, mask)
 
     @property
     def is_served(self) -> bool:
@@ -133,9 +124,8 @@ class Batch:
         plans = list(map(encode_plan, self.plans.plans))
         asks = [query.ask for query in self.queries]
         purposes = [ask.purpose for ask in asks]
-        padding_size = MIN_PADDING_BYTES + sum(
-            map(compute_plan_padding, plans, self.askers, purposes)
-        )
+        size = sum(map(len, plans)) + len(encode_message((self.askers, purposes)))
+        padding_size = MIN_PADDING_BYTES + compute_plan_padding(self.plans.size_classes, size)
         batch = SearchBatch(
             batch_id=self.id,
             policy_version=self.policy.version,
@@ -154,9 +144,9 @@ class Batch:
         return encode_message(batch)
 
     def record_reply(self, silo: int, reply: memoryview, now_s: float) -> None:
-        size, self.replied_at_s = self._reply_size, now_s
-        if len(reply) == size:
-            self._buffer[silo * size : (silo + 1) * size] = reply
-            self.collector.record_reply(silo, bytes(reply[self._outcomes]), now_s)
+        self.replied_at_s = now_s
+        if self.replies.store_reply(silo, reply):
+            outcomes = bytes(map(reply.__getitem__, self.replies.cell_offsets[:-1]))
+            self.collector.record_reply(silo, outcomes, now_s)
         else:
             self.collector.record_absence(silo, Outcome.MALFORMED_REPLY)

@@ -11,11 +11,11 @@ from numpy.typing import NDArray
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
+from fedanswer.common.protocol.cells import get_subject_capacity
 from fedanswer.common.protocol.encoding import add_padding, decode_message, encode_message
 from fedanswer.common.protocol.findings import Findings, get_findings_capacity
 from fedanswer.common.protocol.grades import create_query_id
 from fedanswer.common.protocol.policy import Policy, PolicyChain
-from fedanswer.common.protocol.replies import get_subject_capacity
 from fedanswer.common.protocol.requests import (
     INTERNAL_ERROR,
     SESSION_HEADER_BYTES,

@@ -111,7 +111,7 @@ class FanOut:
         batch = Batch(self.batch_count, queries, policy, monitors)
         batch.excluded_count = len(self.connected_members & excluded)
         payload = batch.encode_plans()
-        self.byte_count += len(sessions) * (len(payload) + batch.replies.itemsize)
+        self.byte_count += len(sessions) * len(payload) + batch.replies.get_size(0, len(queries))
         for silo, outcome in absences.items():
             batch.collector.record_absence(silo, outcome)
             if outcome in (Outcome.DISCONNECTED, Outcome.RECOVERING):

@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 from fedanswer.common.crypto.symmetric import encrypt_record
+from fedanswer.common.protocol.cells import TERM_CAPACITIES, get_subject_capacity
 from fedanswer.common.protocol.encoding import add_padding, encode_message
-from fedanswer.common.protocol.replies import TERM_CAPACITIES, get_subject_capacity
 from fedanswer.common.protocol.requests import (
     SUBJECTS_PER_COST_UNIT,
     AnswerList,

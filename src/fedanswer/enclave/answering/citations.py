@@ -6,6 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.protocol.cells import MAX_EXCERPT_BYTES
+from fedanswer.common.protocol.excerpt_code import decode_excerpt
 from fedanswer.common.protocol.findings import (
     HAS_SUBJECT_FLAG,
     IS_MATCH_FLAG,
@@ -20,13 +22,11 @@ from fedanswer.common.protocol.grades import (
     Grade,
     PassageKind,
 )
-from fedanswer.common.protocol.replies import (
-    MAX_EXCERPT_BYTES,
-    Records,
-)
-from fedanswer.enclave.answering.features import join_slots
-from fedanswer.enclave.answering.graded_batch import GradedBatch, Indexes, rank_in_groups
+from fedanswer.common.protocol.replies import Records
+from fedanswer.enclave.answering.cell_reader import Indexes
+from fedanswer.enclave.answering.graded_batch import GradedBatch, rank_in_groups
 
+_EXCERPT, _MAX_KIND = PassageKind.EXCERPT.value, max(PassageKind).value
 MAX_COMPARED_EXCERPTS = 4 * MAX_EXCERPTS  # Later passages are not checked for duplicate text.
 
 # CITATION_HEADER, and the widest bitmap.
@@ -60,29 +60,31 @@ def list_citations(graded: GradedBatch) -> Citations:
     A silo has already ordered its records of subjects, so they share its best score. Without
     terms to rank by, the newest is first. Ties are in roster order.
     """
-    replies, shape = graded.replies, graded.grades.shape
-    passages, top_k = np.flatnonzero(graded.grades > 0), shape[2]
-    reply_indexes = passages // top_k
-    silos, slots = reply_indexes // shape[1], passages - reply_indexes * top_k
-    queries = reply_indexes - silos * shape[1]
+    cells, (_, top_k, silo_count) = graded.cells, graded.grades.shape
+    passages = np.flatnonzero(graded.grades > 0)
+    queries, slots, silos = np.unravel_index(passages, graded.grades.shape)
+    reply_indexes = queries * silo_count + silos
+    order = reply_indexes.argsort(kind="stable")
+    passages, queries, slots, silos, reply_indexes = (
+        column[order] for column in (passages, queries, slots, silos, reply_indexes)
+    )
     bitmaps, grades = graded.subject_bitmaps.take(passages), graded.grades.take(passages)
-    has_subject, months = bitmaps != 0, replies["months"].take(passages)
+    has_subject, records = bitmaps != 0, cells.read_slots(queries, silos, slots)
     scores = graded.patterns.scores.take(passages)
-    best_scores = np.full(shape[0] * shape[1], -np.inf, np.float32)
+    best_scores = np.zeros(cells.heads.size, np.float32)
     replies_with_subject = reply_indexes[has_subject]
     np.maximum.at(best_scores, replies_with_subject, scores[has_subject])
     scores[has_subject] = best_scores[replies_with_subject]
-    has_terms = np.array([bool(plan.terms) for plan in graded.batch.plans])
-    scores = np.where(has_terms[queries], scores, months)
+    has_terms = np.array([bool(plan.terms) for plan in graded.plans])
+    scores = np.where(has_terms[queries], scores, records["months"])
     tiers = grades + has_subject
 
     rows = np.empty(len(passages), CITATION_DTYPE)
-    rows["silo"], rows["month"], rows["excerpt"] = silos, months, NO_EXCERPT
-    rows["reference"] = join_slots(replies["references"]).take(passages)
-    rows["record_flags"] = replies["record_flags"].take(passages)
-    record_counts = np.minimum(replies["record_counts"], MAX_RECORD_COUNT).take(reply_indexes)
+    rows["silo"], rows["month"], rows["excerpt"] = silos, records["months"], NO_EXCERPT
+    rows["reference"], rows["record_flags"] = records["references"], records["record_flags"]
+    record_counts = np.minimum(cells.heads["record_counts"][queries, silos], MAX_RECORD_COUNT)
     rows["flags"] = (
-        graded.kinds.take(passages)
+        np.minimum(np.maximum(records["kinds"], _EXCERPT), _MAX_KIND)
         | (grades == Grade.MATCH.value) * IS_MATCH_FLAG
         | has_subject * HAS_SUBJECT_FLAG
         | record_counts << RECORD_COUNT_SHIFT
@@ -91,7 +93,7 @@ def list_citations(graded: GradedBatch) -> Citations:
 
     # Scores are not negative, so their bits have their order. One key sorts faster than four.
     keys = (queries * 8 - tiers << 31) - scores.view(np.int32)
-    order = (keys * (shape[0] * top_k) + silos * top_k + slots).argsort()
+    order = (keys * (silo_count * top_k) + silos * top_k + slots).argsort()
     # A reply's passages are adjacent, so comparing neighbors ranks them.
     positions, ranks = np.empty_like(order), np.zeros(len(order), np.int8)
     positions[order] = np.arange(len(order))
@@ -111,8 +113,7 @@ def select_excerpts(
 
     Set the `excerpt` of their citations, and the rank of each text's first citation to -1.
     """
-    replies, offsets = graded.replies, np.array(graded.batch.text_offsets)
-    is_quotable = citations.rows["flags"] & KIND_MASK == PassageKind.EXCERPT.value
+    is_quotable = citations.rows["flags"] & KIND_MASK == _EXCERPT
     # Within a tier, each member's first excerpt precedes any second one.
     tiers = ~citations.tiers
     for query, requested_silos in excerpt_silos.items():
@@ -123,20 +124,23 @@ def select_excerpts(
     order = order[is_quotable[order]]
     order = order[rank_in_groups(citations.queries[order]) < MAX_COMPARED_EXCERPTS]
     queries, silos, slots = (column[order] for column in citations[:3])
-    starts = offsets[queries] + replies["text_ends"][silos, queries, slots - 1] * (slots > 0)
-    ends = offsets[queries] + replies["text_ends"][silos, queries, slots]
-    ends = np.minimum(ends, np.minimum(offsets[queries + 1], starts + MAX_EXCERPT_BYTES))
-    silo_starts = silos * replies.itemsize + dict(replies.dtype.fields or {})["texts"][1]
-    content = np.ascontiguousarray(replies).view(np.uint8).data
-    excerpts: list[dict[str, int]] = [{} for _ in graded.batch.plans]
+    cells, offsets = graded.cells, graded.text_starts[queries, silos].astype(np.intp)
+    starts = cells.read_slots(queries, silos, np.maximum(slots - 1, 0))["text_ends"] * (slots > 0)
+    starts, stops = offsets + starts, offsets + cells.read_slots(queries, silos, slots)["text_ends"]
+    stops = np.minimum(stops, starts + MAX_EXCERPT_BYTES)
+    excerpts: list[dict[str, int]] = [{} for _ in graded.plans]
+    numbers_by_content: dict[tuple[int, bytes], int] = {}
     numbers, sources = [], []
-    columns = order, queries, silo_starts + starts, silo_starts + ends
-    for position, query, start, end in zip(*(each.tolist() for each in columns), strict=True):
-        known, text = excerpts[query], str(content[start:end], "utf-8", "ignore").strip()
-        if text and len(known) < MAX_EXCERPTS and text not in known:
-            known[text] = len(known)
-            sources.append(position)
-        numbers.append(known.get(text, NO_EXCERPT))
+    columns = (each.tolist() for each in (order, queries, silos, starts, stops))
+    for position, query, silo, start, stop in zip(*columns, strict=True):
+        content = cells.read_area(query, silo, start, stop) if start < stop else b""
+        if content and len(known := excerpts[query]) < MAX_EXCERPTS:
+            text = decode_excerpt(content).strip()[:MAX_EXCERPT_BYTES]
+            if text and text not in known:
+                known[text] = len(known)
+                sources.append(position)
+            numbers_by_content[query, content] = known.get(text, NO_EXCERPT)
+        numbers.append(numbers_by_content.get((query, content), NO_EXCERPT))
     citations.rows["excerpt"][order] = numbers
     if excerpt_silos:  # A requested silo's citation is kept even if its text is a duplicate.
         citations.ranks[order[np.isin(queries, list(excerpt_silos))]] = -1
@@ -158,11 +162,11 @@ def find_next_pages(graded: GradedBatch, citations: Citations) -> list[bool]:
     Only the subjects' records are counted. A silo ranks the pattern's by another score than the
     grade's, so a match can follow a passage that is none.
     """
-    top_k, plans = graded.grades.shape[2], graded.batch.plans
+    top_k, plans = graded.cells.top_k, graded.plans
     min_counts = np.minimum([plan.page * top_k + 1 for plan in plans], MAX_RECORD_COUNT)
     has_pattern = np.array([bool(plan.terms) and not plan.is_ranking_only for plan in plans])
     has_more = citations.rows["flags"] >> RECORD_COUNT_SHIFT >= min_counts[citations.queries]
     has_more &= citations.slots == top_k - 1
-    is_full = graded.kinds[citations.silos, citations.queries, -1] > 0
+    is_full = graded.cells.slot_counts[citations.queries, citations.silos] == top_k
     has_more |= has_pattern[citations.queries] & is_full
     return list(map(bool, np.bincount(citations.queries[has_more], minlength=len(plans))))

@@ -5,12 +5,14 @@ once for each query, and the interpreter's work does not grow with the number of
 """
 
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.cells import get_subject_capacity
 from fedanswer.common.protocol.findings import (
     CITATION_HEADER,
     MAX_EXCERPTS,
@@ -18,11 +20,8 @@ from fedanswer.common.protocol.findings import (
     get_details_capacity,
 )
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.replies import (
-    PlanBatch,
-    Records,
-    get_subject_capacity,
-)
+from fedanswer.common.protocol.replies import PlanBatch, ReplyTable
+from fedanswer.enclave.answering.cell_reader import CellReader
 from fedanswer.enclave.answering.citations import (
     CITATION_DTYPE,
     find_next_pages,
@@ -37,7 +36,7 @@ from fedanswer.enclave.answering.truncation import MIN_EXCERPTS, fit_details
 def compose_findings(
     queries: Sequence[Query],
     batch: PlanBatch,
-    replies: Records,
+    replies: ReplyTable,
     outcomes: NDArray[np.uint8],
     has_word_vectors: bool = False,
     excerpt_silos: Mapping[int, Sequence[int]] = {},
@@ -48,14 +47,12 @@ def compose_findings(
     CONTRIBUTED are used. A query's findings do not depend on the rest of its batch. A query whose
     index is in `excerpt_silos` quotes only those silos.
     """
-    graded = GradedBatch(
-        queries, batch, replies, outcomes == Outcome.CONTRIBUTED.value, has_word_vectors
-    )
+    cells = CellReader(replies, outcomes == Outcome.CONTRIBUTED.value)
+    graded = GradedBatch(queries, batch.plans, cells, has_word_vectors)
     citations = list_citations(graded)
     columns = zip(
         batch.plans,
         graded.pack_grades(),
-        graded.list_subjects(),
         select_excerpts(graded, citations, excerpt_silos),
         find_next_pages(graded, citations),
         slice_groups(citations.queries, len(queries)),
@@ -63,17 +60,15 @@ def compose_findings(
     )
     rows = citations.rows.view(np.uint8).reshape(-1, CITATION_DTYPE.itemsize)
     findings = []
-    for index, (plan, grades, subjects, excerpts, has_next_page, cited) in enumerate(columns):
+    for index, (plan, grades, excerpts, has_next_page, cited) in enumerate(columns):
         row_size = CITATION_HEADER.size + (max(len(plan.subjects), len(plan.terms)) + 7) // 8
-        capacity = get_details_capacity(get_subject_capacity(len(plan.subjects)))
-        min_excerpts = MAX_EXCERPTS if index in excerpt_silos else MIN_EXCERPTS
         compressed, packed = fit_details(
             rows[cited, :row_size],
             citations.ranks[cited],
-            subjects,
+            partial(graded.list_subjects, index),
             excerpts,
-            capacity,
-            min_excerpts,
+            get_details_capacity(get_subject_capacity(len(plan.subjects))),
+            MAX_EXCERPTS if index in excerpt_silos else MIN_EXCERPTS,
         )
         if packed.omitted_count and plan.terms and not plan.is_ranking_only:
             packed = replace(packed, first_slots=pack_first_slots(citations, cited, len(outcomes)))

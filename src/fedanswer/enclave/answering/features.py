@@ -5,20 +5,21 @@ raise. The model is monotone in it, so no passage can demote another member's.
 """
 
 import math
-from collections.abc import Sequence
+from functools import cached_property
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE, PlanBatch, Records
+from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE
+from fedanswer.common.protocol.replies import Records
 from fedanswer.enclave.answering.statistics import (
     MAX_FITTED_PASSAGE_COUNT,
     MAX_PASSAGE_COUNT,
     PRIOR_PASSAGE_COUNT,
     Floats,
     TermStatistics,
-    combine_statistics,
+    read_terms,
 )
 
 Value = TypeVar("Value")
@@ -70,32 +71,32 @@ class Features(NamedTuple, Generic[Value]):
 
 
 class PassageGroup:
-    """The released passages of `query_indexes`. A passage's index is `silo * top_k + slot`.
+    """The released passages of some queries. A passage's index is `slot * silo_count + silo`.
 
-    `ranks[query, term]` indexes a plan's terms in the question's order, then its cues, and is
-    padded with -1. The term axis of the attributes has `width` items, and cues count as padding.
+    `features` and `slot_counts` are [query, silo]. `ranks[query, term]` indexes a plan's
+    `word_counts[query]` terms in the question's order, then its cues, and is padded with -1. The
+    term axis of the attributes has `width` items, and cues count as padding.
     """
 
     def __init__(
         self,
-        batch: PlanBatch,
-        replies: Records,
-        is_contributed: NDArray[np.bool_],
-        query_indexes: Sequence[int],
+        features: Records,
+        slot_counts: NDArray[np.uint8],
+        statistics: TermStatistics,
         ranks: NDArray[np.intp],
+        word_counts: NDArray[np.intp],
         width: int,
     ) -> None:
-        self._replies, self.query_indexes, self._ranks = replies, query_indexes, ranks
-        self._silo_count, _, self._top_k = replies["kinds"].shape
-        is_contributed = is_contributed.T[query_indexes]
-        self.is_released = is_contributed.repeat(self._top_k, 1) & (self.read_slots("kinds") > 0)
-        self._columns = ranks.clip(0) + np.take(batch.term_offsets, query_indexes)[:, None]
-        self._all_statistics = combine_statistics(replies, self._columns, is_contributed)
-        self.statistics = TermStatistics(*(each[:, :width] for each in self._all_statistics))
-        self._is_cue = ranks >= [[len(batch.plans[index].terms)] for index in query_indexes]
+        self._slots, self._ranks, self._columns = features["slots"], ranks, np.maximum(ranks, 0)
+        _, self._silo_count, self._top_k = self._slots.shape
+        slots = np.arange(self._top_k, dtype=np.uint8)[:, None]
+        self.is_released = (slots < slot_counts[:, None]).reshape(len(ranks), -1)
+        self._all_statistics = statistics
+        self.statistics = TermStatistics(*(each[:, :width] for each in statistics))
+        self._is_cue = ranks >= word_counts[:, None]
         self.has_cues = bool(self._is_cue.any())
         self._is_term = ((ranks >= 0) & ~self._is_cue)[:, :width]
-        self.term_bits = self._is_term * np.uint32(1) << ranks[:, :width].clip(0).astype(np.uint32)
+        self.term_bits = self._is_term * np.uint32(1) << self._columns[:, :width].astype(np.uint32)
         self.idfs = self.statistics.compute_idfs(MAX_FITTED_PASSAGE_COUNT) * self._is_term
         self.weights = self.idfs * self.statistics.rarities / TYPICAL_IDF**2
         self._pair_weights = np.minimum(self.weights[:, 1:], self.weights[:, :-1])
@@ -110,20 +111,23 @@ class PassageGroup:
         self._closeness *= 1 / (1 - UNRELATED_SIMILARITY)
         self._covered_weights = sum_terms(self.weights, self._closeness)
         self._lengths = self.read_slots("lengths").astype(np.float32)
-        # The three features that also order passages.
+        # The three features that also order the records of subjects.
         self.bm25 = self._compute_bm25(self._lengths)
         self.similarity = self.read_slots("similarities") / np.float32(255)
         self.coverage = self._covered_weights / self.weights.sum(axis=1, keepdims=True)
 
     def read_slots(self, name: str) -> Records:
-        """Return the reply column `name` of [silo, query, slot] as [query, passage]."""
-        column = self._replies[name]
-        return join_slots(column).T[self.query_indexes].view(column.dtype)
+        """Return a feature of each [query, passage]."""
+        column: Records = self._slots[name].swapaxes(1, 2).reshape(self.is_released.shape)
+        return column
 
     def _read_terms(self, name: str, width: int) -> NDArray[np.uint8]:
-        table = self._replies[name].reshape(self._silo_count * self._top_k, -1)
-        cells: Records = table.T[self._columns[:, :width]]
-        return cells
+        values = read_terms(self._slots[name], self._columns[:, :width])
+        return values.reshape(*values.shape[:2], -1)
+
+    @cached_property
+    def _positions(self) -> NDArray[np.int8]:
+        return self._read_terms("term_positions", self.weights.shape[1]).view(np.int8)
 
     def compute_features(self) -> Features[Floats]:
         statistics, weights, similarities = self.statistics, self.weights, self.term_similarities
@@ -144,7 +148,7 @@ class PassageGroup:
         # Unlike the weights, these two grow with the consortium, as chance matches do.
         # `passage_counts` caps the largest silo, whose passages are the best of all its own.
         searched_counts = np.maximum(statistics.passage_counts, statistics.silo_counts[:, 0])
-        log_counts = np.log(searched_counts + PRIOR_PASSAGE_COUNT).repeat(self._top_k, axis=1)
+        log_counts = np.tile(np.log(searched_counts + PRIOR_PASSAGE_COUNT), self._top_k)
         idfs = self._all_statistics.compute_idfs(MAX_PASSAGE_COUNT) * (self._ranks >= 0)
         is_held = self._is_held[:, : weights.shape[1]]
         surprisals = sum_terms(idfs[:, : weights.shape[1]] * self._is_term, is_held) / log_counts
@@ -161,7 +165,7 @@ class PassageGroup:
             covered_run=np.log1p(covered_runs),
             phrase_weight=np.log1p(phrase_weights),
             corroboration=np.log1p(self._weigh_corroboration(is_literal, literal_weights)),
-            concentration=sum_terms(shares, concentrations).repeat(self._top_k, axis=1),
+            concentration=np.tile(sum_terms(shares, concentrations), self._top_k),
             bm25=self.bm25,
             surprisal=np.minimum(surprisals, MAX_SURPRISAL),
             exclusivity=np.tanh(sum_terms((2 - 2 * known_shares) * self._is_term, is_held)),
@@ -187,7 +191,7 @@ class PassageGroup:
         if not self.has_cues:
             return [np.zeros((1, 1), np.float32)] * 3
         negated_terms = self.read_slots("negated_terms") | self.read_slots("denied_terms")
-        bits = np.uint32(1) << self._ranks.clip(0).astype(np.uint32)
+        bits = np.uint32(1) << self._columns.astype(np.uint32)
         is_negated = (negated_terms[:, None] & bits[..., None] > 0).astype(np.float32)
         cue_weights = weights * self._is_cue
         sums = np.stack([np.sign(cue_weights), cue_weights], axis=1) @ self._is_held
@@ -206,8 +210,7 @@ class PassageGroup:
 
     def _find_phrases(self, closeness: Floats) -> Floats:
         """Return the closeness of each pair of consecutive terms, or 0 if its words are apart."""
-        positions = self._read_terms("term_positions", closeness.shape[1]).view(np.int8)
-        distances = np.abs(positions[:, 1:] - positions[:, :-1])
+        distances = np.abs(self._positions[:, 1:] - self._positions[:, :-1])
         is_near = (distances > 0) & (distances <= MAX_PHRASE_DISTANCE)
         phrases: Floats = np.minimum(closeness[:, 1:], closeness[:, :-1]) * is_near
         return phrases
@@ -222,7 +225,7 @@ class PassageGroup:
 
     def test_closed_gaps(self, is_equal: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Return whether a passage lacks a term, and its two neighbours are adjacent there."""
-        positions = self._read_terms("term_positions", is_equal.shape[1]).view(np.int8)
+        positions = self._positions
         is_gap = is_equal[:, :-2] & ~is_equal[:, 1:-1] & is_equal[:, 2:]
         is_closed: NDArray[np.bool_] = is_gap & (positions[:, 2:] - positions[:, :-2] == 1)
         return np.asarray(is_closed.any(axis=1))
@@ -253,11 +256,6 @@ class PassageGroup:
         saturations = BM25_K1 * (1 - BM25_B + BM25_B * lengths / self.statistics.mean_lengths)
         impacts = self.term_frequencies / (self.term_frequencies + saturations[:, None])
         return sum_terms(self.idfs / self.idfs.sum(axis=1, keepdims=True), impacts)
-
-
-def join_slots(column: Records) -> Records:
-    """Return a view whose items are the rows of the last axis. numpy copies short rows slowly."""
-    return column.view(f"V{column.shape[-1] * column.itemsize}")[..., 0]
 
 
 def sum_terms(weights: Floats, values: Floats) -> Floats:

@@ -1,4 +1,4 @@
-"""The grades of every passage, subject and member of a batch, as columns."""
+"""The grades of every passage, subject and member of a batch. A subject's miss costs no work."""
 
 from collections.abc import Sequence
 from itertools import pairwise
@@ -6,31 +6,18 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.findings import (
-    SubjectFinding,
-    get_details_capacity,
-)
-from fedanswer.common.protocol.grades import (
-    MAX_RECORD_COUNT,
-    Grade,
-    Omission,
-    PageState,
-    PassageKind,
-)
+from fedanswer.common.protocol.cells import SLOT_DTYPE, SPELLING_BYTES
+from fedanswer.common.protocol.findings import SubjectFinding
+from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, Omission, PageState
+from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.replies import (
-    PlanBatch,
-    Records,
-)
+from fedanswer.enclave.answering.cell_reader import CellReader, Indexes
 from fedanswer.enclave.answering.patterns import grade_patterns
-from fedanswer.enclave.answering.truncation import MIN_SUBJECT_BYTES
-
-Indexes = NDArray[np.intp]
 
 # Plain integers, because numpy converts an enumeration's member slowly.
 _POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value
-_MAX_OMISSION, _MAX_KIND = max(Omission).value, max(PassageKind).value
-_MAX_PAGE_STATE, _CELL_MASK = max(PageState).value, 3
+_MAX_OMISSION, _MAX_PAGE_STATE, _CELL_MASK = max(Omission).value, max(PageState).value, 3
+_PACKING_FACTOR = 0x01041040  # It moves the two low bits of each byte to the high byte.
 
 
 def slice_groups(groups: Indexes, group_count: int) -> list[slice]:
@@ -41,118 +28,108 @@ def slice_groups(groups: Indexes, group_count: int) -> list[slice]:
 
 def rank_in_groups(groups: Indexes) -> Indexes:
     """Return the index of each item of the sorted `groups` among those that equal it."""
-    counts = np.bincount(groups)
-    starts: Indexes = (counts.cumsum() - counts)[groups]
-    return np.arange(len(groups)) - starts
+    return np.arange(len(groups)) - groups.searchsorted(groups)
 
 
-def _find_cells(is_selected: NDArray[np.bool_]) -> tuple[Indexes, ...]:
-    """Return `is_selected.nonzero()`, which is several times slower for many axes."""
-    return np.unravel_index(np.flatnonzero(is_selected), is_selected.shape)
+def _find_cells(values: NDArray[np.uint8]) -> tuple[Indexes, Indexes]:
+    """Return `values.nonzero()`, which is several times slower."""
+    return np.divmod(np.flatnonzero(values != 0), values.shape[1])
 
 
 class GradedBatch:
-    """A silo's subject grades depend only on its own reply."""
+    """A silo's subject grades depend only on its own reply.
+
+    `grades` and `subject_bitmaps` describe each [query, slot, silo]. `text_starts[query, silo]` is
+    the offset of the excerpts in the cell's area.
+    """
 
     def __init__(
         self,
         queries: Sequence[Query],
-        batch: PlanBatch,
-        replies: Records,
-        is_contributed: NDArray[np.bool_],
+        plans: Sequence[Plan],
+        cells: CellReader,
         has_word_vectors: bool,
     ) -> None:
-        self.batch, self.replies, self._is_contributed = batch, replies, is_contributed
-        self.patterns = grade_patterns(queries, batch, replies, is_contributed, has_word_vectors)
-        # For each column of the subject axis: its query, its index in that, and its best grade.
-        subject_capacities = np.diff(batch.subject_offsets)
-        self._subject_queries = np.arange(len(queries)).repeat(subject_capacities)
-        self._subject_indexes = rank_in_groups(self._subject_queries)
-        max_subject_grades = np.zeros(batch.shape.subject_count, np.uint8)
-        for query, start in zip(queries, batch.subject_offsets, strict=False):
-            for column, subject in enumerate(query.subjects, start):
-                max_subject_grades[column] = _POSSIBLE if subject.is_partial else _MATCH
-        max_pattern_grades = np.array(
-            [
-                (0 if p.is_ranking_only else _POSSIBLE) if p.subjects else _MATCH
-                for p in batch.plans
-            ],
-            np.uint8,
-        )
+        self.plans, self.cells = plans, cells
+        self.patterns = grade_patterns(queries, plans, cells, has_word_vectors)
+        self.grades = self.patterns.grades
+        self.subject_bitmaps = np.zeros(self.grades.shape, np.uint64)
+        self.text_starts = cells.slot_counts * np.uint16(SLOT_DTYPE.itemsize)
 
-        # [silo, query, slot]: the grade of each passage, and the bitmap of its record's subjects.
-        self.kinds = kinds = replies["kinds"].copy()
-        top_k = kinds.shape[2]
-        is_released = (
-            (kinds > 0) & (kinds <= _MAX_KIND) & is_contributed.repeat(top_k).reshape(kinds.shape)
-        )
-        self.grades = np.minimum(self.patterns.grades, max_pattern_grades[:, None].repeat(top_k, 1))
-        self.grades *= is_released
-        self.subject_bitmaps = np.zeros(kinds.shape, np.uint64)
-        # [silo, subject]: the grade of each subject's best record.
-        grades = np.minimum(replies["subject_grades"], max_subject_grades)
-        self._subject_grades = (
-            grades * (grades >= _POSSIBLE) * is_contributed[:, self._subject_queries]
-        )
+        # Each subject of each cell that describes any, by query and then by silo.
+        self._subject_counts = counts = np.array([len(plan.subjects) for plan in plans])
+        cell_queries, cell_silos = _find_cells(cells.heads["has_subjects"])
+        owners = np.arange(len(cell_queries)).repeat(counts[cell_queries])
+        self._queries, self._silos = cell = cell_queries[owners], cell_silos[owners]
+        self._indexes = indexes = rank_in_groups(owners)
+        self._subjects = subjects = cells.read_subjects(*cell, indexes)
+        limits = [
+            _POSSIBLE if s.is_partial else _MATCH for query in queries for s in query.subjects
+        ]
+        max_grades = np.array(limits, np.uint8)[(counts.cumsum() - counts)[cell[0]] + indexes]
+        grades = np.minimum(subjects["subject_grades"], max_grades)
+        self._subject_grades = grades * (grades >= _POSSIBLE)
 
-        claims = np.minimum(replies["passage_grades"], max_subject_grades)
-        silos, slots, columns = cells = _find_cells(claims >= _POSSIBLE)
-        passages = np.ravel_multi_index((silos, self._subject_queries[columns], slots), kinds.shape)
-        is_valid = is_released.take(passages)
-        grades = claims[cells] * is_valid
-        bits = is_valid.astype(np.uint64) << self._subject_indexes[columns].astype(np.uint64)
-        np.maximum.at(self.grades.reshape(-1), passages, grades)
+        claims = np.minimum(subjects["passage_grades"], max_grades[:, None])
+        is_released = np.arange(cells.top_k) < cells.slot_counts[cell][:, None]
+        rows, slots = _find_cells((claims >= _POSSIBLE) & is_released)
+        passages = np.ravel_multi_index((cell[0][rows], slots, cell[1][rows]), self.grades.shape)
+        bits = np.uint64(1) << indexes[rows].astype(np.uint64)
+        np.maximum.at(self.grades.reshape(-1), passages, grades := claims[rows, slots])
         np.add.at(self.subject_bitmaps.reshape(-1), passages, bits)
-        np.maximum.at(self._subject_grades, (silos, columns), grades)
+        np.maximum.at(self._subject_grades, rows, grades)
+
+        sizes = np.minimum(subjects["spelling_sizes"], SPELLING_BYTES).astype(np.intp)
+        starts = sizes.cumsum() - sizes
+        starts += self.text_starts[cell] - starts[np.arange(len(sizes)) - indexes]
+        self._spelling_starts, self._spelling_stops = starts, starts + sizes
+        is_last = indexes == counts[cell[0]] - 1
+        self.text_starts[cell[0][is_last], cell[1][is_last]] = self._spelling_stops[is_last]
+        self._held_rows = np.flatnonzero(self._subject_grades)
+        self._held_parts = slice_groups(self._queries[self._held_rows], len(plans))
 
     def pack_grades(self) -> list[bytes]:
         """Return each query's `Findings.grades`."""
-        replies, is_contributed, batch = self.replies, self._is_contributed, self.batch
-        member_grades = np.maximum.reduce(np.ascontiguousarray(self.grades.T))  # [query, silo]
-        silos, columns = cells = _find_cells(self._subject_grades > 0)
-        queries = self._subject_queries[columns]
-        np.maximum.at(member_grades, (queries, silos), self._subject_grades[cells])
-        omissions = np.minimum(replies["subject_omissions"], _MAX_OMISSION)
-        omissions *= is_contributed[:, self._subject_queries]
-        silo_flags = (replies["silo_flags"] & _CELL_MASK) * is_contributed.T
-        page_states = (np.minimum(replies["page_states"], _MAX_PAGE_STATE) * is_contributed).T
-        query_rows = member_grades, silo_flags, page_states
-        table = np.vstack((*query_rows, self._subject_grades.T, omissions.T))
-        # Multiplying a cell moves its high bit to the second byte of a little-endian pair.
-        bits = (table.astype("<u2", order="C") * 0x81 & 0x101).view(np.uint8)
-        query_count, subject_count = len(batch.plans), batch.shape.subject_count
-        packed = []
-        for index, plan in enumerate(batch.plans):
-            start = len(query_rows) * query_count + batch.subject_offsets[index]
-            grade_rows = range(start, start + len(plan.subjects))
-            omission_rows = [row + subject_count for row in grade_rows]
-            state_rows = query_count + index, 2 * query_count + index
-            rows = bits.take([index, *grade_rows, *omission_rows, *state_rows], axis=0)
-            packed.append(np.packbits(rows, bitorder="little").tobytes())
-        return packed
-
-    def list_subjects(self) -> list[list[SubjectFinding]]:
-        """Return each query's subject findings by silo, without those that could never fit."""
-        replies, plans = self.replies, self.batch.plans
-        silos, columns = _find_cells(self._subject_grades > 0)
-        order = (queries := self._subject_queries[columns]).argsort(kind="stable")
-        capacities = np.array(
-            [get_details_capacity(n) for n in np.diff(self.batch.subject_offsets).tolist()]
+        heads, counts, silo_count = self.cells.heads, self._subject_counts, self.grades.shape[2]
+        bounds = np.zeros(len(counts) + 1, np.intp)
+        np.cumsum(((3 + 2 * counts) * silo_count + 3) // 4, out=bounds[1:])
+        table, starts = np.zeros(4 * bounds[-1], np.uint8), 4 * bounds[:-1]
+        # Row i of this view is the column that starts at cell i.
+        columns = np.ndarray((len(table) - silo_count + 1, silo_count), "u1", table, 0, (1, 1))
+        columns[starts] = self.grades.max(axis=1)
+        state_starts = starts + (1 + 2 * counts) * silo_count
+        columns[state_starts] = heads["silo_flags"].copy() & _CELL_MASK
+        columns[state_starts + silo_count] = np.minimum(
+            heads["page_states"].copy(), _MAX_PAGE_STATE
         )
-        queries = queries[order]
-        is_kept = rank_in_groups(queries) < capacities[queries] // MIN_SUBJECT_BYTES
-        silos, columns = cells = silos[order[is_kept]], columns[order[is_kept]]
-        spellings = replies["subject_spellings"][cells]
-        encoded_spellings = spellings.view(f"S{spellings.shape[1]}")[:, 0].tolist()
-        findings = list(
+        members = starts[self._queries] + self._silos
+        np.maximum.at(table, members, self._subject_grades)
+        table[positions := members + (1 + self._indexes) * silo_count] = self._subject_grades
+        omissions = np.minimum(self._subjects["subject_omissions"], _MAX_OMISSION)
+        table[positions + counts[self._queries] * silo_count] = omissions
+        packed = (table.view("<u4") * _PACKING_FACTOR >> 24).astype(np.uint8).tobytes()
+        return [packed[start:stop] for start, stop in pairwise(bounds.tolist())]
+
+    def list_subjects(self, query: int, max_count: int) -> list[SubjectFinding]:
+        """Return the first `max_count` subject findings of a query, by silo."""
+        if not len(rows := self._held_rows[self._held_parts[query]][:max_count]):
+            return []
+        subjects, silos = self._subjects[rows], self._silos[rows].tolist()
+        starts, stops = self._spelling_starts[rows], self._spelling_stops[rows]
+        spellings = [""] * len(silos)
+        for index in np.flatnonzero(starts < stops).tolist():
+            content = self.cells.read_area(
+                query, silos[index], starts.item(index), stops.item(index)
+            )
+            spellings[index] = content.decode(errors="ignore")
+        return list(
             map(
                 SubjectFinding,
-                silos.tolist(),
-                self._subject_indexes[columns].tolist(),
-                replies["subject_reasons"][cells].tolist(),
-                replies["subject_parts"][cells].tolist(),
-                np.minimum(replies["subject_record_counts"][cells], MAX_RECORD_COUNT).tolist(),
-                [spelling.decode(errors="ignore") for spelling in encoded_spellings],
+                silos,
+                self._indexes[rows].tolist(),
+                subjects["subject_reasons"].tolist(),
+                subjects["subject_parts"].tolist(),
+                np.minimum(subjects["subject_record_counts"], MAX_RECORD_COUNT).tolist(),
+                spellings,
             )
         )
-        return [findings[part] for part in slice_groups(queries[is_kept], len(plans))]

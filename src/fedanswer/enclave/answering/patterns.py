@@ -7,24 +7,27 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedanswer.common.protocol.cells import SIZE_CLASSES, TermClass, get_size_class
 from fedanswer.common.protocol.grades import Grade
+from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, Query
-from fedanswer.common.protocol.replies import PlanBatch, Records
+from fedanswer.enclave.answering.cell_reader import CellReader, Indexes
 from fedanswer.enclave.answering.features import (
     RELATED_SIMILARITY,
     Bitmaps,
     PassageGroup,
-    join_slots,
 )
 from fedanswer.enclave.answering.model import Model, load_model, stack_inputs
-from fedanswer.enclave.answering.statistics import Floats
+from fedanswer.enclave.answering.statistics import Floats, combine_statistics
 
 # A passage contradicts the pattern if the terms that only it negates have this share of the weight
 # that it holds, or if it holds any of the question's negated terms, and negates none of them.
 MIN_NEGATED_SHARE = 0.45
 # It also does if any one sentence negates this share, whatever the other sentences affirm.
 MIN_DENIED_SHARE = 0.8
-# Passages of one grade are ordered by BM25, with these weights on two of their other features.
+# Passages of one grade are ordered by their log odds, in such steps that no rounding breaks a tie.
+LOG_ODDS_SCALE, MIN_LOG_ODDS = 256, -1000
+# Where terms only rank, the score is BM25, with these weights on two other features.
 SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
 GROUP_WIDTH_STEP = 8
 # Words that English lacks, such as the names of sites, describe nothing. Each of them is a lead.
@@ -45,7 +48,7 @@ _POSSIBLE, _MATCH = np.uint8(Grade.POSSIBLE), np.uint8(Grade.MATCH)
 
 
 class PatternGrades(NamedTuple):
-    """Arrays of [silo, query, slot]. Bit i of `missing_terms` stands for `Plan.terms[i]`."""
+    """Arrays of [query, slot, silo]. Bit i of `missing_terms` stands for `Plan.terms[i]`."""
 
     grades: NDArray[np.uint8]
     scores: Floats
@@ -54,62 +57,101 @@ class PatternGrades(NamedTuple):
 
 def grade_patterns(
     queries: Sequence[Query],
-    batch: PlanBatch,
-    replies: Records,
-    is_contributed: NDArray[np.bool_],
+    plans: Sequence[Plan],
+    cells: CellReader,
     has_word_vectors: bool = False,
 ) -> PatternGrades:
-    """Grade the passages of the `is_contributed[silo, query]` cells, whatever bytes they hold.
-
-    A plan that `is_ranking_only` gets only scores.
-    """
-    silo_count, _, top_k = shape = replies["kinds"].shape
+    """Grade the passages of `cells`. A plan that `is_ranking_only` gets only scores."""
+    shape = len(plans), cells.top_k, cells.heads.shape[1]
     results = PatternGrades(np.zeros(shape, "u1"), np.zeros(shape, "f4"), np.zeros(shape, "u4"))
-    negated_terms, head_terms = np.zeros((2, len(queries)), np.uint32)
-    for index, (query, plan) in enumerate(zip(queries, batch.plans, strict=True)):
-        negated_terms[index] = sum({1 << plan.terms.index(term) for term in query.negated_terms})
-        head = query.pattern.rpartition(" ")[2]
-        if head in LABEL_HEADS and len(plan.terms) <= MAX_LABEL_TERMS:
-            head_terms[index] = 1 << plan.terms.index(head)
-    for group in group_passages(queries, batch, replies, is_contributed):
-        indexes, model = group.query_indexes, load_model(has_word_vectors, group.has_cues)
-        scores = group.bm25 + SIMILARITY_BONUS * group.similarity + COVERAGE_BONUS * group.coverage
-        columns: list[tuple[Records, Records]] = [(results.scores, scores)]
-        if not batch.plans[indexes[0]].is_ranking_only:
-            grades, missing_terms = _grade_group(
-                group, negated_terms[indexes], head_terms[indexes], model
-            )
-            columns += (results.grades, grades), (results.missing_terms, missing_terms)
-        for result, values in columns:
-            join_slots(result).T[indexes] = join_slots(values.reshape(-1, silo_count, top_k))
+    for indexes, group in group_passages(queries, plans, cells):
+        negated_terms, head_terms = np.zeros((2, len(indexes)), np.uint32)
+        max_grades = np.empty((len(indexes), 1), np.uint8)
+        for row, index in enumerate(indexes):
+            query, terms = queries[index], plans[index].terms
+            negated_terms[row] = sum({1 << terms.index(term) for term in query.negated_terms})
+            head = query.pattern.rpartition(" ")[2]
+            if head in LABEL_HEADS and len(terms) <= MAX_LABEL_TERMS:
+                head_terms[row] = 1 << terms.index(head)
+            max_grades[row] = _POSSIBLE if query.subjects else _MATCH
+        model = load_model(has_word_vectors, group.has_cues)
+        grades, *others = _grade_group(group, negated_terms, head_terms, model)
+        columns = np.minimum(grades, max_grades) * group.is_released, *others
+        for result, values in zip(results, columns, strict=True):
+            result[indexes] = values.reshape(-1, *shape[1:])
+    _score_subject_records(queries, plans, cells, results.scores)
     return results
 
 
 def group_passages(
-    queries: Sequence[Query], batch: PlanBatch, replies: Records, is_contributed: NDArray[np.bool_]
-) -> Iterator[PassageGroup]:
-    """Yield groups of patterns.
+    queries: Sequence[Query], plans: Sequence[Plan], cells: CellReader
+) -> Iterator[tuple[list[int], PassageGroup]]:
+    """Yield groups of patterns, each with the indexes of its queries."""
+    graded_indexes = [i for i, plan in enumerate(plans) if plan.terms and not plan.is_ranking_only]
+    for indexes, ranks, word_counts, width in _group_terms(queries, plans, graded_indexes):
+        features = cells.read_features(indexes)
+        statistics = combine_statistics(
+            features, np.maximum(ranks, 0), cells.is_contributed[indexes]
+        )
+        slot_counts = cells.slot_counts[indexes]
+        yield indexes, PassageGroup(features, slot_counts, statistics, ranks, word_counts, width)
+
+
+def _group_terms(
+    queries: Sequence[Query], plans: Sequence[Plan], indexes: list[int]
+) -> Iterator[tuple[list[int], Indexes, Indexes, int]]:
+    """Yield query indexes, and their `ranks`, `word_counts` and `width` for a `PassageGroup`.
 
     A pattern's padding depends only on its own plan, so its batch cannot change a rounding.
     """
-    groups: dict[tuple[int, bool, bool], dict[int, list[int]]] = defaultdict(dict)
-    for index, (query, plan) in enumerate(zip(queries, batch.plans, strict=True)):
-        if ranks := list(map(plan.terms.index, query.pattern.split())):
-            width = len(ranks) + -len(ranks) % GROUP_WIDTH_STEP
-            ranks += range(len(plan.terms), len(plan.terms) + len(plan.cues))
-            ranks += [-1] * ((MAX_PATTERN_TERMS if plan.cues else width) - len(ranks))
-            groups[width, bool(plan.cues), plan.is_ranking_only][index] = ranks
+    groups: dict[tuple[int, bool, TermClass], dict[int, list[int]]] = defaultdict(dict)
+    for index in indexes:
+        plan = plans[index]
+        ranks = list(map(plan.terms.index, queries[index].pattern.split()))
+        width, cues = (
+            len(ranks) + -len(ranks) % GROUP_WIDTH_STEP,
+            () if plan.is_ranking_only else plan.cues,
+        )
+        ranks += range(len(plan.terms), len(plan.terms) + len(cues))
+        ranks += [-1] * ((MAX_PATTERN_TERMS if cues else width) - len(ranks))
+        groups[width, bool(cues), SIZE_CLASSES[get_size_class(plan)][0]][index] = ranks
     for (width, *_), rows in groups.items():
-        indexes, table = list(rows), np.array(list(rows.values()))
-        yield PassageGroup(batch, replies, is_contributed, indexes, table, width)
+        word_counts = np.array([len(plans[index].terms) for index in rows])
+        yield list(rows), np.array(list(rows.values())), word_counts, width
+
+
+def _score_subject_records(
+    queries: Sequence[Query], plans: Sequence[Plan], cells: CellReader, scores: Floats
+) -> None:
+    """Fill the `scores` of the plans that are `is_ranking_only`, if they order several silos."""
+    ranked_indexes = [
+        index
+        for index, plan in enumerate(plans)
+        if plan.terms and plan.is_ranking_only and np.count_nonzero(cells.slot_counts[index]) > 1
+    ]
+    for indexes, ranks, word_counts, width in _group_terms(queries, plans, ranked_indexes):
+        features, slot_counts = cells.read_features(indexes), cells.slot_counts[indexes]
+        statistics = combine_statistics(
+            features, np.maximum(ranks, 0), cells.is_contributed[indexes]
+        )
+        rows, silos = holders = slot_counts.nonzero()
+        # Each holder is a query of its own with one silo, so the other silos cost nothing.
+        columns = features[holders][:, None], slot_counts[holders][:, None]
+        group = PassageGroup(
+            *columns, statistics.select_queries(rows), ranks[rows], word_counts[rows], width
+        )
+        values = group.bm25 + SIMILARITY_BONUS * group.similarity + COVERAGE_BONUS * group.coverage
+        scores[np.take(indexes, rows), :, silos] = values
 
 
 def _grade_group(
     group: PassageGroup, negated_terms: Bitmaps, head_terms: Bitmaps, model: Model
-) -> tuple[NDArray[np.uint8], Bitmaps]:
-    """Return the grade and the missing terms of each [query, passage]."""
+) -> PatternGrades:
+    """Return the grade, the score and the missing terms of each [query, passage]."""
     features, term_bits = group.compute_features(), group.term_bits
-    is_match, is_listed = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1) >= 0
+    log_odds = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1)
+    is_match, is_listed = log_odds >= 0
+    scores = np.maximum(np.rint((log_odds[0] - MIN_LOG_ODDS) * LOG_ODDS_SCALE), 0)
     is_term = term_bits[..., None] > 0
     is_equal = is_term & (group.term_frequencies > 0)
     is_held = is_equal | is_term & (group.term_similarities >= RELATED_SIMILARITY)
@@ -149,7 +191,7 @@ def _grade_group(
         group.read_slots("denied_terms")[cells],
     )
     grades[cells] = np.where(is_contradicted, _POSSIBLE, _MATCH)
-    return grades, missing_terms
+    return PatternGrades(grades, scores, missing_terms)
 
 
 def _omits_condition(

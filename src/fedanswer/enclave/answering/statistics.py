@@ -5,7 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.replies import RARITY_SCALE, Records
+from fedanswer.common.protocol.cells import RARITY_SCALE
+from fedanswer.common.protocol.replies import Records
 
 Floats = NDArray[np.floating[Any]]  # Of float32.
 
@@ -25,6 +26,11 @@ class TermStatistics(NamedTuple):
     mean_lengths: Floats  # [query, 1]
     silo_frequencies: Floats  # [query, term, silo]
     silo_counts: Floats  # [query, 1, silo]
+
+    def select_queries(self, indexes: NDArray[np.intp]) -> "TermStatistics":
+        """Return the rows `indexes`, without the silos' own values."""
+        columns = *self[:4], self.silo_frequencies[..., :0], self.silo_counts[..., :0]
+        return TermStatistics(*(column[indexes] for column in columns))
 
     def compute_idfs(self, max_passage_count: float) -> Floats:
         """Return the natural-log IDF of each [query, term], at most `log1p(max_passage_count)`."""
@@ -47,19 +53,29 @@ def sum_robustly(values: Floats) -> Floats:
     return total
 
 
+def read_terms(values: Records, ranks: NDArray[np.intp]) -> Records:
+    """Return the terms `ranks[query, term]` of `values[query, silo, ..., term]`.
+
+    The result has the axes [query, term, ..., silo].
+    """
+    table = np.ascontiguousarray(values.transpose(0, *range(values.ndim - 1, 0, -1)))
+    rows: Records = table[np.arange(len(ranks))[:, None], ranks]
+    return rows
+
+
 def combine_statistics(
-    replies: Records, columns: NDArray[np.intp], is_contributed: NDArray[np.bool_]
+    features: Records, ranks: NDArray[np.intp], is_contributed: NDArray[np.bool_]
 ) -> TermStatistics:
-    """Return the statistics of `columns[query, term]`, given `is_contributed[query, silo]`."""
+    """Return the statistics of `ranks[query, term]`. The other two arrays are [query, silo]."""
     mask = is_contributed[:, None].astype(np.float32)
-    silo_counts = np.minimum(replies["passage_count"], MAX_PASSAGE_COUNT).astype(np.float32) * mask
-    silo_frequencies = replies["passage_frequencies"].T[columns].astype(np.float32)
+    silo_counts = features["passage_count"][:, None].astype(np.float32) * mask
+    silo_frequencies = read_terms(features["passage_frequencies"], ranks).astype(np.float32)
     np.minimum(silo_frequencies, silo_counts, out=silo_frequencies)
     frequencies, counts = sum_robustly(silo_frequencies), sum_robustly(silo_counts) + 1
-    lengths = sum_robustly(replies["total_length"].astype(np.float32) * mask) + 1
+    lengths = sum_robustly(features["total_length"][:, None].astype(np.float32) * mask) + 1
     # The zeros of the silos that did not contribute sort first.
-    rarities = np.sort(replies["term_rarities"].T[columns] * mask)
-    medians = rarities[np.arange(len(columns)), :, -is_contributed.sum(axis=1) // 2]
+    rarities = np.sort(read_terms(features["term_rarities"], ranks) * mask)
+    medians = rarities[np.arange(len(ranks)), :, -is_contributed.sum(axis=1) // 2]
     medians = np.maximum(medians / RARITY_SCALE, 1)
     return TermStatistics(
         frequencies, medians, counts, lengths / counts, silo_frequencies, silo_counts

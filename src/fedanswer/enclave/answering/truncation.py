@@ -1,5 +1,7 @@
 """Reduction of an answer's details to the fixed size of its record."""
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,12 +16,16 @@ MIN_EXCERPTS = 3
 # A low estimate of a subject's compressed size, which only saves attempts.
 MIN_SUBJECT_BYTES = 4
 RETRY_FACTOR = 0.95
+# Without subjects' descriptions, excerpts get this much, since a finding reference replaces a row.
+MIN_EXCERPT_BYTES = 1600
+
+_EMPTY_DETAILS = compress_details([], [])
 
 
 def fit_details(
     rows: NDArray[np.uint8],
     ranks: NDArray[np.int8],
-    subjects: list[SubjectFinding],
+    list_subjects: Callable[[int], list[SubjectFinding]],
     excerpts: list[str],
     capacity: int,
     min_excerpts: int,
@@ -33,10 +39,12 @@ def fit_details(
     total_count, row_size = rows.shape
     first_count = int(np.count_nonzero(ranks <= 0)) if total_count else 0
     budget = capacity - first_count * row_size
-    subjects = subjects[: max(budget, 0) // MIN_SUBJECT_BYTES]
-    excerpts = excerpts if budget > 0 else excerpts[:min_excerpts]
+    if not (subjects := list_subjects(max(budget, 0) // MIN_SUBJECT_BYTES)):
+        if not total_count:
+            return _EMPTY_DETAILS, PackedCitations(b"", row_size - CITATION_HEADER.size, 0)
+        budget = max(budget, MIN_EXCERPT_BYTES)
     while len(compressed := compress_details(subjects, excerpts)) > budget:
-        share = max(budget, 0) / len(compressed)
+        share = budget / len(compressed)
         if len(excerpts) > min_excerpts:
             excerpts = excerpts[: max(int(share * len(excerpts)), min_excerpts)]
         elif subjects:

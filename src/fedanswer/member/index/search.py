@@ -12,7 +12,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import REPLY_HEADER
 from fedanswer.common.protocol.plans import PART_KINDS, decode_plans
 from fedanswer.common.protocol.query import Part
-from fedanswer.common.protocol.replies import BatchShape, PlanBatch, Records, get_reply_dtype
+from fedanswer.common.protocol.replies import Records
 from fedanswer.member.index.kernels.batch import (
     AXIS_PARAMETERS,
     COLUMNS,
@@ -20,12 +20,19 @@ from fedanswer.member.index.kernels.batch import (
     FIRST_STATE_FIELD,
     HEADER_INDEXES,
 )
-from fedanswer.member.index.kernels.layout import MAX_TOP_K, Array
+from fedanswer.member.index.kernels.cells import pack_cells
+from fedanswer.member.index.kernels.layout import ABSENT, MAX_TOP_K, Array
 from fedanswer.member.index.kernels.plans import (
     MALFORMED,
     UNCLASSIFIED,
     count_lookups,
     unpack_plans,
+)
+from fedanswer.member.index.reply_columns import (
+    REPLY_COLUMNS,
+    BatchShape,
+    PlanColumns,
+    get_reply_dtype,
 )
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.types import FINDING_BYTES
@@ -70,9 +77,9 @@ class Search:
             count_lookups(self.batch)
 
     @cached_property
-    def plans(self) -> PlanBatch:
+    def plans(self) -> PlanColumns:
         """The plans as objects, which cost more than a small silo's whole search."""
-        return PlanBatch(decode_plans(self._encoded_plans), self.get_parameter("top_k"))
+        return PlanColumns(decode_plans(self._encoded_plans), self.get_parameter("top_k"))
 
     def start(self, snapshot: Snapshot, deadline: float, population: int, is_quoting: bool) -> None:
         """Set the parameters of a search, and discard the results of any earlier one."""
@@ -85,6 +92,10 @@ class Search:
         header[HEADER_INDEXES["work_limit"]] = work_limit
         header[HEADER_INDEXES["population"]] = population
         header[HEADER_INDEXES["is_quoting"]] = is_quoting
+
+    def set_full_excerpts(self, has_full_excerpts: bool) -> None:
+        """Call this before the search. By default the reply has full excerpts."""
+        self._header[HEADER_INDEXES["is_compact"]] = not has_full_excerpts
 
     def decode_part(self, index: int) -> Part:
         """Return the part or exclusion with `index` on the part axis."""
@@ -146,23 +157,25 @@ class Search:
         rows[: len(kept)], self.get_field("findings_size")[()] = kept, kept.size
 
     def get_reply(self) -> Records:
-        """Return a view of the reply record."""
+        """Return a view of the reply's columns."""
         dtype = get_reply_dtype(BatchShape(*map(self.get_parameter, BatchShape._fields)))
-        return np.ndarray((), dtype, self._content, len(self._content) - dtype.itemsize)
+        return np.ndarray(
+            (), dtype, self._content, self._header[HEADER_INDEXES[REPLY_COLUMNS[0][0]]]
+        )
 
     def encode_reply(self, batch_id: int) -> memoryview:
-        """Return the payload of the reply, as a view of the buffer."""
-        start = self._header[HEADER_INDEXES["batch_id"]]
-        REPLY_HEADER.pack_into(self._content, start, batch_id)
-        return memoryview(self._content)[start:]
+        """Return the payload of the reply."""
+        return self._pack_cells(batch_id, ABSENT)
 
-    def encode_blank_reply(self, batch_id: int, outcome: Outcome) -> bytes:
+    def encode_blank_reply(self, batch_id: int, outcome: Outcome) -> memoryview:
         """Return a payload of the same size, which holds only `outcome` for every query."""
-        start = self._header[HEADER_INDEXES["batch_id"]]
-        outcomes_offset = self._header[HEADER_INDEXES["outcomes"]] - start
-        head = REPLY_HEADER.pack(batch_id).ljust(outcomes_offset, b"\0")
-        outcomes = bytes([outcome]) * self.query_count
-        return (head + outcomes).ljust(len(self._content) - start, b"\0")
+        return self._pack_cells(batch_id, outcome.value)
+
+    def _pack_cells(self, batch_id: int, blank_outcome: int) -> memoryview:
+        payload = bytearray(REPLY_HEADER.size + pack_cells(self.batch, _NO_BUFFER, ABSENT))
+        REPLY_HEADER.pack_into(payload, 0, batch_id)
+        pack_cells(self.batch, np.frombuffer(payload, _BYTE, -1, REPLY_HEADER.size), blank_outcome)
+        return memoryview(payload)
 
     def get_scalar(self, name: str) -> int:
         """Return the value of an int64 field without axes."""

@@ -89,7 +89,7 @@ class Silo:
         self._import_journal = ImportJournal(self.imports, self.ledger)
         self._retraction_groups = RetractionGroups(self.ledger, collection)
         self._replayer = RetractionReplayer(self.ledger, collection)
-        self.gate = Gate(chain, config.get_lowest_limit(), time.monotonic())
+        self.gate = Gate(chain, config.get_lowest_limit(), time.monotonic(), config.member)
         self.releaser = Releaser(
             collection,
             self.release_log,

@@ -14,10 +14,11 @@ from numpy.typing import NDArray
 from fedanswer.common.protocol.document import Document, DocumentType
 from fedanswer.common.protocol.grades import SiloFlag
 from fedanswer.common.protocol.plans import encode_plans
-from fedanswer.common.protocol.replies import PlanBatch, Records
+from fedanswer.common.protocol.replies import Records
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.kernels.layout import ABSENT, Array
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
 from fedanswer.member.index.snapshot import Snapshot
@@ -132,10 +133,10 @@ class Collection:
         self._searcher.word_table = word_table
 
     def search(
-        self, batch: PlanBatch, is_active: NDArray[np.bool_] | bytearray, deadline: float
+        self, batch: PlanColumns, is_active: NDArray[np.bool_] | bytearray, deadline: float
     ) -> Records:
         """Return the reply that `run_search` gives to `batch`, for callers without budgets."""
-        search = Search(encode_plans(batch.plans), batch.shape.top_k)
+        search = Search(encode_plans(batch.plans), batch.top_k)
         search.get_field("is_active")[:] = is_active
         self.run_search(search, deadline)
         return search.get_reply()

@@ -61,6 +61,7 @@ def _load_search_kernel() -> None:
 def _load_lookup_kernels() -> None:
     search = Search(encode_plan(Plan((SubjectPlan((Part("name", "Zoë López"),)),))), top_k=1)
     count_lookups(search.batch)
+    search.encode_reply(0)
     encode_lookups(search)
 
 

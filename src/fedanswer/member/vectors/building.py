@@ -10,7 +10,7 @@ import wordfreq
 from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
-from fedanswer.common.protocol.replies import RARITY_SCALE
+from fedanswer.common.protocol.cells import RARITY_SCALE
 from fedanswer.member.index.kernels.dictionary import fill_slots
 from fedanswer.member.index.kernels.layout import ABSENT
 from fedanswer.member.text.lexicon import FUNCTION_WORDS

@@ -10,7 +10,7 @@ from collections import namedtuple
 import numpy as np
 
 from fedanswer.common.protocol.query import MAX_PAGE
-from fedanswer.common.protocol.replies import REPLY_COLUMNS
+from fedanswer.member.index.reply_columns import REPLY_COLUMNS
 from fedanswer.member.index.types import FINDING_BYTES
 
 # The parameter that holds the length of each axis.
@@ -30,6 +30,7 @@ PARAMETER_NAMES = (
     "work_limit",
     "population",
     "is_quoting",
+    "is_compact",  # The member lacks full excerpts.
 )
 # The byte ranges of a record in which its subjects were found, the main one first.
 EXCERPT_RANGE_COUNT = 16
@@ -40,6 +41,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     # The plans.
     ("plan_bytes", "u1", ("plan_byte",)),  # `SearchBatch.plans`. Its strings are valid UTF-8.
     ("plan_offsets", "i8", ("query",)),
+    ("size_classes", "u1", ("query",)),
     ("term_offsets", "i8", ("query",)),
     ("cue_starts", "i8", ("query",)),  # On the term axis, where the cues follow the terms.
     ("subject_offsets", "i8", ("query",)),
@@ -95,8 +97,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("finding_counts", "i8", ("query",)),
     ("findings_size", "i8", ()),  # The used bytes of `findings`.
     ("findings", "u1", ("finding", FINDING_BYTES)),
-    # The payload of the reply, which ends the buffer.
-    ("batch_id", "<u8", ()),
+    # The reply, which ends the buffer.
     *REPLY_COLUMNS,
 )
 FIRST_STATE_FIELD = "order"

@@ -23,8 +23,9 @@ from numba.core.codegen import JITCodeLibrary
 from numba.core.compiler import Compiler
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol import fanout, grades, plans, query, replies
+from fedanswer.common.protocol import cells, excerpt_code, fanout, grades, plans, query
 from fedanswer.member.cache import find_cache_root
+from fedanswer.member.index import reply_columns
 from fedanswer.member.index import types as index_types
 from fedanswer.member.names import flags
 from fedanswer.member.text import checks, chunks, layout, lexicon, words
@@ -40,9 +41,10 @@ def _find_cache_directory() -> Path:
     # Kernels embed constants of these modules.
     paths += [
         Path(str(module.__file__))
-        for module in (checks, chunks, layout, grades, flags, query, replies, table)
+        for module in (checks, chunks, layout, grades, flags, query, cells, table)
     ]
     paths += [Path(str(module.__file__)) for module in (fanout, index_types, lexicon, plans, words)]
+    paths += [Path(str(module.__file__)) for module in (excerpt_code, reply_columns)]
     identity = (
         [(path.name, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),

@@ -3,7 +3,7 @@
 The marks depend only on the disclosed text, so none shows where text was withheld (P7).
 """
 
-from fedanswer.common.protocol.replies import SUBJECT_EXCERPT_BYTES
+from fedanswer.common.protocol.cells import SUBJECT_EXCERPT_BYTES
 from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import (
@@ -297,12 +297,19 @@ def _copy_sentences(
 
 @subroutine
 def write_excerpt(
-    workspace: Struct, batch: Array, row: int, segment: Struct, target: Array, budget: int
+    workspace: Struct,
+    batch: Array,
+    row: int,
+    segment: Struct,
+    target: Array,
+    budget: int,
+    max_size: int,
 ) -> int:
-    """Write the excerpt of a selected passage to `target`, and return its size within `budget`.
+    """Write the excerpt of a selected passage to `target`, and return its size.
 
     It has the subjects' hits or the pattern's best sentence, and the next one, which may deny
     that. A reduced `budget` must have room for both. The question's other words then add theirs.
+    Those two alone may take a greater `max_size`, which the caller then cuts.
     """
     fields, excerpt = get_fields(batch), workspace.excerpt
     query_index, index = row // fields.top_k, fields.passages[row] & INDEX_MASK
@@ -324,14 +331,16 @@ def write_excerpt(
     if main == ABSENT:
         return UNQUOTED_RECORD
     following, excerpt.size = _find_neighbor(excerpt, main, 1), _MARK_SIZE
-    is_required = following != ABSENT and budget < SUBJECT_EXCERPT_BYTES
-    if not _add_sentence(excerpt, main, budget):
+    is_required = following != ABSENT and max_size < SUBJECT_EXCERPT_BYTES
+    if not _add_sentence(excerpt, main, max_size):
         return 0
     if is_required and not _add_sentence(excerpt, following, budget):
         return 0
+    main_size = excerpt.size
     _add_hits(excerpt, hits, budget)
     if following != ABSENT:
-        _add_sentence(excerpt, following, (excerpt.size + budget) // 2)
+        is_cuttable = excerpt.size == main_size < budget < max_size
+        _add_sentence(excerpt, following, max_size if is_cuttable else (excerpt.size + budget) // 2)
     rarities = get_pointer(fields.term_rarities, first_column)
     _add_relevant_sentences(excerpt, main, terms, rarities, budget)
     _add_following_sentences(excerpt, following, budget)

@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from fedanswer.common.protocol.replies import MAX_PHRASE_DISTANCE
+from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot
 from fedanswer.member.index.kernels.forward import count_tokens, decode_passage

@@ -4,6 +4,12 @@ from datetime import date
 
 import numpy as np
 
+from fedanswer.common.protocol.cells import (
+    MAX_EXCERPT_BYTES,
+    SUBJECT_CAPACITIES,
+    SUBJECT_EXCERPT_BYTES,
+    TERM_CAPACITIES,
+)
 from fedanswer.common.protocol.plans import PART_KINDS, PLAN_HEADER, STRING_SIZE_BYTES
 from fedanswer.common.protocol.query import (
     MAX_PAGE,
@@ -13,12 +19,6 @@ from fedanswer.common.protocol.query import (
     MAX_SUBJECTS,
     MAX_TERM_LENGTH,
     QUALIFIER_KINDS,
-)
-from fedanswer.common.protocol.replies import (
-    MAX_EXCERPT_BYTES,
-    SUBJECT_CAPACITIES,
-    SUBJECT_EXCERPT_BYTES,
-    TERM_CAPACITIES,
 )
 from fedanswer.member.index.kernels.batch import FIELD_LAYOUTS, HEADER_INDEXES, PARAMETER_NAMES
 from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
@@ -117,13 +117,27 @@ def _round_up(count: int, capacities: tuple[int, ...]) -> int:
 
 @subroutine
 def _measure_slots(content: bytes, start: int, top_k: int) -> tuple[int, int, int]:
-    """Return a plan's cells on the term, subject and text axes, as `PlanBatch` counts them."""
+    """Return a plan's cells on the term, subject and text axes, as `PlanColumns` counts them."""
     subject_count = content[start + _SUBJECTS]
     return (
         _round_up(content[start + _TERMS] + content[start + _CUES], TERM_CAPACITIES),
         _round_up(subject_count, SUBJECT_CAPACITIES),
         max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES if subject_count else 0),
     )
+
+
+@subroutine
+def _find_size_class(content: bytes, start: int) -> int:
+    """Return the result of `cells.get_size_class`."""
+    word_count, index = content[start + _TERMS], 0
+    if word_count:
+        index = 1 + (word_count > TERM_CAPACITIES[0])
+        if not content[start + _IS_RANKING_ONLY]:
+            index += 2 + (word_count + content[start + _CUES] > TERM_CAPACITIES[0])
+    size_class = index * len(SUBJECT_CAPACITIES)
+    for capacity in SUBJECT_CAPACITIES:
+        size_class += capacity < content[start + _SUBJECTS]
+    return size_class
 
 
 @subroutine
@@ -158,6 +172,7 @@ def _unpack_options(batch: Array, content: bytes, query_index: int) -> None:
     fields.pages[query_index] = page * (content[start + _TERMS] > 0 and not is_ranking_only)
     fields.searches_masked_values[query_index] = content[start + _SEARCHES_MASKED_VALUES] != 0
     fields.subject_counts[query_index] = content[start + _SUBJECTS]
+    fields.size_classes[query_index] = _find_size_class(content, start)
     fields.is_active[query_index] = True
 
 

@@ -3,7 +3,6 @@
 import math
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.replies import OWN_TERM_WEIGHT
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot, get_first_slot
 from fedanswer.member.index.kernels.intrinsics import (
@@ -22,6 +21,7 @@ from fedanswer.member.index.kernels.layout import (
     Struct,
 )
 from fedanswer.member.index.kernels.words import hash_words
+from fedanswer.member.index.reply_columns import OWN_TERM_WEIGHT
 
 MIN_WEIGHT = 16
 IDF_EXPONENT_STEPS = (4, 24)  # The exponent rises by one above each of these numbers of terms.

@@ -1,7 +1,9 @@
 """Fills the references, months and excerpts of a reply's selected passages."""
 
+from fedanswer.common.protocol.cells import COMPACT_EXCERPT_BYTES, MAX_EXCERPT_BYTES
 from fedanswer.common.protocol.grades import REFERENCE_BYTES, PassageKind
-from fedanswer.common.protocol.replies import MAX_EXCERPT_BYTES
+from fedanswer.member.index.kernels.cells import measure_text_capacity
+from fedanswer.member.index.kernels.compaction import compact_excerpt
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.excerpts import CORRUPT_RECORD, UNQUOTED_RECORD, write_excerpt
 from fedanswer.member.index.kernels.forward import prefetch_passage
@@ -13,6 +15,8 @@ from fedanswer.member.index.kernels.intrinsics import (
     prefetch_line,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MIN_DAY, Array, Struct
+
+EXPECTED_CODE_RATIO = 1.5  # Of text to `excerpt_code`. Prose reaches 1.64, so few excerpts are cut.
 
 _EXCERPT, _MATCH_ONLY = PassageKind.EXCERPT.value, PassageKind.MATCH_ONLY.value
 _DAYS_FROM_MARCH_OF_YEAR_0 = 719_468  # To 1970.
@@ -62,9 +66,15 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
     fields = get_fields(batch)
     rows = range(query_index * fields.top_k, (query_index + 1) * fields.top_k)
     text_start, text_size, subject_count = fields.text_offsets[query_index], 0, 0
-    capacity = fields.text_offsets[query_index + 1] - text_start
+    slot_count, full_capacity = 0, fields.text_offsets[query_index + 1] - text_start
     for row in rows:
         subject_count += fields.kinds[row] == _EXCERPT
+        slot_count += fields.passages[row] != ABSENT
+    capacity = min(measure_text_capacity(batch, query_index, slot_count), full_capacity)
+    is_compact, excerpt_count = capacity < full_capacity, slot_count
+    if is_compact:  # No excerpt is built that has no room.
+        excerpt_count = max(min(subject_count, capacity // COMPACT_EXCERPT_BYTES), 1)
+        subject_count = excerpt_count
     for row in rows:
         if fields.passages[row] == ABSENT:
             break
@@ -75,15 +85,19 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
         copy_bytes(reference, get_pointer(columns.references, 3 * document), REFERENCE_BYTES)
         fields.months[row] = _get_month(columns.passage_days[index])
         fields.kinds[row] = max(fields.kinds[row], _EXCERPT) if fields.is_quoting else _MATCH_ONLY
-        if fields.kinds[row] == _EXCERPT:
+        if fields.kinds[row] == _EXCERPT and excerpt_count:
             # Subjects' records share the slot equally. A pattern's record takes what is left.
-            budget = min((capacity - text_size) // max(subject_count, 1), MAX_EXCERPT_BYTES)
-            subject_count -= 1
+            share = min((capacity - text_size) // max(subject_count, 1), MAX_EXCERPT_BYTES)
+            budget = max_size = share
+            if is_compact:
+                max_size = min(full_capacity - text_size, MAX_EXCERPT_BYTES)
+                budget = min(int(share * EXPECTED_CODE_RATIO), max_size)
             target = get_pointer(fields.texts, text_start + text_size)
-            size = write_excerpt(workspace, batch, row, segment, target, budget)
+            size = write_excerpt(workspace, batch, row, segment, target, budget, max_size)
             if size == CORRUPT_RECORD:
                 return False
             fields.kinds[row] = _MATCH_ONLY if size == UNQUOTED_RECORD else _EXCERPT
-            text_size += max(size, 0)
+            text_size += compact_excerpt(target, max(size, 0), share, batch, row)
+            subject_count, excerpt_count = subject_count - 1, excerpt_count - (size > 0)
         fields.text_ends[row] = text_size
     return True

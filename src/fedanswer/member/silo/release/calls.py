@@ -17,10 +17,10 @@ import numpy as np
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import decode_plans
-from fedanswer.common.protocol.replies import PlanBatch
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.index.types import FINDING_BYTES
 from fedanswer.member.silo.ledger.entries import get_day
 from fedanswer.member.silo.release.batches import ReceivedBatch
@@ -132,8 +132,8 @@ class Charge:
         return self.batch.list_askers()
 
     @cached_property
-    def _plans(self) -> PlanBatch:
-        return PlanBatch(decode_plans(self.batch.plans), self.batch.top_k)
+    def _plans(self) -> PlanColumns:
+        return PlanColumns(decode_plans(self.batch.plans), self.batch.top_k)
 
 
 class RecentCalls:

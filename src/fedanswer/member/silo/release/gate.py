@@ -5,6 +5,7 @@ import math
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.replies import get_full_excerpt_mask
 from fedanswer.member.silo.release.batches import ReceivedBatch
 
 POLICY_PROPAGATION_S = 3.0
@@ -15,7 +16,10 @@ MIN_STALL_S = 1.25 * TICK_INTERVAL_S
 class Gate:
     """Decides whether the silo may search a batch at all. `monotonic_s` is the monotonic clock."""
 
-    def __init__(self, chain: PolicyChain, lowest_limit: int, monotonic_s: float) -> None:
+    def __init__(
+        self, chain: PolicyChain, lowest_limit: int, monotonic_s: float, member: str = ""
+    ) -> None:
+        self._member = member
         self.is_paused = False
         self.is_recovering = True
         self.awaits_import = False
@@ -53,6 +57,12 @@ class Gate:
         """
         stall_s = max(self._last_stall_s, self._measure_stall(monotonic_s))
         return monotonic_s + batch.timeout_s - min(max(now_s - batch.timestamp_s, 0), stall_s)
+
+    def has_full_excerpts(self, batch: ReceivedBatch) -> bool:
+        """Return whether the policy of `batch`, or else the newest, gives this member them."""
+        policy = self._chain.get_policy(min(max(batch.policy_version, 1), self._chain.version))
+        index = policy.member_indexes.get(self._member)
+        return index is None or bool(get_full_excerpt_mask(policy)[index])
 
     def find_rejection(
         self, batch: ReceivedBatch, now_s: float, monotonic_s: float

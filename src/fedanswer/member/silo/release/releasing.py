@@ -149,6 +149,7 @@ class Releaser:
     ) -> None:
         """Answer `leaf`, with results only for the sections of `roots`, which are by `root_key`."""
         link, now_s, monotonic_s = leaf.link, time.time(), time.monotonic()
+        search.set_full_excerpts(self._gate.has_full_excerpts(batch))
         if rejection := self._gate.find_rejection(batch, now_s, monotonic_s):
             return self._send_blank_reply(link, batch, search, rejection)
         deadline_s = self._gate.get_deadline(batch, now_s, monotonic_s)

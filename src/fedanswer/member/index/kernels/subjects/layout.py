@@ -1,7 +1,7 @@
 """The working memory of the search for one query's subjects."""
 
+from fedanswer.common.protocol.cells import SPELLING_BYTES
 from fedanswer.common.protocol.query import MAX_SUBJECT_PARTS, MAX_SUBJECTS
-from fedanswer.common.protocol.replies import SPELLING_BYTES
 from fedanswer.member.index.kernels.names.layout import MAX_NAME_WORDS, MAX_TEXT_LETTERS, NAME_DTYPE
 from fedanswer.member.index.kernels.structs import define_struct
 

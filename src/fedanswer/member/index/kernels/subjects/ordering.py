@@ -1,8 +1,8 @@
 """Orders the documents of a query's subjects, and writes one page of them to the reply."""
 
+from fedanswer.common.protocol.cells import SPELLING_BYTES
 from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, PassageKind
 from fedanswer.common.protocol.query import MAX_PAGE
-from fedanswer.common.protocol.replies import SPELLING_BYTES
 from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (

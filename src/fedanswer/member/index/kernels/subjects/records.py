@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from fedanswer.common.protocol.cells import SPELLING_BYTES
 from fedanswer.common.protocol.grades import Reason
-from fedanswer.common.protocol.replies import SPELLING_BYTES
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
 from fedanswer.member.index.kernels.intrinsics import (

@@ -1,0 +1,157 @@
+"""Replies of members without full excerpts: the same grades and references, and marked cuts."""
+
+import math
+from datetime import date
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from benchmarks.quality.in_process import SearchedBatch
+from fedanswer import Part, Query, Subject
+from fedanswer.common.protocol.cells import SIZE_CLASSES, list_cell_layouts
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.excerpt_code import FRAGMENTS, decode_excerpt
+from fedanswer.common.protocol.fanout import REPLY_HEADER
+from fedanswer.common.protocol.plans import create_plan, encode_plans
+from fedanswer.common.protocol.replies import (
+    FULL_EXCERPT_MEMBER_COUNT,
+    MAX_SMALL_ROSTER_MEMBERS,
+    PlanBatch,
+    ReplyTable,
+    compute_plan_padding,
+    get_full_excerpt_mask,
+)
+from fedanswer.member.index.search import Search
+from fedanswer.member.storage.collection import Collection
+from tests.answering.support import compose_answers
+from tests.answers.replies import get_chain
+
+ACCOUNT = Query(subjects=[Subject(identifiers=[Part("account", "4471902238")])])
+NAME = Query(subjects=[Subject(name="Ottoline Varnikova")])
+PATTERN = Query(pattern="courier collected bail")
+FILLER = "and, in 2025, the Zurich branch reviewed the matter, "
+CLAUSES = {
+    "account": ("funds went to account 4471-902238 ", ACCOUNT),
+    "name": ("a wire came from Ottoline Varnikova ", NAME),
+    "pattern": ("a courier collected bail ", PATTERN),
+}
+
+
+@pytest.fixture(scope="module")
+def collection(tmp_path_factory):
+    with Collection(tmp_path_factory.mktemp("silo"), bytes(32)) as collection:
+        collection.set_population(1)
+        yield collection
+
+
+def ask_both_ways(collection, texts, queries, top_k=3):
+    """Return the answers with full excerpts, and those with compact ones."""
+    texts = [*texts, *["The branch closed early."] * (3 - len(texts))]
+    collection.add_documents([Document(str(index), text) for index, text in enumerate(texts)])
+    batch, answers = PlanBatch(list(map(create_plan, queries)), top_k), []
+    for has_full_excerpts in (True, False):
+        search = Search(encode_plans(batch.plans), top_k)
+        search.set_full_excerpts(has_full_excerpts)
+        collection.run_search(search, math.inf)
+        table = ReplyTable(batch.size_classes, top_k, np.array([has_full_excerpts]))
+        reply = search.encode_reply(0)[REPLY_HEADER.size :]
+        assert len(reply) == table.get_size(0, len(queries))
+        assert table.store_reply(0, reply)
+        answers.append(compose_answers(SearchedBatch(queries, batch, None), table))
+    return answers
+
+
+def assert_cuts_are_marked(excerpt, text):
+    pieces = [piece.strip() for piece in excerpt.split("\u2026")]
+    assert all(piece in text for piece in pieces)
+    assert text.startswith(pieces[0]) and text.endswith(pieces[-1])
+
+
+@pytest.mark.parametrize("kind", CLAUSES)
+@pytest.mark.parametrize(("before", "after"), [(0, 0), (0, 8), (4, 4), (8, 0), (2, 1)])
+def test_excerpt_keeps_what_was_asked_for(collection, kind, before, after):
+    clause, query = CLAUSES[kind]
+    text = f"Then {FILLER * before}{clause}{FILLER * after}again. It was legitimate."
+    _, (answer,) = ask_both_ways(collection, [text], [query])
+    excerpt = answer.citations[0].excerpt
+    assert clause.strip().split(" ", 3)[-1] in excerpt
+    assert_cuts_are_marked(excerpt, text)
+    assert excerpt == text if before + after == 0 else len(excerpt) > 170
+
+
+@settings(deadline=None, max_examples=60)
+@given(
+    words=st.lists(
+        st.lists(
+            st.sampled_from(
+                [
+                    "the",
+                    "wire",
+                    "Zq",
+                    "\u6771\u4eac" * 9,
+                    "caf\u00e9",
+                    "\U0001f4b3",
+                    "x" * 40,
+                    "so.",
+                ]
+            ),
+            max_size=70,
+        ),
+        min_size=2,
+        max_size=2,
+    ),
+    record_count=st.integers(1, 3),
+    top_k=st.sampled_from([1, 3, 10]),
+)
+def test_only_excerpts_differ(collection, words, record_count, top_k):
+    clauses = "".join(clause for clause, _ in CLAUSES.values())
+    text = f"Then {' '.join([*words[0], clauses.strip(), *words[1]])} again."
+    subjects = [*ACCOUNT.subjects, *NAME.subjects]
+    others = [Subject(identifiers=[str(10**11 + index)]) for index in range(60)]
+    queries = [
+        *(query for _, query in CLAUSES.values()),
+        replace(ACCOUNT, pattern="courier wire", is_ranking_only=True, since=None),
+        *(Query(subjects=subjects + others[:count], pattern="bail") for count in (0, 9, 60)),
+        replace(PATTERN, cues=[f"cue{index}" for index in range(20)], until=None),
+        replace(ACCOUNT, since=date(2020, 1, 1)),
+    ]
+    for full, compact in zip(
+        *ask_both_ways(collection, [text] * record_count, queries, top_k), strict=True
+    ):
+        assert full.matches == compact.matches
+        assert [each.reference for each in full.citations] == [
+            each.reference for each in compact.citations
+        ]
+        assert any(each.excerpt for each in full.citations) == any(
+            each.excerpt for each in compact.citations
+        )
+        for excerpt in filter(None, (each.excerpt for each in compact.citations)):
+            assert_cuts_are_marked(excerpt, text)
+
+
+@given(st.binary())
+def test_any_bytes_decode_to_valid_text(content):
+    assert len(decode_excerpt(content).encode()) <= len(content) * max(map(len, FRAGMENTS))
+
+
+def test_largest_members_of_a_large_roster_have_full_excerpts():
+    assert get_full_excerpt_mask(get_chain(MAX_SMALL_ROSTER_MEMBERS).current).all()
+    policy = get_chain(300).current
+    policy = replace(policy, document_counts={n: i + 1 for i, n in enumerate(policy.member_names)})
+    expected = list(range(300 - FULL_EXCERPT_MEMBER_COUNT, 300))
+    assert np.flatnonzero(get_full_excerpt_mask(policy)).tolist() == expected
+
+
+def test_lookup_takes_under_200_bytes_of_a_reply():
+    (size_class,) = PlanBatch([create_plan(NAME)], 3).size_classes
+    assert list_cell_layouts(3)[size_class].size < 200
+
+
+@pytest.mark.parametrize("size_class", range(len(SIZE_CLASSES)))
+def test_padded_plans_have_few_sizes(size_class):
+    sizes = [size + compute_plan_padding(bytes([size_class]), size) for size in range(4000)]
+    assert all(padded_size >= size for size, padded_size in enumerate(sizes))
+    assert len(set(sizes)) <= 7
