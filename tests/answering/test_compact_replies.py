@@ -19,11 +19,11 @@ from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.common.protocol.replies import (
     FULL_EXCERPT_MEMBER_COUNT,
     MAX_SMALL_ROSTER_MEMBERS,
-    PlanBatch,
     ReplyTable,
     compute_plan_padding,
     get_full_excerpt_mask,
 )
+from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.index.search import Search
 from fedanswer.member.storage.collection import Collection
 from tests.answering.support import compose_answers
@@ -51,7 +51,7 @@ def ask_both_ways(collection, texts, queries, top_k=3):
     """Return the answers with full excerpts, and those with compact ones."""
     texts = [*texts, *["The branch closed early."] * (3 - len(texts))]
     collection.add_documents([Document(str(index), text) for index, text in enumerate(texts)])
-    batch, answers = PlanBatch(list(map(create_plan, queries)), top_k), []
+    batch, answers = PlanColumns(list(map(create_plan, queries)), top_k), []
     for has_full_excerpts in (True, False):
         search = Search(encode_plans(batch.plans), top_k)
         search.set_full_excerpts(has_full_excerpts)
@@ -146,7 +146,7 @@ def test_largest_members_of_a_large_roster_have_full_excerpts():
 
 
 def test_lookup_takes_under_200_bytes_of_a_reply():
-    (size_class,) = PlanBatch([create_plan(NAME)], 3).size_classes
+    (size_class,) = PlanColumns([create_plan(NAME)], 3).size_classes
     assert list_cell_layouts(3)[size_class].size < 200
 
 

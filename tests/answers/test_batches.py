@@ -5,8 +5,9 @@ import pytest
 
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.replies import PlanBatch, ReplyTable
+from fedanswer.common.protocol.replies import ReplyTable
 from fedanswer.enclave.answering.compose import compose_findings
+from fedanswer.member.index.reply_columns import PlanColumns
 from tests.answers.replies import create_random_table
 from tests.answers.test_composition import create_query
 from tests.support import expect_error, profile_calls
@@ -24,7 +25,7 @@ QUERIES = [
 
 
 def create_batch(queries):
-    return PlanBatch(list(map(create_plan, queries)), top_k=3)
+    return PlanColumns(list(map(create_plan, queries)), top_k=3)
 
 
 @pytest.mark.parametrize("silo_count", [1, 7, 130])

@@ -78,7 +78,14 @@ def test_columns_equal_the_plans(small_collection, plans, top_k):
     assert all((reply[name] == search.get_field(name)).all() for name in reply.dtype.names)
     assert search.get_field("size_classes").tobytes() == expected.size_classes
     decoded = decode_reply(expected, search.encode_reply(0)[8:])
-    for name in ("outcomes", "kinds", "references", "text_ends", "passage_grades", "subject_grades"):
+    for name in (
+        "outcomes",
+        "kinds",
+        "references",
+        "text_ends",
+        "passage_grades",
+        "subject_grades",
+    ):
         assert (decoded[name] == reply[name]).all()
     assert len(search.encode_blank_reply(0, Outcome.FAILED)) == len(search.encode_reply(0))
 
