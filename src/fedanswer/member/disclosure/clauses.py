@@ -8,14 +8,10 @@ from bisect import bisect_left, bisect_right
 from itertools import pairwise
 
 from fedanswer.member.disclosure.fragments import find_restricted_fragments
-from fedanswer.member.disclosure.topics import ScoredSentence, ScoredText, score_text
-from fedanswer.member.labels.boundaries import SENTENCE_MARKS
+from fedanswer.member.disclosure.topics import ScoredText, score_text
 from fedanswer.member.text.scanning import encode_label_kinds, scan_text
 
 MIN_SENTENCE_WORDS = 40
-MIN_NARRATIVE_WORDS = 20  # A shorter sentence is not searched for fragments.
-MAX_WRITTEN_WORDS = 80  # Of a sentence that has a capital and a period.
-MAX_COMMA_SHARE = 0.02
 MIN_CLAUSE_WORDS = 3
 # A statement's bounds are a guess, so at least this many words on each side are withheld with it.
 MARGIN_WORDS = 10
@@ -42,13 +38,11 @@ def divide_sentences(scored: ScoredText, max_prior: int) -> ScoredText:
     as are the clauses of each restricted fragment, the likeliest first.
     """
     text, offsets, divided_sentences, fragments = scored.text, [], [], []
-    for sentence in scored.list_suggestive_sentences(2 * MIN_NARRATIVE_WORDS):
+    for sentence in scored.list_unpunctuated_sentences():
         is_restricted = sentence.score + sentence.prior >= 0
-        is_long = _is_unpunctuated(text, sentence, MIN_SENTENCE_WORDS)
+        is_long = text.count(" ", sentence.start, sentence.end) + 1 >= MIN_SENTENCE_WORDS
         own_fragments = []
-        if is_long or (
-            sentence.prior < 0 and _is_unpunctuated(text, sentence, MIN_NARRATIVE_WORDS)
-        ):
+        if is_long or sentence.prior < 0:
             own_fragments = list(find_restricted_fragments(text, sentence))
         if is_long and (is_restricted or own_fragments):
             offsets += _list_boundaries(text, sentence.start, sentence.end)
@@ -70,15 +64,6 @@ def divide_sentences(scored: ScoredText, max_prior: int) -> ScoredText:
         if restricted.isdisjoint(own):  # Otherwise the margins cover it.
             restricted.update(own)
     return divided.restrict_sentences(sorted(restricted))
-
-
-def _is_unpunctuated(text: str, sentence: ScoredSentence, min_word_count: int) -> bool:
-    start, end = sentence.start, sentence.end
-    word_count = text.count(" ", start, end) + 1
-    is_written = text[start].isupper() and text[end - 1] in SENTENCE_MARKS
-    if word_count < (MAX_WRITTEN_WORDS if is_written else min_word_count):
-        return False
-    return text.count(", ", start, end) <= MAX_COMMA_SHARE * word_count
 
 
 def _list_boundaries(text: str, start: int, end: int) -> list[int]:

@@ -4,10 +4,10 @@ It applies only to documents, after the masks of cards, tax IDs and secrets.
 """
 
 import re
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from functools import cached_property
-from itertools import chain
+from itertools import chain, product
 from typing import NamedTuple
 
 from fedanswer.member.disclosure import shareable
@@ -43,17 +43,9 @@ _WRITTEN_TOKEN = re.compile(
     rf"(?<!{_ALPHANUMERIC})(?:{_LETTER}+{_JOINER}){{0,8}}{_LETTER}*\d{_ALPHANUMERIC}*"
     rf"(?:{_JOINER}{_ALPHANUMERIC}+)*"
 )
-_DIGIT = re.compile(r"\d")
+_DIGIT, _WORD_CHARACTER = re.compile(r"\d"), re.compile(r"\w")
 _DIGITS = {**NUMBER_WORDS, **{word: str(number) for word, number in SPANISH_NUMBER_WORDS.items()}}
 _OTHER_NUMBER_WORDS = {"double": "0", "triple": "00", "hundred": "00", "thousand": "000", "o": "0"}
-_NUMBER_WORD = re.compile(
-    rf" ({join_alternatives([*_DIGITS, *_OTHER_NUMBER_WORDS])})(?= )".encode()
-)
-# A word follows a space, because `re` finds a literal prefix quickly.
-_WORD_BYTES = bytes(
-    byte if chr(byte).isalnum() or byte == ord("_") else ord(" ")
-    for byte in bytes(range(256)).lower()
-)
 _PAUSE = re.compile(
     r"(?i)(?:[ ,/:-]|\.\.\.|(?<=[a-z])\.(?= \Z)|(?<=hundred )and|(?<=thousand )and"
     rf"|\b(?:and then|{join_alternatives(DICTATION_FILLERS)})\b){{1,12}}"
@@ -99,6 +91,8 @@ class _Token(NamedTuple):
 
 def find_denied_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     """Return, in order, the masks of the values of `scan` outside the disjoint `masks`."""
+    if not scan.numerals and not scan.hints:
+        return []
     url_masks = [mask for mask in _find_url_masks(scan) if not _overlaps_mask(mask, masks)]
     return sorted([*url_masks, *_Finder(scan, masks + url_masks).list_masks()])
 
@@ -177,30 +171,38 @@ class _Finder:
     def _list_tokens(self) -> list[_Token]:
         text, offset = self._remainder, 0
         tokens: list[_Token] = []
-        while digit := _DIGIT.search(text, offset):
-            match = _WRITTEN_TOKEN.search(text, max(offset, text.rfind(" ", offset, digit.start())))
-            if not match:
-                break
-            evident = shareable.EVIDENT_VALUE.match(text, match.start())
-            if (
-                evident
-                and evident.end() >= match.end()
-                and not self._is_last_group(evident, tokens)
-            ):
-                offset = evident.end()
-                continue
-            is_short = len(match[0]) <= _MAX_SHORT_DIGITS and match[0].isdigit()
-            if not shareable.is_field_name(text, *match.span()):
-                tokens.append(_Token(*match.span(), match[0] if is_short else "", False))
-            offset = match.end()
-        starts = [token.start for token in tokens]
-        for spoken in _NUMBER_WORD.finditer(encode_text(f" {text} ").translate(_WORD_BYTES)):
-            start, end, word = spoken.start(), spoken.end() - 1, spoken[1].decode()
-            index = bisect_right(starts, start)
-            if not (index and start < tokens[index - 1].end):
-                digits = _DIGITS.get(word) or _OTHER_NUMBER_WORDS[word]
+        spoken_spans = []
+        for start, end, is_spoken in unpack_rows(layout.Numeral, self._scan.numerals):
+            if is_spoken:
+                spoken_spans.append((start, end))
+            while not is_spoken and (digit := _DIGIT.search(text, max(offset, start), end)):
+                first = max(offset, text.rfind(" ", offset, digit.start()) + 1)
+                if not (match := _WRITTEN_TOKEN.search(text, first)):
+                    offset = len(text)
+                    break
+                first, offset = match.span()
+                evident = shareable.EVIDENT_VALUE.match(text, first)
+                if evident and evident.end() >= offset and not self._is_last_group(evident, tokens):
+                    offset = evident.end()
+                elif (written := match[0]).isdigit():
+                    digits = written if len(written) <= _MAX_SHORT_DIGITS else ""
+                    tokens.append(_Token(first, offset, digits, False))
+                elif not shareable.is_field_name(text, first, offset):
+                    tokens.append(_Token(first, offset, "", False))
+        return sorted(tokens + self._read_words(spoken_spans, tokens)) if spoken_spans else tokens
+
+    def _read_words(self, spans: list[tuple[int, int]], written: list[_Token]) -> list[_Token]:
+        """Return the number words at `spans` that are whole, and outside the `written` tokens."""
+        tokens = []
+        for start, end in spans:
+            padded = encode_text(self._remainder[max(start - 1, 0) : end + 1]).decode("latin-1")
+            word = padded[start > 0 :][: end - start].lower()
+            digits = _DIGITS.get(word) or _OTHER_NUMBER_WORDS.get(word)
+            index = bisect_left(written, (start + 1,))
+            is_free = not (index and start < written[index - 1].end)
+            if digits and is_free and len(_WORD_CHARACTER.findall(padded)) == len(word):
                 tokens.append(_Token(start, end, digits, True))
-        return sorted(tokens)
+        return tokens
 
     def _is_last_group(self, match: re.Match[str], earlier: list[_Token]) -> bool:
         """Return whether a quantity like "01s" ends a longer code."""
@@ -209,13 +211,14 @@ class _Finder:
 
     def _find_row(self, start: int, end: int = 0) -> _Row | None:
         """Return the longest certain identifier that holds offset `start`, and reaches `end`."""
-        stop = bisect_left(self._rows, (start + 1,))
-        rows = [
-            row
-            for row in self._rows[max(0, stop - 4) : stop]
-            if row.end > max(start, end) and not row.is_tentative
-        ]
-        return max(rows, key=lambda row: row.end - row.start, default=None)
+        stop, longest = bisect_left(self._rows, (start + 1,)), None
+        for row in self._rows[max(0, stop - 4) : stop]:
+            is_candidate = row.end > start and row.end > end and not row.is_tentative
+            if is_candidate and not (
+                longest and longest.end - longest.start >= row.end - row.start
+            ):
+                longest = row
+        return longest
 
     def _group_tokens(self, tokens: list[_Token]) -> list[list[_Token]]:
         """Join the groups of one identifier, and the items of a dictation."""
@@ -225,7 +228,7 @@ class _Finder:
                 groups[-1].append(token)
             else:
                 groups.append([token])
-        return self._join_sequences(groups)
+        return self._join_sequences(groups) if len(tokens) >= _MIN_SERIES_LENGTH else groups
 
     def _join_sequences(self, groups: list[list[_Token]]) -> list[list[_Token]]:
         """Join three or more short numbers that lines, sentences or the like divide: "7. 3. 1"."""
@@ -233,12 +236,14 @@ class _Finder:
         for previous, group in zip([None, *groups], groups, strict=False):
             if (
                 previous
-                and all(token.digits for token in previous + group)
                 and _LONG_PAUSE.fullmatch(self._remainder, previous[-1].end, group[0].start)
+                and all(token.digits for token in previous + group)
             ):
                 sequences[-1].append(group)
             else:
                 sequences.append([group])
+        if len(sequences) == len(groups):
+            return groups
         return [
             group
             for each in sequences
@@ -290,6 +295,8 @@ class _Finder:
 
     def _read_value(self, tokens: list[_Token], start: int, end: int) -> str:
         """Return the text from `start` to `end`, or its digits if it is dictated."""
+        if len(tokens) == 1 and (start, end) == tokens[0][:2] and not tokens[0].is_spoken:
+            return self._text[start:end]
         if _has_pause_words(tokens, self._text):  # They would make "7 then 3 then 1" a long code.
             return _join_digits(tokens, self._text)
         if not (
@@ -348,22 +355,21 @@ class _Finder:
 
     def _deny_tokens(self, tokens: list[_Token], start: int, end: int) -> Mask:
         core = tokens[0].start, tokens[-1].end
+        values = {
+            span: self._read_value(tokens, *span)
+            for span in product({start, core[0]}, {end, core[1]})
+        }
+        is_short = _is_short_number(values[core])
         rows = self._rows[bisect_left(self._rows, (start,)) : bisect_left(self._rows, (end,))]
         readings = [row.reading for row in rows if row.end <= end]
-        if not _is_short_number(self._read_value(tokens, *core)):
+        if not is_short:
             readings += self._list_enclosing_readings(*core)
         if _has_pause_words(tokens, self._text):
             readings = list(filter(str.isdigit, readings))
-        for first in {start, core[0]}:
-            readings += [self._read_value(tokens, first, last) for last in {end, core[1]}]
-        if not (
-            _is_short_number(self._read_value(tokens, *core))
-            or _SPELLED_LETTER.search(self._text, start, end)
-        ):
+        if not (is_short or _SPELLED_LETTER.search(self._text, start, end)):
             start, end = core  # The letters beside a searchable value may be a name.
-        return create_denied_mask(
-            self._text, start, end, self._read_value(tokens, start, end), readings
-        )
+        readings += values.values()
+        return create_denied_mask(self._text, start, end, values[start, end], readings)
 
 
 def _join_digits(tokens: list[_Token], text: str) -> str:
@@ -388,6 +394,8 @@ def _has_pause_words(tokens: list[_Token], text: str) -> bool:
 
 
 def _is_short_number(value: str) -> bool:
+    if value.isdigit():
+        return len(value) < MIN_WHOLE_LENGTH
     return sum(map(str.isdigit, value)) < MIN_WHOLE_LENGTH and not any(map(str.isalpha, value))
 
 

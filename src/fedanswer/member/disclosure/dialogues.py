@@ -142,7 +142,7 @@ def list_turn_edits(scan: Scan, *, keeps_hedges: bool = False) -> Iterator[Edit]
     # A code may be of any kind, so its reply is left to default-deny.
     code_starts = {start for _, start, _ in scan.list_labels(_CODE_LABEL)}
     may_divide_value = bool(scan.label_kinds & _NUMBER_LABELS) or " --> " in text
-    turns = find_loose_turns(text, evident_turns) if labels or may_divide_value else []
+    turns = find_loose_turns(scan, evident_turns) if labels or may_divide_value else []
     ends = [turn.start for turn in turns[1:]] + [len(text)]
     label_edits: list[Edit] = []
     requested: list[_Request] = []

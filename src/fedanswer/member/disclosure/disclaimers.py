@@ -100,16 +100,21 @@ def classify_footers(text: str, sentences: list[ScoredSentence]) -> Footers:
     """Sort those `sentences` of `text` that belong to a footer or claim a legal privilege."""
     starts = [sentence.start for sentence in sentences]
     texts = [text[sentence.start : sentence.end] for sentence in sentences]
+    folded = text.lower()
+    has_legal_term = "product" in folded or "client" in folded
+    has_privilege = "privileg" in folded or "work product" in folded
     claims = {bisect_right(starts, offset) - 1 for offset in find_claims(text)}
     legends = {
         index
         for index, each in enumerate(texts)
-        if _is_legal_claim(each) and (sentences[index].concepts & _LEGEND or _CLAIM.search(each))
+        if has_legal_term
+        and _is_legal_claim(each)
+        and (sentences[index].concepts & _LEGEND or _CLAIM.search(each))
     }
     disclaimers = {
         index
         for index, each in enumerate(sentences)
-        if each.concepts & _DISCLAIMER or _is_notice(text, each)
+        if each.concepts & _DISCLAIMER or (has_privilege and _is_notice(text, each))
     }
     # A claim may be a stock one only because of its warning.
     first_claim = min(claims, default=len(texts))

@@ -9,7 +9,9 @@ from functools import cache, lru_cache
 
 from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.labels.phrases import get_heading_kind, read_phrases, split_heading
+from fedanswer.member.text import layout
 from fedanswer.member.text.addresses import STATE_CODE
+from fedanswer.member.text.scanning import Scan
 
 MAX_KEY_LENGTH = 48
 MIN_UNAMBIGUOUS_LABEL_LENGTH = 6  # "SPIN" and "MARTIN" end with shorter ones.
@@ -17,7 +19,8 @@ MIN_UNAMBIGUOUS_LABEL_LENGTH = 6  # "SPIN" and "MARTIN" end with shorter ones.
 _WORD_KINDS = ("password", "security_answer")
 _KINDS = ("pin", "tax_id", "identity_document", *_WORD_KINDS)
 _MODIFIERS = "new old current cur temp tmp user usr card atm sms login acct account cust customer"
-_SEPARATOR = re.compile(r"=>|:=|->|-->|=|\u2192|>|:(?!//)|\u2014|--|\.\.\.\.(?![.:])")
+_COLON = re.compile(":(?!//)")
+_SEPARATOR = re.compile(rf"=>|:=|->|-->|=|\u2192|>|{_COLON.pattern}|\u2014|--|\.\.\.\.(?![.:])")
 _ASSIGNMENTS = ("=>", ":=", "->", "-->", "=", "\u2192")
 _PLAIN_SEPARATORS = dict.fromkeys(_ASSIGNMENTS, " = ") | {"\u2014": " - ", "--": " - "}
 _KEY = r"(?P<key>[A-Za-z][\w-]*(?:(?:'s)? [A-Za-z][\w-]*){0,2}?)"
@@ -41,8 +44,9 @@ _ELEMENT_VALUE = re.compile(r"\s?(?:<!\[CDATA\[)?(?P<value>[^<]{1,256}?)(?:\]\]>
 _TOKEN_VALUE = re.compile(r"(?m) ?(?P<value>[^\s\"]{1,256}?)(?=[ &;,]+[\w.-]+=|$)")
 
 
-def list_field_edits(text: str) -> Iterator[Edit]:
-    for match in _SLASHED_LABEL.finditer(text) if "/" in text else ():
+def list_field_edits(scan: Scan) -> Iterator[Edit]:
+    text = scan.text
+    for match in _SLASHED_LABEL.finditer(text) if scan.cues & layout.SLASHED_LABEL_CUE else ():
         yield Edit(*match.span(), "login" if match["user"] else "password")
     for match in _FORM_BLANK.finditer(text) if "__" in text else ():
         yield Edit(
@@ -51,7 +55,7 @@ def list_field_edits(text: str) -> Iterator[Edit]:
         yield Edit(match.end("value"), match.end(), "")
     for match in _STATE_LICENSE.finditer(text) if "DL" in text else ():
         yield Edit(*match.span(), f"{match[1]} DL")
-    for separator in _SEPARATOR.finditer(text):
+    for separator in (_SEPARATOR if scan.cues & layout.ASSIGNMENT_CUE else _COLON).finditer(text):
         window = max(0, separator.start() - MAX_KEY_LENGTH), separator.start()
         last_words = text[window[0] : window[1]].rsplit(maxsplit=1)
         if not last_words or _is_ordinary_word(last_words[-1]):
@@ -61,7 +65,7 @@ def list_field_edits(text: str) -> Iterator[Edit]:
         else:
             is_named = "value" in text[max(0, window[1] - 8) : window[1]].lower()
             key = _NAMED_BEFORE.search(text, *window) if is_named else None
-            key = key or _KEY_BEFORE.search(text, *window)
+            key = key or _find_key(text, *window)
         if key and _is_abbreviated_password(key, separator[0]):
             # After an event's label, a long number is masked and stays searchable.
             is_doubtful = key["key"].lower() == "secret" and _ACCOUNT.match(text, separator.end())
@@ -69,6 +73,12 @@ def list_field_edits(text: str) -> Iterator[Edit]:
             yield from _edit_field(key, separator, label, "password")
         elif key and (field := _read_key(key["key"])) and not _starts_clause(key, separator):
             yield from _edit_field(key, separator, *field)
+
+
+def _find_key(text: str, start: int, end: int) -> re.Match[str] | None:
+    """A key has at most three words, and its gap no letter."""
+    words = text[start:end].rstrip(" ._]\"'\\#").rsplit(" ", 3)
+    return _KEY_BEFORE.search(text, start + len(words[0]) * (len(words) > 3), end)
 
 
 def _is_abbreviated_password(key: re.Match[str], separator: str) -> bool:

@@ -7,6 +7,7 @@ Its bounds are unknown, so each short run of words that starts like a statement 
 import re
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import compress, repeat
 
 from fedanswer.member.disclosure.classifier.layout import MAX_SCORE
 from fedanswer.member.disclosure.concepts import ORDINARY, TOPICS, encode_concepts
@@ -32,7 +33,6 @@ _OWN_MATTER = _ACTORS | encode_concepts(
 # The classifier has already decided a topic's name, with the claim that may precede it.
 _EXCLUDED = TOPICS | encode_concepts("consumer consumer_credit threat")
 _SCAM_CALL = encode_concepts("threat second_person")
-_CHUNK = re.compile(r"\S+")
 _OPENER = re.compile(r"(?i)the|an?|this|that|per|some|law|do|don't|\d{6,}")
 _OBJECT = re.compile(r"(?i)us|bank")
 _ACCOUNT = re.compile(r"\d{6}")
@@ -45,10 +45,10 @@ def find_restricted_fragments(text: str, sentence: ScoredSentence) -> Iterator[F
     """Yield the restricted runs of words of `sentence`, with offsets in `text`."""
     for match in find_form_numbers(text[sentence.start : sentence.end]):
         yield MAX_SCORE, sentence.start + match.start(), sentence.start + match.end()
-    matches = list(_CHUNK.finditer(text, sentence.start, sentence.end))
-    words = [match[0].rstrip(SENTENCE_MARKS) for match in matches]
+    chunks = text[sentence.start : sentence.end].split(" ")
+    words = [*map(str.rstrip, chunks, repeat(SENTENCE_MARKS))]
     min_score = MIN_NARRATIVE_SCORE if sentence.prior < 0 else MIN_NOTE_SCORE
-    firsts = [index for index, word in enumerate(words) if _may_start_statement(word)]
+    firsts = [*compress(range(len(words)), map(_may_start_statement, words))]
     for offset in range(0, len(firsts), _BATCH_SIZE):
         ranges = [
             (first, min(first + count, len(words)))
@@ -58,12 +58,13 @@ def find_restricted_fragments(text: str, sentence: ScoredSentence) -> Iterator[F
         # A line of its own keeps each phrase of the classifier within one fragment.
         lines = "\n0\n".join([" ".join(words[first:stop]) for first, stop in ranges])
         line_index = line_offset = 0
-        for each in score_text(lines).list_sentences():
-            if each.score >= min_score and not each.concepts & _EXCLUDED:
+        for each in score_text(lines).list_scored_sentences(min_score):
+            if not each.concepts & _EXCLUDED:
                 line_index += lines.count("\n", line_offset, each.start)
                 line_offset, (first, stop) = each.start, ranges[line_index // 2]
                 if _is_own_statement(words, first, stop, each.concepts):
-                    yield each.score, matches[first].start(), matches[stop - 1].end()
+                    start = sentence.start + sum(map(len, chunks[:first])) + first
+                    yield each.score, start, start + len(" ".join(chunks[first:stop]))
 
 
 @lru_cache(maxsize=1 << 14)

@@ -9,7 +9,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 
 from fedanswer.member.disclosure.default_deny import find_denied_masks
-from fedanswer.member.disclosure.sentences import split_sentences
+from fedanswer.member.disclosure.sentences import Spans, split_sentences
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.text.scanning import Scan
@@ -17,7 +17,7 @@ from fedanswer.member.text.scanning import Scan
 MAX_CUE_DISTANCE = 160
 
 _CUE = re.compile(
-    r"(?i)\b(?:pins?|nip|cid|cv[vc]2?|otp|passcode|code|clave|pass(?= -)"
+    r"(?i)\b(?=[cnopt])(?:pins?|nip|cid|cv[vc]2?|otp|passcode|code|clave|pass(?= -)"
     r"|to (?:verify|authenticate|confirm|reset|(?:log|sign)[ -]?[io]n))\b"
 )
 _SHORT_NUMBER = re.compile(r"(?:G-|CID |NIP )?(?:\d[ -]?){3,6}")
@@ -32,13 +32,12 @@ def find_question_secrets(scan: Scan, masks: list[Mask]) -> list[Mask]:
     return [mask._replace(terms=()) for mask in marked if mask.rule == "secret"]
 
 
-def mark_secrets(text: str, denied: list[Mask]) -> Iterator[Mask]:
+def mark_secrets(text: str, denied: list[Mask], sentences: Spans | None = None) -> Iterator[Mask]:
     """Yield the masks of default-deny in `text`, with a secret's mask for each likely secret."""
-    sentences = split_sentences(text) if denied and _CUE.search(text) else []
     for mask in denied:
         start, end, is_secret = mask.start, mask.end, False
-        shapes = _SHORT_NUMBER, _ASSIGNED_VALUE
-        if sentences and any(each.fullmatch(text, start, end) for each in shapes):
+        if _SHORT_NUMBER.fullmatch(text, start, end) or _ASSIGNED_VALUE.fullmatch(text, start, end):
+            sentences = sentences or split_sentences(text)
             first, last = sentences[bisect_right(sentences, (start, len(text))) - 1]
             window = max(first, start - MAX_CUE_DISTANCE), min(last, end + MAX_CUE_DISTANCE)
             is_secret = _CUE.search(text, *window) is not None

@@ -20,6 +20,7 @@ from fedanswer.member.disclosure.numbers import TURN, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.runs import add_run_terms
+from fedanswer.member.disclosure.sentences import Spans
 from fedanswer.member.disclosure.shapes import (
     PRINTED_DOCUMENT_NUMBER,
     Mask,
@@ -51,18 +52,22 @@ _NEW_CLAUSE = re.compile(
     r"(?: (?!card|it\b)[a-z]+)* \Z"
 )
 _WRITTEN_NUMBER = re.compile(r"\d{2,}(?:[ .-]\d{2,})*")
-# A turn's time or speaker's number, which would interrupt the digits of a value.
-_PREFIX_DIGIT = re.compile(r":\d\d|_\d|ker \d|KER \d")
 _LETTER = re.compile(r"[^\W\d_]")
 _DIGIT = re.compile(r"\d")
 
 Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's readings.
 
 
-def find_document_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
-    """Return the `find_masks` of a document, with those of default-deny, in order."""
-    masks = _remove_payments(scan, find_masks(scan, rules))
-    denied = add_run_terms(scan.text, [*mark_secrets(scan.text, find_denied_masks(scan, masks))])
+def find_document_masks(scan: Scan, rules: DisclosureRules, sentences: Spans | None) -> list[Mask]:
+    """Return the `find_masks` of a document, with those of default-deny, in order.
+
+    `sentences` are those of the text, if the caller has them.
+    """
+    masks = find_masks(scan, rules)
+    masks = masks and _remove_payments(scan, masks)
+    if not (denied := find_denied_masks(scan, masks)):
+        return masks
+    denied = add_run_terms(scan.text, [*mark_secrets(scan.text, denied, sentences)])
     return sorted([*masks, *denied], key=lambda mask: mask.start)
 
 
@@ -82,14 +87,14 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
     """Return the disjoint masks of the recognized kinds in `scan`, in order."""
     text = scan.text
     turn_edits: list[Edit] = []
-    if scan.links or scan.label_kinds & _TURN_LABELS or _PREFIX_DIGIT.search(text):
+    if scan.links or scan.label_kinds & _TURN_LABELS or scan.cues & layout.TURN_PREFIX_CUE:
         turn_edits += list_turn_edits(scan)
     masks = _find_view_masks(scan, turn_edits)
     if any(not edit.replacement for edit in turn_edits):
         # The removal of a hedge can expose a secret: "Mine is actually Kowalczyk."
         hedged_edits = [*list_turn_edits(scan, keeps_hedges=True)]
         masks = _merge_masks(masks + _find_view_masks(scan, hedged_edits))
-    masks = [_free_long_codes(mask) for mask in add_whole_terms(scan, masks)]
+    masks = masks and [_free_long_codes(mask) for mask in add_whole_terms(scan, masks)]
     others = find_health_masks(text)
     for pattern in rules.mask_expressions:
         others += [
@@ -100,7 +105,7 @@ def find_masks(scan: Scan, rules: DisclosureRules) -> list[Mask]:
 
 def _find_view_masks(scan: Scan, turn_edits: list[Edit]) -> list[Mask]:
     """Return the disjoint masks of `scan`, read with plain fields and with `turn_edits`."""
-    text, masks, field_edits = scan.text, _find_value_masks(scan), [*list_field_edits(scan.text)]
+    text, masks, field_edits = scan.text, _find_value_masks(scan), [*list_field_edits(scan)]
     if not (field_edits or turn_edits):
         return masks
     view = View(text, field_edits + turn_edits)
@@ -119,8 +124,9 @@ def _find_value_masks(scan: Scan) -> list[Mask]:
     """Return the disjoint masks of cards, documents and secrets, with what finds each."""
     text = scan.text
     masks = _divide_masks(scan, find_number_masks(scan)) if scan.links else []
-    starts = {mask.start for mask in masks if mask.rule == "card"}
-    masks += [mask for mask in find_attached_cards(text) if mask.start not in starts]
+    if scan.cues & layout.CARD_CUE:
+        starts = {mask.start for mask in masks if mask.rule == "card"}
+        masks += [mask for mask in find_attached_cards(text) if mask.start not in starts]
     if scan.label_kinds & LABEL_KINDS:
         masks += find_labelled_masks(scan)
     if scan.hints:

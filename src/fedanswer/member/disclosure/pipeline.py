@@ -129,7 +129,10 @@ def disclose_documents(
         texts = list(map(_normalize_document, batch))
         remainders = [_withhold_document(*each, rules) for each in zip(batch, texts, strict=True)]
         scans = [scan_text(remainder.text) for remainder in remainders]
-        masks = [find_document_masks(scan, rules) for scan in scans]
+        masks = [
+            find_document_masks(scan, rules, remainder.sentence_spans)
+            for scan, remainder in zip(scans, remainders, strict=True)
+        ]
         yield from map(_mask_remainder, remainders, scans, masks)
 
 
@@ -219,7 +222,7 @@ def _withhold_document(document: Document, text: str, rules: DisclosureRules) ->
 def _mask_remainder(remainder: _Remainder, scan: Scan, masks: list[Mask]) -> Disclosed:
     text, redactions, sentences, privileged, fields = remainder
     values: list[MaskedValue] = []
-    changes: list[Mask | Edit] = [*list_name_insertions(text, masks), *masks]
+    changes: list[Mask | Edit] = [*list_name_insertions(scan, masks), *masks]
     if changes:
         changes.sort(key=lambda change: change.start)
         text, values, convert = _apply_changes(text, changes, redactions)

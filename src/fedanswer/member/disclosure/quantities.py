@@ -94,11 +94,15 @@ def is_stated_value(text: str, start: int) -> bool:
     previous = _find_previous_word(text, start)
     if previous and _names_value(previous["word"]):
         return True
-    return _ASSIGNMENT.search(text, max(0, start - MAX_CONTEXT_LENGTH), start) is not None
+    window = text[max(0, start - MAX_CONTEXT_LENGTH) : start]
+    offset = 0 if "?" in window else max(len(window.rstrip(" :")) - len("with"), 0)
+    return _ASSIGNMENT.search(window, offset) is not None
 
 
 def _find_previous_word(text: str, start: int) -> re.Match[str] | None:
-    return _PREVIOUS_WORD.search(text, max(0, start - MAX_CONTEXT_LENGTH), start)
+    window_start = max(0, start - MAX_CONTEXT_LENGTH)
+    space = text.rfind(" ", window_start, max(start - 2, 0))
+    return _PREVIOUS_WORD.search(text, max(window_start, space - 1), start)
 
 
 def _is_plural(word: str) -> bool:

@@ -1,8 +1,8 @@
 """The allowlist of default-deny masking: the labels and shapes of values that excerpts may show."""
 
 import re
-from functools import cache
-from typing import Literal
+from functools import cache, lru_cache
+from typing import Literal, cast
 
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
 from fedanswer.member.disclosure.quantities import is_count, is_stated_value
@@ -17,6 +17,8 @@ from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 MAX_LABEL_DISTANCE = 64
 MAX_LABEL_WORDS = 3
 MAX_PAYMENT_DISTANCE = 80
+_CACHE_SIZE = 1 << 13
+_SPACE = re.escape(" ")
 
 Link = Literal["adjacent", "statement", "numbering", "reply"]
 
@@ -97,7 +99,11 @@ _LABEL_END = re.compile(
 )
 _ATTACHED_LABEL = re.compile(r"([A-Za-z]+)(?:[-_.#]+|(?=\d{7})|(?<=[A-Z])(?=\d{5}))(.+)")
 _QUALIFIERS = re.compile(rf"(?i)(?:[ _-]?(?:{_WORDS['qualifier']}))+\Z")
-_CLAUSE = re.compile(r"(?:[\w'/ -]|\.(?! ))*\w\Z")
+_REMARK_END = re.compile(r"\)\\?[\"']?\.* ?[:=>]")
+_LINK_CHUNK = re.compile(
+    rf"(?i)(?:[\W\d_]|{_WORDS['numbering']}|(?<=#)s|{_WORDS['copula'].replace(_SPACE, '|')})*"
+)
+_REVERSED_CLAUSE = re.compile(r"\w(?:[\w'/ -]*(?:(?<! )\.[\w'/ -]*)*)")
 _ENTERING = re.compile(r"punch|key|typ|put|log|sign|enter|tap|dial|g[eo]t")  # "Keyed in 1984"
 _DETERMINERS = parse_words("a an the that this her his my our their your")
 _CLAUSE_OPENERS = parse_words("and but that said says so because yes yeah ok okay sure confirmed")
@@ -132,12 +138,12 @@ _ZIP_CODE = re.compile(r"\d{5}(?:-\d{4})?")
 
 
 @cache
-def _index_labels() -> dict[str, set[str]]:
-    """Map each label, without spaces, to its kinds."""
-    index: dict[str, set[str]] = {}
-    for kind, phrases in _TABLES["labels"].items():
-        for phrase in phrases:
-            index.setdefault(phrase.replace(" ", ""), set()).add(kind)
+def _index_labels() -> dict[str, list[str]]:
+    """Map each label, without spaces, to its sorted kinds."""
+    index: dict[str, list[str]] = {}
+    for kind, phrases in sorted(_TABLES["labels"].items()):
+        for label in {phrase.replace(" ", "") for phrase in phrases}:
+            index.setdefault(label, []).append(kind)
     return index
 
 
@@ -190,23 +196,61 @@ def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = Fal
 
     If `is_name`, `value` has the shape of an organization's name, and only that kind counts.
     """
-    window_start = max(0, start - MAX_LABEL_DISTANCE)
-    ending = _LABEL_END.search(text, window_start, start)
-    if not ending or not (clause := _CLAUSE.search(text, window_start, ending.start())):
+    window = text[max(0, start - MAX_LABEL_DISTANCE) : start]
+    # Only a reply or a remark in parentheses puts other words between a label and its value.
+    tail = window if "?" in window or _REMARK_END.search(window) else _cut_label_end(window)
+    ending_length, link, is_heading = _read_label_end(tail)
+    clause = _REVERSED_CLAUSE.match(window[::-1], ending_length)
+    if not clause:
         return None
-    link: Link = next(filter(ending.group, ("reply", "numbering", "statement")), "adjacent")
-    is_heading = ending["statement"] is not None and not ending["statement"][1:2].isalpha()
-    for heading in {clause[0], _QUALIFIERS.sub("", clause[0]) if is_heading else clause[0]}:
-        words = [word.lower() for word in split_heading(heading)]
+    phrase = clause[0][::-1]
+    for heading in dict.fromkeys([phrase, _QUALIFIERS.sub("", phrase)]) if is_heading else [phrase]:
+        if not _may_end_label(heading.rpartition(" ")[2]):
+            continue
+        words = " ".join(split_heading(heading)).lower().split()
         for count in range(min(MAX_LABEL_WORDS, len(words)), 0, -1):
-            for kind in sorted(_index_labels().get("".join(words[-count:]), ())):
+            for kind in _index_labels().get("".join(words[-count:]), ()):
                 if is_name == (kind == "organization") and _accepts_value(
                     kind, words[:-count], words[-count:], link, value
                 ):
                     return kind
-    joined = _JOINED_LABEL.fullmatch(clause[0]) if is_heading and not is_name else None
+    joined = _JOINED_LABEL.fullmatch(phrase) if is_heading and not is_name else None
     joined_kind = joined.lastgroup if joined else None
     return joined_kind if joined_kind and has_shape(joined_kind, value) else None
+
+
+def _cut_label_end(window: str) -> str:
+    """Return the end of `window` from its last word that cannot be in `_LABEL_END`."""
+    chunks = window.split(" ")
+    count = 1
+    while count < len(chunks) and _may_be_link(chunks[-count]):
+        count += 1
+    return " ".join(chunks[-count:])
+
+
+@lru_cache(maxsize=_CACHE_SIZE)
+def _may_be_link(chunk: str) -> bool:
+    return _LINK_CHUNK.fullmatch(chunk) is not None
+
+
+@lru_cache(maxsize=_CACHE_SIZE)
+def _read_label_end(tail: str) -> tuple[int, Link, bool]:
+    """Return the length and link of the text after a label, and whether it ends a heading."""
+    ending = cast(re.Match[str], _LABEL_END.search(tail))  # It may be empty.
+    link: Link = next(filter(ending.group, ("reply", "numbering", "statement")), "adjacent")
+    is_heading = ending["statement"] is not None and not ending["statement"][1:2].isalpha()
+    return len(ending[0]), link, is_heading
+
+
+@lru_cache(maxsize=_CACHE_SIZE)
+def _may_end_label(chunk: str) -> bool:
+    words = split_heading(chunk)
+    return not words or words[-1].lower() in _collect_label_endings()
+
+
+@cache
+def _collect_label_endings() -> set[str]:
+    return {label[index:] for label in _index_labels() for index in range(len(label))}
 
 
 def _accepts_value(kind: str, before: list[str], label: list[str], link: Link, value: str) -> bool:
@@ -239,14 +283,16 @@ def _is_object(before: list[str]) -> bool:
 def find_attached_kind(value: str) -> str | None:
     """Return the kind of a token that begins with its label: "INV-4471" or "acct48392017"."""
     match = _ATTACHED_LABEL.fullmatch(value)
-    kinds = _index_labels().get(match[1].lower(), set()) - _QUANTITY_KINDS if match else ()
-    return next((kind for kind in sorted(kinds) if match and has_shape(kind, match[2])), None)
+    for kind in _index_labels().get(match[1].lower(), ()) if match else ():
+        if match and kind not in _QUANTITY_KINDS and has_shape(kind, match[2]):
+            return kind
+    return None
 
 
 def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | None:
     """Return the kind of `text[start:end]` if words other than a label before it show one."""
     window = max(0, start - MAX_PAYMENT_DISTANCE), start
-    if has_shape("party", value) and _DESTINATION.search(text, *window):
+    if has_shape("party", value) and _is_destination(text, start):
         return "account"
     if has_shape("year", value) and (
         _AFTER_YEAR.match(text, start) or _AFTER_MONTH.search(text, *window)
@@ -255,7 +301,9 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
     is_round = has_shape("round_quantity", value) and _UNIT.match(text, end)
     if is_round or (has_shape("amount", value) and _MONEY_UNIT.match(text, end)):
         return "amount"
-    if group := _CAPITAL_GROUP.search(text, *window):  # "reference SUMMER 449281", "tag ABC 1234"
+    if group := _CAPITAL_GROUP.search(
+        text, max(0, start - 11), start
+    ):  # "reference SUMMER 449281", "tag ABC 1234"
         kind = "reference" if len(group[1]) > _MAX_PLATE_LETTERS else "plate"
         spellings = value, group[0] + value
         if any(find_labelled_kind(text, group.start(), each) == kind for each in spellings):
@@ -266,11 +314,17 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
     if is_zip_code or _HOUSE_NUMBER.match(text, start):
         return "location"
     is_name = has_organization_suffix(text, start, end) or any(
-        _DESTINATION.search(text, max(0, first - MAX_PAYMENT_DISTANCE), first)
+        _is_destination(text, first)
         or find_labelled_kind(text, first, text[first:end], is_name=True)
         for first in list_name_starts(text, start, end)
     )
     return "organization" if is_name else None
+
+
+def _is_destination(text: str, start: int) -> bool:
+    window = max(0, start - MAX_PAYMENT_DISTANCE), start
+    is_object = text[window[0] : start].lower().rstrip("#").endswith(("to ", "from "))
+    return is_object and _DESTINATION.search(text, *window) is not None
 
 
 def is_account(text: str, start: int, end: int) -> bool:

@@ -11,8 +11,10 @@ from typing import NamedTuple
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.labels.boundaries import LETTER_RUN, LETTER_WORD
+from fedanswer.member.text.layout import NAME_FIELD_CUE
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_words
 from fedanswer.member.text.qualifiers import list_party_words
+from fedanswer.member.text.scanning import Scan
 
 MAX_FIELD_DISTANCE = 160
 MAX_OWNER_LENGTH = 48
@@ -58,9 +60,10 @@ class _Part(NamedTuple):
     end: int
 
 
-def list_name_insertions(text: str, masks: list[Mask]) -> Iterator[Edit]:
+def list_name_insertions(scan: Scan, masks: list[Mask]) -> Iterator[Edit]:
     """Yield the whole name of each given name and surname outside the ordered `masks`."""
-    if not any(map(text.lower().__contains__, _SURNAME_LABELS)):
+    text = scan.text
+    if not (scan.cues & NAME_FIELD_CUE and any(map(text.lower().__contains__, _SURNAME_LABELS))):
         return
     for parts in _group_parts(text, list(_find_parts(text))):
         ordered = [parts[kind] for kind in ("given", "middle", "surname") if kind in parts]

@@ -4,6 +4,7 @@ Its weights are fitted at first use and cached. journal/disclosure-topics.md has
 """
 
 from functools import cache
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,7 +14,6 @@ from fedanswer.member.cache import map_cached_file
 from fedanswer.member.disclosure import sentences
 from fedanswer.member.disclosure.classifier import entry_points
 from fedanswer.member.disclosure.classifier.layout import (
-    MAX_SCORE,
     ROWS_PER_CHARACTER,
     SCORE_UNIT,
     Workspace,
@@ -21,8 +21,8 @@ from fedanswer.member.disclosure.classifier.layout import (
 from fedanswer.member.native.library import hash_sources
 from fedanswer.member.native.memory import ThreadMemory
 
-_START, _END, _SCORE, _PRIOR = map(
-    sentences.SENTENCE_FIELDS.index, ("start", "end", "score", "prior")
+_SCORE, _PRIOR, _IS_UNPUNCTUATED = map(
+    sentences.SENTENCE_FIELDS.index, ("score", "prior", "is_unpunctuated")
 )
 
 
@@ -66,15 +66,26 @@ class ScoredText(msgspec.Struct, frozen=True, gc=False):
                 fields[row + _SCORE], count = -fields[row + _PRIOR], count + 1
         return ScoredText(self.text, fields, count, self.marker_count)
 
-    def list_suggestive_sentences(self, min_length: int) -> list[ScoredSentence]:
-        """Return the sentences of at least `min_length` characters that suggest a topic."""
-        fields, width = self.fields, len(ScoredSentence._fields)
-        return [
-            ScoredSentence._make(fields[row : row + width])
-            for row in range(0, len(fields), len(sentences.SENTENCE_FIELDS))
-            if fields[row + _SCORE] > -MAX_SCORE
-            and fields[row + _END] - fields[row + _START] >= min_length
-        ]
+    def list_unpunctuated_sentences(self) -> list[ScoredSentence]:
+        """Return the long sentences with few commas that suggest a topic."""
+        fields, step, width = (
+            self.fields,
+            len(sentences.SENTENCE_FIELDS),
+            len(ScoredSentence._fields),
+        )
+        rows = compress(range(0, len(fields), step), fields[_IS_UNPUNCTUATED::step])
+        return [ScoredSentence._make(fields[row : row + width]) for row in rows]
+
+    def list_scored_sentences(self, min_score: int) -> list[ScoredSentence]:
+        """Return the sentences with at least `min_score`."""
+        fields, step, width = (
+            self.fields,
+            len(sentences.SENTENCE_FIELDS),
+            len(ScoredSentence._fields),
+        )
+        scores = fields[_SCORE::step].tolist()
+        rows = [index * step for index, score in enumerate(scores) if score >= min_score]
+        return [ScoredSentence._make(fields[row : row + width]) for row in rows]
 
     def list_sentences(self) -> list[ScoredSentence]:
         step = len(sentences.SENTENCE_FIELDS)

@@ -1,13 +1,16 @@
 """Finds the turns of a transcript, whatever the layout of their speakers and timestamps."""
 
 import re
+from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
 from fedanswer.member.labels.boundaries import LETTER_RUN, SENTENCE_MARKS
 from fedanswer.member.labels.phrases import get_heading_kind
 from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.text.layout import DURATION_CUE
 from fedanswer.member.text.lexicon import parse_words
+from fedanswer.member.text.scanning import Scan
 
 MIN_GIVEN_NAME_SHARE = 1e-4
 
@@ -31,8 +34,9 @@ _NAME = (
     r"[A-Za-z][A-Za-z']{0,24}(?:\.? [A-Z][A-Za-z'-]{0,24}){0,2}?\.??"
     r"(?:(?:[ _-]| ?#)?\d\d?(?![\d/-]|:\d))?"
 )
+_NO_PROSE = r"(?![A-Za-z']+ [a-z])"  # Most sentences fail here, before any alternative is tried.
 _PREFIX = re.compile(
-    rf"(?:\d{{1,5}}\n(?={_INSTANT} -->))?"
+    rf"{_NO_PROSE}(?:\d{{1,5}}\n(?={_INSTANT} -->))?"
     rf"(?:(?P<time>{_TIME})(?::| [-|\u2014])?\s)?(?:>> ?)?"
     rf"(?P<bracket>\[|<v |<|\()?(?P<name>{_NAME})(?(bracket)[\]>)])"
     rf"(?: \((?P<role>[A-Za-z][\w ]{{0,24}})\))?(?:,? (?:[-|] )?(?P<late_time>{_TIME}))?"
@@ -60,8 +64,11 @@ _NUMBERED_SPEAKER = re.compile(
     r"|[\w.+-]+@[\w.-]+|(?P<name>[^\d(]{1,40}?)(?: ?#?\d{1,8}| \([\w ]{1,24}\))?)"
 )
 _NEXT_CAPTION = re.compile(rf"(?:\d{{1,5}}\n)?(?:{_TIME}|{_CAPTION_TIME})")
+_LINE_BREAK, _MAX_PREFIX_LENGTH = re.compile("\n"), 160
 _NUMBER_LINE = re.compile(r"\d+\n")
-_BOUNDARY = re.compile(rf"\n|[{SENTENCE_MARKS}] |\[(?<= \[)(?=\d)")
+_BOUNDARY = re.compile(
+    rf"[\n{SENTENCE_MARKS}\[](?:(?:(?<=\n)|(?<=[{SENTENCE_MARKS}]) ){_NO_PROSE}|(?<= \[)(?=\d))"
+)
 _JSON_PREFIX = re.compile(
     r"""(?i)(?:"[^"{}]{0,40}\},? ?\s?)?\{[^{}]{0,80}?"""
     r""""(?:speaker|role|participant|author|from)\w*": ?"""
@@ -69,6 +76,7 @@ _JSON_PREFIX = re.compile(
 )
 # A row of a table, as `labels.grids` writes it: "Time: 10:01; Speaker: Agent; Text: ".
 _OTHER_CELLS = r"(?:[^;\n]{1,80}; ){0,4}?"
+_ROW_CELL = re.compile(r": [^;\n]{1,40}; ")
 _ROW_PREFIX = re.compile(
     rf"(?im)^{_OTHER_CELLS}(?:(?P<speaker>speaker)|role|participant|party|author|sender|from|who|name|user)"
     rf"(?: name)?: (?P<name>[^;\n]{{1,40}}); {_OTHER_CELLS}(?:message )?"
@@ -111,10 +119,11 @@ def match_turn(text: str, start: int = 0) -> Turn | None:
 
 
 def find_turns(text: str) -> list[Turn]:
-    rows = map(_create_row_turn, _ROW_PREFIX.finditer(text) if "; " in text else ())
+    rows = map(_create_row_turn, _ROW_PREFIX.finditer(text) if _ROW_CELL.search(text) else ())
     rows_by_start = {row.start: row for row in rows}
+    starts = {match.end() - (match[0] == "[") for match in _BOUNDARY.finditer(text)}
     turns: list[Turn] = []
-    for start in [0, *[match.end() - (match[0] == "[") for match in _BOUNDARY.finditer(text)]]:
+    for start in sorted({0, *starts, *rows_by_start}):
         is_free = not turns or start >= turns[-1].end
         if is_free and (turn := rows_by_start.get(start) or match_turn(text, start)):
             turns.append(turn)
@@ -132,10 +141,23 @@ def _create_row_turn(match: re.Match[str]) -> Turn:
     return _create_named_turn(match)._replace(is_message=not has_role)
 
 
-def find_loose_turns(text: str, turns: list[Turn]) -> list[Turn]:
+def _find_loose_prefixes(scan: Scan) -> Iterator[re.Match[str]]:
+    """Without a duration, each prefix starts a line, and has a colon or a nickname."""
+    text, end = scan.text, 0
+    if scan.cues & DURATION_CUE:
+        yield from _LOOSE_PREFIX.finditer(text)
+        return
+    for start in [0, *[match.end() for match in _LINE_BREAK.finditer(text)]]:
+        has_mark = text.startswith("<", start) or ":" in text[start : start + _MAX_PREFIX_LENGTH]
+        if has_mark and start >= end and (match := _LOOSE_PREFIX.match(text, start)):
+            end = match.end()
+            yield match
+
+
+def find_loose_turns(scan: Scan, turns: list[Turn]) -> list[Turn]:
     """Return `turns`, and the lines that have any other prefix, which may also be a log's."""
-    candidates = list(turns)
-    for match in _LOOSE_PREFIX.finditer(text):
+    text, candidates = scan.text, list(turns)
+    for match in _find_loose_prefixes(scan):
         if match["name"]:
             speaker = _NUMBERED_SPEAKER.fullmatch(match["name"])
             if not speaker or (speaker["name"] and not is_speaker(speaker["name"])):

@@ -5,14 +5,15 @@ citation without an excerpt would suggest that topic (P7).
 """
 
 import re
+from operator import itemgetter
 from typing import Literal, NamedTuple
 
 from fedanswer.member.disclosure.disclaimers import find_claims, is_mail_footer
 from fedanswer.member.disclosure.sentences import Spans
-from fedanswer.member.labels.boundaries import LETTER_RUN
 
 # The topic model misses a statement whose bounds it does not know.
 RUN_ON_WORDS = 40
+_MIN_RUN_ON_LENGTH = 2 * RUN_ON_WORDS - 1
 
 _PUNCTUATION = re.compile(r"""[,;:.!?)\]"\u201d] | [(\["\u201c]| [-/|>=\u2013\u2022]+ |\u2014""")
 
@@ -43,6 +44,8 @@ def list_unquoted_spans(text: str, sentences: Spans, privileged: range) -> list[
     """
     spans, has_privilege = [], "privileg" in text.lower()
     for start, end in sentences:
+        if not (has_privilege or privileged or end - start >= _MIN_RUN_ON_LENGTH):
+            continue
         sentence = text[start:end]
         is_covered = privileged and start < privileged.stop and privileged.start < end
         if is_covered or (has_privilege and list(find_claims(sentence))):
@@ -54,5 +57,11 @@ def list_unquoted_spans(text: str, sentences: Spans, privileged: range) -> list[
 
 def _is_run_on(sentence: str) -> bool:
     """Only the chunks that start with a word count, since a list of numbers holds no statement."""
-    runs = map(str.split, _PUNCTUATION.split(sentence))
-    return any(sum(map(bool, map(LETTER_RUN.match, run))) >= RUN_ON_WORDS for run in runs)
+    for clause in sentence.split(", "):
+        for run in _PUNCTUATION.split(clause) if clause.count(" ") + 1 >= RUN_ON_WORDS else ():
+            chunks = run.split()
+            if len(chunks) >= RUN_ON_WORDS and (
+                sum(map(str.isalpha, map(itemgetter(0), chunks))) >= RUN_ON_WORDS
+            ):
+                return True
+    return False

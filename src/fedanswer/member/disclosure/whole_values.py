@@ -44,11 +44,15 @@ _USER_NAME = re.compile(r"(?P<letters>[a-z](?P<surname>[a-z]{3,16}))\d{1,4}[a-z]
 
 def read_code(value: str) -> str:
     """Return the letters and digits of `value`, as the scanner reads those of a part."""
+    if value.isascii() and value.isalnum():
+        return value.lower()
     return _NON_ALPHANUMERIC.sub(b"", encode_text(value)).decode().lower()
 
 
 def is_unguessable(code: str) -> bool:
     """Return whether a lookup of the canonical `code` needs no charge."""
+    if len(code) < MIN_UNGUESSABLE_LENGTH:
+        return False
     length = measure_code(memoryview(code.encode()), 0, len(code))
     return length >= MIN_UNGUESSABLE_LENGTH and not is_issued_card(code.lstrip("0"))
 

@@ -1,5 +1,7 @@
 """The term that joins the two sides of a cut in a long sentence, so that a phrase can span it."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from fedanswer.member.index.kernels.layout import Array
@@ -21,13 +23,18 @@ def list_cut_terms(text: bytes, cuts: Array, sentence_bounds: Array) -> tuple[Ar
     for cut, index in zip(cuts.tolist(), indexes, strict=True):
         start = max(cut - _CONTEXT_BYTES, sentence_bounds[index - 1])
         stop = min(cut + _CONTEXT_BYTES, sentence_bounds[index])
-        left, right = _list_terms(text[start:cut]), _list_terms(text[cut:stop])
+        left = _find_terms(reversed(_split_chunks(text[start:cut])))
+        right = _find_terms(_split_chunks(text[cut:stop]))
         if left and right:
             offsets.append(cut)
             terms.append(hash_cut(left[-1], right[0]))
     return np.array(offsets, np.int64), np.array(terms, np.uint64)
 
 
-def _list_terms(text: bytes) -> list[int]:
-    chunks = text.decode(errors="ignore").split()  # A bound can divide a character.
-    return [term for chunk in chunks for term in list_word_terms(chunk)]
+def _split_chunks(text: bytes) -> list[str]:
+    return text.decode(errors="ignore").split()  # A bound can divide a character.
+
+
+def _find_terms(chunks: Iterable[str]) -> list[int]:
+    """Return the terms of the first of `chunks` that has any."""
+    return next(filter(None, map(list_word_terms, chunks)), [])

@@ -36,7 +36,9 @@ def _list_number_ends(text: str, address_starts: Iterable[int]) -> set[int]:
 
 def erase_address_endings(scan: Scan, address_starts: Iterable[int]) -> bytes:
     """Return `scan.terms` with a zero for the last four digits of each number of an address."""
-    if not (ends := _list_number_ends(scan.text, address_starts)):
+    if not (
+        scan.cues & layout.ZIP_CODE_CUE and (ends := _list_number_ends(scan.text, address_starts))
+    ):
         return scan.terms
     terms = memoryview(bytearray(scan.terms)).cast("q")
     for kind, _, end, *_, term_start, term_end, _, _ in unpack_rows(layout.ValueRow, scan.values):

@@ -25,6 +25,15 @@ REQUIRED_LOOKUP = 2  # It asks for a masked value. Without budget, its query is 
 ADDRESS_HINT, SPELLING_HINT, PATH_HINT, IPV6_HINT, DOCUMENT_HINT = range(5)
 PERIOD_HINT = 5  # It ends a sentence without a space, so no value includes it.
 
+# The bits of `Workspace.cues`. Without one, the text has nothing that its rules could match.
+CARD_CUE = 1 << 0  # A card's length or groups.
+ZIP_CODE_CUE = 1 << 1  # Five digits.
+TURN_PREFIX_CUE = 1 << 2  # A turn's time or speaker's number, which may interrupt a value.
+DURATION_CUE = 1 << 3  # "(12s)"
+SLASHED_LABEL_CUE = 1 << 4  # "p/w"
+ASSIGNMENT_CUE = 1 << 5  # A field's separator, other than a colon.
+NAME_FIELD_CUE = 1 << 6  # "Last name:"
+
 # A dictionary entry's flags. The low bits are the kinds of labels.toml, in this order.
 LABEL_KINDS = (
     *("account", "routing_number", "phone", "birth_date", "last_four", "reference"),
@@ -74,6 +83,7 @@ OWNER = 1 << 55  # A number directly after it may identify it: "member 48392017"
 DIGITS = 1 << 56
 OTHER_FORMAT = 1 << 57  # Its digits are in a date, an amount or the like.
 AMBIGUOUS_FORMAT = 1 << 58  # They seem to be, but odd separators could give a card that shape.
+IN_IDENTIFIER = 1 << 59  # One of several groups.
 
 
 @define_fields
@@ -100,6 +110,15 @@ class Hint(Struct):
     kind: int
     start: int
     end: int
+
+
+@define_fields
+class Numeral(Struct):
+    """Digits, or a number word that may be part of a value."""
+
+    start: int
+    end: int
+    is_spoken: int
 
 
 @define_fields
@@ -198,11 +217,14 @@ class Workspace(Struct):
     group_count: int
     links: Rows[Link]
     link_count: int
+    numerals: Rows[Numeral]
+    numeral_count: int
+    cues: int
 
 
 TERMS_PER_CHARACTER = 8
 ROWS_PER_CHARACTER = {
-    **dict.fromkeys(("words", "labels", "tokens", "groups"), 1),
+    **dict.fromkeys(("words", "labels", "tokens", "groups", "numerals"), 1),
     **dict.fromkeys(("blocks", "values", "links"), 2),
     "hints": 3,
     "key": 4,

@@ -36,9 +36,11 @@ _NON_ASCII = re.compile("[^\\x00-\\x7f]")
 _SYMBOL_BYTES = {"\u2022": layout.BULLET, "\u3002": layout.IDEOGRAPHIC_PERIOD}
 _ROW_FORMATS: dict[type[Struct], struct.Struct] = {
     row_type: struct.Struct(f"{len(row_type.__annotations__)}q")
-    for row_type in (layout.ValueRow, layout.Term, layout.Label, layout.Hint, layout.Link)
+    for row_type in (
+        *(layout.ValueRow, layout.Term, layout.Label, layout.Hint, layout.Link, layout.Numeral),
+    )
 }
-_VALUE_SIZE, _TERM_SIZE, _LABEL_SIZE, _HINT_SIZE, _LINK_SIZE = (
+_VALUE_SIZE, _TERM_SIZE, _LABEL_SIZE, _HINT_SIZE, _LINK_SIZE, _NUMERAL_SIZE = (
     row_format.size for row_format in _ROW_FORMATS.values()
 )
 
@@ -52,8 +54,10 @@ class Scan(msgspec.Struct, frozen=True, gc=False):
     labels: bytes
     hints: bytes
     links: bytes
+    numerals: bytes
     readings: bytes
     label_kinds: int
+    cues: int
 
     def __repr__(self) -> str:
         return f"Scan(length={len(self.text)})"
@@ -156,8 +160,10 @@ def scan_text(text: str) -> Scan:
         arrays["labels"][: workspace.label_count * _LABEL_SIZE],
         arrays["hints"][: workspace.hint_count * _HINT_SIZE],
         arrays["links"][: workspace.link_count * _LINK_SIZE],
+        arrays["numerals"][: workspace.numeral_count * _NUMERAL_SIZE],
         arrays["readings"][: workspace.reading_size],
         workspace.label_kinds,
+        workspace.cues,
     )
 
 

@@ -34,6 +34,7 @@ class Sentence(Struct):
     prior: int  # From the voice of its text and its line.
     word_start: int
     outsider_count: int  # Of the phrases that customers and scam callers use, and staff rarely do.
+    is_unpunctuated: int  # It suggests a topic, and may be several statements of a transcript.
 
 
 @define_fields

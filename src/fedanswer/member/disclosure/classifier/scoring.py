@@ -9,6 +9,7 @@ from fedanswer.member.disclosure.classifier.layout import (
     Workspace,
 )
 from fedanswer.member.disclosure.classifier.words import compute_stem_key
+from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.native.hash_table import Entry, combine_keys, find_slot
 from fedanswer.member.text.layout import OTHER_SYMBOL
 from fedanswer.member.text.scanner.characters import equals_literal, has_any, is_lower, is_upper
@@ -25,10 +26,15 @@ WINDOW_WORDS = 40  # Words that are further apart in a long sentence are unrelat
 MIN_OUTSIDER_PRIOR = -300
 MIN_UNMARKED_LINE_PRIOR = -200  # A line without such a phrase may be an employee's turn or note.
 
+MIN_NARRATIVE_WORDS = 20  # A shorter sentence is not searched for fragments.
+MAX_WRITTEN_WORDS = 80  # Of a sentence that has a capital and a period.
+MIN_WORDS_PER_COMMA = 50
+
 # The keys of features. No word or pair of words has one of these, or of those that follow each.
 INTERCEPT, CONCEPT_PAIRS, ORDERED_PAIRS = 1 << 56, 2 << 56, 3 << 56
 _SUBJECT_WORDS = 2
 _PRECEDING, _FOLLOWING = 1, 2
+_SENTENCE_MARKS = SENTENCE_MARKS.encode()
 _DASHES = b"-" + bytes([OTHER_SYMBOL])
 
 
@@ -221,16 +227,28 @@ def _assign_priors(scan: Workspace) -> None:
             first, is_marked = stop, False
 
 
+def _is_unpunctuated(scan: Workspace, start: int, end: int) -> bool:
+    text, word_count, comma_count = scan.text, 1, 0
+    for index in range(start, end):
+        word_count += text[index] in b" "
+        comma_count += text[index] in b" " and text[index - 1] in b","
+    is_written = is_upper(text[start]) and text[end - 1] in _SENTENCE_MARKS
+    min_word_count = MAX_WRITTEN_WORDS if is_written else MIN_NARRATIVE_WORDS
+    return word_count >= min_word_count and comma_count * MIN_WORDS_PER_COMMA <= word_count
+
+
 def score_sentences(scan: Workspace) -> int:
     """Set each sentence's prior and its best window's score. Return how many are restricted."""
     _assign_priors(scan)
     count, step = 0, WINDOW_WORDS // 2
     for index in range(scan.sentence_count):
         sentence, stop = scan.sentences[index], scan.sentences[index + 1].word_start
-        start, sentence.score = sentence.word_start, -MAX_SCORE
+        start, sentence.score, sentence.is_unpunctuated = sentence.word_start, -MAX_SCORE, False
         if sentence.concepts & (concepts.TOPICS | concepts.TOPICAL):
             while start == sentence.word_start or start < stop - step:
                 score = _score_words(scan, start, min(start + WINDOW_WORDS, stop))
                 start, sentence.score = start + step, max(sentence.score, score)
             count += sentence.score + sentence.prior >= 0
+            if sentence.score > -MAX_SCORE:
+                sentence.is_unpunctuated = _is_unpunctuated(scan, sentence.start, sentence.end)
     return count

@@ -5,6 +5,7 @@ from fedanswer.member.text import layout
 from fedanswer.member.text.layout import Workspace
 from fedanswer.member.text.scanner.chains import find_chains
 from fedanswer.member.text.scanner.clauses import collect_labels
+from fedanswer.member.text.scanner.cues import find_cues
 from fedanswer.member.text.scanner.dictation import read_dictations
 from fedanswer.member.text.scanner.formats import mark_formats
 from fedanswer.member.text.scanner.hints import find_hints
@@ -42,13 +43,14 @@ def _read_written_text(scan: Workspace) -> None:
 
 
 def scan_document(scan: Workspace) -> int:
-    """Find the labels, values, terms, hints and chains of a document or a question."""
+    """Find the labels, values, terms, hints, chains and cues of a document or a question."""
     _read_written_text(scan)
     mark_formats(scan)
     read_dictations(scan)
     for index in range(scan.value_count):
         scan.values[index].labels = collect_labels(scan, scan.values[index].start)
     find_chains(scan)
+    find_cues(scan)
     return 0
 
 
