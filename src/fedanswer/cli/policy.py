@@ -207,6 +207,9 @@ def propose_changes(
     quorum: QuorumOption = None,
     signature_threshold: int | None = None,
     minimum_daily_limit: int | None = None,
+    minimum_link_version: Annotated[
+        int | None, Option(min=0, help="Excludes the processes of earlier releases.")
+    ] = None,
     top_k: int | None = None,
     grace_period_ms: int | None = None,
     max_deadline_ms: int | None = None,
@@ -231,6 +234,7 @@ def propose_changes(
         quorum=quorum,
         signature_threshold=signature_threshold,
         minimum_daily_limit=minimum_daily_limit,
+        minimum_link_version=minimum_link_version,
         top_k=top_k,
         grace_period_ms=grace_period_ms,
         max_deadline_ms=max_deadline_ms,

@@ -189,6 +189,7 @@ class Session:
             return
         self._check_expiry(now_s)
         self._check_approval(self.peer, now_s)
+        self._check_version()
         self._request_newer_policies()
         is_due = abs(now_s - self._keyed_at_s) > max(self._lifetime_s / 2, MIN_RENEWAL_INTERVAL_S)
         if is_due and self._is_initiator and self._expected_kind is None:
@@ -225,6 +226,14 @@ class Session:
             peer.check_approval(policy, self._identity.get_vetoes(peer.role), now_s)
         elif _find_member(policy, peer.name) != peer:
             raise VerificationError("unknown_member", "The member's signing_key was replaced")
+
+    def _check_version(self) -> None:
+        if self.version < (minimum := self._chain.current.minimum_link_version):
+            outdated = (
+                "this process" if self._identity.link_versions.highest < minimum else "the peer"
+            )
+            message = f"The policy has minimum_link_version={minimum}; upgrade {outdated}"
+            raise VerificationError("unsupported_version", message)
 
     def _verify_enclave(self, evidence: bytes, now_s: float) -> VerifiedEnclave:
         policy = self._chain.get_unexpired(now_s)
@@ -272,6 +281,7 @@ class Session:
 
     def _handle_offer(self, offer: Offer, now_s: float) -> None:
         self.version = self._identity.link_versions.negotiate_version(offer.link_versions)
+        self._check_version()
         if now_s >= self._chain.current.expires_at_s:  # No enclave passes, but a vote needs it.
             self._send_newer_policies(offer.policy_version)
         enclave = self._verify_enclave(offer.evidence, now_s)
@@ -334,6 +344,7 @@ class Session:
 
     def _complete_handshake(self, peer: Peer, now_s: float) -> None:
         self._check_approval(peer, now_s)  # The policy or a veto may have changed since the offer.
+        self._check_version()
         self.peer = peer
         self._keyed_at_s = now_s
         self._lifetime_s = SESSION_LIFETIME_S

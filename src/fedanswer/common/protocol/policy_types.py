@@ -107,6 +107,8 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     storage_key: AttestedManifest | None = None
     document_counts: dict[MemberName, DocumentCount] = {}  # The sizes that members declared.
     empty_start_until_s: Timestamp = 0
+    # Links of a lower version are refused. Nothing is stored in a format that it cannot read.
+    minimum_link_version: Annotated[int, msgspec.Meta(ge=0)] = 0
 
     def allows_empty_start(self, now_s: float) -> bool:
         """Whether a majority of stores may start on new disks. Without a key, nothing is saved."""

@@ -5,6 +5,7 @@ from collections.abc import Container
 
 from fedanswer.common.attestation.enclave import verify_recorded_enclave
 from fedanswer.common.errors import VerificationError
+from fedanswer.common.network.session import LINK_VERSIONS
 from fedanswer.common.protocol.policy import (
     POLICY_FORMAT_VERSION,
     KeyManifest,
@@ -62,6 +63,11 @@ def review_proposal(
     if policy.format_version != POLICY_FORMAT_VERSION:
         message = f"format_version={policy.format_version} is outdated; propose with this release"
         raise VerificationError("invalid_policy", message)
+    check_rule(
+        policy.minimum_link_version <= LINK_VERSIONS.highest,
+        f"minimum_link_version={policy.minimum_link_version} would exclude this installation, "
+        f"which has link_version={LINK_VERSIONS.highest}; upgrade it first",
+    )
     _check_member_history(chain, policy)
     attested, manifest = policy.storage_key, policy.key_manifest
     if attested and manifest and attested != chain.current.storage_key:
