@@ -26,8 +26,9 @@ MIN_NEGATED_SHARE = 0.45
 # It also does if any one sentence negates this share, whatever the other sentences affirm.
 MIN_DENIED_SHARE = 0.8
 # Passages of one grade are ordered by their log odds, in such steps that no rounding breaks a tie.
-LOG_ODDS_SCALE, MIN_LOG_ODDS = 256, -1000
-# Where terms only rank, the score is BM25, with these weights on two other features.
+LOG_ODDS_SCALE, MIN_LOG_ODDS, PHRASE_LOG_ODDS = 256, -1000, 1000
+# The exact phrase precedes them. It and a subject's records are ordered by BM25, with these weights
+# on two other features.
 SIMILARITY_BONUS, COVERAGE_BONUS = 0.1, 0.15
 GROUP_WIDTH_STEP = 8
 # Words that English lacks, such as the names of sites, describe nothing. Each of them is a lead.
@@ -140,8 +141,7 @@ def _score_subject_records(
         group = PassageGroup(
             *columns, statistics.select_queries(rows), ranks[rows], word_counts[rows], width
         )
-        values = group.bm25 + SIMILARITY_BONUS * group.similarity + COVERAGE_BONUS * group.coverage
-        scores[np.take(indexes, rows), :, silos] = values
+        scores[np.take(indexes, rows), :, silos] = _score_literally(group)
 
 
 def _grade_group(
@@ -151,7 +151,6 @@ def _grade_group(
     features, term_bits = group.compute_features(), group.term_bits
     log_odds = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1)
     is_match, is_listed = log_odds >= 0
-    scores = np.maximum(np.rint((log_odds[0] - MIN_LOG_ODDS) * LOG_ODDS_SCALE), 0)
     is_term = term_bits[..., None] > 0
     is_equal = is_term & (group.term_frequencies > 0)
     is_held = is_equal | is_term & (group.term_similarities >= RELATED_SIMILARITY)
@@ -191,7 +190,13 @@ def _grade_group(
         group.read_slots("denied_terms")[cells],
     )
     grades[cells] = np.where(is_contradicted, _POSSIBLE, _MATCH)
+    scores = np.where(is_phrase, PHRASE_LOG_ODDS * (1 + _score_literally(group)), log_odds[0])
+    scores = np.maximum(np.rint((scores - MIN_LOG_ODDS) * LOG_ODDS_SCALE), 0)
     return PatternGrades(grades, scores, missing_terms)
+
+
+def _score_literally(group: PassageGroup) -> Floats:
+    return group.bm25 + SIMILARITY_BONUS * group.similarity + COVERAGE_BONUS * group.coverage
 
 
 def _omits_condition(
