@@ -196,7 +196,8 @@ def _grade_group(
 
 
 def _score_literally(group: PassageGroup) -> Floats:
-    return group.bm25 + SIMILARITY_BONUS * group.similarity + COVERAGE_BONUS * group.coverage
+    bonuses: Floats = SIMILARITY_BONUS * group.similarity + COVERAGE_BONUS * group.coverage
+    return group.bm25 + bonuses
 
 
 def _omits_condition(
