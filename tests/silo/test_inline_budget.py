@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 
+from fedanswer.member.silo.release import run_clock
 from fedanswer.member.silo.release.inline_budget import MAX_DURATION_S, MAX_WORK, InlineBudget
 from fedanswer.member.silo.release.run_clock import RunClock
 from tests.silo.test_releasing import HIT, harness  # noqa: F401
@@ -65,6 +66,7 @@ import os, signal, time
 from fedanswer.member.silo.release.run_clock import RunClock
 
 clock = RunClock()
+clock.subtract_stops(1, clock.tick_count)  # The first long write starts it.
 tick_count, start_s = clock.tick_count, time.monotonic()
 os.kill(os.getpid(), signal.SIGSTOP)
 print(clock.subtract_stops(time.monotonic() - start_s, tick_count))
@@ -94,7 +96,7 @@ async def test_only_a_write_during_which_the_process_ran_is_slow(
         clock.tick_count += tick_count
 
     clock, budget = harness.releaser._run_clock, harness.releaser._inline_budget
-    clock.close()
+    clock.tick_count = 0  # No thread counts.
     monkeypatch.setattr(time, "thread_time", lambda: 0.0)
     monkeypatch.setattr(harness.releaser, "_has_new_major_faults", lambda: False)
     for _ in range(3):
@@ -106,4 +108,14 @@ async def test_only_a_write_during_which_the_process_ran_is_slow(
 
 def test_run_clock_continues_while_another_thread_waits():
     with closing(RunClock()) as clock:
+        assert clock.subtract_stops(0.4, clock.tick_count) == 0.4
         wait_until(lambda: clock.subtract_stops(0.4, 0) == 0.4)
+
+
+def test_run_clock_counts_only_after_a_long_interval(monkeypatch):
+    monkeypatch.setattr(run_clock, "ACTIVE_DURATION_S", 0)
+    with closing(RunClock()) as clock:
+        clock.subtract_stops(0.01, None)
+        assert clock.tick_count is None
+        clock.subtract_stops(0.4, None)
+        wait_until(lambda: clock.tick_count is None)

@@ -1,10 +1,13 @@
 """Tasks that nobody awaits. asyncio reports their exceptions only when it collects them."""
 
 import asyncio
+import os
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 RESTART_DELAY_S = 1.0
+_GOLDEN_RATIO = 1.618034  # Its multiples spread evenly over an interval.
 
 T = TypeVar("T")
 
@@ -12,6 +15,15 @@ T = TypeVar("T")
 def _report_exception(error: BaseException) -> None:
     context = {"message": "A background task of fedanswer failed", "exception": error}
     asyncio.get_running_loop().call_exception_handler(context)
+
+
+async def sleep_until_tick(interval_s: float) -> None:
+    """Sleep for about `interval_s`, until a time at which this process's other pollers wake too.
+
+    A wake-up from cold caches costs more than most polls. Each process has its own phase.
+    """
+    phase_s = (time.monotonic() + os.getpid() * _GOLDEN_RATIO + interval_s / 4) % interval_s
+    await asyncio.sleep(1.25 * interval_s - phase_s)
 
 
 def start_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:

@@ -14,7 +14,7 @@ from fedanswer.common.network.session import Identity, Peer, Session, SessionKin
 from fedanswer.common.protocol.encoding import Buffer
 from fedanswer.common.protocol.framing import FrameConnection
 from fedanswer.common.protocol.launch import EnclaveRole
-from fedanswer.common.tasks import start_supervised_task
+from fedanswer.common.tasks import sleep_until_tick, start_supervised_task
 
 TICK_INTERVAL_S = 1.0
 # Timeouts count ticks and not seconds, so a pause of this process times out no peer.
@@ -198,6 +198,6 @@ class Network:
 
     async def _tick_forever(self) -> None:
         while True:
-            await asyncio.sleep(TICK_INTERVAL_S)
+            await sleep_until_tick(TICK_INTERVAL_S)
             for link in list(self.links):
                 link.handle_tick()

@@ -13,7 +13,7 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.operations import FencedError
-from fedanswer.common.tasks import start_supervised_task
+from fedanswer.common.tasks import sleep_until_tick, start_supervised_task
 from fedanswer.member.silo.admin.listener import SocketOwner
 from fedanswer.member.silo.admin.server import serve_admin
 from fedanswer.member.silo.backup import remove_abandoned_copies
@@ -123,7 +123,7 @@ async def _serve_silo(
 async def _serve_until_damaged(silo: Silo, stop: asyncio.Event) -> None:
     async def wait_for_damage() -> None:
         while not silo.collection.is_damaged:
-            await asyncio.sleep(DAMAGE_POLL_INTERVAL_S)
+            await sleep_until_tick(DAMAGE_POLL_INTERVAL_S)
         boot_ended.set()
 
     async def wait_for_stop() -> None:

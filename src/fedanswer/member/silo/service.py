@@ -16,6 +16,7 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.operations import FencedError
+from fedanswer.common.tasks import sleep_until_tick
 from fedanswer.member.ingest.ledger_writer import ImportJournal
 from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.config import SiloConfig
@@ -46,7 +47,7 @@ MAINTENANCE_INTERVAL_S = 3.0
 MAX_UNSTRETCHED_MEMBERS = 600
 LEASE_INTERVAL_COUNT = 4  # A lease lasts this many maintenance intervals.
 LEASE_RETRY_DELAY_S = 0.1
-CONTROLS_POLL_INTERVAL_S = 0.5
+CONTROLS_POLL_INTERVAL_S = 1.0
 SCRUB_INTERVAL_S = 6 * 3600.0
 TOP_UP_RETRY_DELAY_S = 1.0
 NEW_ACCOUNT_INTERVAL_S = 3.0
@@ -98,7 +99,7 @@ class Silo:
             config.max_queued_batches,
             self._review_quota,
         )
-        self._range_keeper = RangeKeeper(self.trust)
+        self._range_keeper = RangeKeeper(self.trust, lambda: len(chain.current.members))
         roots = Roots(self._stretch_interval)
         self.aggregators = AggregatorLinks(
             identity, self.releaser, roots, self._range_keeper, self._trust_changed.set
@@ -217,7 +218,7 @@ class Silo:
     async def _poll_controls(self, stamp: object) -> None:
         """Obey a change whose command did not reach this process, and replace a deleted file."""
         while True:
-            await asyncio.sleep(CONTROLS_POLL_INTERVAL_S)
+            await sleep_until_tick(CONTROLS_POLL_INTERVAL_S)
             if stamp != (stamp := self.trust.get_controls_stamp()):
                 try:
                     self._load_controls()
@@ -271,6 +272,7 @@ class Silo:
         self._network.review_links()
         self.aggregators.roots.announce_roots()
         self.aggregators.add_revocations(controls.revocations)
+        self.connections.review_vetoes()
 
     async def _recover_and_top_up(self) -> None:
         recovery = asyncio.create_task(self.ledger.recover_state(self._start.started_at_s))
@@ -406,7 +408,7 @@ class Silo:
         while True:
             self.gate.handle_tick(time.monotonic())
             self.gate.has_stale_source = self.imports.sources.has_stale_source(time.time())
-            await asyncio.sleep(TICK_INTERVAL_S)
+            await sleep_until_tick(TICK_INTERVAL_S)
 
     async def _end_releases(self) -> None:
         """The exact counts are appended only after the last charge."""

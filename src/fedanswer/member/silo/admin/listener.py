@@ -9,8 +9,9 @@ from pathlib import Path
 
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.common.logs import log_error
+from fedanswer.common.tasks import sleep_until_tick
 
-REVIEW_INTERVAL_S = 0.1
+TAKEOVER_REVIEW_INTERVAL_S, REVIEW_INTERVAL_S = 0.1, 1.0
 RETRY_DELAY_S = 5.0
 
 
@@ -45,11 +46,12 @@ class SocketOwner:
         self._listen = listen
         self._has_taken_over = has_taken_over
         self._own_file: tuple[int, int] | None = None
-        self._has_held_since_takeover = False
+        self._has_held_since_takeover = self._is_owner = False
 
     async def review_path(self) -> None:
         has_taken_over = self._has_taken_over()
-        if self._own_file is None or _identify_file(self._path) != self._own_file:
+        self._is_owner = bool(self._own_file) and _identify_file(self._path) == self._own_file
+        if not self._is_owner:
             is_takeover = has_taken_over and not self._has_held_since_takeover
             if self._own_file is None or is_takeover or not _has_listener(self._path):
                 await self._listen()
@@ -58,7 +60,8 @@ class SocketOwner:
 
     async def review_forever(self) -> None:
         while True:
-            await asyncio.sleep(REVIEW_INTERVAL_S)
+            is_settled = self._has_held_since_takeover and self._is_owner
+            await sleep_until_tick(REVIEW_INTERVAL_S if is_settled else TAKEOVER_REVIEW_INTERVAL_S)
             try:
                 await self.review_path()
             except OSError as error:

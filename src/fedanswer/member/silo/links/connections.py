@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import random
-import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -22,8 +21,10 @@ from fedanswer.member.silo.links.addresses import select_endpoint
 POLL_INTERVAL_S = 3.0
 FIRST_POLL_INTERVAL_S = 0.2
 MAX_ENCLAVES = 256
-VETO_CHECK_INTERVAL_S = 0.5
+# Every silo's polls reach the coordinators, so a larger roster stretches those that are not urgent.
+MAX_UNSTRETCHED_MEMBERS = 500
 VETO_REPEAT_INTERVAL_S = 10.0  # A coordinator forgets the list when it restarts.
+EMPTY_VETO_REPEAT_INTERVAL_S = 30.0
 REJECTED_ADDRESS_ERROR = "The address is not among the policy's enclave addresses"
 
 
@@ -71,11 +72,17 @@ class Connections:
         self._network = network
         self._handlers = handlers
         self._connections: dict[tuple[EnclaveRole, str], _Connection] = {}
+        self._veto_events = {api: asyncio.Event() for api in self._apis}
 
     def get_statuses(self) -> list[LinkStatus]:
         errors = dict.fromkeys(self._rejected, REJECTED_ADDRESS_ERROR)
         errors |= {key: item.describe_error() for key, item in self._connections.items()}
         return [LinkStatus(*key, error) for key, error in errors.items()]
+
+    def review_vetoes(self) -> None:
+        """Call this whenever the member's vetoes may have changed."""
+        for event in self._veto_events.values():
+            event.set()
 
     async def poll_coordinators(self, get_vetoes: Callable[[], VetoList]) -> None:
         async with asyncio.TaskGroup() as group:
@@ -90,15 +97,23 @@ class Connections:
 
         This cannot wait for the ledger, because a veto of the stores' code keeps that closed.
         """
-        identity = self._network.identity
+        identity, changed = self._network.identity, self._veto_events[api]
         while True:
-            veto_list = get_vetoes()
+            veto_list, interval_s = get_vetoes(), VETO_REPEAT_INTERVAL_S
             with suppress(FedanswerError):
                 signed = identity.keys.sign_message("veto list", veto_list)
                 await asyncio.to_thread(api.publish_vetoes, signed)
-            repeat_at_s = time.monotonic() + VETO_REPEAT_INTERVAL_S
-            while veto_list == get_vetoes() and time.monotonic() < repeat_at_s:
-                await asyncio.sleep(VETO_CHECK_INTERVAL_S)
+                if not veto_list.measurements:
+                    interval_s = self._stretch_interval(EMPTY_VETO_REPEAT_INTERVAL_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(interval_s * random.uniform(0.75, 1)):
+                    while veto_list == get_vetoes():
+                        changed.clear()
+                        await changed.wait()
+
+    def _stretch_interval(self, interval_s: float) -> float:
+        member_count = len(self._network.identity.chain.current.members)
+        return interval_s * max(1, member_count / MAX_UNSTRETCHED_MEMBERS)
 
     async def poll_directories(self) -> None:
         """Ask each coordinator in turn, so that one that omits enclaves cannot isolate the silo."""
@@ -114,6 +129,8 @@ class Connections:
             except FedanswerError:
                 pass  # The status shows the missing links, and `silo doctor` the cause.
             interval_s = POLL_INTERVAL_S if self._connections else FIRST_POLL_INTERVAL_S
+            if all(each.is_open for each in self._connections.values()):
+                interval_s = self._stretch_interval(interval_s)
             await asyncio.sleep(interval_s * random.uniform(0.75, 1.25))
 
     async def _apply_directory(self, directory: Directory) -> None:

@@ -2,19 +2,24 @@
 
 import asyncio
 import math
+import random
 import time
+from collections.abc import Callable
 
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.saved_ranges import KnownRanges, RangeSet, SavedRange
 from fedanswer.member.silo.trust import TrustDirectory
 
 WRITE_INTERVAL_S = 1.0  # A crash of every silo at once forgets the ranges of one interval.
+# An audit asks this many silos. If their writes are staggered, each can write that much less often.
+MAX_STAGGERED_SILOS = 8
 
 
 class RangeKeeper:
     """Other silos keep the same ranges, so neither a crash nor a damaged file is an error."""
 
-    def __init__(self, trust: TrustDirectory) -> None:
+    def __init__(self, trust: TrustDirectory, count_members: Callable[[], int] = lambda: 1) -> None:
+        self._count_members = count_members
         self._trust = trust
         stored = trust.read_saved_ranges()
         self._ranges = RangeSet(stored.ranges if stored else ())
@@ -35,7 +40,10 @@ class RangeKeeper:
             while await self._changed.wait():
                 writes = [asyncio.create_task(self._store_ranges())]
                 await asyncio.wait(writes)
-                await asyncio.sleep(WRITE_INTERVAL_S)
+                silo_count = min(self._count_members() // MAX_STAGGERED_SILOS, MAX_STAGGERED_SILOS)
+                await asyncio.sleep(
+                    WRITE_INTERVAL_S * random.uniform(1, max(2 * silo_count - 1, 1))
+                )
         finally:
             await asyncio.gather(*writes)
             if self._changed.is_set():
