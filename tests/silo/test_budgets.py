@@ -47,10 +47,12 @@ class Silo:
             self.payloads += map(encode_entry, top_up.entries)
             self.budgets.commit_top_up(top_up)
 
-    def ask(self, *subjects, asker=ALICE, timestamp_s=NOW_S, **options):
+    def ask(self, *subjects, asker=ALICE, timestamp_s=NOW_S, is_bulk=False, **options):
         """Return the refusal of a query without hits. Append only if the reply must wait."""
         plans = [create_plan(subjects=subjects, **options)]
-        batch = create_batch(plans=plans, askers=[asker], timestamp_s=timestamp_s)
+        batch = create_batch(
+            plans=plans, askers=[asker], timestamp_s=timestamp_s, bulk_flags=bytes([is_bulk])
+        )
         batch, search = receive_batch(batch)
         self.search = search
         charge = self.budgets.admit_batch(batch, search, 0)
@@ -90,6 +92,18 @@ def test_new_investigator_names_share_the_member_limit():
     outcomes = [silo.ask(GUESS, asker=f"bank-1/{index}") for index in range(6)]
     assert outcomes == [None] * 5 + [Outcome.LOOKUP_LIMIT_EXCEEDED]
     assert silo.ask(GUESS, asker="bank-2/carol") is None
+
+
+def test_bulk_lookups_leave_investigators_their_half_and_their_masked_values():
+    silo = Silo(member_lookup_limit=20)
+    outcomes = [silo.ask(GUESS, asker=f"bank-1/{index}", is_bulk=True) for index in range(11)]
+    assert outcomes == [None] * 10 + [Outcome.LOOKUP_LIMIT_EXCEEDED]
+    decisions = []
+    for is_bulk in [True] + [False] * 6:
+        assert silo.ask("account:536228174", is_bulk=is_bulk) is None
+        decisions.append(silo.search.get_field("searches_masked_values")[0])
+    assert decisions == [False] + [True] * 5 + [False]
+    assert silo.count_remaining() == 5
 
 
 def test_defaults_make_100_000_guesses_take_months_and_never_stop_a_list_of_accounts():

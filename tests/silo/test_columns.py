@@ -28,7 +28,7 @@ def test_each_name_keeps_one_row_under_its_member_while_the_table_grows(multipli
         assert list(table.get_names(rows)) == names
         members = table.get_names(table.counts["parent_row"][rows])
         assert list(members) == [name.partition("/")[0] for name in names]
-    assert len(list(table.list_accounts())) == len(expected_rows) + 30
+    assert len(list(table.list_accounts())) == len(expected_rows) + 2 * 30
 
 
 @pytest.mark.parametrize("multiplier", [1, 0x9E3779B97F4A7C1], ids=["colliding", "random"])

@@ -291,6 +291,15 @@ def test_controls_open_after_a_later_release_adds_a_field(tmp_path, monkeypatch)
     assert trust.read_controls().retention_days == 7
 
 
+async def test_boot_knows_whether_its_disk_had_the_latest_records(boot_ledger):
+    results = []
+    for disk in ("first", "first", "second", "second", "first"):
+        async with boot_ledger(disk) as ledger:
+            results.append(ledger.session.was_disk_current)
+            await retract_documents(ledger, 1)
+    assert results == [True, True, False, True, False]
+
+
 async def test_boots_with_equal_appends_checkpoint_at_different_times(boot_ledger):
     append_counts, urandom = set(), random.Random(0).randbytes
     for _ in range(4):

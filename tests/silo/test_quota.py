@@ -15,8 +15,8 @@ TOP_K = 3
 ALICE, BOB = "bank-a/alice", "bank-a/bob"
 
 
-def admit_batch(quota, timestamp_s, askers):
-    return quota.admit_batch(timestamp_s, askers, np.full(len(askers), TOP_K))
+def admit_batch(quota, timestamp_s, askers, bulk_flags=b""):
+    return quota.admit_batch(timestamp_s, askers, np.full(len(askers), TOP_K), bulk_flags)
 
 
 class SimulatedBoot:
@@ -40,8 +40,8 @@ class SimulatedBoot:
             self.ledger.extend(top_up.entries)
             self.quota.commit_top_up(top_up)
 
-    def ask(self, asker=ALICE, hit_count=TOP_K, timestamp_s=NOON_S):
-        admission = admit_batch(self.quota, timestamp_s, [asker])
+    def ask(self, asker=ALICE, hit_count=TOP_K, timestamp_s=NOON_S, is_bulk=False):
+        admission = admit_batch(self.quota, timestamp_s, [asker], bytes([is_bulk]))
         refusals = self.quota.charge_batch(admission, np.array([hit_count]))
         self.wait_count += not self.quota.is_reserved(admission)
         self.commit_top_up()
@@ -172,6 +172,64 @@ def test_invented_investigators_share_the_member_limit():
     assert boot.ask("bank-b/carol") == Outcome.CONTRIBUTED
 
 
+@pytest.mark.parametrize("restart", [None, "stop", "crash"])
+def test_bulk_queries_leave_half_of_the_member_limit_to_investigators(restart):
+    boot = SimulatedBoot(ledger := [], limit=6000, member_limit=1200)
+    bulk_count = sum(
+        TOP_K * (boot.ask(BOB, is_bulk=True) == Outcome.CONTRIBUTED) for _ in range(150)
+    )
+    if restart:
+        ledger.extend(boot.quota.close() if restart == "stop" else [])
+        boot = SimulatedBoot(ledger, limit=6000, member_limit=1200)
+    bulk_count += boot.spend_remainder(asker=BOB, is_bulk=True)
+    assert boot.ask("bank-a/new-program", is_bulk=True) == Outcome.LIMIT_EXCEEDED
+    assert boot.ask("bank-b/program", is_bulk=True) == Outcome.CONTRIBUTED
+    forfeited_share = 0.05 * (restart == "crash")
+    assert 600 * (1 - forfeited_share) <= bulk_count <= 600
+    assert 600 - 1200 * forfeited_share <= boot.spend_remainder() <= 1200 - bulk_count
+
+
+def test_investigator_has_one_limit_for_bulk_and_other_queries():
+    boot = SimulatedBoot([], limit=12)
+    admission = admit_batch(boot.quota, NOON_S, [ALICE] * 6, bytes([0, 1] * 3))
+    assert boot.quota.charge_batch(admission, np.full(6, TOP_K)).keys() == {4, 5}
+
+
+def test_refund_returns_a_bulk_charge():
+    boot = SimulatedBoot([], member_limit=12)
+    admission = admit_batch(boot.quota, NOON_S, [BOB] * 2, bytes([1, 1]))
+    assert not boot.quota.charge_batch(admission, np.full(2, TOP_K))
+    boot.quota.refund_queries(admission, [0, 1])
+    assert boot.spend_remainder(asker=BOB, is_bulk=True) == 6
+
+
+def test_periodic_reviews_keep_steady_traffic_from_causing_top_ups():
+    boot, askers = SimulatedBoot(ledger := [], limit=12_000), [ALICE] * 40 + [BOB, "bank-b/carol"]
+    for _ in range(300):
+        boot.quota.charge_batch(admit_batch(boot.quota, NOON_S, askers), np.zeros(len(askers), int))
+        assert not boot.quota.is_top_up_due
+        boot.quota.review_accounts(NOON_S, 3)
+        boot.commit_top_up()
+    assert sum(BOB in entry.accounts for entry in ledger) == 3  # One for each half of a block.
+
+
+def test_review_opens_the_next_day_before_its_first_query():
+    boot = SimulatedBoot([])
+    boot.quota.review_accounts(MIDNIGHT_S - 50, 15)
+    boot.commit_top_up()
+    assert (boot.ask(timestamp_s=MIDNIGHT_S), boot.wait_count) == (Outcome.CONTRIBUTED, 0)
+
+
+def test_boots_send_their_top_ups_after_different_queries():
+    query_counts = set()
+    for index in range(8):
+        boot = SimulatedBoot(ledger := [Reservation(b"", 0, 0, 0, {})] * index, limit=12_000)
+        while len(ledger) == index + 1:
+            boot.ask()
+        query_counts.add(boot.quota.get_usage(NOON_S)[ALICE])
+    assert len(query_counts) > 4
+
+
 def test_invented_investigators_cannot_exhaust_memory(monkeypatch):
     monkeypatch.setattr(quota_module, "MAX_INVESTIGATORS_PER_MEMBER", 10)
     boot = SimulatedBoot([])
@@ -186,7 +244,9 @@ def test_top_up_schedule_and_sizes_do_not_depend_on_hits():
         boot = SimulatedBoot(ledger := [], limit=600)
         trace = []
         for index in range(600):  # With hits, this runs past the limit.
-            boot.ask(BOB if index % 7 == 0 else ALICE, hit_count)
+            boot.ask(BOB if index % 7 == 0 else ALICE, hit_count, is_bulk=index % 3 == 0)
+            if index % 4 == 0:
+                boot.quota.review_accounts(NOON_S, 3)
             trace.append((len(ledger), boot.wait_count))
         return trace, [len(encode_entry(entry)) for entry in ledger]
 
@@ -250,6 +310,8 @@ def count_releases_under_faults(seed, limit, is_fenced=True):
                 _, admission, names = charges.pop(generator.choice(reserved))
                 released.update((admission.day_number, name) for name in names)
         elif step < 0.87:
+            if step < 0.78:
+                quota.review_accounts(MIDNIGHT_S - 40, 3)
             if (top_up := quota.create_top_up()) and (quota is boots[-1] or not is_fenced):
                 top_ups.append((quota, top_up))
                 ledger.extend(top_up.entries)

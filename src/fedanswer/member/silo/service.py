@@ -4,16 +4,15 @@ import asyncio
 import os
 import random
 import time
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from fedanswer.common.crypto.symmetric import KEY_BYTES
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.network.links import Network
 from fedanswer.common.network.session import Identity
-from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.operations import FencedError
 from fedanswer.common.tasks import sleep_until_tick
@@ -24,17 +23,20 @@ from fedanswer.member.silo.controls import Controls
 from fedanswer.member.silo.key_rotation import activate_next_keys
 from fedanswer.member.silo.ledger.controls import merge_controls
 from fedanswer.member.silo.ledger.durable import APPEND_TIMEOUT_S, DurableLedger
-from fedanswer.member.silo.ledger.entries import LogAnchor, Reservation, get_day
+from fedanswer.member.silo.ledger.entries import LogAnchor, Reservation
 from fedanswer.member.silo.ledger.retraction_groups import RetractionGroups
 from fedanswer.member.silo.ledger.retraction_replay import RetractionReplayer
 from fedanswer.member.silo.links.aggregators import AggregatorLinks
 from fedanswer.member.silo.links.connections import Connections, create_tunnel_opener
 from fedanswer.member.silo.links.roots import Roots
 from fedanswer.member.silo.links.saved_ranges import RangeKeeper
-from fedanswer.member.silo.release.budgets import Budgets
+from fedanswer.member.silo.release.bookkeeping import (
+    UPKEEP_INTERVAL_S,
+    Bookkeeper,
+    stretch_interval,
+)
 from fedanswer.member.silo.release.gate import TICK_INTERVAL_S, Gate
 from fedanswer.member.silo.release.inline_budget import InlineBudget
-from fedanswer.member.silo.release.log import read_last_records
 from fedanswer.member.silo.release.releasing import Releaser
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory
@@ -42,16 +44,10 @@ from fedanswer.member.silo.standby.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.storage.collection import Collection
 
-MAINTENANCE_INTERVAL_S = 3.0
-# Every silo's upkeep reaches every store, so a larger roster stretches and staggers it.
-MAX_UNSTRETCHED_MEMBERS = 600
 LEASE_INTERVAL_COUNT = 4  # A lease lasts this many maintenance intervals.
 LEASE_RETRY_DELAY_S = 0.1
 CONTROLS_POLL_INTERVAL_S = 1.0
 SCRUB_INTERVAL_S = 6 * 3600.0
-TOP_UP_RETRY_DELAY_S = 1.0
-NEW_ACCOUNT_INTERVAL_S = 3.0
-MAX_NEW_ACCOUNT_LAG_S = 30.0
 TRUST_RETRY_DELAY_S = 5.0
 FINAL_APPEND_TIMEOUT_S = 2.0
 LOCAL_APPEND_TIMEOUT_S = 0.1
@@ -70,15 +66,12 @@ class Silo:
         self.imports = ImportTracker(collection)
         self.recovered = asyncio.Event()
         self.is_stopping = False
-        self.top_up_error = ""  # Of the pending top-up's latest attempt.
-        self._top_up_due = asyncio.Event()
-        self._accounts_added = asyncio.Event()
+        self._stretch_interval = partial(stretch_interval, chain)
         self._trust_changed = asyncio.Event()
         self.trust = TrustDirectory(config.trust_directory)
         copy = CopyDirectory(config.get_release_copy_directory(), identity.keys)
         required_directories = config.release_log_directory, config.trust_directory
         self.release_log = CopiedLog(config.release_log_directory, copy, required_directories)
-        self._stored_anchors: set[LogAnchor] = set()
         self._controls_lock = asyncio.Lock()
         self._controls = Controls()  # Those in effect, which outlast the loss of their file.
         self._controls_changed = asyncio.Event()
@@ -91,15 +84,17 @@ class Silo:
         self._retraction_groups = RetractionGroups(self.ledger, collection)
         self._replayer = RetractionReplayer(self.ledger, collection)
         self.gate = Gate(chain, config.get_lowest_limit(), time.monotonic(), config.member)
+        self.bookkeeper = Bookkeeper(config, chain, self.ledger, self.release_log)
         self.releaser = Releaser(
             collection,
             self.release_log,
             self.gate,
             InlineBudget(is_enabled=True),
             config.max_queued_batches,
-            self._review_quota,
+            self.bookkeeper.review_budgets,
         )
         self._range_keeper = RangeKeeper(self.trust, lambda: len(chain.current.members))
+        self.bookkeeper.handle_top_up = self.releaser.resume_reserved_jobs
         roots = Roots(self._stretch_interval)
         self.aggregators = AggregatorLinks(
             identity, self.releaser, roots, self._range_keeper, self._trust_changed.set
@@ -125,7 +120,6 @@ class Silo:
             self._store_control_changes(),
             self._renew_lease(),
             self._recover_and_top_up(),
-            self._record_new_accounts(),
             self._store_trust_changes(),
             self._range_keeper.store_forever(),
             # A superseded silo gets no batches, so no append would tell it to exit.
@@ -152,6 +146,7 @@ class Silo:
         self.store.close()
         self._network.close()
         self.release_log.close()
+        self.bookkeeper.close()
         self.ledger.close()
 
     async def retract_documents(self, document_ids: list[str]) -> list[str]:
@@ -244,9 +239,10 @@ class Silo:
     async def _renew_lease(self) -> None:
         """A silo that the stores do not hear may be superseded, and cannot anchor its log."""
         await self.recovered.wait()
+        await asyncio.sleep(self._draw_phase_s())
         while True:
             started_at_s = time.monotonic()
-            interval_s = self._stretch_interval(MAINTENANCE_INTERVAL_S)
+            interval_s = self._stretch_interval(UPKEEP_INTERVAL_S)
             try:
                 await self.ledger.confirm_fence(interval_s)
             except RefusalError:
@@ -258,7 +254,7 @@ class Silo:
             await asyncio.sleep(interval_s)
 
     def _extend_lease(self, confirmed_at_s: float) -> None:
-        duration_s = LEASE_INTERVAL_COUNT * self._stretch_interval(MAINTENANCE_INTERVAL_S)
+        duration_s = LEASE_INTERVAL_COUNT * self._stretch_interval(UPKEEP_INTERVAL_S)
         self.gate.lease_end_s = confirmed_at_s + duration_s
 
     def _apply_controls(self) -> None:
@@ -286,70 +282,22 @@ class Silo:
         state = await self.ledger.read_history()
         self.release_log.skip_anchored_files(state.get_entries(LogAnchor))
         await asyncio.to_thread(self.imports.load_ledger, state, boot.counter)
-        self.releaser.quota = Budgets(
-            boot.key,
-            state.get_entries(Reservation),
-            investigator_limit=self.config.daily_limit,
-            member_limit=self.config.get_member_limit(),
-            chain=self.identity.chain,
-            now_s=time.time(),
-        )
+        reservations = state.get_entries(Reservation)
         del state  # It holds every import.
-        await asyncio.to_thread(self._restore_last_askers)
+        self.releaser.quota = await asyncio.to_thread(
+            self.bookkeeper.open_budgets, boot, reservations
+        )
         with suppress(RefusalError):  # An upgrade's baseline. `record_imports` tries again.
             await self._import_journal.append_pending_entries()
-        await self._commit_top_up()
+        await self.bookkeeper.append_top_up()
         with suppress(RefusalError):  # The append continues in the background.
             await self.reload_controls()
         self._extend_lease(time.monotonic())
         self.recovered.set()
         self.review_gate()
-        self.aggregators.announce_boot(boot)
+        self.aggregators.announce_boot(boot, self.bookkeeper.needs_askers)
         log_event("ledger_recovered", boot=boot.counter, has_all_imports=self.imports.is_complete)
-        while await self._top_up_due.wait():
-            self._top_up_due.clear()
-            await self._commit_top_up()
-
-    def _restore_last_askers(self) -> None:
-        """A crash can precede the append of new names, but never their release records."""
-        askers_by_day = defaultdict[int, set[str]](set)
-        max_lag_s = self._stretch_interval(MAX_NEW_ACCOUNT_LAG_S)
-        for record in read_last_records(self.config.release_log_directory, max_lag_s):
-            askers_by_day[get_day(record.timestamp_s)].update(record.askers)
-        for day, askers in askers_by_day.items():
-            self.releaser.quota.add_askers(day * SECONDS_PER_DAY, askers)
-
-    async def _commit_top_up(self) -> None:
-        top_up = self.releaser.quota.create_top_up()
-        while top_up:
-            try:
-                await self.ledger.append_entries(top_up.entries)
-            except RefusalError as error:
-                log_error("top_up_delayed", error)
-                self.top_up_error = error.message.partition(";")[0]  # Without a command's remedy.
-                await asyncio.sleep(TOP_UP_RETRY_DELAY_S)
-            else:
-                self.top_up_error = ""
-                self.releaser.quota.commit_top_up(top_up)
-                self.releaser.resume_reserved_jobs()
-                return
-
-    def _review_quota(self) -> None:
-        if self.releaser.quota.is_top_up_due:
-            self._top_up_due.set()
-        if self.releaser.quota.has_new_accounts:
-            self._accounts_added.set()
-
-    async def _record_new_accounts(self) -> None:
-        """Append new names, at most once per NEW_ACCOUNT_INTERVAL_S."""
-        while await self._accounts_added.wait():
-            await asyncio.sleep(self._draw_stagger_s(NEW_ACCOUNT_INTERVAL_S))
-            self._accounts_added.clear()
-            next_append_s = time.monotonic() + self._stretch_interval(NEW_ACCOUNT_INTERVAL_S)
-            with suppress(RefusalError):
-                entries = self.releaser.quota.pop_new_accounts()
-                await self.ledger.append_entries(entries, NEW_ACCOUNT_INTERVAL_S)
-            await asyncio.sleep(next_append_s - time.monotonic())
+        await self.bookkeeper.append_forever()
 
     def _handle_policy_change(self) -> None:
         log_event("policy_updated", policy_version=self.identity.chain.version)
@@ -372,10 +320,10 @@ class Silo:
                 await asyncio.sleep(TRUST_RETRY_DELAY_S)
 
     async def _repeat_task(
-        self, run_task: Callable[[], Awaitable[None]], interval_s: float = MAINTENANCE_INTERVAL_S
+        self, run_task: Callable[[], Awaitable[None]], interval_s: float = UPKEEP_INTERVAL_S
     ) -> None:
         await self.recovered.wait()
-        await asyncio.sleep(MAINTENANCE_INTERVAL_S + self._draw_stagger_s(MAINTENANCE_INTERVAL_S))
+        await asyncio.sleep(UPKEEP_INTERVAL_S + self._draw_phase_s())
         while True:
             try:
                 await run_task()
@@ -383,24 +331,16 @@ class Silo:
                 raise
             except (FedanswerError, OSError) as error:
                 log_error("maintenance_failed", error, task=run_task.__name__)
-            await asyncio.sleep(max(interval_s, self._stretch_interval(MAINTENANCE_INTERVAL_S)))
+            await asyncio.sleep(max(interval_s, self._stretch_interval(UPKEEP_INTERVAL_S)))
 
-    def _stretch_interval(self, interval_s: float) -> float:
-        member_count = len(self.identity.chain.current.members)
-        return interval_s * max(1, member_count / MAX_UNSTRETCHED_MEMBERS)
-
-    def _draw_stagger_s(self, interval_s: float) -> float:
-        """Return a random delay, because one question or one cold start wakes all silos at once."""
-        return random.uniform(0, self._stretch_interval(interval_s) - interval_s)
+    def _draw_phase_s(self) -> float:
+        """Return a random delay, because many silos can start at once."""
+        return random.uniform(0, self._stretch_interval(UPKEEP_INTERVAL_S) - UPKEEP_INTERVAL_S)
 
     async def _maintain_release_log(self) -> None:
-        """Anchor new records, and find out whether a log that failed can be written again."""
+        """Hash an earlier file, and find out whether a log that failed can be written again."""
         if self.release_log.has_earlier_files:
             await asyncio.to_thread(self.release_log.anchor_earlier_file)
-        anchors = self.release_log.get_anchors()
-        if anchors != self._stored_anchors:
-            await self.ledger.append_entries(anchors - self._stored_anchors)
-            self._stored_anchors = anchors
         if self.release_log.write_error:
             await asyncio.to_thread(self.release_log.append_records, [])
 
@@ -415,16 +355,6 @@ class Silo:
         self.is_stopping = True
         self.review_gate()
         await self.releaser.close()
-        if hasattr(self.releaser, "quota"):
-            timeout_s = (
-                FINAL_APPEND_TIMEOUT_S
-                if self.store.is_majority_connected
-                else LOCAL_APPEND_TIMEOUT_S
-            )
-            anchors = self.release_log.get_anchors() - self._stored_anchors
-            try:
-                await self.ledger.append_entries(
-                    [*anchors, *self.releaser.quota.close()], timeout_s
-                )
-            except RefusalError as error:  # The next boot uploads the local copy.
-                log_error("final_counts_not_replicated", error)
+        is_connected = self.store.is_majority_connected
+        timeout_s = FINAL_APPEND_TIMEOUT_S if is_connected else LOCAL_APPEND_TIMEOUT_S
+        await self.bookkeeper.append_final_counts(timeout_s)

@@ -5,6 +5,7 @@ silo merges them with those in its ledger, which a standby shares.
 """
 
 import copy
+import os
 import threading
 import zlib
 from collections.abc import Iterator
@@ -25,6 +26,9 @@ from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.streams import FIRST_KEY, RecordKey, get_ledger_boot
 from fedanswer.member.silo.controls import Controls
+
+# A disk writes one sector atomically. Overwriting it needs no commit of the file system's journal.
+MARK_BYTES = 512
 
 
 class _LedgerMark(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -60,9 +64,18 @@ def _read_checked_file(path: Path, file_type: type[FileType]) -> FileType | None
     raise FedanswerError("corrupt_trust_file", f"{cause}. {remedy}")
 
 
-def _write_checked_file(path: Path, value: _LedgerMark | Controls, format_version: int) -> None:
+def _add_checksum(value: _LedgerMark | Controls, format_version: int) -> dict[str, object]:
     content = msgspec.to_builtins(value) | {"format_version": format_version}
-    write_json(path, content | {"checksum": _compute_checksum(content)})
+    return content | {"checksum": _compute_checksum(content)}  # type: ignore[no-any-return]
+
+
+def _write_mark_file(path: Path, mark: RecordKey) -> None:
+    content = msgspec.json.encode(_add_checksum(_LedgerMark(end=mark), 2)).ljust(MARK_BYTES)
+    with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        if os.fstat(file.fileno()).st_size == len(content) == MARK_BYTES:
+            os.pwrite(file.fileno(), content, 0)
+            return os.fdatasync(file)
+    return write_file(path, content)
 
 
 class TrustDirectory:
@@ -118,7 +131,7 @@ class TrustDirectory:
             stored_controls = copy.deepcopy(controls)
             yield controls
             if controls.checksum is None or controls != stored_controls:
-                _write_checked_file(self._controls_path, controls, Controls().format_version)
+                write_json(self._controls_path, _add_checksum(controls, Controls().format_version))
 
     def set_control(self, name: str, is_set: bool) -> None:
         with self.edit_controls() as controls:
@@ -152,7 +165,7 @@ class TrustDirectory:
             self._requested_mark = max(self._requested_mark, mark)
         with self._lock_files():
             if (self.read_mark() or FIRST_KEY) < mark:
-                _write_checked_file(self._mark_path, _LedgerMark(end=self._requested_mark), 2)
+                _write_mark_file(self._mark_path, self._requested_mark)
 
     @property
     def has_store_loss(self) -> bool:

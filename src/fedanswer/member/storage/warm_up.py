@@ -75,8 +75,8 @@ def _load_admission_kernels() -> None:
     are_columns_ascii(askers, askers, 0)
     add_call_ids(np.zeros(1, CALL_TABLE_DTYPE), b"", 1, 1)
     flags = np.zeros(0, np.uint8)
-    find_accounts(accounts, slots, np.zeros(0, np.uint8), 1, askers, counts, counts, flags)
-    charge_accounts(accounts, counts, counts, counts, counts, flags)
+    find_accounts(accounts, slots, np.zeros(0, np.uint8), 1, askers, counts, counts, b"", flags)
+    charge_accounts(accounts, counts, counts, counts, counts, b"", flags)
 
 
 _GROUPS = {

@@ -1,6 +1,7 @@
 """Finds, checks and charges a whole batch in one day's accounts (`member.silo.quota`).
 
 `rows` has the account of each query's investigator. `flags` gets EXHAUSTED and DUE for each query.
+`bulk_flags` is that of the batch.
 """
 
 import numpy as np
@@ -12,8 +13,11 @@ from fedanswer.member.index.kernels.layout import ABSENT, Array, Struct
 from fedanswer.member.index.kernels.strings import SLASH, locate_string, open_array
 
 # The first rows are the initial values of each kind of account. A member's investigators beyond its
-# `free_count` share the account `MEMBER/`, which refuses everything.
-INVESTIGATOR_TEMPLATE, MEMBER_TEMPLATE, OVERFLOW_TEMPLATE, TEMPLATE_COUNT = range(4)
+# `free_count` share the account `MEMBER/`, which refuses everything. The row after a member's is
+# its account `MEMBER*`, which bulk queries charge too.
+INVESTIGATOR_TEMPLATE, MEMBER_TEMPLATE, BULK_TEMPLATE, OVERFLOW_TEMPLATE, TEMPLATE_COUNT = range(5)
+BULK_SUFFIX = "*"
+_BULK_SUFFIX_BYTE = ord(BULK_SUFFIX)
 EXHAUSTED, DUE = 1, 2
 
 ACCOUNT_DTYPE = np.dtype(
@@ -28,6 +32,7 @@ ACCOUNT_DTYPE = np.dtype(
         ("due_count", "i8"),  # The `planned_count` at which a top-up is sent.
         ("covered_count", "i8"),
         ("block", "i8"),
+        ("reviewed_count", "i8"),  # The `planned_count` at the last periodic review.
         ("allowance", "i8"),  # The limit, less the reservations of earlier boots.
         ("inherited_count", "i8"),  # What those certainly charged.
         ("free_count", "i8"),  # Of a member's investigator accounts.
@@ -38,15 +43,39 @@ Table = tuple[Array, Array, Array]  # The accounts, their hash table, and the by
 
 
 @subroutine
-def _is_exhausted(accounts: Array, row: int, max_count: int) -> bool:
-    member = accounts[accounts[row].parent_row]
-    return bool(max_count > max(min(accounts[row].remaining_count, member.remaining_count), 0))
+def _is_bulk(bulk_flags: bytes, index: int) -> bool:
+    return bool(len(bulk_flags) > 0 and bulk_flags[index] != 0)
 
 
 @subroutine
-def _keeps_half(account: Struct, count: int) -> bool:
-    """Return whether more than half of the limit remains before the last of `count` is charged."""
-    return bool(2 * (account.remaining_count - count + 1) > account.limit)
+def _is_exhausted(accounts: Array, row: int, max_count: int, is_bulk: bool) -> bool:
+    parent_row = accounts[row].parent_row
+    remaining_count = min(accounts[row].remaining_count, accounts[parent_row].remaining_count)
+    remaining_count = min(remaining_count, accounts[parent_row + is_bulk].remaining_count)
+    return bool(max_count > max(remaining_count, 0))
+
+
+@subroutine
+def _keeps_half(accounts: Array, row: int, count: int, is_bulk: bool) -> bool:
+    """Return whether over half of each limit remains before the last of `count` is charged.
+
+    What bulk queries have spent lowers the member's limit, so that it affects no investigator more.
+    """
+    account = accounts[row]
+    member, bulk = accounts[account.parent_row], accounts[account.parent_row + 1]
+    bulk_count = bulk.inherited_count + bulk.allowance - bulk.remaining_count
+    return bool(
+        2 * (account.remaining_count - count + 1) > account.limit
+        and 2 * (member.remaining_count - count + 1) > member.limit - bulk_count
+        and (not is_bulk or 2 * (bulk.remaining_count - count + 1) > bulk.limit)
+    )
+
+
+@subroutine
+def _charge_account(account: Struct, count: int, max_count: int) -> int:
+    account.remaining_count -= count
+    account.planned_count += max_count
+    return int(DUE * (max_count > 0 and account.planned_count >= account.due_count))
 
 
 @subroutine
@@ -98,6 +127,20 @@ def _open_account(
 
 
 @subroutine
+def _add_bulk_account(table: Table, row: int) -> None:
+    """Create it in `row`, after its member. Only that position finds it."""
+    accounts, _, names = table
+    accounts[row] = accounts[BULK_TEMPLATE]
+    account, member = accounts[row], accounts[row - 1]
+    size = member.name_stop - member.name_start
+    account.key, account.parent_row = ~member.key, row - 1
+    account.name_start, account.name_stop = member.name_stop, member.name_stop + size + 1
+    for index in range(size):
+        names[account.name_start + index] = names[member.name_start + index]
+    names[account.name_start + size] = _BULK_SUFFIX_BYTE
+
+
+@subroutine
 def _add_account(
     table: Table, row_count: int, content: bytes, start: int, stop: int
 ) -> tuple[int, int]:
@@ -106,7 +149,9 @@ def _add_account(
     while slash < stop and content[slash] != SLASH:
         slash += 1
     parent_row = _open_account(table, row_count, content, (start, slash), MEMBER_TEMPLATE)
-    row_count = max(row_count, parent_row + 1)
+    if parent_row == row_count:
+        _add_bulk_account(table, row_count + 1)
+        row_count += 2
     if slash == stop:
         return parent_row, row_count
     if accounts[parent_row].free_count and slash + 1 < stop:
@@ -127,6 +172,7 @@ def find_accounts(
     askers: bytes,
     rows: Array,
     max_counts: Array,
+    bulk_flags: bytes,
     flags: Array,
 ) -> tuple[int, int, int]:
     """Fill `rows` for a MessagePack array of names, and create the missing accounts.
@@ -150,7 +196,8 @@ def find_accounts(
         if rows[index] == ABSENT:
             rows[index], row_count = _add_account(table, row_count, askers, start, stop)
     for index in range(len(max_counts)):
-        flags[index] = EXHAUSTED * _is_exhausted(accounts, rows[index], max_counts[index])
+        is_bulk = _is_bulk(bulk_flags, index)
+        flags[index] = EXHAUSTED * _is_exhausted(accounts, rows[index], max_counts[index], is_bulk)
         exhausted |= flags[index]
     return row_count, accounts[row_count - 1].name_stop, exhausted
 
@@ -162,28 +209,29 @@ def charge_accounts(
     max_counts: Array,
     counts: Array,
     optional_counts: Array,
+    bulk_flags: bytes,
     flags: Array,
 ) -> int:
     """Charge `counts` in order, and return the union of `flags`. DUE makes a top-up due.
 
     `optional_counts` may be empty. Each is added to its query's `counts` and `max_counts` if over
-    half of both limits remains. Counts that are not charged become zero.
+    half of each limit remains. Counts that are not charged become zero.
     """
     union = 0
     for index in range(len(rows)):
-        account = accounts[rows[index]]
-        member = accounts[account.parent_row]
+        row, is_bulk = rows[index], _is_bulk(bulk_flags, index)
         if len(optional_counts) and optional_counts[index]:
             total = max_counts[index] + optional_counts[index]
-            optional_counts[index] *= _keeps_half(account, total) and _keeps_half(member, total)
+            optional_counts[index] *= _keeps_half(accounts, row, total, is_bulk)
             counts[index] += optional_counts[index]
             max_counts[index] += optional_counts[index]
-        flags[index] = EXHAUSTED * _is_exhausted(accounts, rows[index], max_counts[index])
+        flags[index] = EXHAUSTED * _is_exhausted(accounts, row, max_counts[index], is_bulk)
         if flags[index]:
             counts[index] = 0
-        for level in (account, member):
-            level.remaining_count -= counts[index]
-            level.planned_count += max_counts[index]
-            flags[index] |= DUE * (max_counts[index] > 0 and level.planned_count >= level.due_count)
+        count, max_count, parent_row = counts[index], max_counts[index], accounts[row].parent_row
+        flags[index] |= _charge_account(accounts[row], count, max_count)
+        flags[index] |= _charge_account(accounts[parent_row], count, max_count)
+        if is_bulk:
+            flags[index] |= _charge_account(accounts[parent_row + 1], count, max_count)
         union |= flags[index]
     return union

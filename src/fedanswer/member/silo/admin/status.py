@@ -136,7 +136,7 @@ def _find_serving_blocker(silo: Silo) -> Blocker | None:
     if not abs(difference_s := silo.aggregators.get_clock_difference_s()) <= MAX_CLOCK_DIFFERENCE_S:
         need = f"a clock within {MAX_CLOCK_DIFFERENCE_S} s of the service's ({difference_s=:.0f})"
         return Blocker("paused", "clock", need)
-    if error := silo.top_up_error:
+    if error := silo.bookkeeper.top_up_error:
         return Blocker("recovering", "ledger", f"a ledger that it can append to ({error})")
     if silo.releaser.quota.is_forfeited(now_s):
         need = "00:00 UTC or a higher daily_limit, because crashes have forfeited today's"

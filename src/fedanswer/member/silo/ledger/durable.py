@@ -12,6 +12,7 @@ from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.replication.client import StoreClient
+from fedanswer.common.replication.messages import Vector
 from fedanswer.common.replication.operations import FencedError, Operation
 from fedanswer.member.silo.ledger.entries import (
     RETAINED_DAY_COUNT,
@@ -65,6 +66,7 @@ class DurableLedger:
         self._store = store
         self._executor = ThreadPoolExecutor(DISK_THREAD_COUNT, "ledger")
         self._progressed = asyncio.Event()
+        self._confirmed_vector: Vector = ()  # Of the latest `confirm_fence`.
         self._appends: set[asyncio.Task[None]] = set()
 
     async def recover_state(self, started_at_s: float = 0) -> Boot:
@@ -112,17 +114,19 @@ class DurableLedger:
     async def confirm_fence(self, timeout_s: float) -> None:
         """Return once a majority of stores has shown that no later boot has taken over."""
         writer = self._store.writer
-        await self._store.run_operation(writer.create_fence_read(), time.monotonic() + timeout_s)
+        read = writer.create_fence_read()
+        await self._store.run_operation(read, time.monotonic() + timeout_s)
+        self._confirmed_vector = read.vector
         if (fence := max(writer.fences.values())) > writer.boot:
             raise FencedError(fence)
 
     async def maintain_copies(self) -> None:
-        """Check the fence, and repair the stores or write a checkpoint if either is due."""
+        """Repair the stores or write a checkpoint, if either is due."""
         session = self.session
         counts = session.checkpoint_count, session.repair_count
         session.state.discard_old_reservations(get_day(time.time()), RETAINED_DAY_COUNT)
         try:
-            await self._run_steps(session.maintain_ledger())
+            await self._run_steps(session.maintain_ledger(self._confirmed_vector))
         except IncompleteLedgerError as error:
             return self._report_incomplete(error)
         self.incomplete_cause = ""

@@ -36,6 +36,11 @@ def get_day(timestamp_s: float) -> int:
     return int(timestamp_s // SECONDS_PER_DAY)
 
 
+def get_bulk_share(member_count: int) -> int:
+    """Return how much of a member's limit, or of its block, bulk queries can use."""
+    return member_count // 2
+
+
 class AccountRecord(NamedTuple):
     """One account in one boot on one day. The greatest `sequence` wins."""
 
@@ -50,9 +55,10 @@ _LARGEST_RECORD = AccountRecord(MAX_INTEGER, MAX_INTEGER, MAX_INTEGER)
 class Reservation(msgspec.Struct, array_like=True, tag=1):
     """Upper bounds on what the boot `boot_key` charges to `budget` on `day`.
 
-    An account is MEMBER/INVESTIGATOR or MEMBER. One that no entry of the boot lists has its opening
-    block. A clean stop lists the exact counts of all `final_account_count` accounts, possibly in
-    several entries, and all other accounts then have nothing reserved.
+    An account is MEMBER/INVESTIGATOR, MEMBER, or MEMBER* for its bulk queries. One that no entry of
+    the boot lists has its opening block. A clean stop lists the exact counts of all
+    `final_account_count` accounts, possibly in several entries, and all other accounts then have
+    nothing reserved.
     """
 
     boot_key: bytes
@@ -69,6 +75,8 @@ class Reservation(msgspec.Struct, array_like=True, tag=1):
     def get_default_record(self, account: str) -> AccountRecord:
         """Return the record that `account` has if `accounts` does not list it."""
         block = self.investigator_block if "/" in account else self.member_block
+        if "/" not in account and account.endswith("*"):
+            block = get_bulk_share(block)
         return AccountRecord(0, 0, 0 if len(self.accounts) == self.final_account_count else block)
 
 

@@ -129,6 +129,7 @@ class LedgerSession:
         self.checkpoint_count = 0
         self.repair_count = 0
         self.is_loss_accepted = False
+        self.was_disk_current = False  # At the boot, it had every record that the stores had.
         self._writer = self._segment_writer = writer
         self._confirmed_index = FIRST_HEAD_INDEX  # A majority holds this boot's head up to here.
         self._key = key
@@ -155,13 +156,15 @@ class LedgerSession:
         mark = yield DiskCall(self._disk.read_mark)
         for key, payload in (yield DiskCall(self._disk.read_log)):
             self._replay.apply_record(key, self._codec.decode_entry(payload))
-        if self._writer.boot != NO_BOOT:
+        local_ends = dict(self._replay.end_indexes)
+        if not (is_first_attempt := self._writer.boot == NO_BOOT):
             stored = yield from self._read_head()
         else:
             try:
                 stored = yield from self._start_boot(mark, unix_time_s)
             except FencedError:  # A dead predecessor's fence may have reached only a minority.
                 stored = yield from self._start_boot(mark, unix_time_s)
+        self.was_disk_current = is_first_attempt and local_ends == self._replay.end_indexes
         if not self._replay.has_reached(mark):
             self._report_loss("the stores and data_directory are older than the high-water mark")
         listing = yield from self._list_records()
@@ -191,12 +194,16 @@ class LedgerSession:
         mark = RecordKey(self._writer.stream, self._confirmed_index)
         yield DiskCall(partial(self._disk.write_mark, mark))
 
-    def maintain_ledger(self) -> Steps[None]:
-        """Check the fence, refill stores that lost records, and replace a head that has doubled."""
-        fence_read = yield from self._run_operation(self._writer.create_fence_read())
+    def maintain_ledger(self, vector: Vector = ()) -> Steps[None]:
+        """Refill stores that lost records, and replace a head that has doubled.
+
+        `vector` is that of a recent fence read. Without one, this reads and checks the fence.
+        """
+        if not vector:
+            vector = (yield from self._run_operation(self._writer.create_fence_read())).vector
         if (fence := max(self._writer.fences.values())) > self._writer.boot:
             raise FencedError(fence)
-        if fence_read.vector != self._audited_vector:  # A store has restarted.
+        if vector != self._audited_vector:  # A store has restarted.
             yield from self._repair_stores()
         if self._head_bytes > self._threshold_factor * max(
             2 * self._checkpoint_bytes, MIN_CHECKPOINT_BYTES

@@ -45,6 +45,7 @@ class AggregatorLinks:
         self.roots = roots
         self.revocations = RevocationSet()
         self.boot: Boot | None = None
+        self._needs_askers: Callable[[], bool] = bool
         self._identity = identity
         self._releaser = releaser
         self._range_keeper = range_keeper
@@ -57,9 +58,9 @@ class AggregatorLinks:
             lambda: self.revocations.discard_replaced_keys(identity.chain)
         )
 
-    def announce_boot(self, boot: Boot) -> None:
+    def announce_boot(self, boot: Boot, needs_askers: Callable[[], bool] = bool) -> None:
         """Call this once the ledger's vetoes and revocations are in effect."""
-        self.boot = boot
+        self.boot, self._needs_askers = boot, needs_askers
         for link in self.roots.by_link:
             self._send_hello(link)
         self._repeat_share_releases()
@@ -141,8 +142,9 @@ class AggregatorLinks:
         self._releaser.record_duration("arrival", age_s - previous_s)
 
     def _send_hello(self, link: Link) -> None:
-        has_crashed = bool(self.boot and self._releaser.quota.has_crashed(time.time()))
-        hello = SiloHello(self.boot, list(self.revocations.signed_revocations), has_crashed)
+        hello = SiloHello(
+            self.boot, list(self.revocations.signed_revocations), self._needs_askers()
+        )
         link.send(FanoutKind.SILO_HELLO, encode_message(hello))
 
     def _repeat_share_releases(self) -> None:

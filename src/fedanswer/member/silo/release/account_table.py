@@ -29,21 +29,23 @@ class AccountTable:
         self._slots, self._names = create_slots(0), np.empty(0, np.uint8)
         self.flags = np.zeros(MAX_SILO_BATCH_QUERIES, np.uint8)  # From the latest kernel call.
 
-    def find_rows(self, encoded_names: bytes, count: int, max_counts: Array) -> tuple[Array, int]:
+    def find_rows(
+        self, encoded_names: bytes, count: int, max_counts: Array, bulk_flags: bytes = b""
+    ) -> tuple[Array, int]:
         """Return the rows of a MessagePack array of `count` names, and whether any is exhausted.
 
         `max_counts` may be empty.
         """
-        # Each name can also add its member.
-        if (row_count := self.row_count + 2 * count) > len(self.counts):
+        # Each name can also add the two accounts of its member.
+        if (row_count := self.row_count + 3 * count) > len(self.counts):
             self.counts = _grow(self.counts, row_count)
             self._slots = create_slots(len(self.counts))
             fill_slots(self.counts["key"][: self.row_count].astype(np.uint64), self._slots)
-        if (name_size := self._name_size + 2 * len(encoded_names)) > len(self._names):
+        if (name_size := self._name_size + 3 * len(encoded_names)) > len(self._names):
             self._names = _grow(self._names, name_size)
         rows, table = np.empty(count, np.int64), (self.counts, self._slots, self._names)
         self.row_count, self._name_size, exhausted = find_accounts(
-            *table, self.row_count, encoded_names, rows, max_counts, self.flags
+            *table, self.row_count, encoded_names, rows, max_counts, bulk_flags, self.flags
         )
         return rows, exhausted
 

@@ -67,9 +67,12 @@ class Budgets:
     def is_top_up_due(self) -> bool:
         return self._passages.is_top_up_due or self._lookups.is_top_up_due
 
-    @property
-    def has_new_accounts(self) -> bool:
-        return self._passages.has_new_accounts
+    def review_accounts(self, now_s: float, interval_s: float) -> None:
+        """Apply `Quota.review_accounts` to both budgets."""
+        with self._lock:
+            self._review_lookup_limits(now_s)
+        for quota in (self._passages, self._lookups):
+            quota.review_accounts(now_s, interval_s)
 
     def is_forfeited(self, now_s: float) -> bool:
         return self._passages.is_forfeited(now_s, self._chain.current.top_k)
@@ -95,7 +98,9 @@ class Budgets:
             self._recent_calls.add_attempts(charge)
             for index in charge.repeat_indexes:
                 max_counts[index] = lookup_counts[index] = shape_counts[index] = 0
-            passages = self._passages.admit_batch(batch.timestamp_s, batch.askers, max_counts)
+            passages = self._passages.admit_batch(
+                batch.timestamp_s, batch.askers, max_counts, batch.bulk_flags
+            )
             if passages is None:
                 return None
             charge.admissions = [(self._passages, passages)]
@@ -167,7 +172,10 @@ class Budgets:
         """Charge `counts` and the shape counts that fit. Return False if the day is not open."""
         for index in charge.refusals:
             counts[index] = charge.shape_counts[index] = 0
-        admission = self._lookups.admit_batch(charge.batch.timestamp_s, charge.batch.askers, counts)
+        batch = charge.batch
+        admission = self._lookups.admit_batch(
+            batch.timestamp_s, batch.askers, counts, batch.bulk_flags
+        )
         if admission is None:
             return False
         for index in admission.refusals:  # They must not make a top-up due.
@@ -190,12 +198,13 @@ class Budgets:
         payment, askers = Payment([], 0, result, monotonic_s), [charge.askers[index]]
         lookup_count = search.get_field("lookup_counts")[index] + charge.shape_counts[index]
         max_count = search.get_field("max_finding_counts")[index]
+        bulk_flags = batch.bulk_flags[index : index + 1]
         for quota, counts, renamed_refusals in (
             (self._lookups, (lookup_count, lookup_count), _LOOKUP_REFUSALS),
             (self._passages, (max_count, search.get_field("finding_counts")[index]), {}),
         ):
             columns = np.array(counts, np.int64)
-            admission = quota.admit_batch(batch.timestamp_s, askers, columns[:1])
+            admission = quota.admit_batch(batch.timestamp_s, askers, columns[:1], bulk_flags)
             refusals = quota.charge_batch(admission, columns[1:]) if admission else {}
             if admission is None or refusals:
                 payment.remove_attempt()

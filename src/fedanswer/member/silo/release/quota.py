@@ -9,19 +9,28 @@ A batch is admitted before its search and charged after it. Each account counts 
 A top-up reserves what is charged plus one block, which bounds the charges of all plans up to
 `covered_count`. That count never falls. So every later top-up, committed or not, also bounds what
 left under an earlier one, and a successor uses the last that it sees.
+
+All silos see the same queries, so a top-up that a batch causes reaches the stores in a wave. A
+periodic review therefore adds the accounts that will soon be due to an append that is sent anyway,
+and each boot's accounts become due at its own share of a block (journal/ledger-traffic.md).
 """
 
+import math
 import threading
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
+from random import Random
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.member.index.kernels.accounts import (
+    BULK_SUFFIX,
+    BULK_TEMPLATE,
     DUE,
     EXHAUSTED,
     INVESTIGATOR_TEMPLATE,
@@ -35,6 +44,7 @@ from fedanswer.member.silo.ledger.entries import (
     AccountRecord,
     Budget,
     Reservation,
+    get_bulk_share,
     get_day,
 )
 from fedanswer.member.silo.release.account_table import NO_COUNTS, AccountTable
@@ -43,6 +53,7 @@ BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
 # After n crashes in a day, a block is (c / (c + n))^2 of its size. Any number forfeit under 43%.
 BLOCK_DECAY_CRASHES = 8
 NEXT_DAY_LEAD_S = 30
+DUE_SHARES = 0.55, 0.75  # Of a block.
 MAX_INVESTIGATORS_PER_MEMBER = 50_000  # Per day. It bounds the memory that one member can claim.
 
 _MAX_LIMIT = 2**60  # No count reaches it, and twice as much fits an int64.
@@ -51,8 +62,9 @@ _MAX_LIMIT = 2**60  # No count reaches it, and twice as much fits an int64.
 class _Day(AccountTable):
     """The accounts of one day."""
 
-    def __init__(self) -> None:
+    def __init__(self, due_share: float) -> None:
         super().__init__()
+        self.due_share = due_share
         self.history: list[Reservation] = []  # Of earlier boots.
         self.overstated_rows: set[int] = set()  # The ledger may hold a refunded charge.
         self.unnamed_row = self.row_count  # The ledger has the names of all before it.
@@ -76,8 +88,15 @@ class _Day(AccountTable):
         self._inherit_records(row, [entry.get_default_record(name) for entry in self.history])
 
     def restore_accounts(self) -> None:
-        """Create the accounts that `history` lists, which differ from their templates."""
-        names = sorted(set[str]().union(*(entry.accounts for entry in self.history)))
+        """Create the accounts that differ from their templates in `history`."""
+        names = sorted(
+            {
+                name if "/" in name else name.removesuffix(BULK_SUFFIX)
+                for entry in self.history
+                for name, record in entry.accounts.items()
+                if record[1:] != entry.get_default_record(name)[1:]
+            }
+        )
         self.find_rows(encode_message(names), len(names), NO_COUNTS)
         for row, name in self.list_accounts():
             self._inherit_records(row, [entry.get_record(name) for entry in self.history])
@@ -91,12 +110,19 @@ class _Day(AccountTable):
         account["inherited_count"] = min(inherited_count, _MAX_LIMIT)
 
     def count_charges(self) -> dict[str, int]:
+        """Omit the members' accounts that no query has used."""
         counts = (self.counts["allowance"] - self.counts["remaining_count"]).tolist()
-        return {name: counts[row] for row, name in self.list_accounts()}
+        planned_counts = self.counts["planned_count"].tolist()
+        accounts = self.list_accounts()
+        return {name: counts[row] for row, name in accounts if planned_counts[row] or "/" in name}
 
-    def list_levels(self, row: int) -> tuple[int, int]:
-        """Return the rows of an investigator and of its member."""
-        return int(row), self.counts["parent_row"].item(row)
+    def list_upcoming_rows(self) -> list[int]:
+        """Return the accounts that pass half of their block by the next review, at their rate."""
+        counts = self.counts[: self.row_count]
+        planned_counts, blocks = counts["planned_count"], counts["block"]
+        used_counts = planned_counts + blocks - counts["covered_count"]
+        expected_counts = used_counts + planned_counts - counts["reviewed_count"]
+        return np.flatnonzero((used_counts > 0) & (2 * expected_counts >= blocks)).tolist()
 
     def get_charged_count(self, row: int) -> int:
         return int(self.counts["allowance"][row] - self.counts["remaining_count"][row])
@@ -108,15 +134,15 @@ class _Day(AccountTable):
         """Record that the ledger holds a block beyond the first `planned_count`."""
         block = self.counts["block"].item(row)
         self.counts["covered_count"][row] = planned_count + block
-        self.counts["due_count"][row] = planned_count + _halve_block(block)
+        self.counts["due_count"][row] = planned_count + math.ceil(self.due_share * block)
 
-    def get_refusal(self, row: int, max_count: int) -> Outcome:
-        """Return why fewer than `max_count` remain in an investigator's account or its member's.
+    def get_refusal(self, rows: Sequence[int], max_count: int) -> Outcome:
+        """Return why fewer than `max_count` remain in one of a query's accounts.
 
         A refusal blocks the query at all silos. An account that lost more than half of its limit
         to crashes is therefore reported as QUOTA_FORFEITED, which only marks this silo as missed.
         """
-        for level in self.list_levels(row):
+        for level in rows:
             account = self.counts[level]
             spent_count = int(account["inherited_count"]) + self.get_charged_count(level)
             limit = int(account["limit"])
@@ -127,10 +153,6 @@ class _Day(AccountTable):
         return Outcome.QUOTA_FORFEITED
 
 
-def _halve_block(block: int) -> int:
-    return (block + 1) // 2
-
-
 @dataclass(slots=True)
 class Admission:
     """An admitted batch, with an element of each array for each query."""
@@ -139,10 +161,17 @@ class Admission:
     day: _Day
     rows: Array
     max_counts: Array
+    bulk_flags: bytes
     refusals: dict[int, Outcome]  # By the indexes of the queries that must release nothing.
     required_counts: dict[int, int]  # By row, the `covered_count` that the reply waits for.
     charged_counts: Array | None = None
     sequence: int = 0  # Of the last top-up before the charge.
+
+    def list_rows(self, index: int) -> list[int]:
+        """Return the rows of all accounts that query `index` charges."""
+        parent_row = self.day.counts["parent_row"].item(row := self.rows.item(index))
+        is_bulk = any(self.bulk_flags[index : index + 1])
+        return [row, parent_row, *[parent_row + 1] * is_bulk]
 
 
 class TopUp(NamedTuple):
@@ -178,6 +207,7 @@ class Quota:
         self._investigator_block = max(top_k, investigator_limit // BLOCKS_PER_LIMIT)
         self._member_block = max(top_k, member_limit // BLOCKS_PER_LIMIT)
         self._lock = threading.Lock()
+        self._due_share = Random(boot_key).uniform(*DUE_SHARES)
         self._days: dict[int, _Day] = {}
         self._last_forgotten_day = -1
         self._due: dict[int, set[int]] = {}  # Rows, by day number.
@@ -186,24 +216,33 @@ class Quota:
         self._is_closed = False
         for reservation in history:
             if reservation.budget == budget:
-                self._days.setdefault(reservation.day, _Day()).history.append(reservation)
+                self._get_day(reservation.day).history.append(reservation)
         self._request_day(get_day(now_s))
 
     @property
     def is_top_up_due(self) -> bool:
         return bool(self._due)
 
-    @property
-    def has_new_accounts(self) -> bool:
-        return bool(self._unnamed_days)
-
     def request_days(self, timestamp_s: float) -> None:
         """Open the days that `admit_batch` would, for a batch that costs this budget nothing."""
         with self._lock:
             self._request_days(timestamp_s)
 
+    def review_accounts(self, now_s: float, interval_s: float) -> None:
+        """Make due now what would be by the next call, after about `interval_s`."""
+        with self._lock:
+            if (day := self._request_days(now_s, NEXT_DAY_LEAD_S + 2 * interval_s)) is None:
+                return
+            if rows := day.list_upcoming_rows():
+                self._due.setdefault(get_day(now_s), set()).update(rows)
+            day.counts["reviewed_count"] = day.counts["planned_count"]
+
     def admit_batch(
-        self, timestamp_s: float, askers: Sequence[str] | msgspec.Raw, max_counts: Array
+        self,
+        timestamp_s: float,
+        askers: Sequence[str] | msgspec.Raw,
+        max_counts: Array,
+        bulk_flags: bytes = b"",
     ) -> Admission | None:
         """Find the accounts of `askers`, each MEMBER/INVESTIGATOR, and refuse the exhausted ones.
 
@@ -213,10 +252,12 @@ class Quota:
         with self._lock:
             if (day := self._request_days(timestamp_s)) is None:
                 return None
-            rows, exhausted = day.find_rows(encode_message(askers), len(max_counts), max_counts)
+            rows, exhausted = day.find_rows(
+                encode_message(askers), len(max_counts), max_counts, bulk_flags
+            )
             if day.row_count > day.unnamed_row:
                 self._unnamed_days[day_number] = day
-            admission = Admission(day_number, day, rows, max_counts, {}, {})
+            admission = Admission(day_number, day, rows, max_counts, bulk_flags, {}, {})
             if exhausted:
                 _refuse_queries(admission)
         return admission
@@ -238,12 +279,18 @@ class Quota:
                 optional_counts[index : index + 1] = 0
             admission.charged_counts, admission.sequence = counts, self._sequence
             flags = charge_accounts(
-                day.counts, rows, admission.max_counts, counts, optional_counts, day.flags
+                day.counts,
+                rows,
+                admission.max_counts,
+                counts,
+                optional_counts,
+                admission.bulk_flags,
+                day.flags,
             )
             if flags & EXHAUSTED:
                 _refuse_queries(admission)
             for index in day.list_flagged_queries(DUE, len(rows)) if flags & DUE else ():
-                for row in filter(day.is_due, day.list_levels(rows[index])):
+                for row in filter(day.is_due, admission.list_rows(index)):
                     self._due.setdefault(admission.day_number, set()).add(row)
                     admission.required_counts[row] = day.counts["planned_count"].item(row)
         return admission.refusals
@@ -262,7 +309,7 @@ class Quota:
             return
         with self._lock:
             for index in filter(admission.max_counts.item, indexes):
-                for row in day.list_levels(admission.rows[index]):
+                for row in admission.list_rows(index):
                     day.counts["remaining_count"][row] += counts[index]
                     if admission.sequence < self._sequence and not self._is_closed:
                         day.overstated_rows.add(row)
@@ -277,7 +324,8 @@ class Quota:
             self._sequence += 1
             top_up = TopUp(self._sequence, [], [])
             for day_number in self._due.keys() & self._days.keys():
-                day, rows = self._days[day_number], list(self._due[day_number])
+                day = self._days[day_number]
+                rows = list(self._due[day_number].union(day.list_upcoming_rows()))
                 blocks = [_reserve_block(day, row, top_up) for row in rows]
                 records = dict(zip(day.get_names(rows), blocks, strict=True))
                 top_up.entries.append(self._create_entry(day_number, day, records))
@@ -351,7 +399,8 @@ class Quota:
     def get_usage(self, now_s: float) -> dict[str, int]:
         """Return what counts against each investigator's limit today, forfeits included."""
         with self._lock:
-            day = self._days.get(get_day(now_s), _Day())
+            if (day := self._days.get(get_day(now_s))) is None:
+                return {}
             charged = day.count_charges()
         usage = {}
         for name in sorted(set(charged).union(*(entry.accounts for entry in day.history))):
@@ -362,17 +411,20 @@ class Quota:
                 usage[name] = max(certain_count, min(possible_count, self._investigator_limit))
         return usage
 
-    def _request_days(self, timestamp_s: float) -> _Day | None:
+    def _request_days(self, timestamp_s: float, lead_s: float = NEXT_DAY_LEAD_S) -> _Day | None:
         day_number = get_day(timestamp_s)
         if self._is_closed or day_number <= self._last_forgotten_day:
             return None
         day = self._request_day(day_number)
-        if (timestamp_s + NEXT_DAY_LEAD_S) // SECONDS_PER_DAY > day_number:
+        if (timestamp_s + lead_s) // SECONDS_PER_DAY > day_number:
             self._request_day(day_number + 1)
         return day
 
+    def _get_day(self, number: int) -> _Day:
+        return self._days.get(number) or self._days.setdefault(number, _Day(self._due_share))
+
     def _request_day(self, day_number: int) -> _Day:
-        day = self._days.get(day_number) or self._days.setdefault(day_number, _Day())
+        day = self._get_day(day_number)
         if not day.is_requested:
             day.investigator_block = day.scale_block(self._investigator_block)
             day.member_block = day.scale_block(self._member_block)
@@ -380,6 +432,8 @@ class Quota:
             day.set_template(INVESTIGATOR_TEMPLATE, "/", limit, block)
             day.set_template(OVERFLOW_TEMPLATE, "/", 0, block)
             day.set_template(MEMBER_TEMPLATE, "", self._member_limit, day.member_block)
+            limit, block = map(get_bulk_share, (self._member_limit, day.member_block))
+            day.set_template(BULK_TEMPLATE, BULK_SUFFIX, limit, block)
             day.restore_accounts()
             day.is_requested = True
             self._due.setdefault(day_number, set())
@@ -403,7 +457,7 @@ class Quota:
 def _refuse_queries(admission: Admission) -> None:
     for index in admission.day.list_flagged_queries(EXHAUSTED, len(admission.rows)):
         max_count = admission.max_counts.item(index)
-        refusal = admission.day.get_refusal(admission.rows[index], max_count)
+        refusal = admission.day.get_refusal(admission.list_rows(index), max_count)
         admission.refusals.setdefault(index, refusal)  # A block takes precedence.
 
 

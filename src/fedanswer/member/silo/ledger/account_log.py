@@ -1,0 +1,54 @@
+"""Reservations that are too many for the stores, and on which no limit depends.
+
+They name investigators, or free what a clean stop did not spend. Without them, a boot only takes
+more for forfeited.
+"""
+
+import shutil
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.logs import log_error
+from fedanswer.member.silo.ledger.entries import Entry, Reservation, split_entry
+from fedanswer.member.silo.ledger.replay import Codec
+from fedanswer.member.silo.record_log import RecordLog, list_log_files, parse_records
+
+
+class AccountLog:
+    """One log for each day, in a subdirectory. Methods block, and must not run concurrently."""
+
+    def __init__(self, directory: Path, codec: Codec) -> None:
+        self._directory, self._codec = directory, codec
+        self._logs: dict[int, RecordLog] = {}
+
+    def read_entries(self, day: int) -> list[Entry]:
+        """Return the intact entries of `day` and of its neighbors."""
+        entries: list[Entry] = []
+        for number in range(day - 1, day + 2):
+            for path in list_log_files(self._directory / str(number)):
+                with suppress(OSError, FedanswerError):
+                    payloads = filter(None, parse_records(path.read_bytes()))
+                    entries += map(self._codec.decode_entry, payloads)
+        return entries
+
+    def append_entries(self, entries: Iterable[Reservation]) -> None:
+        for entry in entries:
+            try:
+                log = self._logs.get(entry.day) or self._open_log(entry.day)
+                log.append_records(map(self._codec.encode_entry, split_entry(entry)))
+            except OSError as error:
+                log_error("local_ledger_write_failed", error)
+
+    def close(self) -> None:
+        for log in self._logs.values():
+            log.close()
+
+    def _open_log(self, day: int) -> RecordLog:
+        for path in self._directory.glob("*"):
+            if path.name.isdecimal() and int(path.name) < day - 1:
+                if log := self._logs.pop(int(path.name), None):
+                    log.close()
+                shutil.rmtree(path)
+        return self._logs.setdefault(day, RecordLog(self._directory / str(day)))
