@@ -46,6 +46,7 @@ _BYTE, _COUNT = np.dtype(np.uint8), np.dtype(np.int64)
 _OFFSET = struct.Struct("i")
 _NO_BUFFER = np.empty(0, _BYTE)
 _FIELD_AXES = {name: axes for name, _, axes in COLUMNS}
+_ITEM_SIZES = {name: dtype.itemsize for name, dtype in FIELD_DTYPES.items()}
 _MAX_DEADLINE = 1e12
 
 
@@ -129,10 +130,10 @@ class Search:
         start = self._header[HEADER_INDEXES["findings"]]
         return self._content[start : start + self.get_scalar("findings_size")]
 
-    def copy_bytes(self, name: str, size_name: str) -> bytearray:
-        """Return a copy of a field whose size is the parameter `size_name`."""
+    def copy_bytes(self, name: str) -> bytearray:
+        """Return a copy of a field that has one element for each query."""
         start = self._header[HEADER_INDEXES[name]]
-        return self._content[start : start + self._header[HEADER_INDEXES[size_name]]]
+        return self._content[start : start + _ITEM_SIZES[name] * self.query_count]
 
     def restrict_queries(self, refused_indexes: Iterable[int], shape_counts: Array) -> None:
         """Deactivate refused queries. Only those with `shape_counts` search shape-masked values."""

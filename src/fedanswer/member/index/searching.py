@@ -49,9 +49,9 @@ class Searcher:
             self._share_search(search, helper_count)
             self._run_stages(search, LIST_FINDINGS)
         del lookups  # The kernel has read them by address.
-        if search.copy_counts("imported_since").any():
+        if any(search.copy_bytes("imported_since")):
             mark_edited_records(search)
-        if self._sends_roles and any(search.copy_bytes("record_counts", "query_count")):
+        if self._sends_roles and any(search.copy_bytes("record_counts")):
             mark_party_attributes(search)
 
     def close(self) -> None:

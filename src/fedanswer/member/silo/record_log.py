@@ -17,7 +17,6 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
-from itertools import accumulate
 from pathlib import Path
 
 from fedanswer.common.config import PRIVATE_MODE, create_directory, sync_directory
@@ -123,7 +122,7 @@ class RecordLog:
         self.write_error: OSError | None = None  # Of the latest write.
         self.directory = directory
         self._lock = threading.Lock()
-        self._pending: deque[tuple[list[bytes], list[OSError | None]]] = deque()
+        self._pending: deque[tuple[Iterable[bytes], list[OSError | None]]] = deque()
         self._buffer = mmap.mmap(-1, EXTENSION_BYTES)  # Page-aligned, as direct I/O requires.
         self._descriptor = NO_DESCRIPTOR
         self._tail = b""  # The records' last, partial block, which the next write repeats.
@@ -134,7 +133,7 @@ class RecordLog:
     def append_records(self, payloads: Iterable[bytes]) -> None:
         """Return once the non-empty `payloads` are durable. The log is usable after an OSError."""
         result: list[OSError | None] = []
-        self._pending.append((list(payloads), result))
+        self._pending.append((payloads, result))
         with self._lock:
             if not result:
                 self._write_pending()
@@ -153,27 +152,34 @@ class RecordLog:
             self._close_file()
 
     def _write_pending(self) -> None:
-        group = [self._pending.popleft() for _ in range(len(self._pending))]
+        group: list[bytes] = []
+        results = []
+        while self._pending:
+            payloads, result = self._pending.popleft()
+            group += payloads
+            results.append(result)
         try:
-            self._write_payloads([payload for payloads, _ in group for payload in payloads])
+            self._write_payloads(group)
             self.write_error = None
         except OSError as error:
             self.write_error, self._file_size = error, 0  # The next write must extend the file.
-        for _, result in group:
+        for result in results:
             result.append(self.write_error)
 
     def _write_payloads(self, payloads: list[bytes]) -> list[LocatedRecord]:
         if self._descriptor == NO_DESCRIPTOR or self._tail_offset > MAX_FILE_BYTES:
             self._open_file()
-        records = list(map(_encode_record, payloads))
-        self._write_content(b"".join([self._tail, *records]))
+        records = self._write_records(payloads)
         if not os.fstat(self._descriptor).st_nlink:  # It was deleted, or moved to another volume.
             self._open_file()
-            self._write_content(b"".join(records))
-        start = self._tail_offset + len(self._tail) - sum(map(len, records))
-        return list(zip(accumulate(map(len, records), initial=start), payloads, strict=False))
+            return self._write_records(payloads)
+        return records
 
-    def _write_content(self, content: bytes) -> None:
+    def _write_records(self, payloads: list[bytes]) -> list[LocatedRecord]:
+        content, records = bytearray(self._tail), []
+        for payload in payloads:
+            records.append((self._tail_offset + len(content), payload))
+            content += _encode_record(payload)
         size = len(content) + -len(content) % BLOCK_BYTES
         if self._tail_offset + size <= self._file_size and size <= EXTENSION_BYTES:
             buffer = self._buffer
@@ -187,7 +193,8 @@ class RecordLog:
         self._file_size = max(self._file_size, self._tail_offset + size)
         complete_size = len(content) - len(content) % BLOCK_BYTES
         self._tail_offset += complete_size
-        self._tail = content[complete_size:]
+        self._tail = bytes(content[complete_size:])
+        return records
 
     def _open_file(self) -> None:
         self._close_file()

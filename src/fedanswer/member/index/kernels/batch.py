@@ -94,6 +94,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     # Of the records on earlier pages, and of those with this page's. 0 unless it contributes.
     ("skipped_digests", "u4", ("query",)),
     ("page_digests", "u4", ("query",)),
+    ("text_digests", "u8", ("query",)),  # Of its excerpts, for the comparison with a repeat.
     ("finding_counts", "i8", ("query",)),
     ("findings_size", "i8", ()),  # The used bytes of `findings`.
     ("findings", "u1", ("finding", FINDING_BYTES)),

@@ -6,11 +6,13 @@ from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     copy_bytes,
+    get_address,
     get_columns,
     get_fields,
     get_pointer,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, Array
+from fedanswer.member.index.kernels.libraries import hash_bytes
 from fedanswer.member.index.types import FINDING_BYTES, NO_SUBJECT, FindingFlag
 
 _CITED, _BEST, _REMOVED = FindingFlag.CITED.value, FindingFlag.BEST.value, FindingFlag.REMOVED.value
@@ -100,6 +102,9 @@ def list_findings(batch: Array, segments: Array) -> bool:
         fields.finding_counts[query_index] = 0
         if fields.is_active[query_index]:
             _list_query_findings(batch, segments, query_index)
+            start, stop = fields.text_offsets[query_index], fields.text_offsets[query_index + 1]
+            texts = get_address(fields.texts, start)
+            fields.text_digests[query_index] = hash_bytes(texts, stop - start)
             if fields.outcomes[query_index] == _CONTRIBUTED:
                 _compute_page_digests(batch, segments, query_index)
         is_accounted &= fields.finding_counts[query_index] <= fields.max_finding_counts[query_index]

@@ -121,7 +121,7 @@ class Budgets:
         counts, (quota, admission) = search.copy_counts("finding_counts"), charge.admissions[0]
         with self._lock:
             charge.findings = search.copy_findings()
-            charge.texts = search.copy_bytes("texts", "text_size")
+            charge.text_digests = search.copy_bytes("text_digests")
             calls = [item for item in charge.calls.items() if item[0] not in admission.refusals]
             for index, _ in calls:  # The first attempt too, since another may have finished sooner.
                 charge.refund_queries([index])

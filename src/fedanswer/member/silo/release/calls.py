@@ -1,7 +1,7 @@
 """Recognizes the attempts of one call, so that it is charged once. Sans-IO, and not thread-safe.
 
 A batch costs one kernel call. Only a query whose call ID is already known gets objects of its
-own, and is compared with the earlier attempt byte for byte.
+own, and is compared with the earlier attempt.
 """
 
 import secrets
@@ -16,11 +16,10 @@ import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
-from fedanswer.common.protocol.plans import decode_plans
+from fedanswer.common.protocol.plans import Plan, decode_plans
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.index.types import FINDING_BYTES
 from fedanswer.member.silo.ledger.entries import get_day
 from fedanswer.member.silo.release.batches import ReceivedBatch
@@ -31,7 +30,7 @@ MAX_WAIVER_COUNT = 3
 # partition can delay it that long. The rest covers the deadlines of the call and of its batch.
 WAIVER_INTERVAL_S = 2 * MAX_CLOCK_SKEW_S + 10
 
-Result = tuple[bytes, bytes]  # A query's findings and excerpts.
+Result = tuple[bytes, bytes]  # A query's findings, and the digest of its excerpts.
 
 
 @dataclass(slots=True)
@@ -86,7 +85,7 @@ class Charge:
     waived_indexes = b""
     charged_at_s: float | None = None  # None before the search, and after a refund.
     findings: bytes | bytearray = b""
-    texts: bytes | bytearray = b""
+    text_digests: bytes | bytearray = b""
 
     def __init__(self, batch: ReceivedBatch, monotonic_s: float, shape_counts: Array) -> None:
         self.batch, self.admitted_at_s, self.shape_counts = batch, monotonic_s, shape_counts
@@ -103,15 +102,14 @@ class Charge:
         """Return what must be equal in all attempts of the call of query `index`."""
         batch = self.batch
         call_id = batch.call_ids[index * CALL_ID_BYTES : (index + 1) * CALL_ID_BYTES]
-        return call_id, self.askers[index], self._plans.plans[index], get_day(batch.timestamp_s)
+        return call_id, self.askers[index], self._plans[index], get_day(batch.timestamp_s)
 
     def get_result(self, index: int) -> Result:
         """Return what query `index` reveals about records."""
-        start, stop = self._plans.text_offsets[index : index + 2]
         query_indexes = self.findings[::FINDING_BYTES]
         rows = range(bisect_left(query_indexes, index), bisect_right(query_indexes, index))
         findings = [self.findings[FINDING_BYTES * n + 1 : FINDING_BYTES * (n + 1)] for n in rows]
-        return b"".join(findings), bytes(self.texts[start:stop])
+        return b"".join(findings), bytes(self.text_digests[8 * index : 8 * (index + 1)])
 
     def get_call(self, index: int) -> Call:
         """Return the call of query `index`, which is created when its second attempt arrives."""
@@ -132,8 +130,8 @@ class Charge:
         return self.batch.list_askers()
 
     @cached_property
-    def _plans(self) -> PlanColumns:
-        return PlanColumns(decode_plans(self.batch.plans), self.batch.top_k)
+    def _plans(self) -> list[Plan]:
+        return decode_plans(self.batch.plans)
 
 
 class RecentCalls:

@@ -51,7 +51,7 @@ class InlineBudget:
         A CPU quota also stops the process during some writes, but a slow disk delays most of them.
         """
         self._write_durations_s.append(elapsed_s)
-        if elapsed_s > MAX_THROTTLED_S:
+        if not MAX_DURATION_S / 4 < elapsed_s <= MAX_THROTTLED_S:
             return elapsed_s
         return min(elapsed_s, median_low(self._write_durations_s))
 

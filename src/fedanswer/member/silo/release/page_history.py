@@ -1,16 +1,17 @@
 """Detects that a query's order changed between two of its pages (journal/stable-pages.md)."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from fedanswer.common.protocol.encoding import Buffer
 from fedanswer.common.protocol.fanout import PAGE_KEY_BYTES
 from fedanswer.common.protocol.grades import CALL_ID_BYTES, PageState
 from fedanswer.common.protocol.pages import PAGE_TOKEN_BYTES, create_page_token
 from fedanswer.member.index.kernels.findings import EMPTY_DIGEST
 from fedanswer.member.index.search import Search
-from fedanswer.member.silo.release.batches import ReceivedBatch, locate_sections
+from fedanswer.member.silo.release.batches import ReceivedBatch
 
 CAPACITY = 2**20  # Queries. Each takes 17 bytes.
 
@@ -24,8 +25,11 @@ class PageHistory:
     def __init__(self, capacity: int = CAPACITY) -> None:
         self._keys = np.zeros(capacity, "<u8")
         self._digests = np.zeros(capacity, np.uint32)  # 0 if the query released nothing.
-        self._tokens = np.zeros(capacity, np.uint32)
+        self._tokens = np.zeros(capacity, ">u4")
         self._is_closed = np.zeros(capacity, np.bool_)  # It was continued, or had a notice.
+        # A write through these views costs a fraction of one through numpy.
+        columns = self._keys, self._digests, self._tokens, self._is_closed
+        self._views = [(column.view(np.uint8).data, column.itemsize) for column in columns]
         self._end = 0
         self._lock = threading.Lock()
 
@@ -36,32 +40,35 @@ class PageHistory:
 
         The queries with `repeat_indexes` are further attempts of calls that have been seen.
         """
-        keys = np.frombuffer(batch.page_keys, "<u8")
+        count, tokens = search.query_count, b""
+        for section in batch.sections:
+            tokens += create_page_token(section.batch_key) * section.query_count
         with self._lock:
-            closed_indexes = []
+            is_closed = bytearray(count)
             if batch.page_keys[::PAGE_KEY_BYTES].strip(b"\1"):
-                for index in np.flatnonzero(keys & 0xFF > 1).tolist():
-                    end = (index + 1) * CALL_ID_BYTES
-                    token = int.from_bytes(batch.call_ids[end - PAGE_TOKEN_BYTES : end])
-                    skipped = search.get_field("skipped_digests")[index]
-                    if not search.get_field("page_digests")[index]:
-                        continue
-                    is_repeat = index in repeat_indexes
-                    if state := self._continue_page(keys[index] - 1, token, skipped, is_repeat):
-                        search.get_field("page_states")[index] = state
-                        closed_indexes.append(index)
-            start = self._end if self._end + len(keys) <= len(self._keys) else 0
+                for index in self._compare_pages(batch, search, repeat_indexes):
+                    is_closed[index] = True
+            start = self._end if self._end + count <= len(self._keys) else 0
             if start < self._end:
                 self._digests[self._end :] = 0  # They would be older than those that are replaced.
-            self._end = end = start + len(keys)
-            self._keys[start:end] = keys
-            self._digests[start:end] = search.get_field("page_digests")
-            for section, indexes in locate_sections(batch.sections):
-                token = int.from_bytes(create_page_token(section.batch_key))
-                self._tokens[start + indexes.start : start + indexes.stop] = token
-            self._is_closed[start:end] = False
-            for index in closed_indexes:
-                self._is_closed[start + index] = True
+            self._end = end = start + count
+            digests = search.copy_bytes("page_digests")
+            columns: list[Buffer] = [batch.page_keys, digests, tokens, is_closed]
+            for (view, size), column in zip(self._views, columns, strict=True):
+                view[size * start : size * end] = column
+
+    def _compare_pages(
+        self, batch: ReceivedBatch, search: Search, repeat_indexes: Sequence[int]
+    ) -> Iterator[int]:
+        """Yield the indexes of the later pages that get a notice."""
+        for index, key in enumerate(np.frombuffer(batch.page_keys, "<u8").tolist()):
+            if key & 0xFF > 1 and search.get_field("page_digests")[index]:
+                end = (index + 1) * CALL_ID_BYTES
+                token = int.from_bytes(batch.call_ids[end - PAGE_TOKEN_BYTES : end])
+                skipped = search.get_field("skipped_digests")[index]
+                if state := self._continue_page(key - 1, token, skipped, index in repeat_indexes):
+                    search.get_field("page_states")[index] = state
+                    yield index
 
     def _continue_page(self, key: int, token: int, skipped: int, is_repeat: bool) -> PageState:
         """Return whether `skipped` is the digest of every page that the asker may be continuing.

@@ -89,10 +89,10 @@ class _Job:
 def _list_unverified_queries(job: _Job) -> dict[int, Outcome]:
     """Return the outcome of each query whose root may not receive a result now."""
     refusals: dict[int, Outcome] = {}
-    if not all(root and root.link.is_open for root in job.roots):
-        for root, (_, indexes) in zip(job.roots, locate_sections(job.batch.sections), strict=True):
-            if not (root and root.link.is_open):
-                refusals |= dict.fromkeys(indexes, Outcome.POLICY_MISMATCH)
+    for section_index, root in enumerate(job.roots):
+        if not (root and root.link.is_open):
+            _, indexes = list(locate_sections(job.batch.sections))[section_index]
+            refusals |= dict.fromkeys(indexes, Outcome.POLICY_MISMATCH)
     return refusals
 
 
@@ -396,7 +396,7 @@ class Releaser:
             measurement=job.measurement,
             askers=batch.askers,  # type: ignore[arg-type]
             purposes=batch.purposes,  # type: ignore[arg-type]
-            outcomes=bytes(search.copy_bytes("outcomes", "query_count")),
+            outcomes=bytes(search.copy_bytes("outcomes")),
             sections=batch.sections,
             findings=bytes(search.copy_findings()),
             waived_indexes=job.charge.waived_indexes,
