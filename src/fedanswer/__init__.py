@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from fedanswer.common.selection import Candidate, SelectionRequiredError
     from fedanswer.member.client.asynchronous import AsyncClient
     from fedanswer.member.client.blocking import Client
+    from fedanswer.member.follow_up.client import Desk
     from fedanswer.member.query import parse_question
     from fedanswer.member.silo.admin.client import AsyncSiloAdmin, SiloAdmin
 
@@ -19,6 +20,7 @@ __all__ = [
     "AsyncSiloAdmin",
     "Candidate",
     "Client",
+    "Desk",
     "FedanswerError",
     "NotSearched",
     "Part",
@@ -37,6 +39,7 @@ _MODULE_BY_NAME = {
     "AsyncSiloAdmin": "member.silo.admin.client",
     "Candidate": "common.selection",
     "Client": "member.client.blocking",
+    "Desk": "member.follow_up.client",
     "FedanswerError": "common.errors",
     "NotSearched": "common.protocol.query",
     "Part": "common.protocol.query",

@@ -17,6 +17,7 @@ COMMANDS = {
     "ask": "Ask all members a question.",
     "fetch": "Print a saved answer.",
     "screen": "Ask all members about every row of a list.",
+    "desk": "Send and answer requests about cited records.",
     "audit": "List your member's saved answers, as its auditor.",
     "verify": "Check an answer's receipt offline.",
     "gateway": "Run a member's web console and REST API.",

@@ -14,6 +14,8 @@ from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.policy import MAX_MEMBERS
 from fedanswer.operator.archive.locations import check_locations
 
+MAX_DESK_COUNT = 200  # Each takes a port of the cluster's block.
+
 
 def check_settings(
     settings: ClusterSettings, silo_names: list[str], previous: Topology | None
@@ -60,7 +62,8 @@ def plan_topology(
     count = settings.coordinator_count + 1 + machine_count * (1 + settings.aggregator_count)
     first_port = parse_address(previous.coordinator_addresses[0])[1] if previous else None
     silo_names = previous.silo_names if previous else silo_names
-    with reserve_addresses(count, first_port) as reserved_addresses:
+    desk_names = silo_names[:MAX_DESK_COUNT] if settings.gateway else []
+    with reserve_addresses(count + len(desk_names), first_port) as reserved_addresses:
         addresses = iter(reserved_addresses)
         yield Topology(
             settings=settings,
@@ -71,4 +74,5 @@ def plan_topology(
             aggregator_addresses=[
                 list(islice(addresses, settings.aggregator_count)) for _ in range(machine_count)
             ],
+            desk_addresses=dict(zip(desk_names, addresses, strict=False)),
         )

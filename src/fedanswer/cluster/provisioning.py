@@ -32,7 +32,7 @@ from fedanswer.common.protocol.policy_rules import find_key_exposure
 from fedanswer.common.protocol.policy_types import MAX_TIMESTAMP_S
 from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.member.client.directory import CoordinatorApi
-from fedanswer.member.client.profile import issue_profile
+from fedanswer.member.client.profile import DeskEndpoint, issue_profile
 from fedanswer.member.gateway.config import write_local_config
 from fedanswer.member.governance.changes import (
     DEFAULT_MINIMUM_DAILY_LIMIT,
@@ -268,6 +268,28 @@ def _configure_member(
     elif previous and topology.coordinator_urls != previous.coordinator_urls:
         for file in (config_file, profile_file):
             _set_config_field(file, "coordinators", topology.coordinator_urls)
+    address, desk_file = (
+        topology.desk_addresses.get(node.name),
+        layout.get_desk_profile_file(node.name),
+    )
+    if address and not (
+        previous and address == previous.desk_addresses.get(node.name) and desk_file.exists()
+    ):
+        keys = PrivateKeys.read(config.key_file)
+        _set_config_field(config_file, "desk_address", address)
+        _set_config_field(profile_file, "desk", DeskEndpoint(address, keys.encryption_key))
+        issue_profile(
+            desk_file,
+            member=node.name,
+            member_keys=keys,
+            service_id=chain.service_id,
+            coordinators=topology.coordinator_urls,
+            role="desk",
+            lifetime_s=LIFETIME_S,
+            desk_address=address,
+        )
+    elif not address and previous and node.name in previous.desk_addresses:
+        _set_config_field(config_file, "desk_address", None)
 
 
 def _set_config_field(config_file: Path, name: str, value: object) -> None:

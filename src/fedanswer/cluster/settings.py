@@ -53,6 +53,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
     aggregator_addresses: list[list[str]]
     coordinator_addresses: list[str]
     gateway_address: str | None = None
+    desk_addresses: dict[str, str] = {}  # By silo.
     word_vector_digest: str | None = None
 
     @property
@@ -112,6 +113,9 @@ class Layout:
 
     def get_profile_file(self, silo: str) -> Path:
         return self.directory / "members" / silo / "profile.toml"
+
+    def get_desk_profile_file(self, silo: str) -> Path:
+        return self.get_profile_file(silo).with_name("desk.toml")
 
     def get_socket_file(self, platform: Node) -> Path:
         return self.run_directory / f"{platform.name}.sock"

@@ -11,7 +11,7 @@ from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.cli.silo.output import require_new_path
 from fedanswer.common.config import read_config
 from fedanswer.common.errors import FedanswerError, UsageError
-from fedanswer.common.protocol.credentials import InvestigatorName, Revocation
+from fedanswer.common.protocol.credentials import CredentialRole, InvestigatorName, Revocation
 from fedanswer.common.protocol.encoding import Bytes32
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
@@ -40,6 +40,12 @@ def issue_credential(
     auditor: Annotated[
         bool, typer.Option("--auditor", help="May fetch all of this member's answers, not ask.")
     ] = False,
+    desk: Annotated[
+        bool, typer.Option("--desk", help="May only work on requests, and open cited records.")
+    ] = False,
+    records: Annotated[
+        bool, typer.Option("--records", help="May only open this member's cited records.")
+    ] = False,
     lifetime_days: Annotated[int, typer.Option(min=1, max=3650)] = 365,
     https_proxy: Annotated[
         str | None, typer.Option(help="Default: the silo's proxy, without its user and password.")
@@ -62,6 +68,12 @@ def issue_credential(
     _check_name(investigator)
     require_new_path(output)
     settings = read_config(config, SiloConfig)
+    flags: dict[CredentialRole, bool] = {"auditor": auditor, "desk": desk, "records": records}
+    role, *other_roles = [name for name, is_set in flags.items() if is_set] or ["investigator"]
+    if other_roles:
+        raise UsageError("invalid_argument", "Pass only one of --auditor, --desk and --records")
+    if (desk or records) and not settings.desk_address:
+        raise UsageError("invalid_config", f"--{role} needs desk_address in {config}")
     trust = TrustDirectory(settings.trust_directory)
     chain = trust.read_chain(settings.get_service_id())
     controls = trust.read_controls()
@@ -78,7 +90,7 @@ def issue_credential(
         service_id=chain.service_id,
         coordinators=settings.coordinators,
         investigator=investigator,
-        role="auditor" if auditor else "investigator",
+        role=role,
         lifetime_s=timedelta(days=lifetime_days).total_seconds(),
         minimum_policy_version=chain.version,
         https_proxy=https_proxy or remove_credentials(settings.https_proxy or "") or None,
@@ -86,10 +98,11 @@ def issue_credential(
         not_before_s=revoked_at_s + PROFILE_DELAY_S,
         select=select,
         is_bulk=is_bulk,
+        desk_address=settings.desk_address,
     )
     record_credential(settings, credential)
     print(f"Wrote {output} with public key {credential.public_key.hex()}")
-    if not auditor and any(not each.is_readmission for each in revocations):
+    if role == "investigator" and any(not each.is_readmission for each in revocations):
         # It is dated by the revocation that it lifts, so a later one wins wherever it was issued.
         readmission = Revocation(
             settings.member, revoked_at_s + READMISSION_DELAY_S, investigator, is_readmission=True

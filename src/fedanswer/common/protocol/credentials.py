@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from fedanswer.common.errors import ProtocolError, VerificationError
+from fedanswer.common.errors import ProtocolError, RefusalError, VerificationError
 from fedanswer.common.protocol.encoding import Bytes32, decode_message, encode_message
 from fedanswer.common.protocol.policy import Measurement, Policy
 from fedanswer.common.protocol.policy_types import PolicyHistory
@@ -18,14 +18,15 @@ from fedanswer.common.protocol.signatures import Signed, verify_signature
 MAX_REVOCATIONS_PER_MEMBER = 1000  # Of distinct subjects. All members' travel in one frame.
 
 InvestigatorName = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f]+\Z", max_length=128)]
-CredentialRole = Literal["investigator", "auditor"]
+CredentialRole = Literal["investigator", "auditor", "desk", "records"]
 Subject = tuple[str, str | bytes | None]  # A member, and a person or a public key.
 
 
 class Credential(msgspec.Struct, frozen=True):
     """Lets `public_key` act as `investigator`, or as anyone at `member` if that is None.
 
-    An auditor fetches every answer of its member and cannot ask.
+    An auditor fetches every answer of its member and cannot ask. The roles `desk` and `records`
+    are valid only at the member's own silo.
     """
 
     service_id: str
@@ -147,6 +148,17 @@ class RevocationSet:
         if not revocation.is_readmission:
             self._barred_at_s[subject] = max(self._barred_at_s.get(subject, 0), newest[subject][0])
         return True
+
+    def authorize_person(self, credential: Credential, investigator: str, now_s: float) -> None:
+        """Raise RefusalError unless the verified `credential` may act as `investigator` now."""
+        if not now_s < credential.expires_at_s:
+            raise RefusalError("credential_expired", "The credential has expired")
+        if credential.investigator not in (None, investigator):
+            message = f"The credential is valid only for investigator={credential.investigator!r}"
+            raise RefusalError("forbidden", message)
+        if self.is_revoked(credential, investigator):
+            message = f"member={credential.member} revoked this credential or investigator"
+            raise RefusalError("credential_revoked", message)
 
     def is_revoked(self, credential: Credential, investigator: str) -> bool:
         if (credential.member, credential.public_key) in self._revoked_at_s:

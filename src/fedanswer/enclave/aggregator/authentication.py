@@ -110,14 +110,11 @@ class Authenticator:
         member = policy.members_by_name.get(credential.member) if credential else None
         if not (credential and member and member.signing_key == session.issuer_key):
             raise RefusalError("invalid_credential", "The credential's issuer is not on the roster")
-        if not now_s < credential.expires_at_s:
-            raise RefusalError("credential_expired", "The credential has expired")
-        if credential.investigator not in (None, request.investigator):
-            message = f"The credential is valid only for investigator={credential.investigator!r}"
-            raise RefusalError("forbidden", message)
-        if self._revocations.is_revoked(credential, request.investigator):
-            message = f"member={credential.member} revoked this credential or investigator"
-            raise RefusalError("credential_revoked", message)
+        self._revocations.authorize_person(credential, request.investigator, now_s)
+        if credential.role not in ("investigator", "auditor"):
+            raise RefusalError(
+                "forbidden", f"role={credential.role} is valid only at a silo's desk"
+            )
         if isinstance(request.operation, Ask | WaitForMissed):
             if credential.role == "auditor":
                 raise RefusalError("forbidden", "An auditor's credential cannot ask")

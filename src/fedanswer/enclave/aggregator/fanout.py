@@ -14,6 +14,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.credentials import Revocation, RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
+from fedanswer.common.protocol.envelopes import ENVELOPE_KIND
 from fedanswer.common.protocol.fanout import (
     REPLY_HEADER,
     Confirmation,
@@ -27,6 +28,7 @@ from fedanswer.common.work_pacer import WorkBudget
 from fedanswer.enclave.aggregator.askers import AskerReport, encode_askers
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.deadline import SiloMonitor
+from fedanswer.enclave.aggregator.envelope_router import EnvelopeRouter
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.key_manager import KeyManager, PeerKind
 from fedanswer.enclave.aggregator.metrics import Metrics
@@ -78,6 +80,7 @@ class FanOut:
         self.connected_members: set[str] = set()
         self.session_counts: Counter[str] = Counter()
         self._chain = chain
+        self._envelopes = EnvelopeRouter()
         self._key_manager = key_manager
         self._sessions: dict[Link, SiloSession] = {}
         self._sessions_by_member: dict[str, list[SiloSession]] = {}
@@ -216,6 +219,9 @@ class FanOut:
             confirmation = decode_message(payload, Confirmation)
             session.monitor.heard_at_s = time.monotonic()
             self._freshness.add_confirmation(session.member, link, confirmation)
+        elif kind == ENVELOPE_KIND:
+            state = self._chain.current, time.monotonic(), time.time()
+            link.send(kind, self._envelopes.exchange_envelope(session.member, payload, *state))
         elif kind == FanoutKind.KNOWN_RANGES:
             self.witnesses.handle_reply(link, payload)
         elif kind in _BATCH_RESPONSE_KINDS:

@@ -16,6 +16,13 @@ from fedanswer.common.protocol.signatures import Signed
 DEFAULT_CREDENTIAL_LIFETIME_S = 365 * 86_400
 
 
+class DeskEndpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The HOST:PORT of the member's own silo, and the member's encryption key."""
+
+    address: str
+    key: Bytes32
+
+
 class Profile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The client refuses a policy older than `minimum_policy_version` or than one it has seen."""
 
@@ -30,6 +37,7 @@ class Profile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     private_seed: Bytes32
     credential: Signed
     veto_list: Signed | None = None  # The member's VetoList when it issued the profile.
+    desk: DeskEndpoint | None = None
 
     def check_policy_version(self, version: int) -> None:
         if version < self.minimum_policy_version:
@@ -64,6 +72,7 @@ def issue_profile(
     not_before_s: float = 0,
     select: Literal["all", "none"] | None = None,
     is_bulk: bool = False,
+    desk_address: str | None = None,
 ) -> Credential:
     """Write a new profile to `path`. With no `investigator`, it may act for anyone at `member`."""
     keys = PrivateKeys.generate()
@@ -82,6 +91,7 @@ def issue_profile(
         private_seed=keys.seed,
         credential=member_keys.sign_message("credential", credential),
         veto_list=member_keys.sign_message("veto list", vetoes) if vetoes else None,
+        desk=DeskEndpoint(desk_address, member_keys.encryption_key) if desk_address else None,
     )
     write_config(path, profile, PRIVATE_MODE)
     return credential

@@ -137,6 +137,8 @@ def write_backup(
         collection.write_backup(staged / config.collection_directory.name)
         ledger.write_backup(staged / config.ledger_directory.name)
         shutil.copytree(config.release_log_directory, staged / config.release_log_directory.name)
+        if config.thread_directory.exists():
+            shutil.copytree(config.thread_directory, staged / config.thread_directory.name)
         identity = (config.member, config.get_service_id())
         manifest = BackupManifest(*identity, datetime.now(UTC), _compute_digests(staged))
         write_json(staged / MANIFEST_NAME, manifest)
@@ -163,7 +165,8 @@ def restore_backup(config: SiloConfig, backup_directory: Path) -> Path | None:
         _check_key(config, staged)
         _sync_tree(staged)
         head_directory = config.ledger_directory / HEAD_DIRECTORY_NAME
-        for directory in (config.ledger_directory, head_directory, config.release_log_directory):
+        log_directories = config.release_log_directory, config.thread_directory
+        for directory in (config.ledger_directory, head_directory, *log_directories):
             _add_log_files(staged / directory.relative_to(data_directory), directory)
         if config.collection_directory.exists():
             previous_directory = Path(tempfile.mkdtemp(dir=data_directory, prefix="replaced-"))

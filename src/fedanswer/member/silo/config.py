@@ -8,6 +8,7 @@ import msgspec
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.document import Disclosure, DocumentType
 from fedanswer.common.protocol.policy import MemberName
+from fedanswer.common.protocol.policy_types import Address
 
 if TYPE_CHECKING:
     from fedanswer.member.disclosure import DisclosureRules
@@ -91,6 +92,7 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     release_copy_directory: Path | None = None  # Default: in `trust_directory`.
     admin_socket: Path
     monitoring_address: str | None = None  # HOST:PORT of /healthz and /metrics.
+    desk_address: Address | None = None  # HOST:PORT at which the member's staff reach the desk.
 
     daily_limit: Limit = DEFAULT_DAILY_LIMIT  # Passages per investigator per UTC day.
     member_daily_limit: Limit | None = None  # Default: MEMBER_LIMIT_FACTOR * daily_limit.
@@ -113,6 +115,10 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def release_log_directory(self) -> Path:
         return self.data_directory / "releases"
+
+    @property
+    def thread_directory(self) -> Path:
+        return self.data_directory / "threads"
 
     def get_release_copy_directory(self) -> Path:
         return self.release_copy_directory or self.trust_directory / "release-copy"

@@ -20,6 +20,7 @@ from fedanswer.member.ingest.ledger_writer import ImportJournal
 from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.controls import Controls
+from fedanswer.member.silo.desk.service import DeskService
 from fedanswer.member.silo.key_rotation import activate_next_keys
 from fedanswer.member.silo.ledger.controls import merge_controls
 from fedanswer.member.silo.ledger.durable import APPEND_TIMEOUT_S, DurableLedger
@@ -96,8 +97,16 @@ class Silo:
         self._range_keeper = RangeKeeper(self.trust, lambda: len(chain.current.members))
         self.bookkeeper.handle_top_up = self.releaser.resume_reserved_jobs
         roots = Roots(self._stretch_interval)
+        self._desk = DeskService(
+            config, identity, collection, self.release_log, lambda: self.gate.blocked_members
+        )
         self.aggregators = AggregatorLinks(
-            identity, self.releaser, roots, self._range_keeper, self._trust_changed.set
+            identity,
+            self.releaser,
+            roots,
+            self._range_keeper,
+            self._trust_changed.set,
+            self._desk.exchange.handle_frame,
         )
         self._network = Network(identity, create_tunnel_opener(config))
         self.connections = Connections(
@@ -122,6 +131,9 @@ class Silo:
             self._recover_and_top_up(),
             self._store_trust_changes(),
             self._range_keeper.store_forever(),
+            self._desk.serve_forever(
+                self.recovered, self.aggregators.roots.by_link, self.aggregators.revocations
+            ),
             # A superseded silo gets no batches, so no append would tell it to exit.
             self._repeat_task(self.ledger.maintain_copies),
             self._repeat_task(self._replayer.record_new_segments),

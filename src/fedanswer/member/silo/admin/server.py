@@ -31,8 +31,8 @@ from fedanswer.member.silo.admin.threaded_server import THREAD_COUNT, serve_conn
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
 from fedanswer.member.silo.backup import check_output_directory, write_backup
 from fedanswer.member.silo.controls import AWAIT_IMPORT
+from fedanswer.member.silo.desk.records import resolve_references
 from fedanswer.member.silo.ledger.durable import APPEND_TIMEOUT_S
-from fedanswer.member.silo.release.finding_references import resolve_finding_references
 from fedanswer.member.silo.service import Silo
 from fedanswer.member.storage.identity_keys import get_own_id
 from fedanswer.member.storage.importing import decode_documents
@@ -69,13 +69,6 @@ def serve_admin(silo: Silo) -> AbstractAsyncContextManager[None]:
         lambda peer: authenticate_client(peer, silo.identity.keys),
         lambda peer, _: _RequestHandler(silo, loop, peer, long_requests, order).handle_request(),
     )
-
-
-def _decode_reference(reference: str) -> bytes:
-    try:
-        return bytes.fromhex(reference)
-    except ValueError:
-        return b""
 
 
 class _RequestHandler:
@@ -146,9 +139,7 @@ class _RequestHandler:
                 references = [collection.get_reference(item).hex() for item in document_ids]
                 return messages.RetractionResult(unknown_ids, references)
             case messages.Resolve(references):
-                log = silo.release_log
-                references = resolve_finding_references(log.directory, references, log.copy)
-                return collection.resolve_references(list(map(_decode_reference, references)))
+                return resolve_references(collection, silo.release_log, references)
             case messages.FindKnownIds(document_ids, must_be_complete):
                 self._run_on_loop(self._wait_for_recovery())
                 if must_be_complete and silo.imports.replay:

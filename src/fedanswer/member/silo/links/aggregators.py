@@ -15,6 +15,7 @@ from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.credentials import Revocation, RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
+from fedanswer.common.protocol.envelopes import ENVELOPE_KIND
 from fedanswer.common.protocol.fanout import (
     Confirmation,
     FanoutKind,
@@ -41,6 +42,7 @@ class AggregatorLinks:
         roots: Roots,
         range_keeper: RangeKeeper,
         handle_revocations: Callable[[], None],
+        handle_envelope: Callable[[Link, bytes], None],
     ) -> None:
         self.roots = roots
         self.revocations = RevocationSet()
@@ -50,6 +52,7 @@ class AggregatorLinks:
         self._releaser = releaser
         self._range_keeper = range_keeper
         self._handle_revocations = handle_revocations
+        self._handle_envelope = handle_envelope
         self._share_requesters: set[Link] = set()
         self._clock_offsets_s: dict[Link, float] = {}  # From the monotonic clock to the peer's.
         self._min_batch_ages_s: dict[Link, float] = {}
@@ -99,6 +102,8 @@ class AggregatorLinks:
             batch, search = decode_batch(payload)
             self._record_arrival(link, batch)
             self._releaser.handle_batch(self.roots.by_link[link], self.roots.by_key, batch, search)
+        elif kind == ENVELOPE_KIND:
+            self._handle_envelope(link, payload)
         elif kind == FanoutKind.ASKERS:
             known = decode_message(remove_padding(payload), KnownAskers)
             self._releaser.quota.add_askers(known.timestamp_s, known.askers)

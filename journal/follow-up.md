@@ -1,0 +1,22 @@
+# Requests between members
+
+## Problem
+
+An investigator's work ended at a `mailto:` link, and the other bank could open a reference only with a shell and the member's key. Any message from the asker to a cited member shows an observer who matched.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where do threads live? | At the gateway, which has the users but must not have the member's key, and whose disk holds no text. Or at the silo. | The silo. A gateway is then only a client, and its death loses nothing. |
+| How are they stored? | SQLite in `data_directory`, which may come back empty. The stores' ledger, whose writes the operator sees. Or a set of events in two directories. | Events. Their union repairs either copy, and the ledger would have shown the recipient by the time of its write. State is in memory: the busiest public network reports 56,000 exchanges in all. |
+| Where do two silos meet? | Each visits all aggregators in turn: up to 24 intervals of delay at 2,700 members. Or all rank them alike. | One ranking for 10 minutes. That aggregator handles at most 1,000 small exchanges a second, which sets the interval. Silos that cannot reach the same one meet in a later period. |
+| When is a message acknowledged? | At once, which lets a third member measure the recipient's queue by writing to it. Or at a time that counts from the sending. | The latter, with jitter for acknowledgments that are due together. A queue of over eight envelopes still shows, as a loss. |
+| What if the disclosure rules change a text? | Send the masked text, or refuse. | Refuse until the author accepts it: a request whose account was masked would read as complete. |
+| How do staff reach the silo? | The administration socket, which needs the member's key and the same machine. TLS, with certificates to manage. Or HPKE to the member's key with a credential. | HPKE. Credentials already have expiry and revocation, and the profile pins the key. |
+
+A message's ID is derived from the caller's `request_id` under a member's key, so a repeat is idempotent and nobody else can guess it. A thread's ID hashes both members and that ID, so no member can collide with another's thread.
+
+## Checks
+
+`tests/follow_up/test_envelopes.py` runs the production router, outbox and mailbox with 30% loss and random restarts. `test_desk.py` kills both silos and every replica, and deletes one copy of the threads at each member.

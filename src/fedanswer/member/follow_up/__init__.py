@@ -1,0 +1,1 @@
+"""Requests between members about cited records (docs/follow-up.md)."""

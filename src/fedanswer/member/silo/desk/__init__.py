@@ -1,0 +1,1 @@
+"""A member's follow-up threads: their storage, their delivery, and the desk's API."""

@@ -1,0 +1,127 @@
+"""Exchanges one envelope with an aggregator in every interval, with or without a message."""
+
+import asyncio
+import random
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Container
+
+from fedanswer.common.crypto.keys import encrypt_to_key
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.logs import log_error
+from fedanswer.common.network.links import Link
+from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol import envelopes
+from fedanswer.common.protocol.encoding import (
+    LENGTH_BYTES,
+    add_padding,
+    compute_digest,
+    decode_message,
+    encode_message,
+    remove_padding,
+)
+from fedanswer.common.protocol.envelopes import ENVELOPE_FRAME, NO_ADDRESS, compute_address
+from fedanswer.common.protocol.signatures import Signed, verify_signature
+from fedanswer.member.silo.desk.mailbox import Mailbox
+from fedanswer.member.silo.desk.outbox import Content, Outbox
+
+HPKE_OVERHEAD_BYTES = 48
+CONTENT_CAPACITY = envelopes.ENVELOPE_BYTES - HPKE_OVERHEAD_BYTES - LENGTH_BYTES
+# All silos rank the aggregators alike within a period. Two that have no link to the same first one
+# still meet in a later period.
+RANKING_PERIOD_S = 600
+MAX_UNANSWERED_FRAMES = 2
+MAX_QUEUED_FRAMES = 16
+
+
+class EnvelopeExchange:
+    def __init__(
+        self,
+        identity: Identity,
+        mailbox: Mailbox,
+        get_blocked_members: Callable[[], Container[str]],
+    ) -> None:
+        self._identity = identity
+        self._mailbox = mailbox
+        self._get_blocked_members = get_blocked_members
+        self._outbox = Outbox(random.SystemRandom().random)
+        self._link: Link | None = None
+        self._unanswered_counts = Counter[Link]()
+        self._frames = asyncio.Queue[bytes](MAX_QUEUED_FRAMES)
+
+    def handle_frame(self, link: Link, frame: bytes) -> None:
+        self._unanswered_counts.pop(link, None)
+        is_real = len(frame) == ENVELOPE_FRAME.size and not frame.startswith(NO_ADDRESS)
+        if is_real and not self._frames.full():
+            self._frames.put_nowait(frame)
+
+    async def exchange_forever(self, links: Collection[Link]) -> None:
+        """`links` is a live view. The schedule depends on nothing but the clock and the roster."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._receive_forever())
+            phase_s = random.uniform(0, RANKING_PERIOD_S)
+            while True:
+                interval_s = envelopes.get_exchange_interval_s(self._identity.chain.current)
+                elapsed_s = (time.monotonic() + phase_s + interval_s / 10) % interval_s
+                await asyncio.sleep(1.1 * interval_s - elapsed_s)
+                if link := self._select_link(links):
+                    self._unanswered_counts[link] += 1
+                    link.send(envelopes.ENVELOPE_KIND, self._create_frame())
+
+    def _select_link(self, links: Collection[Link]) -> Link | None:
+        counts = self._unanswered_counts
+        for closed in [link for link in counts if link not in links]:
+            del counts[closed]
+        period = int(time.time() // RANKING_PERIOD_S).to_bytes(8)
+        usable = (link for link in links if link.is_open and counts[link] < MAX_UNANSWERED_FRAMES)
+        link = min(usable, key=lambda x: compute_digest(period + x.peer.signing_key), default=None)
+        if link is not self._link:
+            self._link = link
+            self._outbox.repeat_messages()
+        return link
+
+    def _get_context(self, recipient: str) -> str:
+        return f"envelope {self._identity.chain.service_id} {compute_address(recipient).hex()}"
+
+    def _create_frame(self) -> bytes:
+        """An empty envelope is signed and encrypted too, so that it leaves no earlier."""
+        identity, members = self._identity, self._identity.chain.current.members_by_name
+        sendable = [each for each in self._mailbox.list_sendable() if each[0] in members]
+        name, content = self._outbox.pop_content(sendable) or ("", Content())
+        member, context = members.get(name), self._get_context(name)
+        signed = encode_message(identity.keys.sign_message(context, content))
+        key = member.encryption_key if member else identity.keys.encryption_key
+        try:
+            envelope = encrypt_to_key(key, context, add_padding(signed, CONTENT_CAPACITY))
+        except FedanswerError:  # A policy of format 1 can list an invalid key.
+            member, envelope = None, b""
+        return ENVELOPE_FRAME.pack(compute_address(name) if member else NO_ADDRESS, 0, envelope)
+
+    async def _receive_forever(self) -> None:
+        while True:
+            address, held_intervals, envelope = ENVELOPE_FRAME.unpack(await self._frames.get())
+            try:
+                await self._receive_envelope(address, held_intervals, envelope)
+            except (FedanswerError, OSError) as error:  # The sender repeats its message.
+                log_error("envelope_dropped", error)
+
+    async def _receive_envelope(
+        self, address: bytes, held_intervals: float, envelope: bytes
+    ) -> None:
+        identity, mailbox = self._identity, self._mailbox
+        members = identity.chain.current.members
+        sender = next((each for each in members if compute_address(each.name) == address), None)
+        if sender is None or not sender.is_active(time.time()):
+            return
+        context = self._get_context(identity.member or "")
+        signed = decode_message(remove_padding(identity.keys.decrypt(context, envelope)), Signed)
+        verify_signature(sender.signing_key, context, signed)
+        content = decode_message(signed.body, Content)
+        for acknowledgment in content.acknowledgments:
+            await asyncio.to_thread(mailbox.receive_acknowledgment, sender.name, acknowledgment)
+        if message := content.message:
+            blocked = self._get_blocked_members()
+            refusal = await asyncio.to_thread(
+                mailbox.receive_message, sender.name, message, blocked
+            )
+            self._outbox.add_acknowledgment(sender.name, (message.id, refusal), held_intervals)

@@ -1,0 +1,146 @@
+"""A member's threads, changed only through durable events. Thread-safe."""
+
+import threading
+import time
+from collections.abc import Callable, Container, Iterator
+from contextlib import contextmanager
+from copy import deepcopy
+from itertools import islice
+
+from fedanswer.common.errors import RefusalError
+from fedanswer.member.follow_up.commands import ListThreads
+from fedanswer.member.follow_up.threads import (
+    DAILY_MESSAGE_LIMIT,
+    MAX_THREAD_MESSAGES,
+    Message,
+    Refusal,
+    Thread,
+)
+from fedanswer.member.silo.desk import events
+from fedanswer.member.silo.desk.outbox import Acknowledgment
+from fedanswer.member.silo.desk.state import ThreadState
+
+
+class Mailbox:
+    """Only `list_sendable` never waits for a disk. Other methods may raise OSError."""
+
+    def __init__(self, member: str, log: events.EventLog) -> None:
+        self._log = log
+        self._state = ThreadState(member)
+        self._is_loaded = False
+        self._disk_lock, self._state_lock = threading.Lock(), threading.Lock()
+
+    def load_threads(self) -> None:
+        """Read the log, at first and after a failed write, which may have been stored in part."""
+        with self._disk_lock:
+            self._reload_state()
+
+    def list_sendable(self) -> list[tuple[str, Message]]:
+        with self._state_lock:
+            return self._state.list_sendable(time.time())
+
+    def send_message(
+        self, member: str, message: Message, answer_id: str | None, case_reference: str | None
+    ) -> Thread:
+        with self._edit_state() as state:
+            key = state.member, message.id
+            if key not in state.messages:
+                self._check_new_message(member, message)
+                sequence = state.get_next_sequence(time.time())
+                self._commit_event(
+                    events.Sent(sequence, member, message, answer_id, case_reference)
+                )
+            stored = state.messages[key]
+            if (stored.thread.member, stored.message) != (member, message):
+                raise RefusalError("conflict", "request_id was used for another message")
+            return deepcopy(stored.thread)
+
+    def receive_message(
+        self, sender: str, message: Message, blocked_members: Container[str]
+    ) -> Refusal | None:
+        """Return once the message is stored, now or earlier, or else return why it is not."""
+        with self._edit_state() as state:
+            if (sender, message.id) in state.messages:
+                return None
+            if sender in blocked_members:
+                return "blocked"
+            if not (refusal := state.find_refusal(sender, state.member, message, time.time())):
+                sequence = state.get_next_sequence(time.time())
+                self._commit_event(events.Received(sequence, sender, message))
+            return refusal
+
+    def receive_acknowledgment(self, sender: str, acknowledgment: Acknowledgment) -> None:
+        with self._edit_state() as state:
+            stored = state.pending.get(acknowledgment[0])
+            if stored and stored.thread.member == sender:
+                sequence = state.get_next_sequence(time.time())
+                self._commit_event(events.Acknowledged(sequence, *acknowledgment))
+
+    def assign_owner(self, thread_id: str, owner: str | None, author: str) -> None:
+        with self._edit_state() as state:
+            sequence = state.get_next_sequence(time.time())
+            self._commit_event(events.Assigned(sequence, thread_id, owner, author))
+
+    def find_thread(self, thread_id: str) -> Thread | None:
+        with self._edit_state() as state:
+            return deepcopy(state.threads.get(thread_id))
+
+    def list_threads(
+        self, query: ListThreads, is_visible: Callable[[Thread], bool]
+    ) -> list[Thread]:
+        def is_selected(thread: Thread) -> bool:
+            case = (thread.case_reference or "").casefold()
+            return (
+                (query.after or 0) < thread.sequence < (query.before or thread.sequence + 1)
+                and query.direction in (None, thread.direction)
+                and query.state in (None, thread.state)
+                and (query.case_reference or case).casefold() == case
+                and is_visible(thread)
+            )
+
+        with self._edit_state() as state:
+            threads = state.threads.values()
+            ordered = reversed(threads) if query.after is None else threads
+            return deepcopy(list(islice(filter(is_selected, ordered), query.limit)))
+
+    def close(self) -> None:
+        self._log.close()
+
+    @contextmanager
+    def _edit_state(self) -> Iterator[ThreadState]:
+        with self._disk_lock:
+            self._reload_state()
+            yield self._state
+
+    def _reload_state(self) -> None:
+        if not self._is_loaded:
+            state = ThreadState(self._state.member)
+            for event in self._log.read_events():
+                state.apply_event(event)
+            self._state, self._is_loaded = state, True
+
+    def _check_new_message(self, member: str, message: Message) -> None:
+        state = self._state
+        thread = state.threads.get(message.thread_id or "")
+        if thread and thread.state == "closed":
+            raise RefusalError("conflict", f"thread_id={thread.id} is closed; send a new request")
+        refusal = state.find_refusal(state.member, member, message, time.time())
+        if refusal == "rate_limited":
+            reason = (
+                f"A member gets at most {DAILY_MESSAGE_LIMIT} messages from another in 24 hours, "
+                f"and {MAX_THREAD_MESSAGES // 2} in one thread"
+            )
+            raise RefusalError("too_many_requests", reason)
+        if refusal:
+            reason = (
+                "A request needs another member's citation, and only the member that was asked "
+                "for a hold can give a hold_status"
+            )
+            raise RefusalError("invalid_request", reason)
+
+    def _commit_event(self, event: events.Event) -> None:
+        self._is_loaded = False
+        self._log.append_event(event)
+        with self._state_lock:
+            self._state.apply_event(event)
+        self._is_loaded = True

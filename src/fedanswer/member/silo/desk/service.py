@@ -1,0 +1,70 @@
+"""One boot of a silo's desk."""
+
+import asyncio
+from collections.abc import Callable, Collection, Container
+from functools import partial
+
+from fedanswer.common.logs import log_error
+from fedanswer.common.network.links import Link
+from fedanswer.common.network.session import Identity
+from fedanswer.common.protocol.credentials import RevocationSet
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.desk.events import EventLog
+from fedanswer.member.silo.desk.exchange import EnvelopeExchange
+from fedanswer.member.silo.desk.handler import CommandHandler
+from fedanswer.member.silo.desk.mailbox import Mailbox
+from fedanswer.member.silo.desk.records import open_records
+from fedanswer.member.silo.desk.server import DeskServer
+from fedanswer.member.silo.standby.copied_log import CopiedLog
+from fedanswer.member.storage.collection import Collection as Documents
+
+LOAD_RETRY_DELAY_S = 5.0
+
+
+class DeskService:
+    """A silo without a `desk_address` also stores requests, until its member reads them."""
+
+    def __init__(
+        self,
+        config: SiloConfig,
+        identity: Identity,
+        documents: Documents,
+        release_log: CopiedLog,
+        get_blocked_members: Callable[[], Container[str]],
+    ) -> None:
+        self._address, self._identity = config.desk_address, identity
+        name = config.thread_directory.name
+        directories = config.thread_directory, config.get_release_copy_directory() / name
+        log = EventLog(directories, identity.keys.derive_data_key("ledger"))
+        self._mailbox = Mailbox(config.member, log)
+        self.exchange = EnvelopeExchange(identity, self._mailbox, get_blocked_members)
+        self._handler = CommandHandler(
+            identity,
+            self._mailbox,
+            config.disclosure.rules,
+            get_blocked_members,
+            partial(open_records, documents, release_log),
+        )
+
+    async def serve_forever(
+        self, recovered: asyncio.Event, links: Collection[Link], revocations: RevocationSet
+    ) -> None:
+        """Start once the silo has `recovered` its blocks, revocations and retractions."""
+        await recovered.wait()
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._load_threads())
+                group.create_task(self.exchange.exchange_forever(links))
+                if self._address:
+                    server = DeskServer(self._identity, revocations, self._handler)
+                    group.create_task(server.serve_forever(self._address))
+        finally:
+            self._mailbox.close()
+
+    async def _load_threads(self) -> None:
+        while True:
+            try:
+                return await asyncio.to_thread(self._mailbox.load_threads)
+            except OSError as error:
+                log_error("threads_unreadable", error)
+                await asyncio.sleep(LOAD_RETRY_DELAY_S)

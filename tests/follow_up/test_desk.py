@@ -1,0 +1,221 @@
+"""Requests between the members of a running cluster."""
+
+import json
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from fedanswer import Client, Desk, RefusalError, SiloAdmin
+from fedanswer.cluster.settings import Node
+from fedanswer.common.config import read_config
+from fedanswer.member.client.profile import Profile
+from tests.governance.commands import invoke_command
+from tests.support import expect_error, wait_until
+
+ACCOUNT = "7731-0045-9921"
+CANARY = "zanzibar quokka"
+CORPUS = {
+    "alder": [{"id": "A-1", "text": f"Our customer paid account {ACCOUNT}."}],
+    "birch": [{"id": "B-1", "text": f"Account {ACCOUNT} is a mule's. Its PIN is 4421."}],
+    "cedar": [{"id": "C-1", "text": f"A wire went to account {ACCOUNT}."}],
+    "dogwood": [{"id": "D-1", "text": f"We returned a wire of account {ACCOUNT}."}],
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(CORPUS, gateway=True, word_vectors=False, quorum=2)
+
+
+@pytest.fixture(scope="module")
+def answer(cluster):
+    with Client.from_profile(cluster.get_profile_path("alder")) as client:
+        options = {"investigator": "alice", "case_reference": "FR-0417", "wait_for_all": True}
+        return client.ask(f"account {ACCOUNT}", **options)
+
+
+@pytest.fixture
+def alice(cluster):
+    return Desk.from_profile(cluster.get_profile_path("alder"), "alice")
+
+
+def open_desk(cluster, silo):
+    return Desk.from_profile(cluster.layout.get_desk_profile_file(silo), "dana")
+
+
+def find_citation(answer, silo):
+    return next(citation for citation in answer.citations if citation.silo == silo)
+
+
+def send_request(desk, answer, silo, text="Who holds this account?", **options):
+    return desk.send_request(answer, [find_citation(answer, silo).number], text, **options)
+
+
+def wait_for_thread(desk, thread_id, is_expected=bool):
+    def find_thread():
+        threads = (each for each in desk.list_threads() if each.id == thread_id)
+        return next(filter(is_expected, threads), None)
+
+    return wait_until(find_thread)
+
+
+def issue_profile(cluster, path, silo, *flags):
+    options = {"config": cluster.get_silo_config_path(silo), "output": path}
+    invoke_command("silo", "issue", *flags, investigator=path.stem, **options)
+    return path
+
+
+def test_hold_is_requested_confirmed_and_closed_and_nobody_else_has_it(cluster, answer, alice):
+    text, desk = (
+        f"Please hold the funds in account {ACCOUNT}, {CANARY}.",
+        open_desk(cluster, "birch"),
+    )
+    sent = send_request(alice, answer, "birch", text, kind="hold")
+    assert (sent.case_reference, sent.answer_id, sent.member) == ("FR-0417", answer.id, "birch")
+    received = wait_for_thread(desk, sent.id)
+    assert (received.direction, received.member, received.kind) == ("incoming", "alder", "hold")
+    assert (received.case_reference, received.answer_id) == (None, None)
+    assert [(each.author, each.text) for each in received.messages] == [("alice", text)]
+    [record] = desk.open_records(received.references)
+    assert (record.document_id, record.text) == ("B-1", CORPUS["birch"][0]["text"])
+    assert desk.assign_owner(sent.id, "erin").owner == "erin"
+    with expect_error("invalid_request"):
+        alice.send_reply(sent.id, "", hold_status="held")
+
+    desk.send_reply(sent.id, "We hold $9,400.", hold_status="held", closes_thread=True)
+    closed = wait_for_thread(alice, sent.id, lambda thread: thread.state == "closed")
+    assert (closed.hold_status, closed.owner) == ("held", None)
+    assert [each.member for each in closed.messages] == ["alder", "birch"]
+    with expect_error("conflict"):
+        alice.send_reply(sent.id, "Thank you.")
+    wait_for_thread(alice, sent.id, lambda thread: thread.messages[0].delivery == "delivered")
+    assert sent.id not in [thread.id for thread in open_desk(cluster, "cedar").list_threads()]
+    files = [path for path in cluster.directory.rglob("*") if path.is_file()]
+    assert not [path for path in files if CANARY.encode() in path.read_bytes()]
+
+
+def test_text_passes_the_disclosure_rules(cluster, answer, alice):
+    text = "We filed a SAR on him.\nPlease check card 4111 1111 1111 1111."
+    with expect_error("confirmation_required"):
+        send_request(alice, answer, "cedar", text)
+    expected_text = "Please check card **** **** **** 1111."
+    assert alice.preview_text(text) == expected_text
+    thread = send_request(alice, answer, "cedar", text, accepts_masking=True)
+    assert wait_for_thread(open_desk(cluster, "cedar"), thread.id).messages[0].text == expected_text
+    for invalid_text in (" ", "We filed a SAR on him.", "é" * 1201):
+        with expect_error("invalid_request"):
+            send_request(alice, answer, "cedar", invalid_text, accepts_masking=True)
+    with expect_error("invalid_request"):
+        send_request(alice, answer, "alder")
+    with expect_error("invalid_argument"):
+        alice.send_request(answer, [1, 2], "Two members.")
+
+
+def test_each_credential_can_do_only_what_its_role_allows(cluster, answer, alice, tmp_path):
+    thread, reference = (
+        send_request(alice, answer, "cedar"),
+        find_citation(answer, "alder").reference,
+    )
+    reader_file = issue_profile(cluster, tmp_path / "rita.toml", "alder", "--records")
+    reader = Desk.from_profile(reader_file)
+    auditor = Desk.from_profile(
+        issue_profile(cluster, tmp_path / "otto.toml", "alder", "--auditor")
+    )
+    colleague = Desk.from_profile(cluster.get_profile_path("alder"), "bob")
+    foreign_reference = find_citation(answer, "birch").reference
+    records = reader.open_records([reference, foreign_reference])
+    assert [(each.document_id, each.state) for each in records] == [
+        ("A-1", "stored"),
+        (None, "unknown"),
+    ]
+    assert auditor.get_thread(thread.id).messages[0].author == "alice"
+    assert not list(colleague.list_threads())
+    with expect_error("not_found"):
+        colleague.send_reply(thread.id, "Me too.")
+    forbidden_calls = (
+        lambda: reader.get_thread(thread.id),
+        lambda: send_request(reader, answer, "cedar"),
+        lambda: auditor.send_reply(thread.id, "Hello."),
+        lambda: auditor.open_records([reference]),
+        lambda: alice.open_records([reference]),
+        lambda: alice.assign_owner(thread.id, "alice"),
+        lambda: Desk.from_profile(reader_file, "alice").open_records([reference]),
+    )
+    for call in forbidden_calls:
+        with expect_error("forbidden"):
+            call()
+    for path in (reader_file, cluster.layout.get_desk_profile_file("alder")):
+        with Client.from_profile(path) as client:
+            with expect_error("forbidden"):
+                client.ask(f"account {ACCOUNT}", investigator="rita")
+            with expect_error("forbidden"):
+                client.fetch(answer.id, investigator="alice")
+    other_desk = read_config(cluster.layout.get_desk_profile_file("birch"), Profile).desk
+    with expect_error("invalid_credential"):
+        Desk(replace(read_config(reader_file, Profile), desk=other_desk)).open_records([reference])
+    invoke_command(
+        "silo", "revoke", investigator="rita", config=cluster.get_silo_config_path("alder")
+    )
+    with expect_error("credential_revoked"):
+        reader.open_records([reference])
+
+
+def test_commands_send_list_and_open(cluster, answer, capsys):
+    asker = {"profile": cluster.get_profile_path("alder"), "investigator": "alice"}
+    desk = {"profile": cluster.layout.get_desk_profile_file("cedar"), "investigator": "dana"}
+    citation = find_citation(answer, "cedar")
+    with expect_error("confirmation_required") as refusal:
+        invoke_command("desk", "request", answer.id, "PIN 4421", citation=citation.number, **asker)
+    assert "--accept-masking" in refusal.value.message and "4421" not in refusal.value.message
+    invoke_command(
+        "desk", "request", answer.id, "Who?", "--json", citation=citation.number, **asker
+    )
+    thread_id = json.loads(capsys.readouterr().out)["id"]
+    wait_for_thread(open_desk(cluster, "cedar"), thread_id)
+    invoke_command("desk", "assign", thread_id, "erin\u202e", **desk)
+    invoke_command("desk", "reply", thread_id, "Ours.", **desk)
+    invoke_command("desk", "list", direction="incoming", **desk)
+    invoke_command("desk", "open", citation.reference, **desk)
+    output = capsys.readouterr().out
+    assert f"{thread_id}  information request from alder: open, owner erin\\u202e" in output
+    assert "  | Ours." in output and CORPUS["cedar"][0]["text"] in output
+
+
+def test_blocked_member_is_refused_and_a_retracted_record_is_not_opened(cluster, answer, alice):
+    desk, config_file = open_desk(cluster, "dogwood"), cluster.get_silo_config_path("dogwood")
+    invoke_command("silo", "block", "alder", config=config_file)
+    sent = send_request(alice, answer, "dogwood")
+    refused = wait_for_thread(alice, sent.id, lambda thread: thread.state == "closed")
+    assert refused.messages[0].delivery == "blocked" and not list(desk.list_threads())
+    SiloAdmin.from_config(config_file).retract_documents(["D-1"])
+    [record] = desk.open_records(sent.references)
+    assert (record.document_id, record.state, record.text) == ("D-1", "removed", None)
+
+
+def test_request_arrives_once_although_every_process_on_its_path_is_killed(cluster, answer, alice):
+    def restart_node(name, loses_disk=False):
+        cluster.kill_node(name)
+        if loses_disk:
+            shutil.rmtree(cluster.layout.get_data_directory(Node(name, "silo")) / "threads")
+        cluster.start_node(name)
+
+    desk = open_desk(cluster, "birch")
+    cluster.kill_node("birch")
+    sent = send_request(alice, answer, "birch", "Once only.", request_id="r-1")
+    cluster.kill_node("alder")
+    with pytest.raises(RefusalError, match="No desk responds"):
+        send_request(alice, answer, "birch", "Once only.", request_id="r-1")
+    restart_node("alder", loses_disk=True)
+    assert send_request(alice, answer, "birch", "Once only.", request_id="r-1").id == sent.id
+    with expect_error("conflict"):
+        send_request(alice, answer, "birch", "Twice.", request_id="r-1")
+    for name in ("replica-0", "replica-1", "replica-2", "birch"):
+        restart_node(name)
+    wait_for_thread(desk, sent.id)
+    restart_node("birch", loses_disk=True)  # Before its acknowledgment is due.
+    restart_node("alder")
+    wait_for_thread(alice, sent.id, lambda thread: thread.messages[0].delivery == "delivered")
+    for side in (alice, desk):
+        texts = [each.text for thread in side.list_threads() for each in thread.messages]
+        assert texts.count("Once only.") == 1

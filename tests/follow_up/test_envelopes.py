@@ -1,0 +1,185 @@
+"""The production router, exchange and mailbox of four members, one interval at a time."""
+
+import asyncio
+import random
+import time
+
+import pytest
+
+from fedanswer.common.protocol.envelopes import (
+    ENVELOPE_FRAME,
+    MAX_HELD_INTERVALS,
+    NO_ADDRESS,
+    compute_address,
+)
+from fedanswer.enclave.aggregator.envelope_router import EnvelopeRouter
+from fedanswer.member.follow_up import threads
+from fedanswer.member.follow_up.commands import ListThreads
+from fedanswer.member.follow_up.threads import DAILY_MESSAGE_LIMIT, Message
+from fedanswer.member.silo.desk.events import EventLog
+from fedanswer.member.silo.desk.exchange import EnvelopeExchange
+from fedanswer.member.silo.desk.mailbox import Mailbox
+from fedanswer.member.silo.desk.outbox import Outbox
+from tests.consortium import MemoryConsortium
+from tests.support import expect_error
+
+
+class Network:
+    def __init__(self, directory, seed=0):
+        self.consortium, self.directory = MemoryConsortium(member_count=4), directory
+        self.policy = self.consortium.chain.current
+        self.names = self.policy.member_names
+        self.random, self.router, self.now_s = random.Random(seed), EnvelopeRouter(), 0
+        self.mailboxes, self.exchanges, self.frames = {}, {}, []
+        for name in self.names:
+            self.restart_silo(name)
+
+    def restart_silo(self, name):
+        if name in self.mailboxes:
+            self.mailboxes[name].close()
+        self.mailboxes[name] = mailbox = Mailbox(name, EventLog([self.directory / name], bytes(32)))
+        mailbox.load_threads()
+        identity = self.consortium.create_member_identity(name)
+        self.exchanges[name] = EnvelopeExchange(identity, mailbox, set)
+        self.exchanges[name]._outbox = Outbox(random.Random(name).random)
+
+    def send_message(self, sender, recipient, **fields):
+        defaults = {
+            "kind": "information",
+            "author": "alice",
+            "text": "Hello",
+            "references": ("ab",),
+        }
+        message = Message(id=self.random.randbytes(16).hex(), **defaults | fields)
+        return self.mailboxes[sender].send_message(recipient, message, None, None)
+
+    def list_threads(self, name):
+        return self.mailboxes[name].list_threads(ListThreads(after=0), bool)
+
+    async def run_interval(self, loss_rate=0):
+        self.now_s += 1
+        for name, exchange in self.exchanges.items():
+            frame = exchange._create_frame()
+            response = self.exchange_frame(name, frame)
+            self.frames += [(name, frame), (name, response)]
+            if not response.startswith(NO_ADDRESS) and self.random.random() >= loss_rate:
+                await exchange._receive_envelope(*ENVELOPE_FRAME.unpack(response))
+
+    def exchange_frame(self, name, frame):
+        return self.router.exchange_envelope(name, frame, self.policy, self.now_s, time.time())
+
+    def run_intervals(self, count, loss_rate=0):
+        async def run_all():
+            for _ in range(count):
+                await self.run_interval(loss_rate)
+
+        asyncio.run(run_all())
+
+
+@pytest.fixture
+def network(tmp_path):
+    return Network(tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_message_arrives_once_and_in_order_under_loss_and_restarts(tmp_path, seed):
+    network = Network(tmp_path, seed)
+    draw = network.random
+    for step in range(40):
+        sender, recipient = draw.sample(network.names, 2)
+        known = [each for each in network.list_threads(sender) if each.member == recipient]
+        fields = {"kind": "reply", "thread_id": draw.choice(known).id} if known and step % 3 else {}
+        network.send_message(sender, recipient, text=str(step), **fields)
+        network.run_intervals(draw.randrange(6), loss_rate=0.3)
+        if draw.random() < 0.3:
+            network.restart_silo(draw.choice(network.names))
+        if draw.random() < 0.2:
+            network.router = EnvelopeRouter()
+    network.run_intervals(700)
+    views = {}
+    for name in network.names:
+        assert not network.mailboxes[name].list_sendable()
+        for thread in network.list_threads(name):
+            assert {each.delivery for each in thread.messages} == {"delivered"}
+            ordered = sorted(thread.messages, key=lambda each: each.member)
+            views.setdefault(thread.id, []).append([(each.member, each.text) for each in ordered])
+    assert all(len(sides) == 2 and sides[0] == sides[1] for sides in views.values())
+    assert sum(len(sides[0]) for sides in views.values()) == 40
+
+
+def test_largest_message_has_the_frames_of_silence_and_no_plaintext(network):
+    sender, recipient, *_ = network.names
+    references = ("f" * 64,) * threads.MAX_REFERENCES
+    text = "canary" * (threads.MAX_TEXT_BYTES // 6)
+    for _ in range(4):
+        network.exchanges[sender]._outbox.add_acknowledgment(
+            recipient, (network.random.randbytes(16).hex(), "rate_limited"), 99
+        )
+    network.send_message(
+        sender, recipient, text=text, author="\U0001d51e" * 128, references=references
+    )
+    network.run_intervals(20)
+    assert network.list_threads(recipient)[0].messages[0].text == text
+    assert {len(frame) for _, frame in network.frames} == {ENVELOPE_FRAME.size}
+    assert not any(b"canary" in frame for _, frame in network.frames)
+
+
+def test_third_members_frames_are_the_same_whether_or_not_others_write_to_its_peer(tmp_path):
+    def list_arrival_times(has_other_traffic):
+        network = Network(tmp_path / str(has_other_traffic))
+        first, second, observer, recipient = network.names
+        for sender in (first, second) if has_other_traffic else ():
+            network.send_message(sender, recipient)
+        network.send_message(observer, recipient)
+        outbox = network.exchanges[recipient]._outbox
+        outbox._draw_random = iter([0.9, 0.9, 0][-1 - 2 * has_other_traffic :]).__next__
+        network.run_intervals(18)
+        received = [frame for name, frame in network.frames if name == observer][1::2]
+        return [index for index, frame in enumerate(received) if not frame.startswith(NO_ADDRESS)]
+
+    assert list_arrival_times(True) == list_arrival_times(False) != []
+
+
+def test_envelope_is_valid_only_from_its_sender_and_for_its_recipient(network):
+    sender, recipient, other, _ = network.names
+    network.send_message(sender, recipient)
+    _, _, envelope = ENVELOPE_FRAME.unpack(network.exchanges[sender]._create_frame())
+    for claimed_sender, reader in ((other, recipient), (sender, other)):
+        with expect_error("invalid_signature", "invalid_ciphertext"):
+            address = compute_address(claimed_sender)
+            asyncio.run(network.exchanges[reader]._receive_envelope(address, 0, envelope))
+    assert not network.list_threads(recipient) + network.list_threads(other)
+
+
+def test_flood_takes_a_third_of_a_recipients_slots_and_expires(network):
+    flooder, sender, recipient, _ = network.names
+    flood = ENVELOPE_FRAME.pack(compute_address(recipient), 0, b"")
+    empty, senders = ENVELOPE_FRAME.pack(NO_ADDRESS, 0, b""), []
+    for network.now_s in range(12):
+        for _ in range(50):
+            network.exchange_frame(flooder, flood)
+        if network.now_s == 6:
+            network.exchange_frame(sender, flood)
+        senders.append(ENVELOPE_FRAME.unpack(network.exchange_frame(recipient, empty))[0])
+    assert senders.count(compute_address(flooder)) == 4 and senders[7] == compute_address(sender)
+    network.exchange_frame(sender, flood)
+    network.now_s += MAX_HELD_INTERVALS + 1
+    assert network.exchange_frame(recipient, empty) == empty
+    assert not (network.router._queues or network.router._recent)
+
+
+def test_both_members_enforce_the_daily_limit_and_a_threads_parties(network):
+    sender, recipient, other, _ = network.names
+    mailbox = network.mailboxes[recipient]
+    for _ in range(DAILY_MESSAGE_LIMIT):
+        thread = network.send_message(sender, recipient)
+    with expect_error("too_many_requests"):
+        network.send_message(sender, recipient)
+    for _, message in network.mailboxes[sender].list_sendable():
+        assert mailbox.receive_message(sender, message, ()) is None
+    assert mailbox.receive_message(sender, message, {sender}) is None  # It is already stored.
+    request = Message(id="0" * 32, kind="hold", author="a", text="b", references=("ab",))
+    assert mailbox.receive_message(sender, request, ()) == "rate_limited"
+    reply = Message(id="1" * 32, kind="close", author="a", text="b", thread_id=thread.id)
+    assert mailbox.receive_message(other, reply, ()) == "invalid"
+    assert mailbox.receive_message(other, request, ()) is None
