@@ -7,7 +7,7 @@ import pytest
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import Omission
-from fedanswer.member.answers.findings import PARTIAL_PATTERN_RECORDS
+from fedanswer.member.answers.notices import PARTIAL_PATTERN_RECORDS
 from fedanswer.member.index.kernels.promotion import MAX_COMPLETE_PASSAGES
 from tests.answering.support import ask_question, get_grades, search_texts
 from tests.index.support import (

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedanswer.common.protocol.answer import Answer, Audit, Citation, Match, SubjectMatch
 from fedanswer.common.protocol.query import NotSearched
-from fedanswer.member.answers.findings import RECENT_RECORDS
+from fedanswer.member.answers.notices import RECENT_RECORDS
 
 CLOCK_OFFSETS_S = {"exact": 0, "slow": -55, "fast": 55}
 AUDIT = Audit("exact", "alice", "purpose", "", "", None, None, "", 1, "", 1, "all_replied", {})

@@ -21,7 +21,7 @@ from fedanswer import (
     Subject,
 )
 from fedanswer.common.protocol.fanout import FanoutKind
-from fedanswer.member.answers.findings import SHIFTED_RECORDS
+from fedanswer.member.answers.notices import SHIFTED_RECORDS
 from fedanswer.member.silo.release.batches import decode_batch
 from tests.index.support import open_collection
 from tests.promises.test_hostile_silo import HOSTILE, MockSilo, connect_silo

@@ -1,15 +1,23 @@
 """The coverage and audit fields of an answer, which all record formats share."""
 
-import re
 from datetime import UTC, date, datetime
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Answer, Audit, Outcome
-from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.policy import Policy, PolicyChain
 from fedanswer.common.protocol.requests import AuditRecord, SavedAnswer
+from fedanswer.member.answers.grade_columns import find_silos
 
 _OUTCOME_NAMES = {outcome.value: outcome.name.lower() for outcome in Outcome}
-_ABSENCE = re.compile(b"[^%c]" % Outcome.CONTRIBUTED)
+_IS_ABSENT = bytes(value != Outcome.CONTRIBUTED for value in range(256))
+
+
+def _get_outcome_template(policy: Policy) -> dict[str, str]:
+    """Copying a dictionary is several times faster than filling one."""
+    if "outcome_template" not in (cached := vars(policy)):
+        cached["outcome_template"] = dict.fromkeys(policy.member_names, "contributed")
+    template: dict[str, str] = cached["outcome_template"]
+    return template
 
 
 def create_answer(
@@ -26,8 +34,8 @@ def create_answer(
     if len(record.outcomes) != len(names):
         raise ProtocolError("malformed_message", f"The record lacks {len(names)} outcomes")
     # Python code runs only for absent members, which are few even on a roster of thousands.
-    outcomes, contributed = dict.fromkeys(policy.member_indexes, "contributed"), list(names)
-    absent_silos = [match.start() for match in _ABSENCE.finditer(record.outcomes)]
+    outcomes, contributed = _get_outcome_template(policy).copy(), list(names)
+    absent_silos = find_silos(record.outcomes.translate(_IS_ABSENT), True)
     for silo in reversed(absent_silos):
         outcomes[contributed.pop(silo)] = _OUTCOME_NAMES[record.outcomes[silo]]
     absent = [names[silo] for silo in absent_silos]

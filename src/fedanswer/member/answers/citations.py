@@ -24,6 +24,7 @@ from fedanswer.common.protocol.grades import (
     create_finding_reference,
 )
 from fedanswer.common.protocol.requests import AnswerRecord
+from fedanswer.member.answers.grade_columns import find_silos, unpack_column
 
 # Tables for `bytes.translate`, from a packed citation's flags to one of their values.
 _KINDS = bytes(flags & KIND_MASK for flags in range(256))
@@ -75,27 +76,21 @@ def read_citations(findings: Findings, details: Details, format_version: int) ->
     )
 
 
-def add_derived_citations(
-    columns: CitationColumns, record: AnswerRecord, grades: list[dict[int, int]]
-) -> CitationColumns:
-    """Cite each listed silo that has no citation by a finding reference, full matches first.
-
-    `grades` has the members' grades and then each subject's, by silo.
-    """
-    member_grades, *subject_grades = grades
+def add_derived_citations(columns: CitationColumns, record: AnswerRecord) -> CitationColumns:
+    """Cite each listed silo that has no citation by a finding reference, full matches first."""
+    grades, cited = unpack_column(record, 0), set(columns.silos)
     slots = record.findings.citations.first_slots if record.findings.citations else b""
-    silos = sorted(member_grades.keys() - set(columns.silos))
-    silos.sort(key=member_grades.__getitem__, reverse=True)
-    subjects: dict[int, int] = {}
-    for index, column in reversed(list(enumerate(subject_grades))):
-        subjects |= {silo: index for silo, grade in column.items() if grade == member_grades[silo]}
-    silos = [silo for silo in silos if silo in subjects or slots]
-    indexes = [
-        subjects[silo]
-        if silo in subjects
-        else FIRST_SLOT_INDEX + (slots[silo // 2] >> silo % 2 * 4 & 15)
-        for silo in silos
-    ]
+    listed = find_silos(grades, _MATCH) + find_silos(grades, Grade.POSSIBLE)
+    indexes_by_silo = {
+        silo: FIRST_SLOT_INDEX + (slots[silo // 2] >> silo % 2 * 4 & 15) if slots else None
+        for silo in listed
+        if silo not in cited
+    }
+    for index in reversed(range(len(record.query.subjects))):
+        if cells := unpack_column(record, 1 + index):
+            indexes_by_silo |= {s: index for s in indexes_by_silo if cells[s] == grades[s]}
+    silos = [silo for silo, index in indexes_by_silo.items() if index is not None]
+    indexes = [index for index in indexes_by_silo.values() if index is not None]
     references = {i: create_finding_reference(record.query_id, i).hex() for i in set(indexes)}
     zeros = bytes(len(silos))
     return CitationColumns(
@@ -103,7 +98,7 @@ def add_derived_citations(
         [*columns.references, *map(references.__getitem__, indexes)],
         [*columns.months, *zeros],
         columns.kinds + zeros,
-        columns.is_partial + bytes([member_grades[silo] != _MATCH for silo in silos]),
+        columns.is_partial + bytes([grades[silo] != _MATCH for silo in silos]),
         [*columns.subjects, *[(index < FIRST_SLOT_INDEX) << index for index in indexes]],
         [*columns.record_counts, *zeros],
         [*columns.missing_terms, *zeros],
@@ -124,12 +119,16 @@ def _unpack_rows(packed: PackedCitations, has_record_flags: bool) -> CitationCol
 
     def read_column(size: int, padded_size: int) -> bytes:
         """Return the next `size` bytes of every row, each followed by zeros up to `padded_size`."""
+        if padded_size == 1:
+            return rows[next(offsets) :: row_size]
         column = bytearray(padded_size * row_count)
         for index in range(size):
             column[index::padded_size] = rows[next(offsets) :: row_size]
         return bytes(column)
 
     def read_integers(size: int) -> Sequence[int]:
+        if size == 1:
+            return read_column(size, size)
         return struct.unpack(f"<{row_count}Q", read_column(size, _INTEGER_BYTES))
 
     silos, references = read_integers(_SILO_BYTES), read_column(REFERENCE_BYTES, REFERENCE_BYTES)

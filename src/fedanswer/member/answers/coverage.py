@@ -9,7 +9,7 @@ import msgspec
 
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
-from fedanswer.member.answers.findings import PARTIAL_PATTERN_RECORDS
+from fedanswer.member.answers.notices import PARTIAL_PATTERN_RECORDS
 
 # The reasons of a gap, besides the sentences of `Answer.not_searched`.
 MISSED = "missed"

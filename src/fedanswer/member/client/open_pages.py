@@ -6,7 +6,7 @@ from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.encoding import compute_digest, decode_message, encode_message
 from fedanswer.common.protocol.pages import NO_PAGE_TOKEN, create_page_token
 from fedanswer.common.protocol.requests import Ask, SavedAnswer
-from fedanswer.member.answers.findings import SHIFTED_RECORDS
+from fedanswer.member.answers.notices import SHIFTED_RECORDS
 
 MAX_PAGE_COUNT = 2**16
 

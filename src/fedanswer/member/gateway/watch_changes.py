@@ -18,7 +18,7 @@ from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Omission
 from fedanswer.common.protocol.query import NotSearched
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
 from fedanswer.member.answers.coverage import list_gaps
-from fedanswer.member.answers.findings import OMISSION_TEXTS, PATTERN_WORK_LIMIT_REASON
+from fedanswer.member.answers.notices import OMISSION_TEXTS, PATTERN_WORK_LIMIT_REASON
 
 MASKED_VALUES_REASON = OMISSION_TEXTS[Omission.MASKED_VALUES]
 LASTING_REASONS = (

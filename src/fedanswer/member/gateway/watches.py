@@ -19,7 +19,7 @@ from fedanswer.common.errors import FedanswerError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
-from fedanswer.member.answers.findings import OUTDATED_RECORDS, RECENT_RECORDS
+from fedanswer.member.answers.notices import OUTDATED_RECORDS, RECENT_RECORDS
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History, SequenceNumber, ignore_not_found

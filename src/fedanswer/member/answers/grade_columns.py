@@ -1,0 +1,29 @@
+"""Reads `Findings.grades`. No Python code runs for a silo whose cell is zero."""
+
+from fedanswer.common.protocol.requests import AnswerRecord
+
+_CELLS_PER_BYTE = 4
+_TABLES = [bytes(byte >> 2 * index & 3 for byte in range(256)) for index in range(_CELLS_PER_BYTE)]
+
+
+def unpack_column(record: AnswerRecord, column: int) -> bytearray:
+    """Return the cell of each silo, or nothing if all are zero. Earlier formats lack columns."""
+    silo_count = len(record.outcomes)
+    start, offset = divmod(column * silo_count, _CELLS_PER_BYTE)
+    packed = record.findings.grades[start : start - (offset + silo_count) // -_CELLS_PER_BYTE]
+    if packed == bytes(len(packed)):
+        return bytearray()
+    cells = bytearray(_CELLS_PER_BYTE * len(packed))
+    for index, table in enumerate(_TABLES):
+        cells[index::_CELLS_PER_BYTE] = packed.translate(table)
+    return cells[offset : offset + silo_count]
+
+
+def find_silos(cells: bytes | bytearray, *values: int) -> list[int]:
+    """Return the silos whose cell is one of the non-zero `values`, in roster order."""
+    silos = []
+    for value in values:
+        silo = -1
+        while (silo := cells.find(value, silo + 1)) >= 0:
+            silos.append(silo)
+    return sorted(silos)
