@@ -172,7 +172,7 @@ export const NO_EXCERPT_REASONS = {
   match_only: () => "The member confirms this match, but does not release its text.",
   common_name: () => "Many people have this name. Add a birth date or an account to get one.",
   duplicate: ({ duplicate_of }) => `The text is the same as in [${duplicate_of}].`,
-  excerpt_limit: () => "The answer had no room for it. Narrow the dates or the question.",
+  excerpt_limit: () => "The answer had no room for it.",
   citation_limit: () => "The answer had room only for its reference.",
   // Answers of format 1 do not record the reason.
   unrecorded: () => "The member releases no text, or the answer had no room for it.",

@@ -16,6 +16,8 @@ export const EMPTY_FORM = {
   draft: null,
 };
 
+export const NO_MEMBER_FILTER = { text: "", kind: "all" };
+
 const INITIAL_STATE = {
   route: { view: "ask", id: "" },
   form: EMPTY_FORM,
@@ -37,6 +39,7 @@ const INITIAL_STATE = {
   },
   dialog: null, // { type, ...arguments }
   expandedLists: [],
+  memberFilter: NO_MEMBER_FILTER,
   toast: "",
   // Every call to the gateway, by name: { isPending, value, error }. The names are session, signOut,
   // preview, ask, answer, details, lateAnswer, firstAnswer, history, case, watches, screenings,

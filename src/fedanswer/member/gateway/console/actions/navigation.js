@@ -3,7 +3,15 @@
 import { getCaseReference } from "../answers.js";
 import { getPath, sendRequest } from "../api.js";
 import { focusElement } from "../dom.js";
-import { clearRequests, isSuccess, runRead, setRequest, state, updateState } from "../state.js";
+import {
+  clearRequests,
+  isSuccess,
+  NO_MEMBER_FILTER,
+  runRead,
+  setRequest,
+  state,
+  updateState,
+} from "../state.js";
 import { loadHistory, loadShares, loadWatches } from "./casework.js";
 import { expandLists, runCommand, setDialog, updateDialog } from "./commands.js";
 import { clearAnsweredForm, setField } from "./form.js";
@@ -56,7 +64,8 @@ export async function setCase({ id }, case_reference) {
 
 function setRoute(view, id) {
   clearRequests("answer", "details", "lateAnswer", "firstAnswer", "case", "listPreview", "command");
-  updateState({ route: { view, id }, dialog: null, expandedLists: [] });
+  const memberFilter = NO_MEMBER_FILTER;
+  updateState({ route: { view, id }, dialog: null, expandedLists: [], memberFilter });
 }
 
 export function openRoute() {

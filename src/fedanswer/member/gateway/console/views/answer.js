@@ -21,6 +21,7 @@ import {
 } from "./components.js";
 import { renderCoverage } from "./coverage.js";
 import { renderMatch, renderReference } from "./matches.js";
+import { clearMemberFilter, renderMemberFilter, selectMembers } from "./member-filter.js";
 import { renderHoldings, renderNotSearched, renderPattern, renderStaleSilos } from "./searched.js";
 
 const { a, div, h2, p, section, span } = tags;
@@ -52,6 +53,7 @@ function renderSource(answer, { subject, citations, reference, label, silo }) {
   }
   return citations.map((number) => {
     const showCitation = () => {
+      clearMemberFilter();
       expandLists("matches", "possible matches");
       focusElement(`#citation-${answer.id}-${number}`);
     };
@@ -127,20 +129,23 @@ function renderSummary(answer) {
   );
 }
 
-function renderMatches(answer) {
+function renderMatches(answer, selectedSilos) {
+  const selectedMatches = listMatches(answer).filter(({ silo }) => selectedSilos?.has(silo) ?? true);
   const options = {
     segments: getRequest("details").value?.segments,
     firstCitations: getRequest("firstAnswer").value?.citations,
+    canAskAgain: true,
   };
   const renderGroup = (listId, isPartial, visibleCount) => {
-    const matches = listMatches(answer).filter((match) => match.is_partial === isPartial);
+    const matches = selectedMatches.filter((match) => match.is_partial === isPartial);
     const cards = matches.map((match) => renderMatch(match, answer, options));
     return renderTruncated(listId, (items) => div({ class: "stack" }, items), cards, visibleCount);
   };
   return div(
     { class: "stack" },
+    renderMemberFilter(answer, selectedSilos),
     renderGroup("matches", false, VISIBLE_MATCH_COUNT),
-    listMatches(answer).some((match) => match.is_partial) &&
+    selectedMatches.some((match) => match.is_partial) &&
       div(
         h2({ class: "minor" }, "Possible matches"),
         p({ class: "muted small" }, "These are leads, and the headline does not count them."),
@@ -164,13 +169,14 @@ function renderMatches(answer) {
 }
 
 export function renderAnswer(answer) {
+  const selectedSilos = selectMembers(answer);
   return div(
     { id: "answer", class: "stack", key: answer.previous_answer_id ?? answer.id },
     renderSummary(answer),
     div(
       { class: "columns" },
-      renderMatches(answer),
-      div({ class: "stack" }, renderCoverage(answer), renderAttestation(answer)),
+      renderMatches(answer, selectedSilos),
+      div({ class: "stack" }, renderCoverage(answer, selectedSilos), renderAttestation(answer)),
     ),
   );
 }

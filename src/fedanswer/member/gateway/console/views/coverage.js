@@ -7,7 +7,7 @@ import { formatFilters, formatList, OUTCOMES } from "../messages.js";
 import { state } from "../state.js";
 import { renderButton } from "./components.js";
 
-const { div, h3, li, section, span, strong, ul } = tags;
+const { div, h3, li, p, section, span, strong, ul } = tags;
 
 const MAX_NAMED_SILOS = 16;
 const STATUSES = {
@@ -22,11 +22,10 @@ const STATUSES = {
   excluded: { label: "Excluded", symbol: "×" },
 };
 
-function getStatus(answer, silo) {
-  const match = listMatches(answer).find((item) => item.silo === silo);
+function getStatus(answer, silo, match) {
   if (match) return match.is_partial ? "partial" : "matched";
-  if (answer.excluded.includes(silo)) return "excluded";
-  if (!answer.contributed.includes(silo)) return "missed";
+  const outcome = answer.audit.outcomes[silo];
+  if (outcome !== "contributed") return outcome === "excluded" ? "excluded" : "missed";
   if (answer.stale_silos?.includes(silo)) return "stale";
   if (isPartlySearched(answer, silo)) return "incomplete";
   if (answer.page > 1) return "exhausted";
@@ -46,11 +45,16 @@ function renderCell(silo, status) {
   );
 }
 
-export function renderCoverage(answer) {
+/** The grid has only `selectedSilos`, unless that is null. The totals have all members. */
+export function renderCoverage(answer, selectedSilos = null) {
   const { outcomes } = answer.audit;
   const silos = Object.keys(outcomes);
-  const statuses = silos.map((silo) => getStatus(answer, silo));
-  const hasNames = silos.length <= MAX_NAMED_SILOS || state.expandedLists.includes("coverage");
+  const matches = new Map(listMatches(answer).map((match) => [match.silo, match]));
+  const statuses = silos.map((silo) => getStatus(answer, silo, matches.get(silo)));
+  const hasNames =
+    (selectedSilos?.size ?? silos.length) <= MAX_NAMED_SILOS ||
+    state.expandedLists.includes("coverage");
+  const share = answer.searched_document_share ?? 1;
   const showNames = () => expandLists("coverage");
   const legend = Object.entries(STATUSES).map(([status, { label, isOptional }]) => {
     const count = statuses.filter((value) => value === status).length;
@@ -67,9 +71,12 @@ export function renderCoverage(answer) {
       h3(`${answer.contributed.length} of ${silos.length} searched`),
       !hasNames && renderButton("Show names", showNames, { class: "link" }),
     ),
+    share < 1 && p(`They hold ${Math.floor(1000 * share) / 10}% of the declared documents.`),
     ul(
       { class: `plain coverage ${hasNames ? "" : "unnamed"}`, "aria-label": "Members" },
-      silos.map((silo, index) => renderCell(silo, statuses[index])),
+      silos.map(
+        (silo, index) => (selectedSilos?.has(silo) ?? true) && renderCell(silo, statuses[index]),
+      ),
     ),
     ul({ class: "plain legend", "aria-label": "Totals" }, legend),
     reasons.length && ul({ class: "plain" }, reasons),

@@ -1,6 +1,6 @@
 // A matching member, with its citations.
 
-import { askAboutSubject } from "../actions/asking.js";
+import { askAboutSubject, askAgain } from "../actions/asking.js";
 import { copyText, setDialog } from "../actions/commands.js";
 import { isPartlySearched, listReferences } from "../answers.js";
 import { tags } from "../dom.js";
@@ -17,6 +17,7 @@ import { renderGrade } from "./searched.js";
 const { article, b, bdi, blockquote, code, div, h3, li, mark, ol, p, span } = tags;
 
 const MAX_LISTED_TERMS = 8;
+const LIMIT_REASONS = ["excerpt_limit", "citation_limit"];
 
 function renderSegment({ text, role, kind }, answer) {
   const content = renderText(text);
@@ -97,7 +98,8 @@ function restoreExcerpt(citation, firstCitations) {
 }
 
 /** `segments` maps citation numbers to the parts of their excerpts. */
-export function renderMatch(match, answer, { segments = {}, firstCitations = [], badge } = {}) {
+export function renderMatch(match, answer, options = {}) {
+  const { segments = {}, firstCitations = [], badge, canAskAgain } = options;
   const { silo, contact, identifiers, is_partial, record_count } = match;
   const citations = match.citations.map((number) =>
     restoreExcerpt(answer.citations[number - 1], firstCitations),
@@ -113,6 +115,11 @@ export function renderMatch(match, answer, { segments = {}, firstCitations = [],
     silo === answer.audit.member && "your institution",
     record_count && formatRecordCount(record_count),
   ];
+  const canBeQuoted =
+    canAskAgain &&
+    !citations.some(({ excerpt, duplicate_of }) => excerpt || duplicate_of) &&
+    citations.some(({ no_excerpt_reason }) => LIMIT_REASONS.includes(no_excerpt_reason));
+  const askForExcerpt = () => askAgain(answer, { excerpt_silos: [silo] });
   const explanation = is_partial && describePossibleMatch(match, answer);
   return article(
     { class: "card stack", key: silo, "aria-label": silo },
@@ -145,5 +152,7 @@ export function renderMatch(match, answer, { segments = {}, firstCitations = [],
       citations.map((item) => renderCitation(item, match, answer, segments)),
       references.slice(citations.length).map(renderUncited),
     ),
+    canBeQuoted &&
+      div(renderButton(`Ask again for the excerpt of ${silo}`, askForExcerpt, { class: "link" })),
   );
 }
