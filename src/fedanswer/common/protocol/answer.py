@@ -10,7 +10,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from fedanswer.common.protocol.document import Disposition, Role
+from fedanswer.common.protocol.grades import Disposition, Role
 from fedanswer.common.protocol.query import NotSearched, Query
 
 DeadlineRule = Literal["all_replied", "responsive_replied", "grace_period", "maximum"]

@@ -6,6 +6,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedanswer.common.protocol.grades import Disposition as Disposition
+from fedanswer.common.protocol.grades import Role as Role
+
 MAX_DOCUMENT_ID_LENGTH = 256
 MAX_DOCUMENT_LENGTH = 2_000_000
 FINGERPRINT_BYTES = 8
@@ -19,8 +22,6 @@ NO_PARTY = " no party"
 
 DocumentType = Literal["case_note", "sar", "call_transcript"]
 Disclosure = Literal["excerpt", "match_only", "exclude"]
-Role = Literal["suspect", "victim", "other"]
-Disposition = Literal["confirmed", "suspected", "cleared"]
 # What a document's ID stands for. "legacy" marks a document that a release before 0.5.0 stored.
 Identity = Literal["legacy", "key", "path", "message_id", "content"]
 # Why a document has no text. An "absence" is a deletion without a version of its own.

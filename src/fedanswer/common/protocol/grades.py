@@ -1,8 +1,10 @@
 """The values that both a silo's reply and a saved answer hold. Saved answers fix their meaning."""
 
 from enum import IntEnum, IntFlag
+from typing import Literal
 
-from fedanswer.common.protocol.document import Disposition, Role
+Role = Literal["suspect", "victim", "other"]
+Disposition = Literal["confirmed", "suspected", "cleared"]
 
 REFERENCE_BYTES = 12
 BATCH_KEY_BYTES = 14

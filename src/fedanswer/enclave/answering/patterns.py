@@ -76,10 +76,11 @@ def grade_patterns(
                 head_terms[row] = 1 << terms.index(head)
             max_grades[row] = _POSSIBLE if query.subjects else _MATCH
         model = load_model(has_word_vectors, group.has_cues)
-        grades, *others = _grade_group(group, negated_terms, head_terms, model)
-        columns = np.minimum(grades, max_grades) * group.is_released, *others
-        for result, values in zip(results, columns, strict=True):
-            result[indexes] = values.reshape(-1, *shape[1:])
+        grades, scores, missing_terms = _grade_group(group, negated_terms, head_terms, model)
+        grades = np.minimum(grades, max_grades) * group.is_released
+        results.grades[indexes] = grades.reshape(-1, *shape[1:])
+        results.scores[indexes] = scores.reshape(-1, *shape[1:])
+        results.missing_terms[indexes] = missing_terms.reshape(-1, *shape[1:])
     _score_subject_records(queries, plans, cells, results.scores)
     return results
 
