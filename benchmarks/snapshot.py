@@ -1,14 +1,17 @@
 """The time and memory of a source's first snapshot, and of later ones, on a local cluster.
 
-python -m benchmarks.snapshot [--document-count 1000000] [--process-count N]
+python -m benchmarks.snapshot [--document-count 1000000] [--process-count N] [--csv]
 """
 
 import argparse
+import csv
+import os
 import re
 import resource
 import tempfile
 import threading
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -16,6 +19,7 @@ import msgspec
 from fedanswer import SiloAdmin
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.cluster.settings import ClusterSettings
+from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.sources import SourceSettings
 from fedanswer.workload.corpus import Consortium
 
@@ -27,6 +31,23 @@ def read_private_mib(pid: int) -> float:
     return int(match[1]) / 1024 if match else 0.0
 
 
+def read_cpu_s(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def append_documents(path: Path, documents: Iterable[Document]) -> None:
+    with path.open("a", newline="") as file:
+        writer = csv.DictWriter(file, ["id", "text", "type", "title", "created_at"])
+        if path.suffix == ".csv" and not file.tell():
+            writer.writeheader()
+        for document in documents:
+            if path.suffix == ".csv":
+                writer.writerow(msgspec.to_builtins(document))
+            else:
+                file.write(msgspec.json.encode(document).decode() + "\n")
+
+
 def measure_snapshot(admin: SiloAdmin, name: str, path: Path, process_count: int | None) -> float:
     def sample_memory() -> None:
         while not stopped.wait(SAMPLING_INTERVAL_S):
@@ -34,6 +55,7 @@ def measure_snapshot(admin: SiloAdmin, name: str, path: Path, process_count: int
 
     pid, stopped = admin.get_status().pid, threading.Event()
     samples, start_time = [read_private_mib(pid)], time.monotonic()
+    silo_cpu_s, client_cpu_s = read_cpu_s(pid), time.process_time()
     threading.Thread(target=sample_memory, daemon=True).start()
     counts = admin.import_files(
         [path],
@@ -48,7 +70,9 @@ def measure_snapshot(admin: SiloAdmin, name: str, path: Path, process_count: int
     print(
         f"{name}: {duration_s:.1f} s, {counts.added_count} added, {counts.updated_count} updated, "
         f"{counts.unchanged_count} unchanged; the silo grew by up to "
-        f"{max(samples) - samples[0]:.0f} MiB, and the client's peak is {client_mib:.0f} MiB",
+        f"{max(samples) - samples[0]:.0f} MiB, and the client's peak is {client_mib:.0f} MiB; "
+        f"CPU time: the silo {read_cpu_s(pid) - silo_cpu_s:.1f} s without its workers, "
+        f"the client {time.process_time() - client_cpu_s:.1f} s",
         flush=True,
     )
     return duration_s
@@ -58,21 +82,20 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--document-count", type=int, default=1_000_000)
     parser.add_argument("--process-count", type=int)
+    parser.add_argument("--csv", action="store_true", help="Default: JSON Lines")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, LocalCluster(Path(name, "cluster")) as cluster:
         (corpus := Path(name, "corpus")).mkdir()
         for member in ("alder", "birch"):
             (corpus / f"{member}.jsonl").write_text('{"id": "first", "text": "A note."}\n')
-        with (path := Path(name, "export.jsonl")).open("wb") as file:
-            for document in Consortium(1, 120).generate_documents(0, arguments.document_count):
-                file.write(msgspec.json.encode(document) + b"\n")
+        path = Path(name, "export.csv" if arguments.csv else "export.jsonl")
+        append_documents(path, Consortium(1, 120).generate_documents(0, arguments.document_count))
         print(f"The export has {path.stat().st_size / 2**20:.0f} MiB.", flush=True)
         cluster.up(corpus, ClusterSettings(replica_count=1, word_vectors=False))
         admin = SiloAdmin.from_config(cluster.get_silo_config_path("birch"))
         first_s = measure_snapshot(admin, "First", path, arguments.process_count)
         unchanged_s = measure_snapshot(admin, "Unchanged", path, arguments.process_count)
-        with path.open("ab") as file:
-            file.write(b'{"id": "last", "text": "Another note."}\n')
+        append_documents(path, [Document("last", "Another note.")])
         changed_s = measure_snapshot(admin, "One new row", path, arguments.process_count)
     print(f"Of the first one's time: {unchanged_s / first_s:.2f} and {changed_s / first_s:.2f}")
 

@@ -53,6 +53,10 @@ _FIELD_AND_PRIORITY = {
 _RANKS = {name: rank for rank, name in enumerate(_FIELD_AND_PRIORITY)}
 
 
+_SCALAR_TYPES = frozenset({str, type(None)})
+_MAX_KNOWN_MARKINGS, _MAX_KEY_LENGTH = 256, 256
+
+
 class Layout(NamedTuple):
     """The normalized column `names`, and the column indexes of each field that is present.
 
@@ -68,6 +72,7 @@ class Layout(NamedTuple):
     labels: dict[int, str]
     unused_names: list[str]
     other_headings: dict[int, str]  # Of the columns that hold no field, by index.
+    known_markings: dict[tuple[object, ...], dict[str, object]]  # By the cells that decide them.
 
     def list_text_indexes(self) -> list[int]:
         """Return the indexes of the columns that other members can search."""
@@ -117,14 +122,29 @@ class Layout(NamedTuple):
             fields["title"] = _join_paragraphs([fields.get("title"), party])
         return fields | self.read_markings(cells)
 
+    def read_marking_columns(
+        self, cells: Sequence[object], stated_type: object
+    ) -> dict[str, object]:
+        """Return `markings.read_markings`. Those columns have few distinct values."""
+        key = (stated_type, *[cells[index] for group in self.markings if group for index in group])
+        if not _SCALAR_TYPES.issuperset(map(type, key)):
+            return self.markings.read_markings(cells, stated_type)
+        if (result := self.known_markings.get(key)) is None:
+            result = self.markings.read_markings(cells, stated_type)
+            is_short = sum(len(each) for each in key if isinstance(each, str)) <= _MAX_KEY_LENGTH
+            if is_short and len(self.known_markings) < _MAX_KNOWN_MARKINGS:
+                self.known_markings[key] = result
+        return result
+
     def read_markings(self, cells: Sequence[object]) -> dict[str, object]:
         """Return the row's `type` and `is_restricted`, if it states them."""
         fields = {"type": cells[self.indexes["type"][0]]} if "type" in self.indexes else {}
-        fields |= self.markings.read_markings(cells, fields.get("type"))
+        fields |= self.read_marking_columns(cells, fields.get("type"))
         headings = self.other_headings
         markings = [read_cell_marking(name, cells[index]) for index, name in headings.items()]
-        indexes = [index for index, cell in enumerate(cells) if isinstance(cell, dict | list)]
-        if indexes:
+        if not _SCALAR_TYPES.issuperset(map(type, cells)) and (
+            indexes := [index for index, cell in enumerate(cells) if isinstance(cell, dict | list)]
+        ):
             markings.append(read_nested_marking([{headings.get(i, ""): cells[i]} for i in indexes]))
         if any(map(any, markings)):
             is_sar, is_restricted = UNMARKED.combine(*markings)
@@ -201,7 +221,7 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     if ("is_restricted", "") in column_map:  # These names may mean something else.
         headings = dict.fromkeys(headings, "")
     return Layout(
-        names, indexes, other_text_indexes, markings, id_name, labels, unused_names, headings
+        names, indexes, other_text_indexes, markings, id_name, labels, unused_names, headings, {}
     )
 
 

@@ -80,8 +80,10 @@ def _parse_text(text: str, date_order: RecordDateOrder | None) -> datetime:
     if len(text) > 100:
         raise ValueError
     if _ISO_DATE.match(text):
-        with suppress(ValueError):
+        try:
             return datetime.fromisoformat(text)
+        except ValueError:
+            pass
     if SPREADSHEET_SERIAL.fullmatch(text):
         return _SPREADSHEET_EPOCH + timedelta(seconds=round(float(text) * 86_400))
     if _UNIX_SECONDS.fullmatch(text):
@@ -117,8 +119,8 @@ def _parse_text(text: str, date_order: RecordDateOrder | None) -> datetime:
 
 def _has_year_first_reading(text: str, result: datetime) -> bool:
     """Return whether `text`, such as 25/03/24, is another past date with its year first."""
-    with suppress(ValueError):
-        if match := _SLASHED_DATE.match(text):
+    if match := _SLASHED_DATE.match(text):
+        with suppress(ValueError):
             other = date(2000 + int(match[1]), int(match[3]), int(match[4]))
             return other != result.date() and other <= datetime.now(UTC).date()
     return False

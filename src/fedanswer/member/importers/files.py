@@ -13,7 +13,7 @@ from datetime import UTC, datetime
 from functools import lru_cache, partial
 from importlib import import_module
 from pathlib import Path, PurePath
-from typing import BinaryIO, get_args
+from typing import Any, BinaryIO, get_args
 
 from msgspec.structs import replace
 
@@ -308,10 +308,16 @@ def _read_source(source: Source) -> Rows:
     restricted_count = sar_count = 0
     if not source.is_attachment:
         rows = _identify_files(source, rows)
-    for row in _combine_markings(source, mark_rows(rows, source.marking)):
-        restricted_count += isinstance(row, Document) and row.is_restricted
-        sar_count += isinstance(row, Document) and row.type == "sar"
-        yield row
+    combine_markings = source.id_registry.combine_markings
+    for row in mark_rows(rows, source.marking):
+        if not isinstance(row, Document):
+            yield row
+            continue
+        changes = [row] if source.is_attachment else combine_markings(row)
+        document: Any = changes[0]
+        restricted_count += document.is_restricted
+        sar_count += document.type == "sar"
+        yield from changes
     is_stated = source.marking.is_sar or source.options.default_type == "sar"
     if sar_count and file_format in _UNTYPED_FORMATS and not (is_stated or source.is_attachment):
         cause = f"a subject, heading, header or footer marks {sar_count=} records as SARs"
@@ -320,23 +326,18 @@ def _read_source(source: Source) -> Rows:
         source.add_notice("restricted", f"{restricted_count=} records are never searched")
 
 
-def _combine_markings(source: Source, rows: Rows) -> Rows:
-    for row in rows:
-        if isinstance(row, Document) and not source.is_attachment:
-            yield from source.id_registry.combine_markings(row)
-        else:
-            yield row
-
-
 def _identify_files(source: Source, rows: Rows) -> Rows:
     """Give a document that has no identity yet its file's path, and an undated one its date."""
     path = source.relative_path
     is_one_record = path and source.options.file_format in _UNTYPED_FORMATS
     # The marking of its path applies to a file's stored document even if the file is unreadable.
     restrictions = [UNMARKED.create_restriction(get_path_id(path))] if is_one_record else []
+    may_change = bool(
+        restrictions or source.options.default_date
+    )  # Otherwise a keyed row is final.
     try:
         for row in rows:
-            if isinstance(row, Document):
+            if isinstance(row, Document) and (may_change or row.identity != "key"):
                 restrictions.clear()
                 if row.identity == "legacy":
                     row = identify_by_path(row, path) if path else identify_by_content(row)

@@ -4,7 +4,7 @@ import hashlib
 import sqlite3
 from collections.abc import Iterable, Iterator
 from datetime import datetime
-from itertools import count
+from itertools import count, product, starmap
 from unicodedata import normalize
 
 import msgspec
@@ -22,6 +22,7 @@ from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.member.importers.marking_words import UNMARKED, Marking, get_marking
 
 _LEGACY_FIELDS = (*INPUT_FIELDS, "alias_ids", "flat_fingerprint")
+_MARKINGS = {each: each for each in starmap(Marking, product((False, True), repeat=2))}
 _DIGEST_LENGTH = 32  # No ID of an earlier release ends with this many hexadecimal digits.
 
 
@@ -151,10 +152,13 @@ class IdRegistry:
         self._connection.executescript(
             "PRAGMA cache_size = -65536; PRAGMA journal_mode = OFF;"
             "CREATE TABLE ids (key BLOB PRIMARY KEY, count INTEGER, value) WITHOUT ROWID;"
-            "CREATE TABLE copies (key BLOB, id TEXT, PRIMARY KEY (key, id)) WITHOUT ROWID"
+            "CREATE TABLE copies (key INTEGER, id TEXT, PRIMARY KEY (key, id)) WITHOUT ROWID"
         )
         self.table_numbers = count(1)
-        self._marked_hashes: set[int] = set()  # Of texts. Other rows need no query.
+        # Only marked records are in memory, by hashes whose collision would only add a marking.
+        self._marked_names: set[int] = set()
+        self._markings: dict[int, Marking] = {}
+        self._has_copies = False
 
     def add_occurrence(self, key: object, value: int | str = 0) -> tuple[int, int | str]:
         """Return how often `key` has occurred, and the `value` of its first occurrence."""
@@ -170,23 +174,27 @@ class IdRegistry:
 
         The copies of a row have its ID. Those of a file have other paths, but its first alias.
         """
-        marking, is_file = get_marking(document), document.identity == "path"
-        if marking == UNMARKED and not (is_file or hash(document.text) in self._marked_hashes):
-            return [document]
-        if marking != UNMARKED:
-            self._marked_hashes.add(hash(document.text))
+        is_file = document.identity == "path"
         name = document.alias_ids[0] if is_file else document.id
-        key = _hash_key(("marking", name, hash((document.text, document.version))))
-        row = self._connection.execute("SELECT value FROM ids WHERE key = ?", (key,)).fetchone()
-        earlier = Marking(*map(bool, row[0])) if row else UNMARKED
-        combined, restrictions = marking.combine(earlier), []
+        is_marked = document.is_restricted or document.type == "sar"
+        if not (is_marked or is_file or hash(name) in self._marked_names):
+            return [document]
+        key, marking = hash((name, document.text, document.version)), get_marking(document)
+        earlier, restrictions = self._markings.get(key, UNMARKED), []
+        combined = marking if earlier == UNMARKED else marking.combine(earlier)
         if combined != earlier:
-            self._connection.execute("REPLACE INTO ids VALUES (?, 1, ?)", (key, bytes(combined)))
-            paths = self._connection.execute("SELECT id FROM copies WHERE key = ?", (key,))
+            self._markings[key] = _MARKINGS[combined]
+            self._marked_names.add(hash(name))
+            query = "SELECT id FROM copies WHERE key = ?"
+            paths = self._connection.execute(query, (key,)) if self._has_copies else ()
             restrictions = [combined.create_restriction(path) for (path,) in paths]
         if is_file:
+            self._has_copies = True
             self._connection.execute("REPLACE INTO copies VALUES (?, ?)", (key, document.id))
-        return [combined.mark_document(document), *restrictions]
+        return [
+            document if combined == marking else combined.mark_document(document),
+            *restrictions,
+        ]
 
     def close(self) -> None:
         self._connection.close()

@@ -74,15 +74,19 @@ def _decode_canonical_row(line: str) -> Document | None:
         check_document_id(row.id)
     except (msgspec.DecodeError, UnicodeError, InputError):
         return None
-    is_utc = row.created_at is None or row.created_at.tzinfo is UTC
-    has_blank_title = row.title is not None and not row.title.strip()
-    has_blank_field = row.id.isspace() or row.text.isspace() or has_blank_title
-    has_special_id = row.id in PLACEHOLDER_IDS or DERIVED_ID_SUFFIX.search(row.id)
-    has_placeholder = row.text in UNCHANGED_VALUES or row.title in UNCHANGED_VALUES
-    if not is_utc or has_blank_field or has_special_id or has_placeholder:
+    document_id, text, title, created_at = row.id, row.text, row.title, row.created_at
+    if (
+        (created_at is not None and created_at.tzinfo is not UTC)
+        or (title is not None and (not title.strip() or title in UNCHANGED_VALUES))
+        or text.isspace()
+        or text in UNCHANGED_VALUES
+        or document_id.isspace()
+        or document_id in PLACEHOLDER_IDS
+        or DERIVED_ID_SUFFIX.search(document_id)
+    ):
         return None
     return Document(
-        row.id, row.text, row.type, row.title, row.created_at, row.is_restricted, identity="key"
+        document_id, text, row.type, title, created_at, row.is_restricted, identity="key"
     )
 
 

@@ -215,7 +215,9 @@ def is_restricting_legend(text: str) -> bool:
 def is_print_detail(text: str) -> bool:
     """Return whether `text` is only a page number or a date of printing, with its label."""
     is_labelled = text[:1].isalpha() and text[-1:].isalnum() and len(text) <= MAX_LEGEND_LENGTH
-    return is_labelled and not _PRINT_DETAILS.sub("", text) and any(map(str.isdigit, text))
+    if not (is_labelled and _PRINT_DETAILS.match(text)):
+        return False
+    return not _PRINT_DETAILS.sub("", text) and any(map(str.isdigit, text))
 
 
 def _join_spaced_letters(text: str) -> str:

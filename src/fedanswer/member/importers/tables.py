@@ -266,7 +266,8 @@ def _read_records(
                     _report_unnamed_columns(source, unnamed_indexes, cells)
                 try:
                     cells += row[len(cells) : len(layout.names)]
-                    _fill_group_cells(cells, group_values)
+                    if group_values:
+                        _fill_group_cells(cells, group_values)
                     _check_width(source, columns, cells, isinstance(row, PartialRow))
                     cells += [None] * (len(layout.names) - len(cells))
                     if group:

@@ -3,7 +3,7 @@
 A deletion and a rejected row's marking are tombstones, so that a batch is a list of documents.
 """
 
-from enum import Enum, auto
+from enum import IntEnum, auto
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ NO_TEXT = "-"
 UNMARKED, SAR, RESTRICTED = range(3)
 
 
-class Outcome(Enum):
+class Outcome(IntEnum):
     ADDED = auto()
     UPDATED = auto()
     UNCHANGED = auto()
@@ -94,7 +94,7 @@ def get_stored_form(change: Document, source: str) -> Document:
         change.version,
         change.tombstone,
         change.keeps_text,
-        id_column=_get_id_scope(change),
+        id_column=change.id_column and _get_id_scope(change),
         party_location=change.party_location,
     )
 

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
+from operator import attrgetter
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE, SourceMode
@@ -72,12 +73,16 @@ class KeylessReview:
         return bool(self._row_counts)
 
     def count_rows(self, changes: Sequence[Document]) -> None:
-        self._row_counts.update(item.origin for item in changes if item.identity == "content")
-        self._has_files = self._has_files or any(item.identity == "path" for item in changes)
+        identities = _collect_identities(changes)
+        if "content" in identities:
+            self._row_counts.update(item.origin for item in changes if item.identity == "content")
+        self._has_files |= "path" in identities
 
     def needs_review(self, changes: Sequence[Document]) -> bool:
         """Return whether `add_plan` must see `changes` before they are committed."""
         may_repeat = self._detects_moves and self._store.retractions.has_rows
+        if not (may_repeat or self._repeated_texts or self._store.retractions.has_rows):
+            changes = () if _collect_identities(changes) == {"key"} else changes
         return may_repeat or any(map(self.is_suspect, changes))
 
     def is_suspect(self, change: Document) -> bool:
@@ -99,7 +104,8 @@ class KeylessReview:
 
     def add_plan(self, changes: Sequence[Document], plan: BatchPlan) -> None:
         self._replaces_rows |= plan.replaced_row_count > 0
-        for change, outcome in zip(changes, plan.outcomes, strict=True):
+        has_retracted = Outcome.RETRACTED in plan.outcomes
+        for change, outcome in zip(changes, plan.outcomes, strict=True) if has_retracted else ():
             if outcome is Outcome.RETRACTED:
                 self._present_ids.update(list_row_ids(change), [change.id])
                 if change.identity == "path":
@@ -154,6 +160,10 @@ class KeylessReview:
         for name in self._retracted_ids | file_ids:
             if confirms_absence or name in self._present_ids:
                 sources.set_absence_confirmed(self._source, name, name not in self._present_ids)
+
+
+def _collect_identities(changes: Sequence[Document]) -> set[str]:
+    return set(map(attrgetter("identity"), changes))
 
 
 def _hash_words(document: Document) -> int:

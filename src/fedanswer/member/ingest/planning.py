@@ -1,7 +1,7 @@
 """Compares a batch of changes with the store, and decides what it writes."""
 
 from collections.abc import Callable, Sequence
-from itertools import compress
+from itertools import compress, repeat
 from typing import NamedTuple
 
 import msgspec
@@ -28,7 +28,7 @@ from fedanswer.member.ingest.changes import (
 )
 from fedanswer.member.ingest.recovery import Candidates, Recovery
 from fedanswer.member.ingest.resolution import Resolver
-from fedanswer.member.storage.building import compute_digests
+from fedanswer.member.storage.building import compute_digests, compute_document_digests
 from fedanswer.member.storage.identity_keys import get_own_id
 from fedanswer.member.storage.retraction_items import list_content_keys
 from fedanswer.member.storage.store import DocumentStore, WritePlan
@@ -54,6 +54,7 @@ class BatchPlan(NamedTuple):
 
     ids: list[str]
     change_keys: Array
+    references: Array
     outcomes: list[Outcome]
     new_indexes: set[int]
     marking_indexes: set[int]
@@ -83,9 +84,8 @@ class _Planner:
     ) -> None:
         self._store, self._changes, self._rules, self._recovery = store, changes, rules, recovery
         self._retraction_version, self._snapshot = store.retraction_version, store.snapshot
-        self._rows = [get_stored_form(item, rules.source or DEFAULT_SOURCE) for item in changes]
-        self._encoded = list(map(_encode_document, self._rows))
-        self._digests = compute_digests(self._encoded)
+        self._rows = list(map(get_stored_form, changes, repeat(rules.source or DEFAULT_SOURCE)))
+        self._digests = compute_document_digests(self._rows)
         self._ids = [item.id for item in changes]
         self._references = pack_references(map(store.get_reference, self._ids))
         self._stored_digests = store.find_digests(self._snapshot, self._references)
@@ -215,11 +215,10 @@ class _Planner:
         keys = np.append(get_prefixes(references), change_keys[unchanged])
         digests = np.append(digests, self._digests[unchanged])
         rows = [self._rows[index] for index in unchanged.tolist()]
-        for index, change in enumerate(self._changes if resolver.has_other_ids else ()):
-            if self._ids[index] != change.id:
-                change_keys[index] = int.from_bytes(
-                    store.get_reference(self._ids[index])[:8], "little"
-                )
+        references_of_ids = self._references
+        if resolver.has_other_ids:
+            references_of_ids = pack_references(map(store.get_reference, self._ids))
+            change_keys = get_prefixes(references_of_ids)
         earlier_keys = pack_references(store.get_reference(d.id) for d in self._earlier_versions)
         earlier_digests = compute_digests(map(_encode_document, self._earlier_versions))
         candidates = None
@@ -229,6 +228,7 @@ class _Planner:
         return BatchPlan(
             self._ids,
             change_keys,
+            references_of_ids,
             self._outcomes,
             self._new_indexes,
             self._marking_indexes,

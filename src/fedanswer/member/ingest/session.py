@@ -230,6 +230,9 @@ class ImportSession:
         if is_guarded:
             self._seen_keys.append(plan.change_keys)
             self._deleted_count += plan.outcomes.count(Outcome.DELETED)
+        is_unchanged = plan.outcomes.count(Outcome.UNCHANGED) == len(changes)
+        if is_unchanged and not (self._spools_by_id or replaced_ids or plan.new_indexes):
+            return changes, plan
         for index, (change, outcome) in enumerate(zip(changes, plan.outcomes, strict=True)):
             spool = self._spools_by_id.get(change.id)
             if plan.ids[index] in replaced_ids:

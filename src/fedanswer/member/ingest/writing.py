@@ -103,9 +103,8 @@ class ImportWriter:
         self.new_marked_count += sum(
             get_marking_level(changes[i]) > UNMARKED for i in plan.new_indexes
         )
-        party_ids = (
-            [] if self.is_dry_run else self.tracker.collection.find_withheld_parties(plan.ids)
-        )
+        has_withheld = self.tracker.collection.store.find_withheld_parties(plan.references)
+        party_ids = [] if self.is_dry_run else compress(plan.ids, has_withheld.tolist())
         result = BatchResult(counts, skipped_ids, list(dict.fromkeys(party_ids)))
         self._add_result(result, select_changes(Outcome.RETRACTED))
 
@@ -147,6 +146,7 @@ class _BatchWriter:
         byte_limit: float,
     ) -> None:
         self.max_in_process_bytes = byte_limit
+        self.is_trivial = plan is not None and not plan.write.encoded
         self._owner, self._changes, self._first_plan = owner, changes, plan
 
     def plan_write(self) -> WritePlan:

@@ -11,6 +11,7 @@ from typing import get_args
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from fedanswer.common.protocol.document import Document, DocumentType, shorten_header
@@ -71,10 +72,17 @@ def compute_digests(encoded_documents: Iterable[bytes]) -> Array:
     return np.fromiter(map(_compute_digest, encoded_documents), np.uint64)
 
 
+def compute_document_digests(documents: Iterable[Document]) -> Array:
+    """Return the `compute_digests` of `documents`, without keeping their encodings."""
+    contents = (replace(each, id_column="") if each.id_column else each for each in documents)
+    encoded = map(shorten_header, map(msgspec.msgpack.Encoder().encode, contents))
+    return np.fromiter(map(xxh3_64_intdigest, encoded), np.uint64)
+
+
 def _compute_digest(encoded: bytes) -> int:
-    """`id_column` is the last field. It is no content, and earlier releases did not store it."""
-    if b"id_column" in encoded[-40:]:
-        document = msgspec.structs.replace(_decode_document(encoded), id_column="")
+    """`id_column` is no content, and earlier releases did not store it. It is near the end."""
+    if b"id_column" in encoded[-80:]:
+        document = replace(_decode_document(encoded), id_column="")
         encoded = msgspec.msgpack.encode(document)
     return xxh3_64_intdigest(shorten_header(encoded))
 

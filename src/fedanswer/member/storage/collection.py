@@ -256,10 +256,6 @@ class Collection:
         """Return those of `document_ids` that are retracted."""
         return self.store.find_retracted(document_ids)
 
-    def find_withheld_parties(self, document_ids: Sequence[str]) -> list[str]:
-        """Return those of `document_ids` whose parties all occur in withheld text."""
-        return self.store.find_withheld_parties(document_ids)
-
     def get_reference(self, document_id: str) -> bytes:
         """Return the opaque reference of `document_id`, which depends only on `reference_key`."""
         return self.store.get_reference(document_id)

@@ -24,12 +24,17 @@ T_co = TypeVar("T_co", covariant=True)
 
 # A larger document can hold the GIL long enough to delay searches, so a worker analyzes it.
 MAX_IN_PROCESS_DOCUMENT_BYTES = 64 << 10
+_MAX_TRIVIAL_COUNT = 3
 
 
 class BatchWriter(Protocol[T_co]):
-    """Decides what one batch writes. Up to `max_in_process_bytes` are analyzed in this process."""
+    """Decides what one batch writes. Up to `max_in_process_bytes` are analyzed in this process.
+
+    If it `is_trivial`, it is known to have nothing to analyze.
+    """
 
     max_in_process_bytes: float
+    is_trivial: bool
 
     def plan_write(self) -> WritePlan: ...
 
@@ -71,11 +76,16 @@ class Importer:
         """Yield each result. A writer commits without waiting for the next one to be produced."""
         max_pending_count = process_count + 1 + process_count // 2
         pending: deque[Future[T_co]] = deque()
+        trivial_count = 0  # Of the last writers.
         with ThreadPoolExecutor(max_pending_count, "import") as threads:
             for writer in writers:
                 predecessor = pending[-1] if pending else None
                 pending.append(threads.submit(self.run_writer, writer, process_count, predecessor))
-                while pending and (len(pending) == max_pending_count or pending[0].done()):
+                # Only an analysis is worth the memory of a waiting batch.
+                trivial_count = trivial_count + 1 if writer.is_trivial else 0
+                is_idle = trivial_count >= len(pending)
+                limit = _MAX_TRIVIAL_COUNT if is_idle else max_pending_count
+                while pending and (len(pending) >= limit or pending[0].done()):
                     yield pending.popleft().result()
             while pending:
                 yield pending.popleft().result()
@@ -97,7 +107,7 @@ class DocumentWriter:
     """Stores the documents of `batch` as they are, except for those with retracted IDs."""
 
     def __init__(self, store: DocumentStore, batch: ImportBatch, max_in_process_bytes: float):
-        self.max_in_process_bytes = max_in_process_bytes
+        self.max_in_process_bytes, self.is_trivial = max_in_process_bytes, False
         self._store, self._batch = store, batch
 
     def plan_write(self) -> WritePlan:

@@ -284,17 +284,16 @@ class DocumentStore:
         references = pack_references(map(self.get_reference, document_ids))
         return list(compress(document_ids, self.retractions.find_states(references).tolist()))
 
-    def find_withheld_parties(self, document_ids: Sequence[str]) -> list[str]:
-        """Return those of `document_ids` whose parties all occur in withheld text."""
+    def find_withheld_parties(self, references: Array) -> Array:
+        """Return whether all the parties of each of `references` occur in withheld text."""
         snapshot = self.snapshot
-        references = pack_references(map(self.get_reference, document_ids))
         locations, _ = self.find_documents(snapshot, references)
         flags = np.zeros(len(locations), np.uint8)
         for index in set((locations[locations != ABSENT] >> 32).tolist()):
             is_here = locations >> 32 == index
             types = snapshot.views[index].segment.columns.document_types
             flags[is_here] = types[locations[is_here] & INDEX_MASK] & WITHHELD_PARTIES_FLAG
-        return list(compress(document_ids, flags.tolist()))
+        return flags.astype(np.bool_)
 
     def replace_segments(self, sources: Sequence[SegmentView], outputs: Sequence[Segment]) -> None:
         """Replace `sources` by `outputs`, which hold their live documents in the same order.

@@ -8,7 +8,6 @@ from typing import Self
 import msgspec
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.silo.admin.messages import (
     MAX_BATCH_DOCUMENTS,
     TARGET_BATCH_BYTES,
@@ -17,6 +16,7 @@ from fedanswer.member.silo.admin.messages import (
 
 MAX_BATCH_DELAY_S = 0.7
 _POLL_INTERVAL_S = 0.1
+_ARRAY_TAG = b"\xdd"  # In MessagePack, a count of four bytes follows it.
 
 
 class Batcher:
@@ -24,8 +24,8 @@ class Batcher:
 
     def __init__(self, send_batch: Callable[[DocumentBatch], object], is_stream: bool) -> None:
         self._send_batch, self._is_stream = send_batch, is_stream
-        self._encoded: list[msgspec.Raw] = []
-        self._size, self._started_at_s = 0, 0.0
+        self._encode_into = msgspec.msgpack.Encoder().encode_into
+        self._pending, self._count, self._started_at_s = bytearray(), 0, 0.0
         self._lock, self._stopped = threading.Lock(), threading.Event()
         self._thread = threading.Thread(target=self._send_delayed_batches, daemon=True)
 
@@ -40,13 +40,17 @@ class Batcher:
             self._thread.join()
 
     def add_change(self, change: Document) -> None:
-        encoded = encode_message(change)
         with self._lock:
-            if not self._encoded:
+            size = len(self._pending)
+            try:
+                self._encode_into(change, self._pending, size)
+            except BaseException:
+                del self._pending[size:]
+                raise
+            if not size:
                 self._started_at_s = time.monotonic()
-            self._encoded.append(msgspec.Raw(encoded))
-            self._size += len(encoded)
-            if self._size >= TARGET_BATCH_BYTES or len(self._encoded) == MAX_BATCH_DOCUMENTS:
+            self._count += 1
+            if self._count == MAX_BATCH_DOCUMENTS or len(self._pending) >= TARGET_BATCH_BYTES:
                 self._send_pending()
 
     def flush_changes(self) -> None:
@@ -54,10 +58,10 @@ class Batcher:
             self._send_pending()
 
     def _send_pending(self, is_delayed: bool = False) -> None:
-        if self._encoded:
-            batch = DocumentBatch(encode_message(self._encoded), is_delayed)
-            self._encoded, self._size = [], 0
-            self._send_batch(batch)
+        if self._count:
+            documents = b"".join([_ARRAY_TAG, self._count.to_bytes(4), self._pending])
+            self._pending, self._count = bytearray(), 0
+            self._send_batch(DocumentBatch(documents, is_delayed))
 
     def _send_delayed_batches(self) -> None:
         while not self._stopped.wait(_POLL_INTERVAL_S):

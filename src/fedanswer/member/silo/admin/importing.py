@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, cast
 import msgspec
 
 from fedanswer.common.errors import FedanswerError, UsageError
-from fedanswer.common.protocol.document import Change
+from fedanswer.common.protocol.document import Change, Document
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.ingest.changes import encode_change
@@ -103,7 +103,7 @@ def run_import(
                             rejected_count += 1
                             reporters.report_rejection(row)
                         elif row.id:
-                            batcher.add_change(encode_change(row))
+                            batcher.add_change(row if type(row) is Document else encode_change(row))
                         if not results.empty():
                             report_results()
                             if receiver.done():
