@@ -98,7 +98,9 @@ class _Planner:
     def create_plan(self) -> BatchPlan:
         store, ids = self._store, self._ids
         changed_ids = set(compress(ids, (self._stored_digests != self._digests).tolist()))
-        is_changed = np.fromiter(map(changed_ids.__contains__, ids), np.bool_, len(ids))
+        is_changed = np.zeros(len(ids), np.bool_)
+        if changed_ids:
+            is_changed[:] = list(map(changed_ids.__contains__, ids))
         indexes = np.flatnonzero(is_changed).tolist()
         was_stored = is_changed & (self._stored_digests != NO_VERSION)
         documents = store.read_by_references(self._snapshot, self._references[was_stored])
@@ -214,7 +216,7 @@ class _Planner:
         unchanged = np.flatnonzero(~is_changed)[first_indexes]
         keys = np.append(get_prefixes(references), change_keys[unchanged])
         digests = np.append(digests, self._digests[unchanged])
-        rows = [self._rows[index] for index in unchanged.tolist()]
+        rows = list(map(self._rows.__getitem__, unchanged.tolist()))
         references_of_ids = self._references
         if resolver.has_other_ids:
             references_of_ids = pack_references(map(store.get_reference, self._ids))

@@ -17,6 +17,7 @@ from fedanswer.common.protocol.sources import (
     DEFAULT_SOURCE,
     LEGACY_SOURCE,
 )
+from fedanswer.member.index.arrays import find_sorted
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.ingest.changes import Outcome, Rules, extract_restriction
@@ -127,9 +128,9 @@ class ImportSession:
         """Call this after the whole input, of which the readers rejected `rejected_count` rows."""
         writer, keyless = self._writer, self._keyless
         rejected_count += writer.counts.rejected_count
-        absent_keys = np.setdiff1d(
-            self._source_keys, np.concatenate([self._source_keys[:0], *self._seen_keys])
-        )
+        seen_keys = np.sort(np.concatenate([self._source_keys[:0], *self._seen_keys]))
+        source_keys = np.sort(self._source_keys)
+        absent_keys = np.unique(source_keys[~find_sorted(seen_keys, source_keys)[0]])
         find_retracted_keys = self._tracker.collection.find_retracted_keys
         if self._review and self._review.is_snapshot_old(find_retracted_keys):
             self._refuse_old_snapshot()

@@ -114,9 +114,7 @@ class ImportWriter:
         """Account for what the recovery, and the retractions since `plan`, have kept out."""
         for item in compress(plan.records if self.unconfirmed_ids else (), selection.is_recorded):
             self.unconfirmed_ids.pop(item.id, None)
-        amended = {
-            item.id: Outcome.RETRACTED for item in compress(plan.records, is_blocked.tolist())
-        }
+        amended = {plan.records[i].id: Outcome.RETRACTED for i in np.flatnonzero(is_blocked)}
         for index in np.flatnonzero(~selection.is_recorded & ~is_blocked).tolist():
             self.unconfirmed_ids[plan.records[index].id] = bool(selection.is_known[index])
             amended[plan.records[index].id] = Outcome.SUPERSEDED

@@ -147,10 +147,10 @@ class DocumentWriter:
         )
 
 
-def decode_documents(encoded: Sequence[Document] | bytes) -> list[Document]:
+def decode_documents(encoded: Sequence[Document] | bytes | memoryview) -> list[Document]:
     """Return a batch's valid documents. Constructing a `Document` does not check its limits."""
     try:
-        if not isinstance(encoded, bytes):
+        if not isinstance(encoded, bytes | memoryview):
             encoded = msgspec.msgpack.encode(list(encoded))
         return msgspec.msgpack.decode(encoded, type=list[Document])
     except (msgspec.DecodeError, UnicodeError) as error:

@@ -16,7 +16,7 @@ from fedanswer.member.silo.admin.messages import (
 
 MAX_BATCH_DELAY_S = 0.7
 _POLL_INTERVAL_S = 0.1
-_ARRAY_TAG = b"\xdd"  # In MessagePack, a count of four bytes follows it.
+_ARRAY_HEADER = b"\xdd\0\0\0\0"  # MessagePack's tag, and the count.
 
 
 class Batcher:
@@ -25,7 +25,7 @@ class Batcher:
     def __init__(self, send_batch: Callable[[DocumentBatch], object], is_stream: bool) -> None:
         self._send_batch, self._is_stream = send_batch, is_stream
         self._encode_into = msgspec.msgpack.Encoder().encode_into
-        self._pending, self._count, self._started_at_s = bytearray(), 0, 0.0
+        self._pending, self._count, self._started_at_s = bytearray(_ARRAY_HEADER), 0, 0.0
         self._lock, self._stopped = threading.Lock(), threading.Event()
         self._thread = threading.Thread(target=self._send_delayed_batches, daemon=True)
 
@@ -47,7 +47,7 @@ class Batcher:
             except BaseException:
                 del self._pending[size:]
                 raise
-            if not size:
+            if not self._count:
                 self._started_at_s = time.monotonic()
             self._count += 1
             if self._count == MAX_BATCH_DOCUMENTS or len(self._pending) >= TARGET_BATCH_BYTES:
@@ -59,9 +59,9 @@ class Batcher:
 
     def _send_pending(self, is_delayed: bool = False) -> None:
         if self._count:
-            documents = b"".join([_ARRAY_TAG, self._count.to_bytes(4), self._pending])
-            self._pending, self._count = bytearray(), 0
-            self._send_batch(DocumentBatch(documents, is_delayed))
+            documents, self._pending = self._pending, bytearray(_ARRAY_HEADER)
+            documents[1 : len(_ARRAY_HEADER)], self._count = self._count.to_bytes(4), 0
+            self._send_batch(DocumentBatch(memoryview(documents), is_delayed))
 
     def _send_delayed_batches(self) -> None:
         while not self._stopped.wait(_POLL_INTERVAL_S):

@@ -169,7 +169,7 @@ class Response(msgspec.Struct, frozen=True):
 class DocumentBatch(msgspec.Struct, frozen=True):
     """`documents` is an encoded list[Document]. If `is_delayed`, a timer has sent it."""
 
-    documents: bytes
+    documents: memoryview
     is_delayed: bool = False
 
     def __repr__(self) -> str:

@@ -2,10 +2,14 @@
 
 import socket
 
+import msgspec
+
 from fedanswer.common.errors import ProtocolError
-from fedanswer.common.protocol.encoding import LENGTH_BYTES, encode_message
+from fedanswer.common.protocol.encoding import LENGTH_BYTES
 
 MAX_FRAME_BYTES = 128 * 2**20
+
+_encode_into = msgspec.msgpack.Encoder().encode_into
 
 
 def _check_frame_size(size: int) -> None:
@@ -15,9 +19,11 @@ def _check_frame_size(size: int) -> None:
 
 
 def send_frame(connection: socket.socket, message: object) -> None:
-    payload = encode_message(message)
-    _check_frame_size(len(payload))
-    connection.sendall(len(payload).to_bytes(LENGTH_BYTES) + payload)
+    frame = bytearray(LENGTH_BYTES)
+    _encode_into(message, frame, LENGTH_BYTES)
+    _check_frame_size(size := len(frame) - LENGTH_BYTES)
+    frame[:LENGTH_BYTES] = size.to_bytes(LENGTH_BYTES)
+    connection.sendall(frame)
 
 
 def receive_frame(connection: socket.socket) -> bytearray:
