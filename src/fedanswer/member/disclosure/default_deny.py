@@ -6,8 +6,9 @@ It applies only to documents, after the masks of cards, tax IDs and secrets.
 import re
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import chain, product
+from operator import attrgetter
 from typing import NamedTuple
 
 from fedanswer.member.disclosure import shareable
@@ -77,7 +78,7 @@ class _Row(NamedTuple):
     start: int
     end: int
     reading: str
-    is_tentative: bool
+    is_tentative: int
 
 
 class _Token(NamedTuple):
@@ -89,12 +90,17 @@ class _Token(NamedTuple):
     is_spoken: bool
 
 
+_get_digits = attrgetter("digits")
+
+
 def find_denied_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     """Return, in order, the masks of the values of `scan` outside the disjoint `masks`."""
-    if not scan.numerals and not scan.hints:
-        return []
-    url_masks = [mask for mask in _find_url_masks(scan) if not _overlaps_mask(mask, masks)]
-    return sorted([*url_masks, *_Finder(scan, masks + url_masks).list_masks()])
+    denied = []
+    if scan.hints and "=" in scan.text:
+        denied = [mask for mask in _find_url_masks(scan) if not _overlaps_mask(mask, masks)]
+    if scan.numerals:
+        denied = sorted([*denied, *_Finder(scan, masks + denied).list_masks()])
+    return denied
 
 
 def _overlaps_mask(mask: Mask, masks: list[Mask]) -> bool:
@@ -108,7 +114,7 @@ def _find_url_masks(scan: Scan) -> Iterator[Mask]:
     The URL is still found whole, so a guessable value counts as a part of the address.
     """
     text = scan.text
-    for url in read_hints(scan, is_strict=False) if scan.hints and "=" in text else ():
+    for url in read_hints(scan, is_strict=False):
         for match in _URL_TOKEN.finditer(text, url.start, url.end) if url.kind == "url" else ():
             (start, end), value = match.span(1), match[1]
             if is_unguessable(read_code(value)) and not (
@@ -133,17 +139,16 @@ class _Finder:
     def __init__(self, scan: Scan, masks: list[Mask]) -> None:
         self._scan, self._text = scan, scan.text
         self._rows: list[_Row] = []
-        spans = [(mask.start, mask.end) for mask in masks]
-        for kind, start, end, _, _, first, last, *_, is_tentative in unpack_rows(
+        spans, readings = [mask[:2] for mask in masks], scan.readings.decode("latin-1")
+        for kind, start, end, _, _, first, last, _, _, _, is_tentative in unpack_rows(
             layout.ValueRow, scan.values
         ):
             if kind <= layout.PHONE:
-                reading = scan.readings[first:last].decode("latin-1")
-                self._rows.append(_Row(start, end, reading, bool(is_tentative)))
+                self._rows.append(_Row(start, end, readings[first:last], is_tentative))
             elif self._is_evident(kind, start, end):
                 spans.append((start, end))
         self._rows.sort()
-        self._remainder = _hide_spans(self._text, spans)
+        self._remainder = _hide_spans(self._text, spans) if spans else self._text
 
     def _is_evident(self, kind: int, start: int, end: int) -> bool:
         """Return whether a date, amount, address or handle of the scanner needs no label."""
@@ -275,7 +280,13 @@ class _Finder:
 
     def _find_edges(self, start: int, end: int, min_start: int) -> tuple[int, int]:
         """Return the span with the letter groups of "ZX 4471 KQ", but not of "GATE 4471"."""
-        if (row := self._find_row(start)) and self._is_spelled(row) and row.start >= min_start:
+        row = self._find_row(start)
+        if (
+            row
+            and " " in self._text[row.start : row.end]
+            and self._is_spelled(row)
+            and row.start >= min_start
+        ):
             return min(start, row.start), max(end, row.end)
         left = _LEFT_LETTERS.search(self._remainder, max(min_start, start - 7), start)
         right = _RIGHT_LETTERS.match(self._remainder, end)
@@ -333,6 +344,8 @@ class _Finder:
         return "account" if is_paired and shareable.has_shape("party", value) else None
 
     def _find_hinted_kind(self, start: int, end: int) -> str | None:
+        if not self._scan.hints:
+            return None
         index = bisect_left(self._hinted_spans, (start + 1,))
         is_inside = any(end <= last for _, last in self._hinted_spans[max(0, index - 2) : index])
         return "location" if is_inside else None
@@ -355,10 +368,8 @@ class _Finder:
 
     def _deny_tokens(self, tokens: list[_Token], start: int, end: int) -> Mask:
         core = tokens[0].start, tokens[-1].end
-        values = {
-            span: self._read_value(tokens, *span)
-            for span in product({start, core[0]}, {end, core[1]})
-        }
+        spans = [core] if core == (start, end) else product({start, core[0]}, {end, core[1]})
+        values = {span: self._read_value(tokens, *span) for span in spans}
         is_short = _is_short_number(values[core])
         rows = self._rows[bisect_left(self._rows, (start,)) : bisect_left(self._rows, (end,))]
         readings = [row.reading for row in rows if row.end <= end]
@@ -374,6 +385,8 @@ class _Finder:
 
 def _join_digits(tokens: list[_Token], text: str) -> str:
     """Return about the digits of a short dictation. "Seventy-three" has two."""
+    if len(tokens) == 1 and tokens[0].digits:
+        return tokens[0].digits
     digits = ""
     for previous, token in zip([None, *tokens], tokens, strict=False):
         is_tens = previous and previous.is_spoken and re.fullmatch("[2-9]0", previous.digits)
@@ -406,7 +419,7 @@ def _is_count(token: _Token) -> bool:
 def _is_short_quantity(tokens: list[_Token], text: str) -> bool:
     """Return whether `tokens` are a lone digit, or a short number of a shareable kind."""
     start, end = tokens[0].start, tokens[-1].end
-    if not all(token.digits for token in tokens):
+    if not all(map(_get_digits, tokens)):
         return bool(_SHORT_RANGE.fullmatch(text, start, end)) and is_quantity(text, start, end)
     if len(tokens) == 1 and _is_single_digit(tokens[0], text):
         return tokens[0].is_spoken or not is_stated_value(text, start) or is_count(text, start, end)
@@ -424,6 +437,7 @@ def _is_single_digit(token: _Token, text: str) -> bool:
     return len(token.digits) == 1 or word == "once" or word in _OTHER_NUMBER_WORDS
 
 
+@lru_cache(maxsize=4096)
 def _is_code_group(letters: str, is_masked: bool) -> bool:
     """Return whether `letters` are part of a code. If `is_masked`, no name or initial is."""
     word = letters.lower()

@@ -45,7 +45,8 @@ def list_name_starts(text: str, start: int, end: int) -> list[int]:
     is_number = text[start:end].isdigit()
     starts = [] if is_number and not _NEXT_WORD.match(text, end) else [start]
     window = max(0, start - MAX_NAME_LENGTH), start
-    previous = _PREVIOUS_WORDS.search(text, *window)
+    last_word = text[window[0] : max(start - 1, 0)].rpartition(" ")[2]
+    previous = None if last_word.islower() else _PREVIOUS_WORDS.search(text, *window)
     if not previous and is_number and end - start <= _MAX_SHORT_DIGITS:
         previous = _PREVIOUS_NOUN.search(text, *window)  # "paid studio 54"
     for word in reversed(previous[0].split() if previous else []):

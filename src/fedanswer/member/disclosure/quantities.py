@@ -10,12 +10,13 @@ from fedanswer.member.labels.phrases import get_label_words, read_phrases
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.names.word_classes import WordClass, get_word_classes
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, MONTHS, parse_words
+from fedanswer.member.text.words import join_alternatives
 
 MAX_CONTEXT_LENGTH = 48
 MAX_MODIFIER_COUNT = 3
 
-UNITS = "|".join(read_phrases("shareable.toml")["words"]["unit"])
-_MONTHS = "|".join(MONTHS)
+UNITS = join_alternatives(read_phrases("shareable.toml")["words"]["unit"])
+_MONTHS = join_alternatives(MONTHS)
 _PREVIOUS_WORD = re.compile(
     rf"(?:(?P<opening>\A|[{SENTENCE_MARKS}:;\n\"(] ?)|[\W_])"
     r"(?P<word>[A-Za-z]+)(?P<gap>[ =]|[,:] | \()\Z"

@@ -70,7 +70,7 @@ def copy_sentences(memory: Memory[Workspace]) -> memoryview:
 def list_spans(fields: memoryview, start_field: int = _START) -> Spans:
     """Return the offsets in a result of `copy_sentences`, by default without list markers."""
     step = len(SENTENCE_FIELDS)
-    return list(zip(fields[start_field::step], fields[_END::step], strict=True))
+    return list(zip(fields[start_field::step].tolist(), fields[_END::step].tolist(), strict=True))
 
 
 def split_sentences(text: str) -> Spans:

@@ -5,7 +5,7 @@ from functools import cache, lru_cache
 from typing import Literal, cast
 
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
-from fedanswer.member.disclosure.quantities import is_count, is_stated_value
+from fedanswer.member.disclosure.quantities import UNITS, is_count, is_stated_value
 from fedanswer.member.disclosure.sentences import get_sentence_sides
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.labels.boundaries import LETTER_RUN
@@ -27,27 +27,48 @@ _WORDS = {name: "|".join(map(re.escape, words)) for name, words in _TABLES["word
 
 _MONTH, _DAY = r"(?:0?[1-9]|1[0-2]|[Xx]{2})", r"(?:0?[1-9]|[12]\d|3[01]|[Xx]{2})"
 _END = r"(?![^\W_]|[-_.:/#@$%&*]\d)"
-# These need no label. The scanner reads whole dates, amounts and internet addresses.
-EVIDENT_VALUE = re.compile(
-    r"(?:(?:1[ .-]?)?(?:\(\d{3}\) ?|(?<=\()\d{3}\)[ -]?|\d{3}[\s.-])\d{3}[\s.-]\d{4}"
+_PHONES = (
+    r"(?:1[ .-]?)?(?:\(\d{3}\) ?|(?<=\()\d{3}\)[ -]?|\d{3}[\s.-])\d{3}[\s.-]\d{4}"
     r"(?: ?(?:x|ext\.? ?)\d{1,5}|/\d{4})?"
     r"|(?<=\+)(?<!\w\+)\d(?:[ ().-]{0,3}\d){7,14}"
     r"|20\d{6} ?[A-Za-z][A-Za-z\d]{7} ?\d{6}|(?<!\d )0\d{1,4}\)? \d{3,4} ?\d{3,4}(?! \d{3})"
-    r"|(?:[\dA-Fa-f]{2}:){5}[\dA-Fa-f]{2}|(?=[\d ]{0,16}[A-F])(?:[\dA-F]{2}[ -]){5}[\dA-F]{2}"
-    rf"|(?:{_MONTH}/{_DAY}|{_DAY}/{_MONTH}|{_MONTH}(?=/\d\d))(?:/(?:(?:19|20)?\d\d|[Xx]{{4}}))?"
+)
+_MAC_ADDRESSES = (
+    r"(?:[\dA-Fa-f]{2}:){5}[\dA-Fa-f]{2}|(?=[\d ]{0,16}[A-F])(?:[\dA-F]{2}[ -]){5}[\dA-F]{2}"
+)
+_SLASHED_DATES = (
+    rf"(?:{_MONTH}/{_DAY}|{_DAY}/{_MONTH}|{_MONTH}(?=/\d\d))(?:/(?:(?:19|20)?\d\d|[Xx]{{4}}))?"
     rf"(?:-(?:{_MONTH}/)?{_DAY})?"
-    r"|(?:(?<=XX/XX/)|(?<=XXXX/))(?:19|20)?\d\d|20[0-3]\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01])"
-    r"|(?:(?:T|\d\d?:\d\d-)?\d\d?(?::[0-5]\d){1,2}(?:[.,]\d{1,9})?(?:Z|[+-]\d\d:?\d\d)?"
+)
+_OTHER_DATES = (
+    r"(?:(?<=XX/XX/)|(?<=XXXX/))(?:19|20)?\d\d|20[0-3]\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01])"
+)
+_TIMES = (
+    r"(?:(?:T|\d\d?:\d\d-)?\d\d?(?::[0-5]\d){1,2}(?:[.,]\d{1,9})?(?:Z|[+-]\d\d:?\d\d)?"
     r"(?i: ?[ap]m?\b)?)(?:-\d\d?(?::\d\d)?(?i:[ap]m)?)?"
-    r"|[A-Z]{2}\d\d(?:[A-Z\d]{11,30}|(?: [A-Z\d]{4}){2,7}(?: [A-Z\d]{1,3})?)"
+)
+# An IBAN, a range of amounts, a VIN, a statute, a postal code, a truncated card or a wallet.
+_CODES = (
+    r"[A-Z]{2}\d\d(?:[A-Z\d]{11,30}|(?: [A-Z\d]{4}){2,7}(?: [A-Z\d]{1,3})?)"
     r"|\d{1,3}(?:,\d{3})+-\d{1,3}(?:,\d{3})+|(?=\w{0,9}[A-Z])[1-5J-W][A-HJ-NPR-Z\d]{10}\d{6}"
     r"|314 ?\(?[AaBb]\)?|[A-Z]{1,2}\d[A-Z\d]? \d[A-Z]{2}|[A-Z]\d[A-Z] \d[A-Z]\d"
     r"|[2-6]\d{3,7}[Xx]{4,9}\d{4}"
     r"|(?i:(?:bc1|ltc1)[a-z\d]{20,90})|0x[\dA-Fa-f]{40}"
     r"|[T13L][A-HJ-NP-Za-km-z\d]{25,34}(?<!\d{8})"
-    r"|(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
-    rf"|(?:\d{{1,3}}[-/])?\d{{1,3}}(?:(?:\.\d+)?%|\+?[ /-]?(?:{_WORDS['unit']})(?:-old)?)"
-    rf"|\d\d?-[a-z]{{3,12}}(?:-[a-z]+)?|(?:19|20)\d0s|[a-z]2[a-z]|q[1-4]|x\d|r[0-8]\d|{_WORDS['term']})){_END}"
+)
+_QUANTITIES = (
+    r"(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
+    rf"|(?:\d{{1,3}}[-/])?\d{{1,3}}(?:(?:\.\d+)?%|\+?[ /-]?{UNITS}(?:-old)?)"
+    r"|\d\d?-[a-z]{3,12}(?:-[a-z]+)?)"
+)
+_TERMS = rf"(?i:(?:19|20)\d0s|[a-z]2[a-z]|q[1-4]|x\d|r[0-8]\d|{_WORDS['term']})"
+# These need no label. The scanner reads whole dates, amounts and internet addresses.
+# Each lookahead only spares most tokens the alternatives of its group.
+EVIDENT_VALUE = re.compile(
+    rf"(?:(?=[\d\s().-]{{7}})(?:{_PHONES})|(?=..[: -]..[: -])(?:{_MAC_ADDRESSES})"
+    rf"|(?=..?/){_SLASHED_DATES}|{_OTHER_DATES}|(?=.{{1,3}}:){_TIMES}"
+    rf"|(?=\D|314|\d{{1,3}},|\w{{12}})(?:{_CODES})|(?=\d{{1,3}}\D){_QUANTITIES}"
+    rf"|(?!\d\d? ){_TERMS}){_END}"
 )
 CURRENCY = re.compile(r"(?i) (?:dollars?|bucks|euros?|pounds|pesos)\b")
 
@@ -126,7 +147,7 @@ _STATE_FIELD = re.compile(r"[|,;] ?[A-Z]{2} ?[|,;] ?\Z")
 _CASHTAG_CONTEXT = re.compile(r"(?i)cash ?app|venmo|(?:\b(?:to|from|paid|pay|handle)|tag)\W+\Z")
 _AFTER_YEAR = re.compile(r"(?:19[2-9]\d|20[0-3]\d) (?:[A-Z][a-z]|tax|return|statement|model)")
 _AFTER_MONTH = re.compile(rf"(?i)\b(?:{'|'.join(MONTHS)})\b[\w ,.]{{0,12}} \Z")
-_UNIT = re.compile(rf"(?i)[ /](?:{_WORDS['unit']})\b(?! ago)")
+_UNIT = re.compile(rf"(?i)[ /]{UNITS}\b(?! ago)")
 _MONEY_UNIT = re.compile(r"(?i)(?: in)? cash\b| (?:ea|apiece)\b| each(?! \w)")
 _PAYER = re.compile(r"(?i)\b(?:I|we|s?he|they)(?: just| already)? \w+ \Z")
 # It has no currency: "7,300", "73.16" and "five hundred".
@@ -169,7 +190,11 @@ def is_evident_address(text: str, start: int, end: int) -> bool:
 
 def is_evident_amount(text: str, start: int, end: int) -> bool:
     """Return whether an amount of the scanner cannot be a secret in an amount's format."""
-    if CURRENCY.match(text, end) or not _BARE_AMOUNT.fullmatch(text, start, end):
+    if (
+        text[start] == "$"
+        or CURRENCY.match(text, end)
+        or not _BARE_AMOUNT.fullmatch(text, start, end)
+    ):
         return True
     if text[start].isdigit():
         return not is_stated_value(text, start) or is_money(text, start, end)
@@ -188,7 +213,11 @@ def is_money(text: str, start: int, end: int) -> bool:
 def is_year(text: str, start: int, end: int) -> bool:
     """Return whether `text[start:end]` has the label and the shape of a year."""
     value = text[start:end]
-    return has_shape("year", value) and find_labelled_kind(text, start, value) == "year"
+    return (
+        len(value) >= len("2026")
+        and has_shape("year", value)
+        and find_labelled_kind(text, start, value) == "year"
+    )
 
 
 def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = False) -> str | None:
@@ -292,14 +321,18 @@ def find_attached_kind(value: str) -> str | None:
 def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | None:
     """Return the kind of `text[start:end]` if words other than a label before it show one."""
     window = max(0, start - MAX_PAYMENT_DISTANCE), start
-    if has_shape("party", value) and _is_destination(text, start):
+    if (
+        len(value) >= MIN_WHOLE_LENGTH
+        and has_shape("party", value)
+        and _is_destination(text, start)
+    ):
         return "account"
     if has_shape("year", value) and (
         _AFTER_YEAR.match(text, start) or _AFTER_MONTH.search(text, *window)
     ):
         return "year"
-    is_round = has_shape("round_quantity", value) and _UNIT.match(text, end)
-    if is_round or (has_shape("amount", value) and _MONEY_UNIT.match(text, end)):
+    is_round = value.endswith("0") and has_shape("round_quantity", value) and _UNIT.match(text, end)
+    if is_round or (_MONEY_UNIT.match(text, end) and has_shape("amount", value)):
         return "amount"
     if group := _CAPITAL_GROUP.search(
         text, max(0, start - 11), start
@@ -313,12 +346,11 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
     )
     if is_zip_code or _HOUSE_NUMBER.match(text, start):
         return "location"
-    is_name = has_organization_suffix(text, start, end) or any(
-        _is_destination(text, first)
-        or find_labelled_kind(text, first, text[first:end], is_name=True)
-        for first in list_name_starts(text, start, end)
-    )
-    return "organization" if is_name else None
+    for first in list_name_starts(text, start, end):
+        name = text[first:end]
+        if _is_destination(text, first) or find_labelled_kind(text, first, name, is_name=True):
+            return "organization"
+    return "organization" if has_organization_suffix(text, start, end) else None
 
 
 def _is_destination(text: str, start: int) -> bool:

@@ -63,7 +63,7 @@ def rewrite_tables(text: str) -> str:
     output: list[str] = []
     end = next_table = next_form = 0
     for index, line in enumerate(lines):
-        if index < end or not line.strip(_RULE_CHARACTERS):
+        if index < end or not (line[:1].isalnum() or line.strip(_RULE_CHARACTERS)):
             continue
         paragraphs: list[str] = []
         if index >= next_table and _TABLE_START.match(line):

@@ -34,7 +34,8 @@ _NAME = (
     r"[A-Za-z][A-Za-z']{0,24}(?:\.? [A-Z][A-Za-z'-]{0,24}){0,2}?\.??"
     r"(?:(?:[ _-]| ?#)?\d\d?(?![\d/-]|:\d))?"
 )
-_NO_PROSE = r"(?![A-Za-z']+ [a-z])"  # Most sentences fail here, before any alternative is tried.
+# Most sentences fail here, before any alternative is tried.
+_NO_PROSE = r"(?![A-Za-z']+(?:(?: [A-Z][A-Za-z']*){0,2},? [a-z]|(?: [A-Z][A-Za-z']*){3}))"
 _PREFIX = re.compile(
     rf"{_NO_PROSE}(?:\d{{1,5}}\n(?={_INSTANT} -->))?"
     rf"(?:(?P<time>{_TIME})(?::| [-|\u2014])?\s)?(?:>> ?)?"

@@ -17,6 +17,10 @@ _MIN_RUN_ON_LENGTH = 2 * RUN_ON_WORDS - 1
 
 _PUNCTUATION = re.compile(r"""[,;:.!?)\]"\u201d] | [(\["\u201c]| [-/|>=\u2013\u2022]+ |\u2014""")
 
+_MARK = re.compile(
+    r"""[-,;:.!?()\[\]"/|>=\u201c\u201d\u2013\u2014\u2022](?:(?<= .)|(?<=\u2014)| )"""
+)
+
 
 class UnquotedSpan(NamedTuple):
     """Whole sentences. No word of a "privilege_claim" is indexed, apart from names and values."""
@@ -58,7 +62,9 @@ def list_unquoted_spans(text: str, sentences: Spans, privileged: range) -> list[
 def _is_run_on(sentence: str) -> bool:
     """Only the chunks that start with a word count, since a list of numbers holds no statement."""
     for clause in sentence.split(", "):
-        for run in _PUNCTUATION.split(clause) if clause.count(" ") + 1 >= RUN_ON_WORDS else ():
+        if clause.count(" ") + 1 < RUN_ON_WORDS:
+            continue
+        for run in _PUNCTUATION.split(clause) if _MARK.search(clause) else [clause]:
             chunks = run.split()
             if len(chunks) >= RUN_ON_WORDS and (
                 sum(map(str.isalpha, map(itemgetter(0), chunks))) >= RUN_ON_WORDS

@@ -75,6 +75,8 @@ def list_whole_terms(code: str) -> list[int]:
 
 def create_denied_mask(text: str, start: int, end: int, value: str, readings: list[str]) -> Mask:
     """Mask `text[start:end]`, which is read as `value`. The scanner's `readings` also find it."""
+    if len(value) < MIN_WHOLE_LENGTH and value.isdigit() and {value}.issuperset(readings):
+        return Mask(start, end, "unlabelled_value")
     code, spelling = read_code(value), text[start:end]
     if is_repetition(code, spelling):
         half_terms = list_whole_terms(code[: len(code) // 2])
@@ -84,7 +86,7 @@ def create_denied_mask(text: str, start: int, end: int, value: str, readings: li
     if " " in value and (match := _EDGE_GROUPS.fullmatch(value)):
         others += [match[2], (match[1] or "") + match[2], match[2] + (match[3] or "")]
         others += [token for token in value.split() if len(token) >= MIN_WHOLE_LENGTH]
-    codes = sorted(set(map(read_code, others)) - {code, ""})
+    codes = sorted(set(map(read_code, set(others) - {value})) - {code, ""})
     terms = (*own_terms, *(term for each in codes for term in list_whole_terms(each)))
     size = len(spelling.encode())
     if not own_terms or size > MAX_SPELLING_BYTES:

@@ -13,7 +13,7 @@ from fedanswer.member.disclosure import (
     disclose_documents,
 )
 from fedanswer.member.disclosure.sentences import CLASSIFIER
-from fedanswer.member.index.arrays import compute_offsets
+from fedanswer.member.index.arrays import compute_offsets, find_sorted
 from fedanswer.member.index.chunk_table import ChunkTable
 from fedanswer.member.index.kernels import analysis as kernels
 from fedanswer.member.index.kernels.forms import mark_unaffirmed_labels
@@ -174,7 +174,7 @@ def analyze_documents(
     mentions, mention_offsets, mention_terms = analyze_mentions(
         searchable, chunks.starts[document_offsets], text_offsets, values
     )
-    cuts = np.setdiff1d(text_offsets, sentence_bounds)
+    cuts = text_offsets[~find_sorted(sentence_bounds, text_offsets)[0]]
     cut_offsets, cut_terms = list_cut_terms(searchable, cuts, sentence_bounds)
     key_offsets = np.concatenate([mention_offsets, text.convert_to_bytes(key_offsets), cut_offsets])
     order = np.argsort(key_offsets, kind="stable")

@@ -84,6 +84,7 @@ DIGITS = 1 << 56
 OTHER_FORMAT = 1 << 57  # Its digits are in a date, an amount or the like.
 AMBIGUOUS_FORMAT = 1 << 58  # They seem to be, but odd separators could give a card that shape.
 IN_IDENTIFIER = 1 << 59  # One of several groups.
+IN_EVIDENT_VALUE = 1 << 60  # In a date, or in an amount with a dollar sign.
 
 
 @define_fields
@@ -114,7 +115,7 @@ class Hint(Struct):
 
 @define_fields
 class Numeral(Struct):
-    """Digits, or a number word that may be part of a value."""
+    """Digits, or a number word, that may be part of a value to mask."""
 
     start: int
     end: int

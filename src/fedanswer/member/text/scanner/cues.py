@@ -10,12 +10,14 @@ from fedanswer.member.text.scanner.characters import (
     has_any,
     has_literal,
     is_digit,
+    is_letter,
     match_field,
     skip_any,
 )
 from fedanswer.member.text.scanner.words import find_word
 
 _SPOKEN = layout.NUMBER_WORD | layout.MULTIPLIER | layout.REPETITION
+_LINKS = layout.COPULA | layout.LABEL_LINK | layout.ANY_LABEL
 _MAX_NAME_LABEL_GAP = 24  # From the noun of a name's label to its separator.
 _NAME_SEPARATORS = b":=>?"
 
@@ -73,26 +75,40 @@ def _may_join_number(scan: Workspace, index: int) -> bool:
 
 
 def _is_prose(scan: Workspace, index: int) -> bool:
-    """Return whether number word `index` is a lone digit, as in "one of them"."""
-    word = scan.words[index]
-    if word.flags & layout.IN_IDENTIFIER or (word.flags & layout.NUMBER_WORD and word.number > 9):
+    """Return whether word `index` is a lone digit that states no value: "one of" or "(2)"."""
+    text, word = scan.text, scan.words[index]
+    if word.flags & layout.DIGITS:
+        before = word.start - 1 - (text[word.start - 1] in b" ")
+        is_unstated = text[before] in b"(" and not is_letter(text[before - 2])
+        if index > 0 and scan.words[index - 1].end == word.start - 1 == before + 1:
+            previous = scan.words[index - 1]
+            is_unstated = previous.flags & (layout.FUNCTION_WORD | _LINKS) == layout.FUNCTION_WORD
+        if not (is_unstated and word.end == word.start + 1 and text[word.end] in b" )"):
+            return False
+    elif word.flags & layout.NUMBER_WORD and word.number > 9:
         return False
-    return not (_may_join_number(scan, index - 1) or _may_join_number(scan, index + 1))
+    is_joined = _may_join_number(scan, index - 1) or _may_join_number(scan, index + 1)
+    return not (is_joined or word.flags & layout.IN_IDENTIFIER)
 
 
-def _mark_identifiers(scan: Workspace) -> None:
+def _mark_values(scan: Workspace) -> None:
     for row in range(scan.value_count):
-        value = scan.values[row]
+        value, flags = scan.values[row], 0
         if value.kind <= layout.PHONE and has_any(scan.text, value.start, value.end, b" \n-,./:"):
-            index = find_word(scan, value.start)
-            while scan.words[index].start < value.end:
-                scan.words[index].flags |= layout.IN_IDENTIFIER
-                index += 1
+            flags = layout.IN_IDENTIFIER
+        elif value.kind == layout.DATE or (
+            value.kind == layout.AMOUNT and scan.text[value.start] in b"$"
+        ):
+            flags = layout.IN_EVIDENT_VALUE
+        index = find_word(scan, value.start) if flags else scan.word_count
+        while index < scan.word_count and scan.words[index].end <= value.end:
+            scan.words[index].flags |= flags if scan.words[index].start >= value.start else 0
+            index += 1
 
 
 def find_cues(scan: Workspace) -> None:
     """Set `scan.cues`, and list the digits and number words in `scan.numerals`."""
-    _mark_identifiers(scan)
+    _mark_values(scan)
     text, cues, count, gap_start = scan.text, 0, 0, 0
     for index in range(scan.word_count + 1):
         word = scan.words[index]
@@ -102,7 +118,9 @@ def find_cues(scan: Workspace) -> None:
         gap_start = word.end
         if word.flags & layout.DIGITS:
             cues |= _list_digit_cues(scan, word.start, word.end)
-        elif not word.flags & _SPOKEN or _is_prose(scan, index):
+        elif not word.flags & _SPOKEN:
+            continue
+        if word.flags & layout.IN_EVIDENT_VALUE or _is_prose(scan, index):
             continue
         numeral = scan.numerals[count]
         numeral.start, numeral.end = word.start, word.end
