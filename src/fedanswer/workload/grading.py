@@ -3,7 +3,6 @@
 import re
 from itertools import pairwise
 from operator import attrgetter
-from typing import Any
 
 import msgspec
 import Stemmer  # type: ignore[import-not-found]
@@ -124,12 +123,6 @@ def _list_expected_silos(question: Question, answer: Answer) -> frozenset[str]:
     return question.expected_silos.difference(answer.missed_deadline, answer.excluded)
 
 
-def _has_reference(match: Any) -> bool:
-    """Beyond an answer's citations, a match or its subjects have finding references."""
-    items = [match, *(getattr(match, "subjects", ()) or ())]
-    return any(getattr(item, "reference", None) for item in items)
-
-
 def find_defect(question: Question, answer: Answer) -> str | None:
     """Return why `answer` is a wrong answer to `question`, or None if it is right."""
     matched_silos = {match.silo for match in answer.matches}
@@ -142,7 +135,7 @@ def find_defect(question: Question, answer: Answer) -> str | None:
     markers = sorted((number, match.silo) for match in answer.matches for number in match.citations)
     if markers != [(citation.number, citation.silo) for citation in answer.citations]:
         return "inconsistent_citations"
-    if not all(match.citations or _has_reference(match) for match in answer.matches):
+    if not all(match.citations for match in answer.matches):
         return "uncited_match"
     if question.kind in _DESCRIPTIVE_KINDS and _has_irrelevant_excerpt(question, answer):
         return "irrelevant_excerpt"

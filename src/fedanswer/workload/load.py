@@ -34,9 +34,11 @@ from fedanswer.workload.questions import (
     generate_questions,
     sample_zipf,
 )
-from fedanswer.workload.report import CLIENT_ROLE
+from fedanswer.workload.report import CLIENT_ROLE, WRITER_ROLE
 
 MAX_QUERIES_PER_S_PER_PROCESS = 100  # About half of a CPU.
+# Each write runs in a thread, and one process collapsed at 118 (journal/workload.md).
+MAX_RETRACTIONS_PER_S_PER_PROCESS = 35
 STOP_POLL_INTERVAL_S = 0.5
 PARSED_COUNT_PER_KIND = 20  # Enough text that the parser loads its compiled code.
 RETRACTION_BACKLOG = 8  # With `has_imports`, the documents that await their retraction.
@@ -52,7 +54,7 @@ class Load:
     machines the same coordinator as `clock_url`. `fetch_share` of the answers are fetched at once.
 
     With `national`, each profile has one client, which sends its member's part of that traffic and
-    first connects for its first question. The profile's directory must have the member's name.
+    first connects for its first question. Each file's directory must have its member's name.
     Small silos then write less often, in proportion to their size.
     """
 
@@ -82,6 +84,21 @@ class Load:
         count = (self.process_count or count) if self.profile_paths else 0
         return min(count, len(self.profile_paths)) if self.national else count
 
+    @property
+    def write_process_count(self) -> int:
+        """The number of processes that import and retract."""
+        silo_count = len(self.silo_config_paths)
+        rate = self.retractions_per_s * silo_count
+        if self.national:
+            names = (path.parent.name for path in self.silo_config_paths)
+            rate = sum(map(self.compute_write_rate, map(self.consortium.get_silo_index, names)))
+        return min(max(math.ceil(rate / MAX_RETRACTIONS_PER_S_PER_PROCESS), 1), silo_count)
+
+    def compute_write_rate(self, silo_index: int) -> float:
+        """Return the retractions a second of one silo."""
+        share = min(compute_relative_size(silo_index), 1) if self.national else 1
+        return share * self.retractions_per_s
+
 
 @contextmanager
 def run_load(
@@ -97,7 +114,7 @@ def run_load(
     workers are prepared, and they start when it returns.
     """
     roles = role_by_process_id or {}
-    worker_count = load.query_process_count + bool(load.silo_config_paths)
+    worker_count = load.query_process_count + load.write_process_count
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, ProcessPoolExecutor(worker_count or 1, context) as pool:
         barrier, stop = manager.Barrier(worker_count + 1), manager.Event()
@@ -149,7 +166,7 @@ def _run_worker(load: Load, index: int, barrier: Barrier, stop: Event, directory
 
 @dataclass
 class _Worker:
-    """One process of a load. The worker after the last query process sends all retractions."""
+    """One process of a load. Those after the last query process divide the silos' writes."""
 
     load: Load
     index: int
@@ -162,8 +179,9 @@ class _Worker:
                 await stack.enter_async_context(
                     record_clock_samples(url, self.load.https_proxy, self.record)
                 )
-            if self.index >= self.load.query_process_count:
-                imports = (self._import_documents(stack, p) for p in self.load.silo_config_paths)
+            if (write_index := self.index - self.load.query_process_count) >= 0:
+                paths = self.load.silo_config_paths[write_index :: self.load.write_process_count]
+                imports = (self._import_documents(stack, path) for path in paths)
                 jobs = [self._send_retractions(*silo) for silo in await asyncio.gather(*imports)]
             elif self.load.national:
                 clients, arrivals = await self._prepare_members(stack, self.load.national)
@@ -179,7 +197,8 @@ class _Worker:
             senders = asyncio.gather(*jobs)
             self.is_stopped = await asyncio.to_thread(stop.wait, self.load.duration_s)
             await senders
-            self.record(CpuTime(CLIENT_ROLE, time.process_time() - initial_cpu_s))
+            role = CLIENT_ROLE if write_index < 0 else WRITER_ROLE
+            self.record(CpuTime(role, time.process_time() - initial_cpu_s))
 
     async def _wait_for_offset(self, started_at: float, offset_s: float) -> bool:
         """Sleep until `offset_s` after `started_at`. Return False if the load ends first."""
@@ -259,17 +278,13 @@ class _Worker:
                     break
                 tasks.create_task(send_question(arrival))
 
-    def _compute_write_rate(self, silo_index: int) -> float:
-        share = min(compute_relative_size(silo_index), 1) if self.load.national else 1
-        return share * self.load.retractions_per_s
-
     async def _import_documents(
         self, stack: AsyncExitStack, config_path: Path
     ) -> tuple[AsyncSiloAdmin, deque[str]]:
         admin = await stack.enter_async_context(AsyncSiloAdmin.from_config(config_path))
         first_serial = time.time_ns()  # Retraction is permanent, so each run needs new serials.
         silo_index = self.load.consortium.get_silo_index(admin.member)
-        count = math.ceil(self._compute_write_rate(silo_index) * self.load.duration_s)
+        count = math.ceil(self.load.compute_write_rate(silo_index) * self.load.duration_s)
         documents = [
             self.load.consortium.create_retractable_row(first_serial + offset, silo_index)
             for offset in range(min(count, RETRACTION_BACKLOG) if self.load.has_imports else count)
@@ -293,7 +308,7 @@ class _Worker:
 
         async with asyncio.TaskGroup() as tasks:
             random = Random(f"{self.load.stream_seed}/{admin.member}")
-            started_at, rate = read_clock(), self._compute_write_rate(silo_index)
+            started_at, rate = read_clock(), self.load.compute_write_rate(silo_index)
             for offset_s in _generate_offsets(random, rate):
                 if not await self._wait_for_offset(started_at, offset_s):
                     break

@@ -27,7 +27,7 @@ from fedanswer.workload.outages import OutageIndex
 WINDOW_S = 10
 DEADLINE_S = 3
 SILO_DEADLINE_S = 2.5
-CLIENT_ROLE = "client"
+CLIENT_ROLE, WRITER_ROLE = "client", "writer"
 
 
 class Report(msgspec.Struct):
@@ -38,7 +38,7 @@ class Report(msgspec.Struct):
     and missed no silo, within DEADLINE_S. It excuses only `unhealthy_silos`, a silo that was
     still stopped SILO_DEADLINE_S after the question, and a killed one that was not yet ready again.
     The worst window is any WINDOW_S that start on a whole second of the run.
-    `cpu_ms_per_query` covers every measured role but the load generator's, CLIENT_ROLE.
+    `cpu_ms_per_query` covers every measured role but the load generator's two.
     """
 
     query_count: int
@@ -140,7 +140,7 @@ def summarize_history(history: Sequence[Event], unhealthy_silos: Collection[str]
     cpu_ms: defaultdict[str, float] = defaultdict(float)
     for event in select_events(history, CpuTime):
         cpu_ms[event.role] += 1000 * event.cpu_s
-    service_cpu_ms = sum(value for role, value in cpu_ms.items() if role != CLIENT_ROLE)
+    service_cpu_ms = sum(cpu_ms[role] for role in cpu_ms.keys() - {CLIENT_ROLE, WRITER_ROLE})
     found_count = sum(answer.found_match_count for answer in answers)
     expected_count = sum(answer.expected_match_count for answer in answers)
     defects = (
