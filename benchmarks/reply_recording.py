@@ -25,8 +25,9 @@ from fedanswer.member.query import parse_question
 from fedanswer.member.storage.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
+from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.national import NationalTraffic, create_national_consortium
-from fedanswer.workload.questions import create_question
+from fedanswer.workload.questions import Question, create_question
 
 TOP_K, SIZE_DIVISOR = 3, 10_000
 _REPLY_FILES = {True: "full.bin", False: "compact.bin"}
@@ -63,6 +64,17 @@ def read_table(directory: Path, has_full_excerpts: np.typing.NDArray[np.bool_]) 
     return table
 
 
+def list_questions(consortium: Consortium, count: int) -> list[Question]:
+    """Return the questions of a recording."""
+    arrivals = NationalTraffic(consortium, 1000).generate_arrivals(range(consortium.silo_count))
+    questions = [arrival.question for arrival in islice(arrivals, count - 1)]
+    return [*questions, create_question(consortium, "wide_account", 0)]
+
+
+def create_query(question: Question) -> Query:
+    return question.query or parse_question(question.text, select=question.select)
+
+
 def _record_silo(options: argparse.Namespace, plans: bytes, index: int) -> None:
     consortium = _get_consortium(options.seed, options.silo_count, options.text_file, SIZE_DIVISOR)
     documents = consortium.generate_documents(index, consortium.document_counts[index])
@@ -92,10 +104,8 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     consortium = _get_consortium(options.seed, options.silo_count, options.text_file, SIZE_DIVISOR)
-    arrivals = NationalTraffic(consortium, 1000).generate_arrivals(range(options.silo_count))
-    questions = [arrival.question for arrival in islice(arrivals, options.query_count - 1)]
-    questions.append(create_question(consortium, "wide_account", 0))
-    queries = [each.query or parse_question(each.text, select=each.select) for each in questions]
+    questions = list_questions(consortium, options.query_count)
+    queries = list(map(create_query, questions))
     recording = Recording([each.kind for each in questions], queries, options.silo_count)
     options.directory.mkdir(parents=True)
     (options.directory / "queries.json").write_bytes(msgspec.json.encode(recording))

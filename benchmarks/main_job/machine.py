@@ -33,6 +33,8 @@ class Machine:
             for node in self.topology.list_nodes()
             if local_names is None or node.name in local_names
         }
+        if unknown_names := sorted(set(local_names or ()) - self.nodes.keys()):
+            raise ValueError(f"{directory} has no nodes {unknown_names}")
         self._fork_server = None
 
     def select_names(self, names: Iterable[str]) -> list[str]:

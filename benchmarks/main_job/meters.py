@@ -3,7 +3,7 @@
 import re
 import shutil
 import subprocess
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
@@ -53,10 +53,13 @@ class RoleMeter:
         self._readings |= _read_sockets(role_by_pid)
 
     def list_events(self) -> Iterator[CpuTime | ByteCount]:
-        totals = Counter[tuple[str, str]]()
-        for key, value in self._readings.items():
-            totals[key[:2]] += value - self._initial_readings.get(key, 0)
-        for role in sorted({role for role, _ in totals} - {"platform"}):
-            yield CpuTime(role, totals[role, "cpu"])
-            if (role, "sent") in totals:
-                yield ByteCount(role, int(totals[role, "sent"]), int(totals[role, "received"]))
+        """Yield the CPU time of each process, and the bytes of each role."""
+        byte_counts = defaultdict[str, Counter[str]](Counter)
+        for key, reading in self._readings.items():
+            (role, quantity, _), value = key, reading - self._initial_readings.get(key, 0)
+            if quantity != "cpu":
+                byte_counts[role][quantity] += int(value)
+            elif role != "platform":
+                yield CpuTime(role, value)
+        for role, counts in byte_counts.items():
+            yield ByteCount(role, counts["sent"], counts["received"])

@@ -5,6 +5,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from operator import attrgetter
 from pathlib import Path
 
 from benchmarks.main_job.machine import Machine
@@ -14,6 +15,7 @@ from benchmarks.timeline import print_timeline
 from fedanswer.workload.clocks import read_clock, sample_clock_in_background
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import (
+    CpuTime,
     Event,
     Import,
     Outage,
@@ -53,6 +55,7 @@ def run_machine(
     history_directory: Path,
     wait_for_start: Callable[[], object] = lambda: None,
     clock_url: str | None = None,
+    create_traffic: Callable[..., NationalTraffic] = NationalTraffic,
 ) -> None:
     """Ask as `asking_members`, write at the local silos, and inject the local nodes' faults."""
     roster = consortium.silo_names
@@ -69,7 +72,7 @@ def run_machine(
         process_count=options.process_count,
         stream_seed=options.stream_seed,
         clock_url=clock_url,
-        national=NationalTraffic(
+        national=create_traffic(
             consortium,
             options.rate,
             options.stream_seed,
@@ -138,6 +141,10 @@ def print_figures(history: Sequence[Event], consortium: Consortium, duration_s: 
         "busy_cores": {
             role: round(ms * report.query_count / duration_s / 1000, 2)
             for role, ms in cpu_ms.items()
+        },
+        "busiest_process_cores": {  # The last of each role is its greatest.
+            event.role: round(event.cpu_s / duration_s, 2)
+            for event in sorted(select_events(history, CpuTime), key=attrgetter("cpu_s"))
         },
         "cpu_ms_per_query": cpu_ms,
         "sent_kb_per_query": report.sent_kb_per_query_by_role,

@@ -59,10 +59,12 @@ def provision_cluster(
     measurement: str,
     previous: Topology | None = None,
     given_settings: Collection[str] = (),
+    joins_members: bool = True,
 ) -> None:
     """Create what is missing, apply what changed since `previous`, and approve `measurement`.
 
     Members' votes and edits of the configuration files stay, unless `given_settings` names them.
+    Without `joins_members`, each new silo must join the service on its own machine.
     """
     if not layout.policy_file.exists():
         _create_genesis_policy(layout, topology, measurement)
@@ -90,6 +92,9 @@ def provision_cluster(
 
     for node in topology.list_nodes():
         if node.role == "silo":
+            if joins_members and not layout.get_profile_file(node.name).exists():
+                config_file = layout.get_config_file(node)
+                membership.join_service(config_file, chain, topology.coordinator_urls)
             _configure_member(layout, topology, previous, node, chain)
         else:
             _configure_node(layout, topology, previous, node)
@@ -256,7 +261,6 @@ def _configure_member(
         disclosure = replace(config.disclosure, **_get_disclosure_modes(sar))
         _set_config_field(config_file, "disclosure", disclosure)
     if not profile_file.exists():
-        membership.join_service(config_file, chain, topology.coordinator_urls)
         issue_profile(
             profile_file,
             member=node.name,

@@ -13,6 +13,7 @@ from random import Random
 from fedanswer.workload.corpus import SIZE_RATIO, Consortium
 from fedanswer.workload.questions import (
     Arrival,
+    Question,
     QuestionKind,
     create_mix,
     create_question,
@@ -138,14 +139,16 @@ class NationalTraffic:
         arrivals = self._generate_poisson_arrivals(random, silo_indexes)
         return merge(sorted(wide_arrivals, key=get_offset), arrivals, key=get_offset)
 
+    def create_question_stream(self, random: Random, is_lookup: bool) -> Iterator[Question]:
+        """Return endless lookups, or else investigators' questions."""
+        mix = LOOKUP_MIX if is_lookup else create_mix(self.consortium, NARRATIVE_PERCENT)
+        return generate_questions(self.consortium, random.getrandbits(32), mix=mix)
+
     def _generate_poisson_arrivals(
         self, random: Random, silo_indexes: Sequence[int]
     ) -> Iterator[Arrival]:
         """Draw at the bursts' rate, and discard the excess between them."""
-        streams = [
-            generate_questions(self.consortium, random.getrandbits(32), mix=mix)
-            for mix in (create_mix(self.consortium, NARRATIVE_PERCENT), LOOKUP_MIX)
-        ]
+        streams = [self.create_question_stream(random, is_lookup) for is_lookup in (False, True)]
         rate_sums = list(accumulate(rate for index in silo_indexes for rate in self.rates[index]))
         offset_s = 0.0
         while True:
