@@ -56,8 +56,9 @@ def run_silo(config: SiloConfig) -> None:
 
 def _run_boot(config: SiloConfig, start: ProcessStart) -> None:
     trust = TrustDirectory(config.trust_directory)
-    chain = trust.read_chain(config.get_service_id())
-    keys = activate_next_keys(config, chain.current) or PrivateKeys.read(config.key_file)
+    keys = PrivateKeys.read(config.key_file) if config.key_file.exists() else None
+    chain = trust.read_chain(config.get_service_id(), keys)
+    keys = activate_next_keys(config, chain.current) or keys or PrivateKeys.read(config.key_file)
     identity = Identity(keys, chain, config.member)
     with (
         lock_data_directory(config.data_directory),

@@ -16,6 +16,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from fedanswer.common.config import create_directory, read_json, write_file, write_json
+from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError, ProtocolError, VerificationError
 from fedanswer.common.protocol.boot import Boot
@@ -26,6 +27,7 @@ from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.streams import FIRST_KEY, RecordKey, get_ledger_boot
 from fedanswer.member.silo.controls import Controls
+from fedanswer.member.silo.verified_chain import MarkedChain
 
 # A disk writes one sector atomically. Overwriting it needs no commit of the file system's journal.
 MARK_BYTES = 512
@@ -92,8 +94,12 @@ class TrustDirectory:
         self._mark_lock = threading.Lock()
         self._requested_mark = FIRST_KEY
 
-    def read_chain(self, service_id: str) -> PolicyChain:
+    def read_chain(self, service_id: str, keys: PrivateKeys | None = None) -> PolicyChain:
+        """With the member's `keys`, verify only the policies that no such call has verified."""
         try:
+            if keys:
+                mark_path = self._directory / "verified-policies"
+                return MarkedChain(service_id, self.read_unverified_policies(), mark_path, keys)
             return PolicyChain.read(self._chain_path, service_id)
         except (ProtocolError, VerificationError) as error:
             message = f"{self._chain_path}: {error}. Delete it, and repeat `fedanswer silo join`"
