@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from functools import cache, lru_cache
 
 from fedanswer.member.disclosure.views import Edit
+from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.labels.phrases import get_heading_kind, read_phrases, split_heading
 from fedanswer.member.text import layout
 from fedanswer.member.text.addresses import STATE_CODE
@@ -76,9 +77,21 @@ def list_field_edits(scan: Scan) -> Iterator[Edit]:
 
 
 def _find_key(text: str, start: int, end: int) -> re.Match[str] | None:
-    """A key has at most three words, and its gap no letter."""
+    """Return the key that ends at `end`, unless it is not sensitive. It has at most three words."""
     words = text[start:end].rstrip(" ._]\"'\\#").rsplit(" ", 3)
+    if not _may_be_sensitive(words[-1]):
+        return None
     return _KEY_BEFORE.search(text, start + len(words[0]) * (len(words) > 3), end)
+
+
+@lru_cache(maxsize=4096)
+def _may_be_sensitive(chunk: str) -> bool:
+    """Return whether a sensitive key can end with `chunk`, whose last letters must end a label."""
+    letters = "".join(LETTER_RUN.findall(_KEY_SUFFIX.sub("", chunk))).lower()
+    endings = *_collect_label_words(), "number", "numbers", "no", "id", "ids"
+    if not (chunk[-1:].isalnum() or chunk.endswith("-")):
+        return False
+    return not letters or any(word.endswith(letters) or letters.endswith(word) for word in endings)
 
 
 def _is_abbreviated_password(key: re.Match[str], separator: str) -> bool:

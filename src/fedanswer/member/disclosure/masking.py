@@ -58,12 +58,11 @@ _DIGIT = re.compile(r"\d")
 Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's readings.
 
 
-def find_document_masks(scan: Scan, rules: DisclosureRules, sentences: Spans | None) -> list[Mask]:
-    """Return the `find_masks` of a document, with those of default-deny, in order.
+def add_denied_masks(scan: Scan, masks: list[Mask], sentences: Spans | None) -> list[Mask]:
+    """Return `masks`, the `find_masks` of a document, with those of default-deny, in order.
 
     `sentences` are those of the text, if the caller has them.
     """
-    masks = find_masks(scan, rules)
     masks = masks and _remove_payments(scan, masks)
     if not (denied := find_denied_masks(scan, masks)):
         return masks

@@ -12,13 +12,13 @@ from typing import Literal, NamedTuple, cast
 from fedanswer.common.protocol.document import Document, Field
 from fedanswer.member.disclosure.disclaimers import is_file_claim
 from fedanswer.member.disclosure.likely_secrets import find_question_secrets
-from fedanswer.member.disclosure.masking import find_document_masks, find_masks
+from fedanswer.member.disclosure.masking import add_denied_masks, find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.disclosure.sentences import Spans, list_spans, split_sentences
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.split_names import list_name_insertions
-from fedanswer.member.disclosure.topics import score_text
+from fedanswer.member.disclosure.topics import ScoredText, score_text
 from fedanswer.member.disclosure.unquoted import (
     UnquotedSpan,
     list_unquoted_spans,
@@ -127,13 +127,13 @@ def disclose_documents(
         batch = documents[start : start + _BATCH_SIZE]
         # Each pass runs over the whole batch before the next, so that its tables stay in cache.
         texts = list(map(_normalize_document, batch))
-        remainders = [_withhold_document(*each, rules) for each in zip(batch, texts, strict=True)]
+        scored = list(map(score_text, texts))
+        remainders = [_withhold_document(*each, rules) for each in zip(batch, scored, strict=True)]
         scans = [scan_text(remainder.text) for remainder in remainders]
-        masks = [
-            find_document_masks(scan, rules, remainder.sentence_spans)
-            for scan, remainder in zip(scans, remainders, strict=True)
-        ]
-        yield from map(_mask_remainder, remainders, scans, masks)
+        masks = [find_masks(scan, rules) for scan in scans]
+        sentences = [remainder.sentence_spans for remainder in remainders]
+        masks = list(map(add_denied_masks, scans, masks, sentences))
+        yield from list(map(_mask_remainder, remainders, scans, masks))
 
 
 def find_redactions(
@@ -175,24 +175,28 @@ def _normalize_field(field: Field) -> str:
     return normalize_text(f"{field.label}: {field.value}").replace("\n", " ")
 
 
-def _withhold_text(text: str, rules: DisclosureRules) -> tuple[str, list[Redaction], Spans | None]:
-    """Return what remains of `text`, its redactions, and its sentences if it is unchanged."""
-    original = score_text(text)
+def _withhold_text(
+    original: ScoredText, rules: DisclosureRules
+) -> tuple[str, list[Redaction], Spans | None]:
+    """Return what remains of `original`, its redactions, and its sentences if it is unchanged."""
+    text = original.text
     remainder, withheld = withhold_sentences(original, rules)
     redactions = [Redaction(rule, text[start:end], True) for start, end, rule in withheld]
     return remainder, redactions, list_spans(original.fields) if remainder is text else None
 
 
-def _withhold_document(document: Document, text: str, rules: DisclosureRules) -> _Remainder:
-    """Withhold from the normalized `text` of `document`, and from each field by itself.
+def _withhold_document(
+    document: Document, scored: ScoredText, rules: DisclosureRules
+) -> _Remainder:
+    """Withhold from the `scored` text of `document`, and from each field by itself.
 
     A field continues no sentence. But fields without any text would show that it was withheld.
     """
     lines = list(map(_normalize_field, document.fields))
     if document.is_restricted:
-        redaction = Redaction("restricted_record", "\n".join([text, *lines]), True)
+        redaction = Redaction("restricted_record", "\n".join([scored.text, *lines]), True)
         return _Remainder("", [redaction], [], range(0), [])
-    text, redactions, sentence_spans = _withhold_text(text, rules)
+    text, redactions, sentence_spans = _withhold_text(scored, rules)
     is_file = document.identity == "path"
     if text and is_file and any(is_file_claim(each.text) for each in redactions):
         text, redactions = "", [*redactions, Redaction("back_reference", text, True)]
@@ -203,7 +207,7 @@ def _withhold_document(document: Document, text: str, rules: DisclosureRules) ->
     privileged = range(0) if offset is None else range(offset, len(text))
     pieces, field_spans, length = [text] if text else [], [], len(text) + bool(text)
     for field, original in zip(document.fields, lines, strict=True):
-        line, field_redactions, _ = _withhold_text(original, rules)
+        line, field_redactions, _ = _withhold_text(score_text(original), rules)
         if field_redactions:
             redactions.append(field_redactions[0]._replace(text=original))
         elif line:

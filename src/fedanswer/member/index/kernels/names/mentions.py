@@ -12,7 +12,7 @@ from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import cast_address, get_pointer
 from fedanswer.member.index.kernels.names.alignment import INNER_WORD
 from fedanswer.member.index.kernels.names.people import IGNORED, has_person
-from fedanswer.member.index.kernels.names.words import get_flags, get_length, read_words
+from fedanswer.member.index.kernels.names.words import classify_words, get_flags, get_length
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
 
@@ -190,7 +190,7 @@ def find_mentions(
     for document in range(len(document_starts) - 1):
         position, stop = document_starts[document], document_starts[document + 1]
         while position < stop:
-            position, first = read_words(text, content, position, stop), 0
+            position, first = classify_words(text, content, position, stop), 0
             _mark_words(text)
             is_partial = position < stop and text.count > 2 * MAX_MENTION_WORDS
             while first < text.count - (MAX_MENTION_WORDS if is_partial else 0):

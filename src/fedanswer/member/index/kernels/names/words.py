@@ -223,6 +223,11 @@ def look_up_word(table: int, word: Struct) -> None:
     for index in range(word.length):
         letter_set |= 1 << (letters[index] & 31)
     word.signature, word.letter_set = compute_signature(word.address, word.length), letter_set
+    _read_row(table, word)
+
+
+@subroutine
+def _read_row(table: int, word: Struct) -> None:
     word.row = find_row(table, word.hash)
     flags = word.flags | get_row_flags(word.row)
     word.flags = flags | (flag.PROSE if flags & flag.ORDINARY and flags & flag.LOWER_CASE else 0)
@@ -234,6 +239,19 @@ def read_words(text: Struct, source: Array, position: int, stop: int) -> int:
     position = split_words(text, source, position, stop)
     for index in range(text.count):
         look_up_word(text.table, text.words[index])
+    return position
+
+
+@subroutine
+def classify_words(text: Struct, source: Array, position: int, stop: int) -> int:
+    """Call `read_words` for words that are not compared, and so need no signatures."""
+    position = split_words(text, source, position, stop)
+    for index in range(text.count):
+        word = text.words[index]
+        word.hash = hash_letters(word.address, word.length)
+        prefetch_row(text.table, word.hash)
+    for index in range(text.count):
+        _read_row(text.table, text.words[index])
     return position
 
 
