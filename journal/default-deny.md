@@ -72,6 +72,9 @@ dictionary), a unit, an age's apposition, a label, or a capitalized word before 
 | Also mask every lone digit, and every formatted amount without a word for money | 137; 910 | It hid `press 1`, list numbers, Chinese menus, and amounts such as `Out 5,150` |
 | Mask those two only where a sentence states them as a value | 41; 37 | Chosen. None of the 50 blind secrets is quoted. |
 
+Of 65 further secrets, written with sight of the code, 10 then passed as a name (`Tap 83`), a count or a formatted number. Those three kinds have only a shape, so they no longer apply
+in a sentence about entering or reading out a secret. That changed 5 of 18,137 other texts.
+
 Requiring a label for every short code lost both holders of `A1 Quickfix Paving`, so a letter and a digit before a capitalized word start a name.
 
 `805539 71569380` was two masks, and its whole had no term. Any term for the whole lets someone who knows one part guess the other, and no notice can depend on the

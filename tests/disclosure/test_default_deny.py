@@ -306,6 +306,7 @@ def test_run_with_a_likely_secret_is_not_confirmed():
             "She told Ann Lee {} then.",
         ],
         *["He asked for {} and got in.", "A combination of {} was used.", "It showed ({})."],
+        *["Tap {} to approve.", "Response {} granted access.", "He read {} aloud several times."],
     ],
 )
 @pytest.mark.parametrize("secret", ["47", "4-7", "4 7", "B4", "forty-seven", "7300", "450"])
@@ -320,6 +321,12 @@ def test_short_or_round_secret_is_masked_and_never_confirmed(wording, secret):
 @pytest.mark.parametrize("secret", ["7,300", "73.16", "seventy-three hundred", "3"])
 def test_number_without_a_word_for_money_is_masked(secret):
     assert secret not in disclose_text(f"What opens the locker is {secret}.").text
+
+
+@pytest.mark.parametrize("secret", ["3,000", "20k", "Blue 47"])
+def test_amount_or_name_is_masked_in_a_sentence_about_access(secret):
+    assert get_digits(disclose_text(f"He keyed in {secret} on the pad.").text) == ""
+    assert secret in disclose_text(f"He keyed it in. We noted {secret} last week.").text
 
 
 @pytest.mark.parametrize(

@@ -36,7 +36,7 @@ _WHOLE_AMOUNT = re.compile(r"\D*(?:[1-9]\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.00)?\D*
 _WORD = re.compile(r"[$\u00a3\u20ac]?\w+(?:(?:-+|[./:,])\w+)*%?")
 # Disclosure denies by default, so this lists the words with digits that no record masks.
 _SHOWN_WORD = re.compile(
-    r"(?i)\d|[a-z]2[a-z]|q[1-4]|r[0-8]\d|2fa|w-?[249]|\d\d?k"
+    r"(?i)\d|[a-z]2[a-z]|q[1-4]|r[0-8]\d|2fa|w-?[249]"
     r"|[$\u00a3\u20ac][\d,.]+[km]?|\d{1,3}(?:,\d{3})+(?:\.\d\d)?|\d{1,3}%"
     r"|\d\d?(?:st|nd|rd|th|[ap]m|:[0-5]\d|-[a-z]{3,12})"
     r"|covid-?19|401k|403b|501c3|1099|1040|24/7|911|[om]365|ipv[46]|cv[vc]2|web3|[et]rc20"

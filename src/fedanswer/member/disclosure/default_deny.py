@@ -69,6 +69,7 @@ _INITIALS, _CONSONANTS = (
     re.compile(r"(?i:[b-df-hj-np-tv-xz])[b-df-hj-np-tv-xz]{1,3}"),
 )
 _SPELLED_LETTER = re.compile(r"\b[A-Za-z],? (?:as in|for) [a-z]")
+_THOUSANDS = re.compile(r"\d{1,3},\d{3}")
 _SHORT_RANGE = re.compile(r"\d\d?[-.]\d\d?")
 
 
@@ -259,6 +260,8 @@ class _Finder:
         if self._remainder.find(_HIDDEN, left.end, right.start) >= 0:
             return False
         if left.digits and right.digits and _PAUSE.fullmatch(self._text, left.end, right.start):
+            return True
+        if _THOUSANDS.fullmatch(self._text, left.start, right.end):  # It is no evident amount.
             return True
         row = self._find_row(left.end - 1, right.start)
         if row is None or (

@@ -5,6 +5,7 @@ A number that is none of these could be a secret, however short it is.
 
 import re
 
+from fedanswer.member.disclosure.sentences import get_sentence_sides
 from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.labels.phrases import get_label_words, read_phrases
 from fedanswer.member.names.frequencies import get_frequencies
@@ -33,6 +34,10 @@ _MONTH_BEFORE = re.compile(rf"(?i)\b(?:{_MONTHS})\.? (?:\d\d? (?:and|to|through)
 _AGE = re.compile(r"1[6-9]|[2-9]\d")
 _AGE_VERB = re.compile(r"(?i)\b(?:(?:s?he|I|who)(?: is|'s| was| am|'m)|turn(?:ed|s)) \Z")
 _ASSIGNMENT = re.compile(r"(?i)(?:\b(?:is|was|with|it's)[ :]+|[\"'\u201c]|\?\s(?:\w+: )?)\Z")
+_ACCESS = re.compile(
+    r"\b(?:access|answer|authenticat|challenge|codes?\b|enter|key|pins?\b|prompt|relay|secret"
+    r"|token|typ(?:e[ds]|ing)|unlock|pass(?:word|code|phrase)|read\b|(?:get|got) (?:past|in)\b)"
+)
 _VALUE_NOUNS = parse_words("answer answers code codes digit digits key number numbers token")
 _PARTY_LABELS = frozenset(read_phrases("shareable.toml")["labels"]["party"])
 _NOUN_PHRASE_ENDS = FUNCTION_WORDS - {"more", "other", "such"}
@@ -67,7 +72,10 @@ def is_count(text: str, start: int, end: int) -> bool:
         classes = get_word_classes(word)
         if _is_plural(word):
             # In "the token 47 works", the number is the subject of a verb.
-            return (not index and WordClass.VERB not in classes) or not _follows_noun(text, start)
+            is_noun = (not index and WordClass.VERB not in classes) or not _follows_noun(
+                text, start
+            )
+            return is_noun and not is_about_access(text, start, end)
         if word in _NOUN_PHRASE_ENDS or (classes == WordClass.VERB and word.endswith("s")):
             return False
     return False
@@ -85,9 +93,22 @@ def is_in_name(text: str, start: int, end: int) -> bool:
     if written in (word, word.upper()) or word in FUNCTION_WORDS or _names_value(word):
         return False
     if previous["opening"] is not None and written.istitle():
-        return WordClass.NOUN in get_word_classes(word) and bool(_NEXT_WORDS.match(text, end))
-    frequencies = get_frequencies(word)
-    return frequencies.is_word or not frequencies.name
+        is_name = get_word_classes(word) == WordClass.NOUN and bool(_NEXT_WORDS.match(text, end))
+    else:
+        is_name = get_frequencies(word).is_word or not get_frequencies(word).name
+    return is_name and not is_about_access(text, start, end)
+
+
+def is_about_access(text: str, start: int, end: int) -> bool:
+    """Return whether the sentence of `text[start:end]` is about entering or passing on a secret.
+
+    A count, a name or an amount has only its shape, which a secret can have by chance.
+    """
+    window = max(0, start - MAX_CONTEXT_LENGTH), end + MAX_CONTEXT_LENGTH
+    if not _ACCESS.search(text[slice(*window)].lower()):
+        return False
+    sides = get_sentence_sides(text, start, end, MAX_CONTEXT_LENGTH)
+    return _ACCESS.search(" ".join(sides).lower()) is not None
 
 
 def is_stated_value(text: str, start: int) -> bool:

@@ -5,7 +5,7 @@ from functools import cache, lru_cache
 from typing import Literal, cast
 
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
-from fedanswer.member.disclosure.quantities import UNITS, is_count, is_stated_value
+from fedanswer.member.disclosure.quantities import UNITS, is_about_access, is_count, is_stated_value
 from fedanswer.member.disclosure.sentences import get_sentence_sides
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.labels.boundaries import LETTER_RUN
@@ -150,9 +150,9 @@ _AFTER_MONTH = re.compile(rf"(?i)\b(?:{'|'.join(MONTHS)})\b[\w ,.]{{0,12}} \Z")
 _UNIT = re.compile(rf"(?i)[ /]{UNITS}\b(?! ago)")
 _MONEY_UNIT = re.compile(r"(?i)(?: in)? cash\b| (?:ea|apiece)\b| each(?! \w)")
 _PAYER = re.compile(r"(?i)\b(?:I|we|s?he|they)(?: just| already)? \w+ \Z")
-# It has no currency: "7,300", "73.16" and "five hundred".
+# It has no currency: "7,300", "73.16", "5k" and "five hundred".
 _BARE_AMOUNT = re.compile(
-    r"(?i)\d{1,3},\d{3}|\d\d?\.\d\d?|(?!.*(?:dollar|euro|cent|buck))[a-z, -]+"
+    r"(?i)\d{1,3}(?:,\d{3}|k)|\d\d?\.\d\d?|(?!.*(?:dollar|euro|cent|buck))[a-z, -]+"
 )
 _MONEY_WORDS = frozenset(_TABLES["labels"]["amount"] + _TABLES["words"]["money"])
 _ZIP_CODE = re.compile(r"\d{5}(?:-\d{4})?")
@@ -197,7 +197,8 @@ def is_evident_amount(text: str, start: int, end: int) -> bool:
     ):
         return True
     if text[start].isdigit():
-        return not is_stated_value(text, start) or is_money(text, start, end)
+        is_doubtful = is_stated_value(text, start) or is_about_access(text, start, end)
+        return not is_doubtful or is_money(text, start, end)
     if not text[start:end].lower().endswith(("hundred", "thousand", "million")):
         return False
     return is_money(text, start, end) or is_count(text, start, end)
