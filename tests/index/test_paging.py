@@ -1,18 +1,24 @@
 """Paged memory equals its file or reports damage, whenever Linux discards its pages."""
 
+import ctypes
 import mmap
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
 from xxhash import xxh3_64_intdigest
 
+from fedanswer.member.index import memory as memory_limits
 from fedanswer.member.index.kernels.page_faults import BLOCK_BYTES, BLOCK_DTYPE
 from fedanswer.member.index.paging import PagedMemory
+from fedanswer.member.storage import importing, merging
+from tests.index.support import open_collection, search_plans
+from tests.index.test_scoring import generate_documents, generate_plan
 from tests.support import wait_until
 
 CONTENT = np.random.default_rng(0).bytes(8 * BLOCK_BYTES + 100)
+MADV_PAGEOUT = 21  # It runs Linux's reclaim on a range, as a shortage of memory does.
 
 
 def create_memory(path):
@@ -57,3 +63,45 @@ def test_handler_ends_with_the_last_view(tmp_path):
     assert view.tobytes() == CONTENT[BLOCK_BYTES : BLOCK_BYTES + 4]
     del view
     wait_until(lambda: not handler.is_alive())
+
+
+def count_resident_pages(content):
+    states = np.zeros(len(content) // mmap.PAGESIZE, np.uint8)
+    arguments = content.ctypes.data, len(content), states.ctypes.data
+    assert ctypes.CDLL(None).mincore(*map(ctypes.c_void_p, arguments)) == 0
+    return np.count_nonzero(states & 1)
+
+
+def test_linux_can_reclaim_every_loaded_page(tmp_path):
+    memory = create_memory(tmp_path / "file")
+    for _ in range(3):
+        assert memory.content.tobytes().startswith(CONTENT)
+        assert count_resident_pages(memory.content) == len(memory.content) // mmap.PAGESIZE
+
+        def reclaim_pages():  # The latest pages can be in another CPU's batch.
+            memory.content.base.obj.madvise(MADV_PAGEOUT)
+            return count_resident_pages(memory.content) <= 32
+
+        wait_until(reclaim_pages)
+
+
+def test_searches_are_unchanged_while_linux_reclaims_the_index(tmp_path, monkeypatch):
+    for module in (importing, merging):
+        monkeypatch.setattr(module, "COMPRESSION_THRESHOLD_BYTES", -1)
+    generator = np.random.default_rng(0)
+    plans = [generate_plan(generator, 3000, 2) for _ in range(40)]
+    with open_collection(tmp_path) as collection:
+        collection.add_documents(generate_documents(generator, 3000))
+        expected = search_plans(collection, plans).tobytes()
+    monkeypatch.setattr(memory_limits, "_list_limits", lambda: [(8 << 30, 0)])
+    with open_collection(tmp_path) as collection, ThreadPoolExecutor(3) as executor:
+        (segment,) = collection.store.snapshot.paged_segments
+        content, reclaimed_count = segment.paged_memory.content, 0
+        tasks = [executor.submit(search_plans, collection, plans) for _ in range(15)]
+        while not tasks[-1].done():
+            resident_count = count_resident_pages(content)
+            content.base.obj.madvise(MADV_PAGEOUT)
+            reclaimed_count += max(resident_count - count_resident_pages(content), 0)
+            wait(tasks[-1:], timeout=0.001)
+        assert {task.result().tobytes() for task in tasks} == {expected}
+        assert reclaimed_count > 0
