@@ -18,7 +18,7 @@ from fedanswer.member.index.kernels.scoring import (
     rescore_results,
     score_passage,
 )
-from fedanswer.member.index.kernels.sentences import add_count_bits, weigh_best_sentence
+from fedanswer.member.index.kernels.sentences import add_count_bits
 
 
 @numba.njit(_nrt=False)
@@ -78,7 +78,15 @@ def weigh_passage(segments, workspace, passage):
         return 0, 0
     bind_query(workspace.query, segments[passage >> 32])
     decode_passage(workspace.passage, segments[passage >> 32], passage & INDEX_MASK)
-    return weigh_best_sentence(workspace)
+    query, best = workspace.query, (0, 0)
+    for sentence in range(workspace.passage.sentence_count):
+        missing, weight, count = find_missing_terms(workspace, sentence, sentence + 1), 0, 0
+        for column in range(query.term_count):
+            is_held = ~missing >> column & 1
+            weight, count = weight + is_held * query.weights[column], count + is_held
+        if count >= 2 and weight > best[0]:
+            best = weight, count
+    return best
 
 
 @numba.njit(_nrt=False)

@@ -13,6 +13,7 @@ from fedanswer.member.index.kernels.deletions import subtract_passages
 from fedanswer.member.index.kernels.dictionary import find_documents, mark_live_passages
 from fedanswer.member.index.kernels.layout import (
     ABSENT,
+    CHUNK_PASSAGES,
     LENGTH_CLASS_COUNT,
     MAX_FREQUENCY,
     MAX_SCORE,
@@ -59,6 +60,7 @@ class SegmentView:
         documents = columns.passage_documents[: 0 if segment.fingerprint is None else None]
         self.passage_count = mark_live_passages(self.is_live, documents, self._live_passages)
         self._term_words: Array = previous._term_words if previous else _list_term_words(segment)
+        self._classes: Array = previous._classes if previous else _list_length_classes(segment)
         self._frequencies: Array = columns.passage_frequencies
         if previous and is_searchable:
             self._frequencies = previous._frequencies.copy()
@@ -84,6 +86,7 @@ class SegmentView:
             segment.arrival_times.ctypes.data,
             segment.arrival_times.max(initial=0),
             self._term_words.ctypes.data,
+            self._classes.ctypes.data,
         )
         if previous and is_searchable:
             self._subtract_passages(previous)
@@ -153,6 +156,13 @@ def _list_term_words(segment: Segment) -> Array:
     words = np.empty(len(terms), np.uint16)
     find_term_words(load_word_table(), terms, words)
     return words
+
+
+def _list_length_classes(segment: Segment) -> Array:
+    """Return each passage's length class if `kernels.small_segments` ranks `segment`."""
+    is_small = segment.fingerprint is not None and segment.passage_count <= CHUNK_PASSAGES
+    sizes = np.diff(segment.columns.class_offsets[: None if is_small else 0])
+    return np.repeat(np.arange(len(sizes), dtype=np.uint8), sizes)
 
 
 def _compute_saturations(mean_length: float) -> Array:

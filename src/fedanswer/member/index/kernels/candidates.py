@@ -8,6 +8,7 @@ import numpy as np
 
 from fedanswer.member.index.kernels.collector import get_threshold, offer_passage
 from fedanswer.member.index.kernels.compiler import subroutine
+from fedanswer.member.index.kernels.forward import prefetch_passage
 from fedanswer.member.index.kernels.intrinsics import (
     cast_address,
     find_in_range,
@@ -26,6 +27,7 @@ from fedanswer.member.index.kernels.layout import (
 )
 from fedanswer.member.index.kernels.sentences import offer_sentences
 
+_PREFETCHED_CANDIDATES = 3
 _SEARCH_COST = 32  # Of finding a posting, in postings that a scan could read instead.
 
 
@@ -140,9 +142,14 @@ def offer_candidates(workspace: Struct, segment: Struct, saturations: Array) -> 
     live_words = cast_address(segment.live_passages_address, np.int64)
     for index in range(scorer.candidate_count):
         passage = scorer.candidates[np.uint64(index)].passage
-        prefetch_line(get_pointer(columns.passage_documents, passage))
+        column = columns.forward_offsets if collector.sentence_weight else columns.passage_documents
+        prefetch_line(get_pointer(column, passage))
         prefetch_line(get_pointer(live_words, passage >> 6))
-    for index in range(scorer.candidate_count):
+    for index in range(-_PREFETCHED_CANDIDATES, scorer.candidate_count):
+        if collector.sentence_weight and index + _PREFETCHED_CANDIDATES < scorer.candidate_count:
+            prefetch_passage(segment, scorer.candidates[index + _PREFETCHED_CANDIDATES].passage)
+        if index < 0:
+            continue
         candidate, threshold = scorer.candidates[np.uint64(index)], max(get_threshold(collector), 1)
         score = _probe_lists(scorer, segment, saturations, candidate, threshold)
         if (

@@ -7,11 +7,9 @@ from fedanswer.common.protocol.cells import SUBJECT_EXCERPT_BYTES
 from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import (
-    count_term,
-    count_tokens,
     decode_passage,
-    decode_sentences,
     get_text_offset,
+    match_terms,
 )
 from fedanswer.member.index.kernels.intrinsics import (
     get_columns,
@@ -63,13 +61,13 @@ def _overlaps_hit(hits: Array, start: int, stop: int) -> bool:
 
 
 @subroutine
-def _mark_term(excerpt: Struct, passage: Struct, term: int, column: int) -> None:
-    """Set bit `column` in those sentences of the decoded `passage` that have `term`."""
-    if term != ABSENT and count_term(passage, term, 0, count_tokens(passage)):
-        for index in range(passage.sentence_count):
-            start, stop = passage.token_offsets[index], passage.token_offsets[index + 1]
-            has_term = count_term(passage, term, start, stop) > 0
-            excerpt.sentences[excerpt.count + index].terms |= has_term << column
+def _mark_terms(excerpt: Struct, passage: Struct, segment: Struct, terms: Array, mask: int) -> None:
+    """Mark each of `terms`, XOR `mask`, in the sentences of the decoded `passage` that have it."""
+    for column in range(excerpt.term_count):
+        excerpt.term_indexes[column] = find_term(segment, int(terms[column]) ^ mask)
+    match_terms(passage, get_pointer(excerpt.term_indexes, 0), excerpt.term_count)
+    for index in range(passage.sentence_count):
+        excerpt.sentences[excerpt.count + index].terms |= passage.sentence_terms[index]
 
 
 @subroutine
@@ -80,11 +78,10 @@ def _append_passage(excerpt: Struct, passage: Struct, segment: Struct, terms: Ar
         sentence.start = passage.text_offset + passage.text_offsets[index]
         sentence.stop = passage.text_offset + passage.text_offsets[index + 1]
         sentence.flags, sentence.is_chosen, sentence.terms = passage.flags[index], False, 0
-    for column in range(excerpt.term_count):
-        _mark_term(excerpt, passage, find_term(segment, terms[column]), column)
+    if excerpt.term_count:
+        _mark_terms(excerpt, passage, segment, terms, 0)
         if passage.flags[passage.sentence_count - 1] & FIELD:
-            label_term = find_term(segment, int(terms[column]) ^ LABEL_TERM_MASK)
-            _mark_term(excerpt, passage, label_term, column)
+            _mark_terms(excerpt, passage, segment, terms, LABEL_TERM_MASK)
     excerpt.count += passage.sentence_count
 
 
@@ -102,13 +99,11 @@ def _list_sentences(
     current, is_last, excerpt.count, position = first, False, 0, 0
     while not is_last:
         is_last = following[current] == first
-        decode_sentences(passage, segment, current)
+        decode_passage(passage, segment, current)
         stop = passage.text_offset + passage.text_offsets[passage.sentence_count]
         is_listed = current == first or is_last or abs(distance) <= EXCERPT_RADIUS
         position = position if distance else excerpt.count
         if is_listed or _overlaps_hit(hits, passage.text_offset, stop):
-            if excerpt.term_count:
-                decode_passage(passage, segment, current)
             _append_passage(excerpt, passage, segment, terms)
         current, distance = following[current], distance - 1
     return position

@@ -10,15 +10,16 @@ import numpy as np
 
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import (
-    cast_address,
+    VARINT_GROUP_BYTES,
+    count_bits,
+    decode_varints,
     find_in_range,
     find_lowest_bit,
-    get_address,
     get_columns,
     get_pointer,
     prefetch_line,
 )
-from fedanswer.member.index.kernels.layout import Array, Struct
+from fedanswer.member.index.kernels.layout import SENTENCE_FIELD_COUNT, Array, Struct
 
 FORWARD_PADDING_BYTES = 64  # `decode_passage` reads this far ahead.
 
@@ -99,7 +100,7 @@ def get_text_offset(segment: Struct, index: int) -> int:
 
 
 @subroutine
-def decode_sentences(passage: Struct, segment: Struct, index: int) -> Array:
+def _decode_sentences(passage: Struct, segment: Struct, index: int) -> Array:
     """Read all of passage `index` but its tokens into `passage`, and return a pointer to those."""
     columns = get_columns(segment)
     data = get_pointer(columns.forward, columns.forward_offsets[index])
@@ -118,21 +119,29 @@ def decode_sentences(passage: Struct, segment: Struct, index: int) -> Array:
 
 @subroutine
 def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
-    """Read passage `index` of `segment` into `passage`.
-
-    One comparison finds the ends of all tokens in 64 bytes, so no load waits for an earlier one.
-    """
-    prefetch_passage(segment, index)
-    data = decode_sentences(passage, segment, index)
-    tokens, token_count = get_pointer(passage.tokens, 0), count_tokens(passage)
-    start = block = ends = 0
-    for position in range(token_count):
-        if not ends:
-            block, ends = start, find_in_range(get_pointer(data, start), 0, 0x7F)
-        stop, ends = block + find_lowest_bit(ends) + 1, ends & ends - 1
-        value = cast_address(get_address(data, start), np.int64)[0] & (1 << 8 * (stop - start)) - 1
-        low_bits = value & 0x7F | value >> 1 & 0x7F << 7 | value >> 2 & 0x7F << 14
-        tokens[position], start = low_bits | value >> 3 & 0x7F << 21 | value >> 4 & 7 << 28, stop
+    """Read passage `index` of `segment` into `passage`."""
+    columns = get_columns(segment)
+    passage.text_offset, start = _read_varint(columns.forward, columns.forward_offsets[index])
+    passage.sentence_count, start = _read_varint(columns.forward, start)
+    header = get_pointer(passage.tokens, -SENTENCE_FIELD_COUNT * passage.sentence_count)
+    count = has_long_integer = 0
+    for offset in range(start, columns.forward_offsets[index + 1], VARINT_GROUP_BYTES):
+        added_count, is_long = decode_varints(
+            get_pointer(header, count), get_pointer(columns.forward, offset)
+        )
+        count, has_long_integer = count + added_count, has_long_integer | is_long
+    if has_long_integer:  # Such as the negations of a long sentence.
+        data, offset = _decode_sentences(passage, segment, index), 0
+        for position in range(count_tokens(passage)):
+            passage.tokens[position], offset = _read_varint(data, offset)
+        return
+    token_count = byte_count = 0
+    for sentence in range(passage.sentence_count):
+        fields, row = get_pointer(header, SENTENCE_FIELD_COUNT * sentence), np.uint64(sentence)
+        token_count, byte_count = token_count + fields[0], byte_count + fields[1]
+        get_pointer(passage.token_offsets, 1)[sentence] = token_count
+        get_pointer(passage.text_offsets, 1)[sentence] = byte_count
+        passage.negations[row], passage.flags[row] = fields[2], fields[3]
 
 
 @subroutine
@@ -172,3 +181,44 @@ def count_term(passage: Struct, term_index: int, start: int, stop: int) -> int:
     for position in range(start, stop):
         count = np.int32(count + (tokens[position] == np.int32(term_index)))
     return int(count)
+
+
+@subroutine
+def match_terms(passage: Struct, term_indexes: Array, term_count: int) -> int:
+    """Fill the `hits` and `sentence_terms` of the decoded `passage`. Return a bitmap of its terms.
+
+    The pointer `term_indexes` has up to 32 terms, which may be ABSENT.
+    """
+    hits, sentence_terms = passage.hits, get_pointer(passage.sentence_terms, 0)
+    token_count, hit_count, all_terms = count_tokens(passage), 0, 0
+    for sentence in range(len(passage.sentence_terms)):
+        sentence_terms[sentence] = 0
+    for first in range(0, token_count, 64):
+        tokens, bits = get_pointer(passage.tokens, first), 0
+        for column in range(term_count):
+            bits |= find_in_range(tokens, term_indexes[column], term_indexes[column])
+        bits &= ~(-2 << min(token_count - first, 64) - 1)
+        while bits:
+            offset, bits = find_lowest_bit(bits), bits & bits - 1
+            terms = find_in_range(term_indexes, tokens[offset], tokens[offset]) & 0xFFFFFFFF
+            terms &= (1 << term_count) - 1
+            ended = find_in_range(get_pointer(passage.token_offsets, 1), 0, first + offset)
+            sentence = count_bits(ended & (1 << passage.sentence_count) - 1)
+            hit = hits[np.uint64(hit_count)]
+            hit.position, hit.sentence, hit.terms = first + offset, sentence, terms
+            sentence_terms[sentence] |= terms
+            hit_count, all_terms = hit_count + 1, all_terms | terms
+    passage.hit_count = hit_count
+    return all_terms
+
+
+@subroutine
+def count_hits(passage: Struct, frequencies: Array, term_count: int, max_frequency: int) -> None:
+    """Write the frequency of each term of the last `match_terms` to the pointer `frequencies`."""
+    for column in range(term_count):
+        frequencies[column] = 0
+    for index in range(passage.hit_count):
+        terms = np.int64(passage.hits[np.uint64(index)].terms)
+        while terms:
+            column, terms = find_lowest_bit(terms), terms & terms - 1
+            frequencies[column] += frequencies[column] < max_frequency

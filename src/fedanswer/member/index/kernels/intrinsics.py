@@ -17,6 +17,8 @@ from fedanswer.member.vectors.table import DIMENSION_COUNT
 types: Any = numba.types
 intrinsic: Callable[[Any], Any] = extending.intrinsic
 
+VARINT_GROUP_BYTES = 16
+
 _I1, _I8, _I32, _I64 = (ir.IntType(bit_count) for bit_count in (1, 8, 32, 64))
 
 _zstd: Any = backend_cffi
@@ -195,6 +197,55 @@ def find_in_range(_: Any, pointer: Any, minimum: Any, maximum: Any) -> Any:
         return builder.bitcast(builder.icmp_unsigned("<=", distances, width), _I64)
 
     return types.int64(pointer, types.int64, types.int64), generate
+
+
+@intrinsic
+def find_multiple_bits(_: Any, pointer: Any) -> Any:
+    """Return a bitmap of the 64 integers at `pointer` that have at least two set bits."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        vector_type = ir.VectorType(ir.IntType(pointer.dtype.bitwidth), 64)
+        values = builder.load(index_pointer(builder, arguments[0], vector_type, 0), align=1)
+        others = builder.and_(values, builder.sub(values, vector_type(1)))
+        return builder.bitcast(builder.icmp_unsigned("!=", others, vector_type(0)), _I64)
+
+    return types.int64(pointer), generate
+
+
+@intrinsic
+def decode_varints(_: Any, target: Any, source: Any) -> Any:
+    """Write the LEB128 integers that start in VARINT_GROUP_BYTES at `source`, as int32.
+
+    Return their count, and whether one has over 28 bits, which is then wrong. This writes
+    VARINT_GROUP_BYTES elements, and reads one byte before the group and a group after it.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        count = VARINT_GROUP_BYTES
+        group, pair = ir.VectorType(_I32, count), ir.VectorType(_I8, 2 * count)
+        before = builder.gep(arguments[1], [_I64(-1)])
+        data = builder.load(index_pointer(builder, before, pair, 0), align=1)
+
+        def select_bytes(indexes: list[int]) -> Any:
+            return builder.shuffle_vector(data, data, ir.VectorType(_I32, len(indexes))(indexes))
+
+        previous = select_bytes(list(range(count)))
+        starts = builder.icmp_signed(">=", previous, previous.type(0))
+        words = builder.bitcast(select_bytes([1 + i // 4 + i % 4 for i in range(4 * count)]), group)
+        name = f"llvm.experimental.vector.compress.v{count}i32"
+        words = call_function(builder, name, group, words, starts, group(0))
+        ends = builder.and_(builder.xor(words, group(-1)), group(0x80808080))
+        words = builder.and_(words, builder.xor(ends, builder.sub(ends, group(1))))
+        is_long = builder.bitcast(builder.icmp_signed("<", words, group(0)), ir.IntType(count))
+        for shift, low, high in (1, 0x007F007F, 0x3F803F80), (2, 0x3FFF, 0x0FFFC000):
+            shifted = builder.and_(builder.lshr(words, group(shift)), group(high))
+            words = builder.or_(builder.and_(words, group(low)), shifted)
+        builder.store(words, index_pointer(builder, arguments[0], group, 0), align=4)
+        start_bits = builder.zext(builder.bitcast(starts, ir.IntType(count)), _I64)
+        results = builder.ctpop(start_bits), builder.zext(is_long, _I64)
+        return context.make_tuple(builder, signature.return_type, results)
+
+    return types.UniTuple(types.int64, 2)(target, source), generate
 
 
 @intrinsic

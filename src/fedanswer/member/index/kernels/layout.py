@@ -22,6 +22,7 @@ from fedanswer.member.vectors.table import DIMENSION_COUNT
 MAX_SEGMENT_PASSAGES = 1 << 20
 MAX_PASSAGE_TOKENS = 1 << 13
 MAX_PASSAGE_SENTENCES = 63
+SENTENCE_FIELD_COUNT = 4  # In the forward index.
 MAX_TOP_K = 64
 MAX_TERM_WORDS = 1 << 16
 # A pattern is ranked by its rarest terms. Each block of that ranking is then ordered by all terms.
@@ -133,6 +134,7 @@ SEGMENT_DTYPE = define_struct(
     arrival_times_address="i8",  # One uint32 for each document.
     last_arrival_time="i8",
     term_words_address="i8",  # A uint16 word table row for each of the MAX_TERM_WORDS first terms.
+    passage_classes_address="i8",  # A uint8 for each passage, if it has at most CHUNK_PASSAGES.
 )
 
 _SEGMENT_WORDS = MAX_SEGMENT_PASSAGES // 64
@@ -141,6 +143,7 @@ _QUERY_BITMAPS = MAX_PATTERN_TERMS * MAX_TERM_BITMAPS
 
 WORKSPACE_DTYPE = define_struct(
     scores=("u2", CHUNK_PASSAGES),  # First, so that vector loads are aligned.
+    word_maxima=("u2", CHUNK_PASSAGES // 64),  # The greatest of each 64 `scores`.
     query=define_struct(
         term_count="i8",
         is_rescored="i8",
@@ -152,6 +155,9 @@ WORKSPACE_DTYPE = define_struct(
         weights=("i4", MAX_PATTERN_TERMS),
         ranking_weights=("i4", MAX_PATTERN_TERMS),  # Zero beyond the MAX_RANKING_TERMS rarest.
         term_indexes=("i4", MAX_PATTERN_TERMS),  # In the current segment, or ABSENT.
+        rare_terms=("i4", MAX_PATTERN_TERMS),  # The same, from the rarest on. See `promotion`.
+        frequencies=("i4", MAX_PATTERN_TERMS),  # In the passage that `score_passage` read.
+        powers=("f8", MAX_PATTERN_TERMS),  # Of the IDFs.
     ),
     passage=define_struct(
         text_offset="i8",  # From the start of its document's record.
@@ -160,12 +166,18 @@ WORKSPACE_DTYPE = define_struct(
         text_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
         negations=("i8", MAX_PASSAGE_SENTENCES),  # Bit i: token i of the sentence is negated.
         flags=("u1", MAX_PASSAGE_SENTENCES),
-        tokens=("i4", MAX_PASSAGE_TOKENS),
+        header=("i4", SENTENCE_FIELD_COUNT * MAX_PASSAGE_SENTENCES),  # It ends at `tokens`.
+        tokens=("i4", MAX_PASSAGE_TOKENS + 64),
+        # The result of `match_terms`. Each `terms` is a bitmap over the searched ones.
+        hit_count="i8",
+        sentence_terms=("u4", MAX_PASSAGE_SENTENCES + 1),
+        hits=(define_struct(position="i2", sentence="i2", terms="u4"), MAX_PASSAGE_TOKENS),
     ),
     excerpt=define_struct(
         size="i8",
         count="i8",
         term_count="i8",
+        term_indexes=("i4", MAX_PATTERN_TERMS),
         sentences=(  # In the order of the text. `terms` is a bitmap over the query's.
             define_struct(start="i4", stop="i4", terms="i8", flags="u1", is_chosen="u1"),
             _EXCERPT_PASSAGES * MAX_PASSAGE_SENTENCES,

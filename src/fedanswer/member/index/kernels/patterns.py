@@ -10,11 +10,14 @@ import numpy as np
 from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot
-from fedanswer.member.index.kernels.forward import count_tokens, decode_passage
+from fedanswer.member.index.kernels.forward import (
+    count_hits,
+    count_tokens,
+    decode_passage,
+    match_terms,
+)
 from fedanswer.member.index.kernels.intrinsics import (
     cast_address,
-    count_bits,
-    find_in_range,
     find_lowest_bit,
     get_columns,
     get_fields,
@@ -83,11 +86,9 @@ def _compare_words(table: Struct, word: int, pattern_word: int, product: int) ->
 
 
 @subroutine
-def _load_pattern(pattern: Struct, table: Struct, terms: Array) -> None:
+def _load_vectors(pattern: Struct, table: Struct) -> None:
     """Row `word_count` of `word_vectors` is the bias alone. Cues match only exactly."""
     pattern.vector[:] = 0
-    for column in range(pattern.term_count):
-        pattern.words[column] = _find_word(table, terms[column])
     for column in range(pattern.word_count + 1):
         word = pattern.words[column] if column < pattern.word_count else UNLISTED_WORD
         _add_vector(get_pointer(pattern.vector, 0), table, word)
@@ -107,37 +108,24 @@ def _sum_rarities(pattern: Struct, table: Struct, terms: int) -> int:
 
 
 @subroutine
-def _mark_terms(pattern: Struct, passage: Struct, frequencies: Array) -> None:
-    """Fill `token_terms` for the decoded `passage`, and write each term's frequency."""
-    token_count, token_terms = count_tokens(passage), get_pointer(pattern.token_terms, 0)
-    for position in range(token_count):
-        token_terms[position] = 0
-    for column in range(pattern.term_count):
-        term, frequency = pattern.term_indexes[column], 0
-        for first in range(0, token_count * (term != ABSENT), 64):
-            bits = find_in_range(get_pointer(passage.tokens, first), term, term)
-            bits &= ~(-2 << min(token_count - first, 64) - 1)
-            frequency += count_bits(bits)
-            while bits:
-                token_terms[first + find_lowest_bit(bits)] |= 1 << column
-                bits &= bits - 1
-        frequencies[column] = min(frequency, 255)
-
-
-@subroutine
 def _find_terms(batch: Array, workspace: Struct, table: Struct, row: int, first_cell: int) -> None:
     """Write the decoded passage's term frequencies, best sentence and strongest denial."""
     fields, pattern, passage = get_fields(batch), workspace.pattern, workspace.passage
-    best_rarity, best_denied_rarity, words = -1, 0, (1 << pattern.word_count) - 1
-    _mark_terms(pattern, passage, get_pointer(fields.term_frequencies, first_cell))
-    for sentence in range(passage.sentence_count):
-        token_terms = get_pointer(pattern.token_terms, passage.token_offsets[sentence])
-        token_count = passage.token_offsets[sentence + 1] - passage.token_offsets[sentence]
-        held_terms, negated_terms, negations = 0, 0, passage.negations[sentence]
-        for offset in range(token_count):
-            held_terms |= token_terms[offset]
-        for offset in range(token_count if negations and held_terms else 0):
-            negated_terms |= token_terms[offset] * (negations >> min(offset, 63) & 1)
+    best_rarity, best_denied_rarity, words = 0, 0, (1 << pattern.word_count) - 1
+    match_terms(passage, get_pointer(pattern.term_indexes, 0), pattern.term_count)
+    count_hits(passage, get_pointer(fields.term_frequencies, first_cell), pattern.term_count, 255)
+    token_terms = get_pointer(pattern.token_terms, 0)
+    fields.best_sentences[row] = negated_terms = 0
+    for position in range(count_tokens(passage)):
+        token_terms[position] = 0
+    for index in range(passage.hit_count):
+        hit = passage.hits[index]
+        sentence, token_terms[hit.position] = hit.sentence, hit.terms
+        offset = hit.position - passage.token_offsets[sentence]
+        negated_terms |= np.int64(hit.terms) * (passage.negations[sentence] >> min(offset, 63) & 1)
+        if index + 1 < passage.hit_count and passage.hits[index + 1].sentence == sentence:
+            continue
+        held_terms = np.int64(passage.sentence_terms[sentence])
         rarity = _sum_rarities(pattern, table, held_terms)
         rarity += _COMPLETE_SENTENCE * (held_terms & words == words)
         if rarity > best_rarity:
@@ -145,6 +133,7 @@ def _find_terms(batch: Array, workspace: Struct, table: Struct, row: int, first_
         rarity = _sum_rarities(pattern, table, negated_terms & words)
         if rarity > best_denied_rarity:
             best_denied_rarity, fields.denied_terms[row] = rarity, negated_terms
+        negated_terms = 0
 
 
 @subroutine
@@ -249,8 +238,9 @@ def fill_pattern_features(
         return
     pattern.term_count = count_terms(batch, query_index)
     pattern.word_count = count_words(batch, query_index)
-    _load_pattern(pattern, table, get_pointer(fields.terms, start))
+    has_vectors = False
     for column in range(pattern.term_count):
+        pattern.words[column] = _find_word(table, fields.terms[start + column])
         fields.term_rarities[start + column] = table.rarities[pattern.words[column]]
     for slot in range(fields.top_k):
         row, first_cell = query_index * fields.top_k + slot, slot * fields.term_count + start
@@ -264,4 +254,7 @@ def fill_pattern_features(
                 pattern.term_indexes[column] = find_term(segment, fields.terms[start + column])
         _find_terms(batch, workspace, table, row, first_cell)
         if not fields.kinds[row]:  # A subject's record is only ranked by the pattern.
+            if not has_vectors:
+                _load_vectors(pattern, table)
+            has_vectors = True
             _describe_window(batch, workspace, table, segment, row, first_cell)

@@ -14,7 +14,14 @@ from fedanswer.member.index.kernels.candidates import (
 )
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
-from fedanswer.member.index.kernels.intrinsics import find_lowest_bit, get_columns, get_fields
+from fedanswer.member.index.kernels.intrinsics import (
+    count_bits,
+    find_in_range,
+    find_lowest_bit,
+    get_columns,
+    get_fields,
+    get_pointer,
+)
 from fedanswer.member.index.kernels.layout import (
     ABSENT,
     FREQUENCY_BITS,
@@ -25,12 +32,19 @@ from fedanswer.member.index.kernels.layout import (
     Array,
     Struct,
 )
-from fedanswer.member.index.kernels.query import bind_query, count_terms, find_term, load_query
+from fedanswer.member.index.kernels.query import (
+    bind_query,
+    count_terms,
+    count_words,
+    find_term,
+    load_query,
+)
 from fedanswer.member.index.kernels.scanning import search_segment, start_scan
-from fedanswer.member.index.kernels.scoring import score_passage
+from fedanswer.member.index.kernels.scoring import prefetch_results, score_passage
 from fedanswer.member.index.kernels.sentences import (
     MIN_SENTENCE_TERMS,
     add_count_bits,
+    match_query,
     weigh_best_sentence,
     weigh_terms,
 )
@@ -38,32 +52,37 @@ from fedanswer.member.index.kernels.sentences import (
 # Past this many passages with all terms, the best is promoted even if no sentence has them all.
 MAX_COMPLETE_PASSAGES = 256
 _SENTENCE_BONUS = 1 << 32
+_INTERSECTED_TERMS, _INTERSECTED_WORDS = 3, 1024
 _MIN_TYPOLOGY_CUES = 2  # One occurs by chance.
 _WORK_LIMIT = PageState.WORK_LIMIT.value
 
 
 @subroutine
-def _has_terms(workspace: Struct, first: int, stop: int, max_missing: int) -> bool:
-    """Return whether the decoded sentences `first` to `stop` lack at most `max_missing` terms."""
-    query, offsets = workspace.query, workspace.passage.token_offsets
-    for column in range(query.term_count):
-        term = query.term_indexes[column]
-        max_missing -= not count_term(workspace.passage, term, offsets[first], offsets[stop])
-        if max_missing < 0:
-            return False
-    return True
+def _has_complete_sentence(workspace: Struct) -> bool:
+    """Return whether a sentence of the matched passage has every term."""
+    terms = (1 << workspace.query.term_count) - 1
+    return bool(find_in_range(get_pointer(workspace.passage.sentence_terms, 0), terms, terms))
+
+
+@subroutine
+def _count_missing_terms(workspace: Struct) -> int:
+    """Return the number of terms that the matched passage lacks."""
+    terms = 0
+    for sentence in range(len(workspace.passage.sentence_terms)):
+        terms |= workspace.passage.sentence_terms[sentence]
+    return int(workspace.query.term_count - count_bits(terms))
 
 
 @subroutine
 def _select_complete_passages(workspace: Struct, segment: Struct, word: int, bits: int) -> int:
-    """Return the eligible passages `bits` of `word` that have every term."""
+    """Return the eligible passages `bits` of `word` that have every term, given the rarest."""
     query, columns = workspace.query, get_columns(segment)
-    for column in range(query.term_count):
-        term = query.term_indexes[column]
+    for column in range(1, query.term_count):
+        term = query.rare_terms[column]
         if bits and term < segment.frequent_term_count:
             bits &= columns.bitmaps[columns.bitmap_offsets[term] * segment.word_count + word]
-    for column in range(query.term_count):
-        term = query.term_indexes[column]
+    for column in range(1, query.term_count):
+        term = query.rare_terms[column]
         if bits and term >= segment.frequent_term_count:
             # Here `bits` is one passage.
             passage, offsets = 64 * word + find_lowest_bit(bits), columns.posting_offsets
@@ -106,32 +125,60 @@ def _offer_passages(
             continue
         score = score_passage(workspace, segment, index, workspace.query.weights, saturations)
         score |= _SENTENCE_BONUS * (workspace.query.term_count > MAX_RANKING_TERMS)
-        for sentence in range(workspace.passage.sentence_count):
-            score |= _SENTENCE_BONUS * _has_terms(workspace, sentence, sentence + 1, 0)
+        score |= _SENTENCE_BONUS * _has_complete_sentence(workspace)
         collector.complete_count += 1
         if score > collector.complete_score:
             collector.complete_score, collector.complete_passage = score, segment.location | index
 
 
 @subroutine
+def _intersect_bitmaps(workspace: Struct, segment: Struct, saturations: Array, first: int) -> None:
+    """Offer the passages from `first` on that have every term, each of which has a bitmap.
+
+    Only the rarest terms' bitmaps are read whole, since few words are in all of those.
+    """
+    query, columns, words = workspace.query, get_columns(segment), get_pointer(workspace.hints, 0)
+    for start in range(first >> 6, segment.word_count, _INTERSECTED_WORDS):
+        size = min(_INTERSECTED_WORDS, segment.word_count - start)
+        for number in range(min(query.term_count, _INTERSECTED_TERMS)):
+            term = query.rare_terms[number]
+            bitmap = get_pointer(columns.bitmaps, columns.bitmap_offsets[term] * segment.word_count)
+            for index in range(size):
+                words[index] = bitmap[start + index] & (words[index] if number else -1)
+        for offset in range(0, size, 64):
+            indexes = ~find_in_range(get_pointer(words, offset), 0, 0)
+            indexes &= ~(-2 << min(size - offset, 64) - 1)
+            while indexes and workspace.collector.complete_count < MAX_COMPLETE_PASSAGES:
+                index, indexes = offset + find_lowest_bit(indexes), indexes & indexes - 1
+                bits = _select_complete_passages(workspace, segment, start + index, words[index])
+                _offer_passages(workspace, segment, saturations, start + index, bits)
+        if workspace.collector.complete_count >= MAX_COMPLETE_PASSAGES:
+            return
+
+
+@subroutine
 def _search_segment(workspace: Struct, segment: Struct, saturations: Array, first: int) -> None:
     """Offer the passages from `first` on that have every term."""
-    query, columns, rarest = workspace.query, get_columns(segment), 0
+    query, columns = workspace.query, get_columns(segment)
     bind_query(query, segment)
     for column in range(query.term_count):  # Terms are numbered by descending frequency.
-        if query.term_indexes[column] == ABSENT:
+        term, position = query.term_indexes[column], column
+        if term == ABSENT:
             return
-        rarest = max(rarest, query.term_indexes[column])
-    is_frequent, start, stop = rarest < segment.frequent_term_count, first >> 6, segment.word_count
-    if not is_frequent:
-        start, stop = columns.posting_offsets[rarest], columns.posting_offsets[rarest + 1]
-        start = find_posting(columns.postings, start, stop, first) if start < stop else stop
+        while position and query.rare_terms[position - 1] < term:
+            query.rare_terms[position], position = query.rare_terms[position - 1], position - 1
+        query.rare_terms[position] = term
+    rarest = query.rare_terms[0]
+    if rarest < segment.frequent_term_count:
+        _intersect_bitmaps(workspace, segment, saturations, first)
+        return
+    start, stop = columns.posting_offsets[rarest], columns.posting_offsets[rarest + 1]
+    start = find_posting(columns.postings, start, stop, first) if start < stop else stop
     for position in range(start, stop):
         if workspace.collector.complete_count >= MAX_COMPLETE_PASSAGES:
             return
-        passage = 64 * position if is_frequent else columns.postings[position] >> FREQUENCY_BITS
-        bits = -1 if is_frequent else 1 << (passage & 63)
-        bits = _select_complete_passages(workspace, segment, passage >> 6, bits)
+        passage = columns.postings[position] >> FREQUENCY_BITS
+        bits = _select_complete_passages(workspace, segment, passage >> 6, 1 << (passage & 63))
         _offer_passages(workspace, segment, saturations, passage >> 6, bits)
 
 
@@ -163,9 +210,11 @@ def _find_complete_passage(
 
 
 @subroutine
-def _load_passage(workspace: Struct, segments: Array, passage: int) -> None:
+def _load_passage(workspace: Struct, segments: Array, passage: int) -> int:
+    """Decode and match `passage`, and return a bitmap of its terms."""
     bind_query(workspace.query, segments[passage >> 32])
     decode_passage(workspace.passage, segments[passage >> 32], passage & INDEX_MASK)
+    return match_query(workspace)
 
 
 @subroutine
@@ -179,7 +228,7 @@ def _weigh_page(workspace: Struct, segments: Array, top_k: int) -> tuple[int, in
         passage = workspace.collector.results[rank].passage
         if passage != ABSENT:
             _load_passage(workspace, segments, passage)
-            has_partial |= _has_terms(workspace, 0, workspace.passage.sentence_count, 1)
+            has_partial |= _count_missing_terms(workspace) <= 1
             weight, count = weigh_best_sentence(workspace)
             is_last_best = rank == top_k - 1 and (weight > max_weight or count > max_count)
             max_weight, max_count = max(max_weight, weight), max(max_count, count)
@@ -242,9 +291,9 @@ def _choose_rank_among_cues(
     _load_passage(workspace, segments, passage)
     weight, count = weigh_best_sentence(workspace)
     first = workspace.collector.results[0].passage
-    _load_passage(workspace, segments, first)
+    terms = _load_passage(workspace, segments, first)
     has_cues = _count_cues(batch, workspace, segments[first >> 32]) >= _MIN_TYPOLOGY_CUES
-    if not has_cues and weight >= weigh_terms(workspace, 0, count_tokens(workspace.passage)):
+    if not has_cues and weight >= weigh_terms(workspace.query, terms):
         return 0
     return rank if count == workspace.query.term_count - 1 else ABSENT
 
@@ -283,7 +332,9 @@ def promote_complete_passages(
     query, collector, top_k = workspace.query, workspace.collector, get_fields(batch).top_k
     if not collector.capacity or collector.results[0].passage == ABSENT:
         return
-    load_query(query, batch, collector.query_index)
+    prefetch_results(workspace, segments, top_k)
+    if query.term_count > count_words(batch, collector.query_index):
+        load_query(query, batch, collector.query_index)
     # Only a rescored ranking can have passed over a higher score than its own.
     max_score, has_complete = MAX_SCORE * query.is_rescored, False
     for rank in range(get_fields(batch).pages[collector.query_index] * top_k):
@@ -295,7 +346,7 @@ def promote_complete_passages(
                 workspace, segment, passage & INDEX_MASK, query.weights, saturations
             )
             max_score = max(max_score, score)
-            has_complete |= _has_terms(workspace, 0, workspace.passage.sentence_count, 0)
+            has_complete |= not _count_missing_terms(workspace)
         if rank < top_k - 1:
             continue
         if not has_complete:

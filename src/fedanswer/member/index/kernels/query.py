@@ -165,16 +165,19 @@ def load_terms(query: Struct, batch: Array, query_index: int, term_count: int) -
     query.imported_since = plans.imported_since[query_index]
     query.is_dated = query.first_day != MIN_DAY
     has_cues = term_count > count_words(batch, query_index)  # Then every term ranks.
-    frequencies, weight_sum = get_pointer(plans.passage_frequencies, start), 0.0
-    for column in range(query.term_count):
-        weight_sum += _compute_weight(batch, query_index, column, term_count)
-    for column in range(query.term_count):
-        weight = _compute_weight(batch, query_index, column, term_count)
-        scale = (MAX_SCORE - MIN_WEIGHT * query.term_count) / weight_sum
+    for column in range(term_count):
         query.terms[column] = plans.terms[start + column]
-        query.weights[column] = max(MIN_WEIGHT, int(weight * scale))
+    if not plans.pages[query_index]:  # Such terms order a subject's records only by their number.
+        return
+    frequencies, weight_sum = get_pointer(plans.passage_frequencies, start), 0.0
+    for column in range(term_count):
+        query.powers[column] = _compute_weight(batch, query_index, column, term_count)
+        weight_sum += query.powers[column]
+    scale = (MAX_SCORE - MIN_WEIGHT * term_count) / weight_sum
+    for column in range(term_count):
+        query.weights[column] = max(MIN_WEIGHT, int(query.powers[column] * scale))
         rarer_count = 0
-        for other in range(0 if has_cues else term_count):
+        for other in range(0 if has_cues or term_count <= MAX_RANKING_TERMS else term_count):
             rarer_count += 0 < frequencies[other] < frequencies[column] + (other < column)
         query.ranking_weights[column] = query.weights[column] * (rarer_count < MAX_RANKING_TERMS)
         query.is_rescored |= rarer_count >= MAX_RANKING_TERMS

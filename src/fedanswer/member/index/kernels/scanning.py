@@ -41,6 +41,7 @@ from fedanswer.member.index.kernels.layout import (
     Struct,
 )
 from fedanswer.member.index.kernels.query import bind_query
+from fedanswer.member.index.kernels.small_segments import search_small_segment
 from fedanswer.member.index.kernels.tiles import (
     MAX_COARSE_SCORE,
     add_masked,
@@ -86,10 +87,12 @@ def _open_terms(workspace: Struct, segment: Struct) -> None:
             continue
         entry = scorer.lists[scorer.list_count]
         start, stop = columns.posting_offsets[term], columns.posting_offsets[term + 1]
-        for position in range(start, min(stop, start + _PREFETCHED_POSTINGS), POSTING_GROUP_SIZE):
-            prefetch_line(get_pointer(columns.postings, position))
         if term < segment.frequent_term_count:
             level_count = columns.bitmap_offsets[term + 1] - columns.bitmap_offsets[term]
+        if level_count and workspace.collector.sentence_weight:  # Frequencies do not count.
+            level_count, stop = 1, start
+        for position in range(start, min(stop, start + _PREFETCHED_POSTINGS), POSTING_GROUP_SIZE):
+            prefetch_line(get_pointer(columns.postings, position))
         for level in range(level_count):
             slot, priority = scorer.bitmap_count, weight // ((level + 1) * (level + 2))
             while slot > 0 and scorer.bitmaps[slot - 1].increment < priority:
@@ -311,9 +314,15 @@ def search_segment(workspace: Struct, segment: Struct, saturations: Array) -> No
     scorer, class_offsets = workspace.scorer, get_columns(segment).class_offsets
     bind_query(workspace.query, segment)
     _open_terms(workspace, segment)
+    if not scorer.list_count + scorer.bitmap_count:
+        return
+    if segment.passage_count <= CHUNK_PASSAGES:
+        search_small_segment(workspace, segment, saturations)
+        return
     scorer.deferral_threshold = -1
-    for length_class in range(LENGTH_CLASS_COUNT if scorer.list_count + scorer.bitmap_count else 0):
-        start, class_stop = class_offsets[length_class], class_offsets[length_class + 1]
+    step = LENGTH_CLASS_COUNT if workspace.collector.sentence_weight else 1  # Lengths do not count.
+    for length_class in range(0, LENGTH_CLASS_COUNT, step):
+        start, class_stop = class_offsets[length_class], class_offsets[length_class + step]
         scorer.saturation_offset = length_class << FREQUENCY_BITS
         while start < class_stop:
             threshold = get_threshold(workspace.collector)

@@ -5,8 +5,15 @@ import time
 from fedanswer.member.index.kernels.candidates import compute_impact
 from fedanswer.member.index.kernels.collector import raise_result, start_cue_search
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, read_clock
+from fedanswer.member.index.kernels.forward import count_hits, decode_passage, prefetch_passage
+from fedanswer.member.index.kernels.intrinsics import (
+    count_bits,
+    find_in_range,
+    get_columns,
+    get_fields,
+    get_pointer,
+    read_clock,
+)
 from fedanswer.member.index.kernels.layout import (
     ABSENT,
     INDEX_MASK,
@@ -17,6 +24,7 @@ from fedanswer.member.index.kernels.layout import (
 )
 from fedanswer.member.index.kernels.query import bind_query
 from fedanswer.member.index.kernels.scanning import search_segment, start_scan
+from fedanswer.member.index.kernels.sentences import match_query
 
 
 @subroutine
@@ -30,22 +38,32 @@ def is_expired(batch: Array) -> bool:
 def score_passage(
     workspace: Struct, segment: Struct, index: int, weights: Array, saturations: Array
 ) -> int:
-    """Return the score of passage `index` for the bound query, from the forward index."""
-    query, passage, length_class, score = workspace.query, workspace.passage, 0, 0
-    while index >= get_columns(segment).class_offsets[length_class + 1]:
-        length_class += 1
+    """Decode passage `index`, match the bound query in it, and return its score."""
+    query, passage, score = workspace.query, workspace.passage, 0
+    class_stops = get_pointer(get_columns(segment).class_offsets, 1)
+    factors = saturations[count_bits(find_in_range(class_stops, 0, index))]
     decode_passage(passage, segment, index)
+    match_query(workspace)
+    count_hits(passage, get_pointer(query.frequencies, 0), query.term_count, MAX_FREQUENCY)
     for column in range(query.term_count):
-        frequency = count_term(passage, query.term_indexes[column], 0, count_tokens(passage))
-        saturation = saturations[length_class, min(frequency, MAX_FREQUENCY)]
-        score += compute_impact(weights[column], saturation)
+        score += compute_impact(weights[column], factors[query.frequencies[column]])
     return score
+
+
+@subroutine
+def prefetch_results(workspace: Struct, segments: Array, count: int) -> None:
+    """Start loading the passages of the first `count` results."""
+    for rank in range(count):
+        passage = workspace.collector.results[rank].passage
+        if passage != ABSENT:
+            prefetch_passage(segments[passage >> 32], passage & INDEX_MASK)
 
 
 @subroutine
 def rescore_results(workspace: Struct, segments: Array, saturations: Array) -> None:
     """Order each block of results by all terms. Fixed blocks keep the pages of a query disjoint."""
     query, results, bound_index = workspace.query, workspace.collector.results, ABSENT
+    prefetch_results(workspace, segments, workspace.collector.capacity * query.is_rescored)
     for rank in range(workspace.collector.capacity * query.is_rescored):
         location, document = results[rank].passage, results[rank].document
         if document == ABSENT:

@@ -5,7 +5,12 @@ saturations that ignore length and frequency, finds the only passages that must 
 """
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
+from fedanswer.member.index.kernels.forward import count_tokens, decode_passage, match_terms
+from fedanswer.member.index.kernels.intrinsics import (
+    find_lowest_bit,
+    find_multiple_bits,
+    get_pointer,
+)
 from fedanswer.member.index.kernels.layout import MAX_RANKING_TERMS, MAX_SCORE, Struct
 
 MIN_SENTENCE_TERMS = 2
@@ -22,23 +27,29 @@ def add_count_bits(query: Struct) -> None:
 
 
 @subroutine
-def weigh_terms(workspace: Struct, start: int, stop: int) -> int:
-    """Return the weight of the terms among the decoded tokens `start` to `stop`."""
-    query, weight = workspace.query, 0
-    for column in range(query.term_count):
-        is_held = count_term(workspace.passage, query.term_indexes[column], start, stop) > 0
-        weight += query.weights[column] * is_held
+def match_query(workspace: Struct) -> int:
+    """Call `match_terms` for the bound query and the decoded passage."""
+    query = workspace.query
+    return match_terms(workspace.passage, get_pointer(query.term_indexes, 0), query.term_count)
+
+
+@subroutine
+def weigh_terms(query: Struct, terms: int) -> int:
+    """Return the weight of the bitmap `terms`."""
+    weights, weight = get_pointer(query.weights, 0), 0
+    while terms:
+        weight, terms = weight + weights[find_lowest_bit(terms)], terms & terms - 1
     return weight
 
 
 @subroutine
 def weigh_best_sentence(workspace: Struct) -> tuple[int, int]:
-    """Return the weight and the term count of the decoded passage's best sentence, or zeros."""
-    offsets, best_weight = workspace.passage.token_offsets, 0
-    for sentence in range(workspace.passage.sentence_count):
-        weight = weigh_terms(workspace, offsets[sentence], offsets[sentence + 1])
-        if weight & _COUNT_MASK >= MIN_SENTENCE_TERMS:
-            best_weight = max(best_weight, weight)
+    """Return the weight and the term count of the matched passage's best sentence, or zeros."""
+    sentence_terms, best_weight = get_pointer(workspace.passage.sentence_terms, 0), 0
+    sentences = find_multiple_bits(sentence_terms)  # Those with MIN_SENTENCE_TERMS.
+    while sentences:
+        sentence, sentences = find_lowest_bit(sentences), sentences & sentences - 1
+        best_weight = max(best_weight, weigh_terms(workspace.query, sentence_terms[sentence]))
     return best_weight, best_weight & _COUNT_MASK
 
 
@@ -50,6 +61,7 @@ def offer_sentences(workspace: Struct, segment: Struct, index: int, max_weight: 
     if max_weight < min_weight or max_weight & _COUNT_MASK < MIN_SENTENCE_TERMS:
         return
     decode_passage(workspace.passage, segment, index)
+    match_query(workspace)
     weight, _ = weigh_best_sentence(workspace)
     if weight >= min_weight:
         collector.sentence_weight, collector.sentence_passage = weight, location

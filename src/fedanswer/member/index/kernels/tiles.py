@@ -140,6 +140,18 @@ def add_to_scores(_: Any, scores: Any, bits: Any, increment: Any) -> Any:
 
 
 @intrinsic
+def find_max_score(_: Any, scores: Any) -> Any:
+    """Return the greatest of the 64 uint16 at the pointer `scores`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        vector = builder.load(index_pointer(builder, arguments[0], _SCORES, 0), align=2)
+        score = call_function(builder, "llvm.vector.reduce.umax.v64i16", _I16, vector)
+        return builder.zext(score, _I64)
+
+    return types.int64(scores), generate
+
+
+@intrinsic
 def convert_postings(
     _: Any,
     gains: Any,

@@ -3,9 +3,15 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import get_fields, get_pointer
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    get_address,
+    get_fields,
+    get_pointer,
+)
 from fedanswer.member.index.kernels.layout import Array, Struct
 from fedanswer.member.index.kernels.libraries import create_stemmer, hash_stem
+from fedanswer.member.index.kernels.names.words import find_row, hash_letters, prefetch_row
 from fedanswer.member.text.layout import MAX_AMOUNT_DIGITS, MIN_AMOUNT_DIGITS
 from fedanswer.member.text.terms import hash_key
 from fedanswer.member.text.words import GROUP_STEMS
@@ -13,6 +19,7 @@ from fedanswer.member.text.words import GROUP_STEMS
 _CASE_BIT, _FIRST_LETTER, _LAST_LETTER = 0x20, ord("a"), ord("z")
 _FIRST_DIGIT, _LAST_DIGIT = ord("0"), ord("9")
 _AMOUNT_PREFIX = tuple(b"amount:")
+_PREFETCHED_WORDS = 128
 _GROUP_SLOT_MASK = (4 << len(GROUP_STEMS).bit_length()) - 1
 
 
@@ -73,7 +80,20 @@ def hash_ascii_word(workspace: Struct, text: Array, size: int) -> int:
 @subroutine
 def hash_words(batch: Array, workspace: Struct) -> None:
     """Fill the `terms` of the batch's alphanumeric words. Those of all others must be set."""
-    fields = get_fields(batch)
+    fields, table = get_fields(batch), workspace.aligner.text.table
+    digests = get_pointer(workspace.hints, 0)
+    for first in range(0, fields.term_count, _PREFETCHED_WORDS):
+        last = min(first + _PREFETCHED_WORDS, fields.term_count)
+        for column in range(first, last):
+            start, stop = fields.word_starts[column], fields.word_stops[column]
+            digests[column - first] = hash_letters(
+                get_address(fields.plan_bytes, start), stop - start
+            )
+            prefetch_row(table, digests[column - first])
+        for column in range(first, last):  # The name table has most words' terms.
+            if fields.word_stops[column] and not fields.terms[column]:
+                row = cast_address(find_row(table, digests[column - first]), np.int64)
+                fields.terms[column] = max(row[1], 0)
     for column in range(fields.term_count):
         start, stop = fields.word_starts[column], fields.word_stops[column]
         if stop and not fields.terms[column]:
