@@ -1,4 +1,7 @@
-"""The lookup of a phrase, which a record can space, hyphenate and punctuate differently."""
+"""The lookup of a phrase, which a record can space, hyphenate and punctuate differently.
+
+`kernels.subjects.spacings` gives the same lookup for a plain phrase, without Python.
+"""
 
 import re
 from collections.abc import Iterator
@@ -7,19 +10,21 @@ from typing import NamedTuple
 
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure import normalize_text, split_sentences
+from fedanswer.member.index.kernels.subjects.layout import (
+    DIVIDED_PREFIXES,
+    MAX_DIVIDED_LETTERS,
+    MAX_JOINED_WORDS,
+    MAX_RUN_TERMS,
+    MAX_SPACINGS,
+    MIN_PART_LETTERS,
+    MIN_RUN_TERMS,
+)
 from fedanswer.member.index.sentence_cuts import hash_cut
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.checks import TextCheck
 from fedanswer.member.text.chunks import list_word_terms
 from fedanswer.member.text.parts import Lookup, Phrase, create_lookup
 from fedanswer.member.text.words import split_words
-
-MAX_DIVIDED_LETTERS, MAX_JOINED_WORDS = 24, 3
-MAX_SPACINGS = 500  # A word has about four. Their terms must fit in MAX_CONDITION_TERMS.
-# A candidate needs this many consecutive terms of a spacing. Its text then confirms the rest.
-_MIN_TERMS, _MAX_TERMS = 3, 6
-_MIN_PART_LETTERS = 3
-_PREFIXES = ("e", "x", "co", "re", "un", "de", "on", "in", "up", "my")
 
 
 class _Respacing(NamedTuple):
@@ -60,14 +65,14 @@ def _list_spacings(words: list[str]) -> Iterator[Phrase]:
     respacings = [list(_list_respacings(words, index)) for index in range(len(words))]
 
     def extend_run(start: int, terms: Phrase) -> Iterator[Phrase]:
-        if len(terms) >= _MIN_TERMS or not start:
-            yield terms[:_MAX_TERMS]
+        if len(terms) >= MIN_RUN_TERMS or not start:
+            yield terms[:MAX_RUN_TERMS]
             return
         for previous in [_Respacing(start - 1, own_terms[start - 1]), *respacings[start - 1]]:
             yield from extend_run(previous.start, previous.terms + terms)
 
     for index, options in enumerate(respacings):
-        following = tuple(islice(chain(*own_terms[index + 1 :]), _MAX_TERMS))
+        following = tuple(islice(chain(*own_terms[index + 1 :]), MAX_RUN_TERMS))
         for start, terms in options:
             yield from extend_run(start, terms + following)
 
@@ -88,7 +93,7 @@ def _divide_word(word: str, max_count: int = 3) -> Iterator[list[str]]:
         return
     for size in range(1, len(word) - 1):
         head, tail = word[:size], word[size:]
-        if head in _PREFIXES or (size >= _MIN_PART_LETTERS and get_frequencies(head).word):
+        if head in DIVIDED_PREFIXES or (size >= MIN_PART_LETTERS and get_frequencies(head).word):
             if get_frequencies(tail).word:
                 yield [head, tail]
             if max_count > 2 and not get_frequencies(word).is_word:

@@ -22,6 +22,7 @@ from fedanswer.member.index.kernels.intrinsics import (
 from fedanswer.member.index.kernels.layout import SENTENCE_FIELD_COUNT, Array, Struct
 
 FORWARD_PADDING_BYTES = 64  # `decode_passage` reads this far ahead.
+_MAX_SHORT_TERM_SLOTS = 1 << 29  # With more, a term index can have over 28 bits.
 
 
 class Passages(NamedTuple):
@@ -119,7 +120,7 @@ def _decode_sentences(passage: Struct, segment: Struct, index: int) -> Array:
 
 @subroutine
 def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
-    """Read passage `index` of `segment` into `passage`."""
+    """Read passage `index` of `segment` into `passage`. Its negations need `complete_negations`."""
     columns = get_columns(segment)
     passage.text_offset, start = _read_varint(columns.forward, columns.forward_offsets[index])
     passage.sentence_count, start = _read_varint(columns.forward, start)
@@ -130,7 +131,8 @@ def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
             get_pointer(header, count), get_pointer(columns.forward, offset)
         )
         count, has_long_integer = count + added_count, has_long_integer | is_long
-    if has_long_integer:  # Such as the negations of a long sentence.
+    passage.has_long_negations = has_long_integer
+    if has_long_integer and segment.term_slot_count > _MAX_SHORT_TERM_SLOTS:
         data, offset = _decode_sentences(passage, segment, index), 0
         for position in range(count_tokens(passage)):
             passage.tokens[position], offset = _read_varint(data, offset)
@@ -142,6 +144,13 @@ def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
         get_pointer(passage.token_offsets, 1)[sentence] = token_count
         get_pointer(passage.text_offsets, 1)[sentence] = byte_count
         passage.negations[row], passage.flags[row] = fields[2], fields[3]
+
+
+@subroutine
+def complete_negations(passage: Struct, segment: Struct, index: int) -> None:
+    """Correct the `negations` of the decoded passage `index` that have over 28 bits."""
+    if passage.has_long_negations:
+        _decode_sentences(passage, segment, index)
 
 
 @subroutine
@@ -158,6 +167,7 @@ def decode_segment(
     passage = workspaces[0].passage
     for index in range(segments[0].passage_count):
         decode_passage(passage, segments[0], index)
+        complete_negations(passage, segments[0], index)
         row = first_row + index
         first_sentence = passages.sentence_offsets[row]
         first_token = passages.token_offsets[first_sentence]

@@ -15,6 +15,7 @@ from fedanswer.member.index.kernels.subjects.layout import (
     HEAP_DTYPE,
     MAX_CANDIDATES,
     RESULTS_DTYPE,
+    SPACINGS_DTYPE,
     SUBJECT_DTYPE,
 )
 from fedanswer.member.vectors.table import DIMENSION_COUNT
@@ -24,7 +25,7 @@ MAX_PASSAGE_TOKENS = 1 << 13
 MAX_PASSAGE_SENTENCES = 63
 SENTENCE_FIELD_COUNT = 4  # In the forward index.
 MAX_TOP_K = 64
-MAX_TERM_WORDS = 1 << 16
+MAX_TERM_WORDS = 1 << 18
 # A pattern is ranked by its rarest terms. Each block of that ranking is then ordered by all terms.
 MAX_RANKING_TERMS = 16
 RESCORING_BLOCK = 16
@@ -162,6 +163,7 @@ WORKSPACE_DTYPE = define_struct(
     passage=define_struct(
         text_offset="i8",  # From the start of its document's record.
         sentence_count="i8",
+        has_long_negations="i8",  # See `complete_negations`.
         token_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
         text_offsets=("i4", MAX_PASSAGE_SENTENCES + 1),
         negations=("i8", MAX_PASSAGE_SENTENCES),  # Bit i: token i of the sentence is negated.
@@ -209,7 +211,14 @@ WORKSPACE_DTYPE = define_struct(
         sentence_passage="i8",
         remaining_work="i8",
         results=(
-            define_struct(score="i8", passage="i8", document="i8"),
+            define_struct(
+                score="i8",
+                passage="i8",
+                document="i8",
+                # On the first page: the weight of its best sentence or ABSENT, and its terms.
+                sentence_weight="i4",
+                term_count="i4",
+            ),
             MAX_PAGE * MAX_TOP_K + RESCORING_BLOCK,
         ),
     ),
@@ -259,6 +268,7 @@ WORKSPACE_DTYPE = define_struct(
         MAX_PATTERN_TERMS * CHUNK_PASSAGES + POSTING_GROUP_SIZE,
     ),  # See `convert_postings`.
     subject=SUBJECT_DTYPE,
+    spacings=SPACINGS_DTYPE,
     aligner=ALIGNER_DTYPE,
     results=RESULTS_DTYPE,
     heap=(HEAP_DTYPE, MAX_CANDIDATES),

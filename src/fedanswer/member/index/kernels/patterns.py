@@ -11,6 +11,7 @@ from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot
 from fedanswer.member.index.kernels.forward import (
+    complete_negations,
     count_hits,
     count_tokens,
     decode_passage,
@@ -248,6 +249,7 @@ def fill_pattern_features(
             break
         segment = segments[fields.passages[row] >> 32]
         decode_passage(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
+        complete_negations(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
         fields.lengths[row] = count_tokens(workspace.passage)
         if not slot or fields.passages[row] >> 32 != fields.passages[row - 1] >> 32:
             for column in range(pattern.term_count):

@@ -6,6 +6,8 @@ the words. A pattern of over MAX_RANKING_TERMS is a narrative's, so it needs no 
 Without such a passage, the first page gets the best sentence, and all terms in several sentences.
 """
 
+import numpy as np
+
 from fedanswer.common.protocol.grades import PageState
 from fedanswer.member.index.kernels.candidates import (
     compute_impact,
@@ -42,6 +44,7 @@ from fedanswer.member.index.kernels.query import (
 from fedanswer.member.index.kernels.scanning import search_segment, start_scan
 from fedanswer.member.index.kernels.scoring import prefetch_results, score_passage
 from fedanswer.member.index.kernels.sentences import (
+    COUNT_MASK,
     MIN_SENTENCE_TERMS,
     add_count_bits,
     match_query,
@@ -65,12 +68,12 @@ def _has_complete_sentence(workspace: Struct) -> bool:
 
 
 @subroutine
-def _count_missing_terms(workspace: Struct) -> int:
-    """Return the number of terms that the matched passage lacks."""
+def _weigh_result(workspace: Struct, result: Struct) -> None:
+    """Describe the matched passage in `result`."""
     terms = 0
     for sentence in range(len(workspace.passage.sentence_terms)):
         terms |= workspace.passage.sentence_terms[sentence]
-    return int(workspace.query.term_count - count_bits(terms))
+    result.sentence_weight, result.term_count = weigh_best_sentence(workspace)[0], count_bits(terms)
 
 
 @subroutine
@@ -192,6 +195,7 @@ def _insert_result(collector: Struct, segments: Array, passage: int, max_rank: i
         results[rank] = results[rank - 1]
         rank -= 1
     results[rank].passage, results[rank].document = passage, document
+    results[rank].sentence_weight = ABSENT
 
 
 @subroutine
@@ -225,11 +229,13 @@ def _weigh_page(workspace: Struct, segments: Array, top_k: int) -> tuple[int, in
     """
     max_weight, max_count, is_last_best, has_partial = 0, 0, False, False
     for rank in range(top_k):
-        passage = workspace.collector.results[rank].passage
-        if passage != ABSENT:
-            _load_passage(workspace, segments, passage)
-            has_partial |= _count_missing_terms(workspace) <= 1
-            weight, count = weigh_best_sentence(workspace)
+        result = workspace.collector.results[rank]
+        if result.passage != ABSENT:
+            if result.sentence_weight == ABSENT:
+                _load_passage(workspace, segments, result.passage)
+                _weigh_result(workspace, result)
+            has_partial |= result.term_count >= workspace.query.term_count - 1
+            weight, count = np.int64(result.sentence_weight), result.sentence_weight & COUNT_MASK
             is_last_best = rank == top_k - 1 and (weight > max_weight or count > max_count)
             max_weight, max_count = max(max_weight, weight), max(max_count, count)
     return max_weight, max_count, is_last_best, has_partial
@@ -346,7 +352,8 @@ def promote_complete_passages(
                 workspace, segment, passage & INDEX_MASK, query.weights, saturations
             )
             max_score = max(max_score, score)
-            has_complete |= not _count_missing_terms(workspace)
+            _weigh_result(workspace, collector.results[rank])
+            has_complete |= collector.results[rank].term_count == query.term_count
         if rank < top_k - 1:
             continue
         if not has_complete:

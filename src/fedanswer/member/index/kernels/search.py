@@ -10,6 +10,7 @@ from fedanswer.member.index.kernels.promotion import promote_complete_passages
 from fedanswer.member.index.kernels.query import claim_query, prepare_batch
 from fedanswer.member.index.kernels.reply import fill_passages, prefetch_passages
 from fedanswer.member.index.kernels.scoring import rank_passages
+from fedanswer.member.index.kernels.subjects.prefetching import prefetch_lookups
 from fedanswer.member.index.kernels.subjects.search import search_subjects
 
 # Stages. Several threads can share SEARCH. Those that also pass FROM_COSTLIEST shorten the batch,
@@ -42,6 +43,8 @@ def search_batch(
     workspace, previous_index = workspaces[0], ABSENT
     if stages & PREPARE:
         prepare_batch(batch, segments, workspace)
+        if len(segments):
+            prefetch_lookups(batch, segments[-1])
     while stages & SEARCH:
         query_index = claim_query(batch, stages & FROM_COSTLIEST != 0)
         if query_index == ABSENT:

@@ -14,16 +14,15 @@ from fedanswer.member.index.kernels.intrinsics import (
 from fedanswer.member.index.kernels.layout import MAX_RANKING_TERMS, MAX_SCORE, Struct
 
 MIN_SENTENCE_TERMS = 2
-_COUNT_MASK = 2 * MAX_RANKING_TERMS - 1
+COUNT_MASK = 2 * MAX_RANKING_TERMS - 1
 _PASSAGE_WORK = 300  # In the units of `work_limit`, like each token's.
 
 
 @subroutine
 def add_count_bits(query: Struct) -> None:
-    """Round the weights, so that the _COUNT_MASK bits of any sum are its number of terms."""
+    """Round the weights, so that the COUNT_MASK bits of any sum are its number of terms."""
     for column in range(query.term_count):
-        weight = query.weights[column] & ~_COUNT_MASK | 1
-        query.weights[column] = query.ranking_weights[column] = weight
+        query.weights[column] = query.ranking_weights[column] = weigh_terms(query, 1 << column)
 
 
 @subroutine
@@ -35,10 +34,13 @@ def match_query(workspace: Struct) -> int:
 
 @subroutine
 def weigh_terms(query: Struct, terms: int) -> int:
-    """Return the weight of the bitmap `terms`."""
+    """Return the weight of the bitmap `terms`, rounded as by `add_count_bits`."""
     weights, weight = get_pointer(query.weights, 0), 0
     while terms:
-        weight, terms = weight + weights[find_lowest_bit(terms)], terms & terms - 1
+        weight, terms = (
+            weight + (weights[find_lowest_bit(terms)] & ~COUNT_MASK | 1),
+            terms & terms - 1,
+        )
     return weight
 
 
@@ -50,7 +52,7 @@ def weigh_best_sentence(workspace: Struct) -> tuple[int, int]:
     while sentences:
         sentence, sentences = find_lowest_bit(sentences), sentences & sentences - 1
         best_weight = max(best_weight, weigh_terms(workspace.query, sentence_terms[sentence]))
-    return best_weight, best_weight & _COUNT_MASK
+    return best_weight, best_weight & COUNT_MASK
 
 
 @subroutine
@@ -58,7 +60,7 @@ def offer_sentences(workspace: Struct, segment: Struct, index: int, max_weight: 
     """Keep passage `index` if it has the best sentence. Of equal ones, the lower location wins."""
     collector, location = workspace.collector, segment.location | index
     min_weight = collector.sentence_weight + (location > collector.sentence_passage)
-    if max_weight < min_weight or max_weight & _COUNT_MASK < MIN_SENTENCE_TERMS:
+    if max_weight < min_weight or max_weight & COUNT_MASK < MIN_SENTENCE_TERMS:
         return
     decode_passage(workspace.passage, segment, index)
     match_query(workspace)

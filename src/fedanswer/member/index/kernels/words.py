@@ -55,19 +55,25 @@ def is_alphanumeric(text: Array, size: int) -> bool:
 
 
 @subroutine
-def _hash_word(workspace: Struct, text: Array, size: int, prefix_size: int) -> int:
-    """Return the term of `text`, in lower case, after `prefix_size` bytes of _AMOUNT_PREFIX."""
+def hash_folded_word(workspace: Struct, text: Array, size: int) -> int:
+    """Return the term of the stem of `text`, which is in lower case."""
     if not workspace.stemmer:
         workspace.stemmer = create_stemmer()
-    for index in range(prefix_size):
-        workspace.word[index] = _AMOUNT_PREFIX[index]
-    for index in range(size):
-        workspace.word[prefix_size + index] = text[index] | _CASE_BIT  # Digits have that bit.
-    term = max(hash_stem(workspace.stemmer, get_pointer(workspace.word, 0), prefix_size + size), 1)
+    term = max(hash_stem(workspace.stemmer, text, size), 1)
     slot = term & _GROUP_SLOT_MASK
     while _GROUP_TABLE[slot, 0] and _GROUP_TABLE[slot, 0] != term:
         slot = slot + 1 & _GROUP_SLOT_MASK
     return int(_GROUP_TABLE[slot, 1] or term)
+
+
+@subroutine
+def _hash_word(workspace: Struct, text: Array, size: int, prefix_size: int) -> int:
+    """Return the term of `text`, in lower case, after `prefix_size` bytes of _AMOUNT_PREFIX."""
+    for index in range(prefix_size):
+        workspace.word[index] = _AMOUNT_PREFIX[index]
+    for index in range(size):
+        workspace.word[prefix_size + index] = text[index] | _CASE_BIT  # Digits have that bit.
+    return hash_folded_word(workspace, get_pointer(workspace.word, 0), prefix_size + size)
 
 
 @subroutine

@@ -40,11 +40,13 @@ from fedanswer.member.index.kernels.subjects.qualifiers import (
     read_digits,
 )
 from fedanswer.member.index.kernels.subjects.short_numbers import is_short_number
+from fedanswer.member.index.kernels.subjects.spacings import write_spacings
 from fedanswer.member.index.kernels.subjects.terms import (
     ARGUMENT_OFFSET,
     ARGUMENT_SIZE,
     CHECK,
     HEADER_SIZE,
+    PLAIN_PHRASE,
     TERM_COUNT,
 )
 from fedanswer.member.index.kernels.subjects.unquoted import has_stop_word
@@ -231,15 +233,18 @@ def _load_condition(workspace: Struct, condition: Struct, batch: Array, part: in
         return _DISCLOSURE_MODE
     if fields.part_lookups[part] == OPTIONAL_LOOKUP and not subject.searches_masked_values:
         subject.omission = subject.omission or _MASKED_VALUES
+    if condition.check != NO_CHECK and condition.check != ADDRESS_CHECK:
+        split_words(text, argument, 0, lookup[ARGUMENT_SIZE])
+        copy_letters(condition, text)
+    if condition.check == PLAIN_PHRASE:
+        condition.check, term_count = PHRASE_CHECK, write_spacings(workspace)
+        terms = get_pointer(workspace.spacings.terms, 0)
     if term_count > MAX_CONDITION_TERMS:
         return _WORK_LIMIT
     for index in range(term_count):
         _append_term(condition, terms[index])
     if condition.check == ADDRESS_CHECK:
         copy_bytes(get_pointer(condition.letters, 0), argument, lookup[ARGUMENT_SIZE])
-    elif condition.check != NO_CHECK:
-        split_words(text, argument, 0, lookup[ARGUMENT_SIZE])
-        copy_letters(condition, text)
     _load_value(subject, condition, kind, value, size)
     return 0
 

@@ -15,6 +15,14 @@ MAX_MATCHED_CODES = 1 << 14
 MAX_FILTERED_ENTRIES = 128  # A longer range is searched by initial, and only as far as needed.
 MAX_PREFETCHED_MENTIONS = 64
 
+# A phrase's other spacings.
+MAX_DIVIDED_LETTERS, MAX_JOINED_WORDS = 24, 3
+MAX_SPACINGS = 500  # A word has about four. Their terms must fit in MAX_CONDITION_TERMS.
+# A candidate needs this many consecutive terms of a spacing. Its text then confirms the rest.
+MIN_RUN_TERMS, MAX_RUN_TERMS = 3, 6
+MIN_PART_LETTERS = 3
+DIVIDED_PREFIXES = ("e", "x", "co", "re", "un", "de", "on", "in", "up", "my")
+
 # What it means that a record has a condition. The last two are qualifiers.
 REQUIRED, EXCLUDED, BIRTH_DATE, ROUTING_NUMBER = range(4)
 # How a record ties a qualifier to a part of the subject.
@@ -51,6 +59,25 @@ CONDITION_DTYPE = define_struct(
     # Alternative phrases, each of which ends with a zero term, and their indexes in the segment.
     terms=(define_struct(hash="i8", index="i8"), MAX_CONDITION_TERMS),
     letters=("u1", MAX_TEXT_LETTERS),  # What `check` looks for.
+)
+
+SPACINGS_DTYPE = define_struct(
+    term_count="i8",
+    phrase_count="i8",
+    run_count="i8",
+    remaining_count="i8",  # Of MAX_SPACINGS.
+    own_stops=("i8", MAX_NAME_WORDS),  # For each word, into `own_terms`.
+    own_terms=("i8", MAX_NAME_WORDS * MAX_RUN_TERMS),
+    run_offsets=("i8", MAX_NAME_WORDS),  # Of the `runs` that end with each word, its own first.
+    path=("i8", MAX_NAME_WORDS + 1),  # The `runs` of a phrase, from its end.
+    phrase=("i8", 3 * MAX_RUN_TERMS),
+    key=("u1", 48),
+    runs=(  # The terms of the words from `start` on, joined or divided.
+        define_struct(start="i8", count="i8", terms=("i8", MAX_RUN_TERMS)),
+        MAX_SPACINGS + MAX_NAME_WORDS + MAX_DIVIDED_LETTERS**2,
+    ),
+    digests=("i8", MAX_SPACINGS + 2),  # Of the phrases in `terms`.
+    terms=("i8", MAX_CONDITION_TERMS),
 )
 
 # A document that matches a subject.

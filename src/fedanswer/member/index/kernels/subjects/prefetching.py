@@ -1,13 +1,22 @@
 """Overlaps a subject's first cache misses in several segments (journal/subject-lookups.md)."""
 
+import numpy as np
+
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.dictionary import get_first_slot
-from fedanswer.member.index.kernels.intrinsics import get_columns, get_pointer, prefetch_line
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    get_columns,
+    get_fields,
+    get_pointer,
+    prefetch_line,
+)
 from fedanswer.member.index.kernels.layout import ABSENT
 from fedanswer.member.index.kernels.names.probes import locate_bucket
 from fedanswer.member.index.kernels.query import find_term
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.conditions import NAME_CHECK
+from fedanswer.member.index.kernels.subjects.terms import HEADER_SIZE, TERM_COUNT
 
 PREFETCHED_SEGMENTS = 8
 
@@ -46,10 +55,22 @@ def _prefetch_condition(condition: Struct, segment: Struct, depth: int) -> None:
 
 
 @subroutine
+def prefetch_lookups(batch: Array, segment: Struct) -> None:
+    """Prefetch the first term of every part. In a small silo, most lookups end with that miss."""
+    fields = get_fields(batch)
+    for depth in range(2):
+        for part in range(fields.part_count):
+            lookup = cast_address(fields.lookup_addresses[part], np.int64)
+            for index in range(min(lookup[TERM_COUNT], 4) if fields.lookup_addresses[part] else 0):
+                if lookup[HEADER_SIZE + index]:
+                    _prefetch_term(segment, lookup[HEADER_SIZE + index], depth)
+
+
+@subroutine
 def prefetch_segments(workspace: Struct, segments: Array, start: int) -> None:
     """Prefetch the terms and name buckets of the subject in PREFETCHED_SEGMENTS from `start`."""
     subject = workspace.subject
-    for depth in range(4):
+    for depth in range(4 if len(segments) > 1 else 2):
         for index in range(start, min(start + PREFETCHED_SEGMENTS, len(segments))):
             has_arrivals = segments[index].last_arrival_time >= workspace.query.imported_since
             for number in range(subject.condition_count if has_arrivals else 0):

@@ -20,6 +20,7 @@ from fedanswer.member.index.kernels.names.layout import MAX_NAME_WORDS
 from fedanswer.member.index.kernels.names.words import find_row, hash_letters, split_words
 from fedanswer.member.index.kernels.parts import NEEDS_PYTHON, write_part_terms
 from fedanswer.member.index.kernels.structs import Array, Struct
+from fedanswer.member.index.kernels.subjects.spacings import is_plain_phrase
 from fedanswer.member.index.kernels.words import hash_ascii_word
 from fedanswer.member.names.flags import SEVERAL_TERMS
 from fedanswer.member.text.checks import TextCheck
@@ -27,6 +28,7 @@ from fedanswer.member.text.lookups import NO_LOOKUP, OPTIONAL_LOOKUP
 
 # Indexes in the header. The argument of the check is at a byte offset from the lookup.
 CHECK, TERM_COUNT, ARGUMENT_OFFSET, ARGUMENT_SIZE, HEADER_SIZE = range(5)
+PLAIN_PHRASE = -1  # In place of a check. The search then writes its phrases (`spacings`).
 
 _NAME_KINDS = sum(1 << PART_KINDS.index(kind) for kind in NAME_KINDS)
 _PHRASE = PART_KINDS.index("phrase")
@@ -82,8 +84,8 @@ def _write_lookup(workspace: Struct, batch: Array, part: int, masked_lookup: int
     terms, is_name = get_pointer(lookup, HEADER_SIZE), _NAME_KINDS >> kind & 1 != 0
     if is_name:
         lookup[CHECK], count = _NAME_CHECK, _write_word_terms(workspace, value, size, terms)
-    elif kind == _PHRASE:  # Its other spacings need a dictionary.
-        count = NEEDS_PYTHON
+    elif kind == _PHRASE:
+        lookup[CHECK], count = PLAIN_PHRASE, 0 if is_plain_phrase(value, size) else NEEDS_PYTHON
     else:
         lookup[CHECK], count = _NO_CHECK, write_part_terms(kind, value, size, masked_lookup, terms)
         for index in range(count - 1, -1, -1):
