@@ -151,7 +151,9 @@ def measure_phase(cluster: LocalCluster, options: argparse.Namespace, index: int
     }
     report = summarize_history(history)
     costs = {
-        "silo_batches_per_s": round(totals["batches_total"] / options.duration_s, 1),
+        "silo_batches_per_s": round(
+            totals["silo_batches_total"] / options.silo_count / options.duration_s, 1
+        ),
         "plan_and_reply_bytes_per_query": totals["batch_bytes_total"] // (report.query_count or 1),
         "stored_bytes_per_answer": totals["saved_bytes_total"]
         // (totals["saved_answers_total"] or 1),

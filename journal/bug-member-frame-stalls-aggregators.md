@@ -13,4 +13,4 @@ the aggregator's time.
 **Cost:** Nothing on the path of a question changed.
 
 **Test:** `test_peers_frame_costs_a_bounded_number_of_verifications` in `tests/silo/test_control_merging.py`, and
-`test_member_whose_revocations_took_too_long_is_refused_alone` in `tests/aggregator/test_fanout.py`.
+`test_member_whose_revocations_took_too_long_is_refused_alone` in `tests/aggregator/test_root.py`.

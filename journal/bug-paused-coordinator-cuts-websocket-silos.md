@@ -15,4 +15,4 @@ complete.
 **Cost:** Such a silo sends each coordinator three small requests a second.
 
 **Test:** `tests/silo/test_tunnels.py`, and `test_batch_stops_waiting_for_a_link_that_its_silo_has_replaced` in
-`tests/aggregator/test_fanout.py`.
+`tests/aggregator/test_root.py`.

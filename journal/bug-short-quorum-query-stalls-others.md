@@ -15,4 +15,4 @@ use it to tell whether a request was lost.
 **Cost:** One more field in an aggregator's health, and a scan of the open batches for each ping.
 
 **Test:** `test_exclusion_that_needs_a_paused_silo_holds_no_window_and_is_no_stall` and `test_refused_asker_waits_alone_for_a_paused_silo`
-in `tests/aggregator/test_fanout.py`.
+in `tests/aggregator/test_root.py`.

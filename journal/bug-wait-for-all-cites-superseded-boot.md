@@ -13,4 +13,4 @@ counted the primary.
 
 **Cost:** One round trip to the stores for a batch that takes over 250 ms.
 
-**Test:** `test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wait` in `tests/aggregator/test_fanout.py`.
+**Test:** `test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wait` in `tests/aggregator/test_root.py`.

@@ -11,9 +11,7 @@ from fedanswer.enclave.aggregator.admission import (
     AdmissionQueue,
     QueueEntry,
 )
-from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.query import AdmittedQuery, compute_cost
-from tests.consortium import MemoryConsortium
 
 
 def create_query(member="bank-0", investigator="alice", query=None, deadline_s=2.5, **options):
@@ -163,17 +161,6 @@ def test_window_follows_the_silos_speed():
         sizes.append(len(queue.pop_batch(0, 0, 120)))
         queue.record_duration(duration_s, sizes[-1])
     assert sizes == [16, 28, 46, 24, 14, 10, 9]
-
-
-def test_plan_frame_size_hides_the_question_and_the_asker():
-    policy = MemoryConsortium().chain.current
-    queries = [
-        create_query(query=Query(subjects=[Subject(identifiers=["4155550134"])])),
-        create_query(
-            investigator="a.much.longer.name", query=Query(pattern="romance scam gift cards")
-        ),
-    ]
-    assert len({len(Batch(1, [query], policy, {}).encode_plans()) for query in queries}) == 1
 
 
 def test_large_roster_sends_each_turn_as_one_batch_however_long_batches_take():

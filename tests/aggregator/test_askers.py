@@ -1,29 +1,16 @@
-from types import SimpleNamespace
+import time
 from unittest import mock
 
 from fedanswer.common.protocol.encoding import decode_message, remove_padding
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY, KnownAskers
 from fedanswer.enclave.aggregator.askers import MAX_ASKERS, AskerHistory, AskerReport, encode_askers
-from fedanswer.enclave.aggregator.peers import MAX_QUEUED_ASKER_BYTES, PeerLinks
-from tests.aggregator.test_fanout import Harness, create_query
+from fedanswer.enclave.aggregator.peer_messages import PeerKind
+from fedanswer.enclave.aggregator.root import MAX_QUEUED_BATCH_BYTES
+from tests.aggregator.harness import Harness, create_query
 
 
 def add_askers(history, timestamp_s, askers, excluded=frozenset()):
     history.add_report(AskerReport(timestamp_s, dict.fromkeys(askers, excluded)))
-
-
-def open_peer_link(peers, measurement="code"):
-    link = mock.Mock(peer=SimpleNamespace(measurement=measurement), queued_bytes=0)
-    peers.handle_open(link)
-    return link
-
-
-def list_payloads(link):
-    return [call.args[1] for call in link.send.call_args_list]
-
-
-def list_reports(link):
-    return [decode_message(remove_padding(each), AskerReport) for each in list_payloads(link)]
 
 
 def test_silo_learns_only_todays_askers_that_did_not_always_exclude_it():
@@ -58,25 +45,6 @@ def test_late_report_of_yesterday_does_not_erase_todays_askers():
     assert history.get_askers("b", SECONDS_PER_DAY).askers == ["a/bob", "a/dave"]
 
 
-def test_peers_of_the_same_code_learn_of_earlier_and_later_askers(monkeypatch):
-    peers, now_s = PeerLinks(0, "code"), 1000.0
-    monkeypatch.setattr("time.time", lambda: now_s)
-    peers.report_askers(AskerReport(now_s, {"a/alice": frozenset("b")}), 256)
-    same, other = open_peer_link(peers), open_peer_link(peers, "other code")
-    peers.report_askers(AskerReport(now_s, {"a/bob": frozenset()}), 256)
-    expected = [{"a/alice": frozenset("b")}, {"a/bob": frozenset()}]
-    assert [report.exclusions for report in list_reports(same)] == expected
-    assert list_reports(other) == []
-
-
-def test_batch_report_reveals_neither_new_askers_nor_their_number():
-    link = open_peer_link(peers := PeerLinks(0, "code"))
-    for askers in (["a/alice"], ["a/alice"], ["a/alice", "a/" + "b" * 128]):
-        peers.report_askers(AskerReport(0.0, dict.fromkeys(askers, frozenset("b"))), 512)
-    first_size, *other_sizes = map(len, list_payloads(link))
-    assert other_sizes == [first_size] * 2
-
-
 def test_day_report_keeps_its_size_and_the_newest_of_too_many_long_names():
     askers = [f"a/{index}" + "\U0001f642" * 120 for index in range(MAX_ASKERS)]
     add_askers(short := AskerHistory(), 0, ["a/alice"])
@@ -87,22 +55,32 @@ def test_day_report_keeps_its_size_and_the_newest_of_too_many_long_names():
     ]
 
 
-def test_peer_that_stops_reading_is_dialed_again():
-    link = open_peer_link(peers := PeerLinks(0, "code"))
-    link.queued_bytes = MAX_QUEUED_ASKER_BYTES
-    peers.report_askers(AskerReport(0.0, {"a/alice": frozenset()}), 256)
-    assert (link.close.call_count, link.send.call_count) == (1, 0)
+def list_known_askers(node, silo):
+    return node.sessions.askers.get_askers(silo, time.time()).askers
 
 
-async def test_batch_report_does_not_reveal_that_a_disconnected_silo_was_excluded():
-    harness = Harness(member_count=6)
-    link = open_peer_link(peers := PeerLinks(0, "code"))
-    harness.peers.report_askers = peers.report_askers
-    harness.fan_out.handle_close(harness.links[4])
-    known = []
-    for excluded in (["bank-4"], []):
-        batch = harness.fan_out.send_batch([create_query(excluded)])
-        (history := AskerHistory()).add_report(list_reports(link)[-1])
-        known.append(history.get_askers("bank-4", batch.timestamp_s).askers)
-    assert len(set(map(len, list_payloads(link)))) == 1
-    assert known == [[], ["a/b"]]
+async def test_every_aggregator_learns_a_batchs_askers_and_whom_they_excluded():
+    """Only another replica could tell a restored silo, whose `usage` otherwise omits the name."""
+    harness = Harness(measurements=["code"] * 3)
+    harness.send_batch(create_query(["bank-1"]))
+    for node in harness.nodes:
+        assert [list_known_askers(node, f"bank-{n}") for n in (1, 2)] == [[], ["bank-0/alice"]]
+
+
+async def test_only_a_new_peer_of_the_same_code_learns_the_earlier_askers():
+    harness = Harness(measurements=["code", "code", "other code"])
+    first, *others = harness.nodes
+    add_askers(first.sessions.askers, time.time(), ["a/alice"])
+    for node in others:
+        harness.peer_links[first, node].close()
+        harness.connect_nodes(first, node)
+    harness.deliver_messages()
+    assert [list_known_askers(node, "bank-1") for node in others] == [["a/alice"], []]
+
+
+async def test_peer_that_stops_reading_is_dialed_again():
+    harness = Harness(measurements=["code"] * 2)
+    link = harness.peer_links[tuple(harness.nodes)]
+    link.queued_bytes, link.close = MAX_QUEUED_BATCH_BYTES + 1, mock.Mock()
+    harness.send_batch()
+    assert (link.close.call_count, PeerKind.BATCH in dict(link.sent)) == (1, False)

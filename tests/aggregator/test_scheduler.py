@@ -1,29 +1,28 @@
 import pytest
 
-from fedanswer.common.protocol.requests import TURN_S
-from fedanswer.enclave.aggregator.admission import TURN_MARGIN_S, AdmissionQueue
-from fedanswer.enclave.aggregator.query import AdmittedQuery
-from fedanswer.enclave.aggregator.scheduler import choose_turn_end_s
+from fedanswer.enclave.aggregator.admission import AdmissionQueue
+from fedanswer.enclave.aggregator.scheduler import TickPacer, choose_tick_s
 
 
 @pytest.mark.parametrize(
-    ("durations_s", "received_at_s", "silo_count", "expected_s"),
+    ("durations_s", "silo_count", "expected_s"),
     [
-        ([0.045], 0.005, 120, TURN_S / 2 - TURN_MARGIN_S),
-        ([0.045], 0.015, 120, TURN_S),
-        ([0.045], 0.005, 2700, TURN_S),
-        ([], 0.005, 120, TURN_S),
-        ([0.01, 0.045], 0.005, 120, TURN_S),
-        ([0.045, 0.1], 0.005, 120, TURN_S),
-        ([0.1, 0.17, 0.17, 0.17], 0.005, 120, TURN_S),
+        pytest.param([0.045], 120, 0.0125, id="distant"),
+        pytest.param([0.06], 2700, 0.05, id="many_silos"),
+        pytest.param([], 120, 0.025, id="no_sample"),
+        pytest.param([0.01, 0.045], 120, 0.025, id="near_silos"),
+        pytest.param([0.045, 0.1], 120, 0.025, id="slow"),
+        pytest.param([0.1, 0.17, 0.17, 0.17], 120, 0.025, id="saturated"),
     ],
-    ids=["first_half", "second_half", "many_silos", "no_sample", "near_silos", "slow", "saturated"],
 )
-def test_turn_is_split_only_for_distant_silos_that_keep_up(
-    durations_s, received_at_s, silo_count, expected_s
-):
+def test_tick_is_halved_only_for_distant_silos_that_keep_up(durations_s, silo_count, expected_s):
     queue = AdmissionQueue(3)
     for duration_s in durations_s:
         queue.record_duration(duration_s, 1)
-    query = AdmittedQuery("a", "b", 1, received_at_s, TURN_S, 3, None, None)
-    assert choose_turn_end_s(queue, query, silo_count) == pytest.approx(expected_s)
+    assert choose_tick_s(queue, silo_count, 0) == expected_s
+
+
+def test_idle_root_sends_at_once_and_a_busy_one_on_the_tick():
+    pacer = TickPacer()
+    assert [pacer.add_query(0, 120, 5) for _ in range(20)] == [True] * 8 + [False] * 12
+    assert all(pacer.add_query(2 + index / 7, 120, 5) for index in range(100))

@@ -7,22 +7,23 @@ import pytest
 
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import Ask, Request
-from fedanswer.enclave.aggregator import fanout
+from fedanswer.enclave.aggregator import silo_states
 from fedanswer.enclave.aggregator.completion import convert_error
 from fedanswer.enclave.aggregator.service import Aggregator
-from tests.aggregator.test_fanout import Harness
+from tests.aggregator.harness import Harness
 
 
 def create_aggregator(harness, store_dependency=""):
     """Its results are the rule and the outcomes that an answer would be composed of."""
 
     async def send_query(query):
-        return harness.fan_out.send_batch([query])
+        return harness.send_batch(query)
 
     async def complete_query(batch, completion):
         return completion.rule, batch.collector.served_count
 
-    aggregator = mock.Mock(_chain=harness.chain, _fan_out=harness.fan_out)
+    aggregator = mock.Mock(_chain=harness.chain, _root=harness.root)
+    aggregator._sessions = harness.nodes[0].sessions
     aggregator._store.find_missing_dependency.return_value = store_dependency
     aggregator._fetch_previous_answer = mock.AsyncMock(return_value=None)
     aggregator._scheduler.send_query = send_query
@@ -46,9 +47,9 @@ async def ask_question(aggregator, timeout_s=60, **options):
 
 async def wait_for_batch(harness):
     async with asyncio.timeout(30):
-        while not harness.fan_out.batches:
+        while not harness.root.batches:
             await asyncio.sleep(0)
-    return next(iter(harness.fan_out.batches.values()))
+    return next(iter(harness.root.batches.values()))
 
 
 @pytest.mark.parametrize(
@@ -64,17 +65,17 @@ async def test_refusal_names_the_stores_that_absent_silos_need(
 ):
     harness = Harness()
     for link in harness.links[1:]:
-        harness.fan_out.handle_close(link)
+        link.close()
     aggregator = create_aggregator(harness, store_dependency)
     refusal = await ask_question(aggregator, timeout_s=0, exclude_silos=frozenset(excluded))
     assert refusal.code == expected_code
 
 
 async def test_question_that_arrives_while_its_quorum_reconnects_is_answered(monkeypatch):
-    monkeypatch.setattr(fanout, "RECONNECTION_TIMEOUT_S", 5)
+    monkeypatch.setattr(silo_states, "RECONNECTION_TIMEOUT_S", 5)
     harness = Harness()
     for link in harness.links[1:]:
-        harness.fan_out.handle_close(link)
+        link.close()
     asking = asyncio.create_task(ask_question(create_aggregator(harness)))
     await asyncio.sleep(0)
     assert not asking.done()
@@ -112,7 +113,7 @@ async def test_stall_refusal_lists_silos_whose_new_links_have_yet_to_reply():
     harness = Harness()
     (batch := harness.send_batch()).sent_at_s -= 10
     for link in harness.links[:2]:
-        harness.fan_out.handle_close(link)
+        link.close()
         harness.open_link(link.peer.name, boot_counter=2)
     aggregator = create_aggregator(harness)
     aggregator._scheduler.queue.fan_out_s = 0

@@ -1,6 +1,7 @@
 """Members' controls hold on a running cluster, on every path to a key or a saved answer."""
 
 import asyncio
+import os
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -29,6 +30,7 @@ from fedanswer.member.silo.links.connections import REJECTED_ADDRESS_ERROR
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.platform.config import ReplicaConfig
 from fedanswer.platform.image import measure_archive
+from fedanswer.workload.canaries import encode_needles, scan_process_memory
 from tests.consortium import MemoryConsortium
 from tests.governance.commands import apply_proposal, invoke_command
 from tests.platform.images import write_altered_image
@@ -94,6 +96,20 @@ def relaunch_replica(cluster, **changes):
         cluster.stop_node(REPLICA.name)
         write_config(config_file, config)
         cluster.start_node(REPLICA.name)
+
+
+@contextmanager
+def list_aggregators(cluster, addresses):
+    """Have the coordinator relay only to `addresses`. The silos keep their open links."""
+    node = Node("coordinator-0", "coordinator")
+    config = read_config(config_file := cluster.layout.get_config_file(node), CoordinatorConfig)
+    with stop_nodes(cluster, node.name):
+        write_config(config_file, replace(config, aggregator_addresses=addresses))
+    try:
+        yield
+    finally:
+        with stop_nodes(cluster, node.name):
+            write_config(config_file, config)
 
 
 def test_policies_in_the_same_write_as_a_key_request_cannot_orphan_answers(cluster, tmp_path):
@@ -171,6 +187,47 @@ def test_vetoed_image_gets_no_key_from_its_peers_and_its_revocation_rotates_the_
         assert client.fetch(answer.id, investigator="alice") == answer
     manifest = PolicyChain.read(cluster.layout.policy_file).current.key_manifest
     assert manifest.previous_key_digest == old_manifest.key_digest
+
+
+def test_vetoed_code_gets_a_silos_passages_neither_as_a_root_nor_as_a_leaf(
+    cluster, image_file, tmp_path
+):
+    altered_file = write_altered_image(
+        image_file,
+        tmp_path / "altered.zip",
+        "fedanswer/enclave/runtime.py",
+        lambda code: code + b"#",
+    )
+    with altered_file.open("rb") as file:
+        measurement = measure_archive(file)
+    change_policy(cluster, tmp_path, approve_measurement=measurement)
+    run_silo_command(cluster, "bank-b", "veto", measurement)
+    for silo in SILOS[1:]:
+        admin = SiloAdmin.from_config(cluster.get_silo_config_path(silo))
+        admin.import_documents([{"id": "2", "text": "Account 8841120395 is a mule's."}])
+    references = {}
+
+    def ask_question():
+        with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+            answer = client.ask("Account 8841120395?", investigator="carol", wait_for_all=True)
+        references.update({each.silo: bytes.fromhex(each.reference) for each in answer.citations})
+        assert answer.audit.measurement != measurement or "bank-b" not in answer.contributed
+        return answer.contributed
+
+    def is_control_in_memory():
+        ask_question()
+        needles, process_ids = encode_needles(references), cluster.get_node(REPLICA.name).pids
+        found = set().union(*(scan_process_memory(each, needles) for each in process_ids))
+        assert "bank-b" not in found
+        return "bank-c" in found
+
+    with relaunch_replica(cluster, image_file=altered_file):
+        wait_until(lambda: fetch_aggregator_status(cluster).state == "ready")
+        wait_until(lambda: ask_question() == SILOS)
+        with list_aggregators(cluster, cluster.topology.aggregator_addresses[2]):
+            wait_until(lambda: ask_question() == ["bank-a", "bank-c"])
+            if os.geteuid() == 0:
+                wait_until(is_control_in_memory)
 
 
 def test_status_waits_for_a_coordinator_that_is_starting(cluster):

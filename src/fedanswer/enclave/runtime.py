@@ -12,7 +12,7 @@ from functools import partial
 import msgspec
 
 from fedanswer.common.attestation.device import read_launch_config, request_quote
-from fedanswer.common.attestation.enclave import EnclaveClaims
+from fedanswer.common.attestation.enclave import EnclaveClaims, VerifiedEnclave
 from fedanswer.common.attestation.nitro import read_own_document
 from fedanswer.common.config import parse_address
 from fedanswer.common.crypto.keys import PrivateKeys
@@ -252,6 +252,20 @@ class Enclave:
         self.measurement = document.measurement
         self._attested_at_s = time.time()
         self._refresh_interval_s = (document.expires_at_s - document.issued_at_s) / 3
+
+    def describe_self(self) -> VerifiedEnclave:
+        """Return this boot as its peers see it. Its policy need not approve it yet."""
+        document, claims = read_own_document(self.identity.evidence), self._claims
+        return VerifiedEnclave(
+            role=claims.role,
+            slot=claims.slot,
+            signing_key=claims.signing_key,
+            measurement=document.measurement,
+            root=document.root,
+            issued_at_s=document.issued_at_s,
+            expires_at_s=document.expires_at_s,
+            evidence=self.identity.evidence,
+        )
 
     async def refresh_evidence_forever(self) -> None:
         while True:

@@ -37,8 +37,8 @@ from fedanswer.common.protocol.signatures import Signed, verify_signature
 
 SESSION_LIFETIME_S = 1200.0
 MIN_RENEWAL_INTERVAL_S = 0.5
-# A policy and the number of links both grow with the roster. On a larger one than this, a link asks
-# for a newer policy only by chance, at its announcement and at each tick, so few copies travel.
+# A policy and the number of links both grow with the roster. On a larger one than this, a silo's
+# link asks for a newer policy only by chance, at its announcement and at each tick.
 MAX_EAGER_MEMBERS = 120
 
 
@@ -201,7 +201,10 @@ class Session:
     def _request_newer_policies(self) -> None:
         if self._unrequested_version > self._chain.version:
             draw = int.from_bytes(self._generate_random(4)) % len(self._chain.current.members)
-            if draw < MAX_EAGER_MEMBERS:
+            is_between_enclaves = not (
+                self._identity.member or isinstance(self.peer, VerifiedMember)
+            )
+            if draw < MAX_EAGER_MEMBERS or is_between_enclaves:
                 self._unrequested_version = 0
                 self.announce_policy()
 

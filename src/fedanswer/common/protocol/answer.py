@@ -13,8 +13,11 @@ from msgspec import UNSET, UnsetType
 from fedanswer.common.protocol.grades import Disposition, Role
 from fedanswer.common.protocol.query import NotSearched, Query
 
-DeadlineRule = Literal["all_replied", "responsive_replied", "grace_period", "maximum"]
-EARLY_RULES = ("responsive_replied", "grace_period")  # Missed silos could still reply.
+DeadlineRule = Literal[
+    "all_replied", "nearly_all_replied", "responsive_replied", "grace_period", "maximum"
+]
+# After these, missed silos could still reply.
+EARLY_RULES = ("nearly_all_replied", "responsive_replied", "grace_period")
 NoExcerptReason = Literal[
     "match_only", "common_name", "duplicate", "excerpt_limit", "citation_limit"
 ]

@@ -123,10 +123,9 @@ class AdmissionQueue(Generic[E]):
         is_delayed = self._delayed_batch_count >= 3 and now_s < self._sent_at_s + BACKLOG_S / 2
         return is_delayed or now_s < self._overflowed_at_s + BACKLOG_S
 
-    @property
-    def has_distant_quorum(self) -> bool:
-        """Whether a quorum takes over a turn, and mostly for its round trip, not for queues."""
-        return max(TURN_S, self._last_duration_s / 2) < self._min_duration_s < math.inf
+    def has_distant_quorum(self, tick_s: float) -> bool:
+        """Whether a quorum takes over `tick_s`, and mostly for its round trip, not for queues."""
+        return max(tick_s, self._last_duration_s / 2) < self._min_duration_s < math.inf
 
     def get_wait_s(self, now_s: float) -> float:
         return next((now_s - entry.received_at_s for entry in self.entries), 0.0)

@@ -3,7 +3,8 @@
 from bisect import bisect
 from collections.abc import Iterable
 from itertools import accumulate, islice
-from typing import NamedTuple
+
+import msgspec
 
 from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY, KnownAskers
@@ -14,12 +15,11 @@ MAX_NAME_BYTES = 256 * 1024  # Of all encoded names in one message.
 ENVELOPE_BYTES = 64
 
 
-class AskerReport(NamedTuple):
+class AskerReport(msgspec.Struct, frozen=True, array_like=True):
     """Askers of the day of `timestamp_s`, oldest first, each with the silos that it excluded."""
 
     timestamp_s: float
     exclusions: dict[str, frozenset[str]]
-    batch_exclusions: frozenset[str] = frozenset()  # Those of each asker that lists none.
 
 
 def _count_fitting_items(items: Iterable[object]) -> int:
@@ -43,8 +43,7 @@ class AskerHistory:
         exclusions = self._days.pop(day := report.timestamp_s // SECONDS_PER_DAY, {})
         if len(exclusions) > MAX_ASKERS:
             exclusions = dict(islice(exclusions.items(), len(exclusions) - MAX_ASKERS // 2, None))
-        for asker, own_exclusions in report.exclusions.items():
-            excluded = own_exclusions or report.batch_exclusions
+        for asker, excluded in report.exclusions.items():
             if earlier := exclusions.setdefault(asker, excluded):
                 exclusions[asker] = earlier & excluded
         self._days[day] = exclusions

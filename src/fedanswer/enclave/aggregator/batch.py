@@ -1,90 +1,107 @@
-"""One batch of queries: its padded plans and the silos' replies."""
+"""A root's batch of queries: its padded plans and the silos' replies."""
 
 import asyncio
 import math
 import time
 from contextlib import suppress
 
-from fedanswer.common.network.links import Link
+import numpy as np
+from msgspec.structs import replace
+
+from fedanswer.common.attestation.enclave import VerifiedEnclave
 from fedanswer.common.protocol.answer import EARLY_RULES, DeadlineRule, Outcome
-from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.fanout import (
-    OWN_ROOT_KEY,
-    SearchBatch,
+    MAX_BATCH_QUERIES,
+    ROOT_KEY_PREFIX_BYTES,
     Section,
     create_batch_key,
     create_page_key,
 )
 from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.pages import attach_page_token
-from fedanswer.common.protocol.plans import create_plan, encode_plan
-from fedanswer.common.protocol.policy import Policy
-from fedanswer.common.protocol.replies import (
-    PlanBatch,
-    ReplyTable,
-    compute_plan_padding,
-    get_full_excerpt_mask,
-)
+from fedanswer.common.protocol.plans import create_plan, encode_plans
+from fedanswer.common.protocol.replies import PlanBatch, ReplyTable, compute_plan_padding
 from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S
-from fedanswer.enclave.aggregator.deadline import Collector, SiloMonitor
+from fedanswer.enclave.aggregator.deadline import Collector
+from fedanswer.enclave.aggregator.peer_messages import (
+    BOOT_STAMP_DTYPE,
+    SILO_INDEX_DTYPE,
+    LeafReport,
+    RootBatch,
+)
 from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.roster import Indexes, Roster, pack_bitmap
+from fedanswer.enclave.aggregator.silo_states import SiloStates
 
-# So many bytes of padding, up to 64 KiB, keep the size of its own length prefix constant.
-MIN_PADDING_BYTES = 256
+ENVELOPE_BYTES = 80 + MAX_BATCH_QUERIES  # A RootBatch's numbers, length prefixes and size classes.
 
 
 class Batch:
-    """Queries that share one frame to and from each silo, under one policy."""
+    """Queries that are one section of each silo's batch, under one policy.
+
+    The arrays have an item for each silo. A silo `is_lost` if its leaf or its link to that has
+    failed, and `is_unreached` if it could then not be asked again, or had no link to begin with.
+    """
 
     fence_read: asyncio.Task[None]  # Runs while the silos search, and must end before the save.
+    leaf_numbers: Indexes  # The leaf that was last asked to reach each silo.
 
     def __init__(
         self,
         batch_id: int,
         queries: list[AdmittedQuery],
-        policy: Policy,
-        monitors: dict[int, SiloMonitor],
+        roster: Roster,
+        silos: SiloStates,
+        root: VerifiedEnclave,
+        is_immediate: bool,
     ) -> None:
         self.id = batch_id
         self.queries = queries
         self.askers = [f"{query.member}/{query.investigator}" for query in queries]
-        self.policy = policy
+        self.roster, self.policy = roster, roster.policy
         self.timestamp_s = time.time()
         self.key = create_batch_key(self.timestamp_s)
         self.sent_at_s = self.replied_at_s = time.monotonic()
         self.expires_at_s = max(query.deadline_s for query in queries)
         plans = [create_plan(query.ask.query, query.ask.page) for query in queries]
-        self.plans = PlanBatch(plans, policy.top_k)
-        self.collector = Collector(batch_id, policy, len(queries), monitors, self.sent_at_s)
-        self.collector.excludes_exhausted[:] = [query.ask.exclude_exhausted for query in queries]
-        self.outstanding_cost = sum(query.cost for query in queries)
+        self.plans = PlanBatch(plans, self.policy.top_k)
+        self.replies = self._create_table(slice(None))
+        self.boot_stamps = np.zeros(roster.count, BOOT_STAMP_DTYPE)  # Of those that replied.
+        is_excluded, self.is_lost, self._is_deferring = np.zeros((3, roster.count), np.bool_)
+        indexes = self.policy.member_indexes
+        is_excluded[[indexes[n] for n in queries[0].ask.exclude_silos if n in indexes]] = True
         # Silos that would serve it, but for its exclusions. Their absence is no sign of load.
-        self.excluded_count = 0
-        self.deferring_silos: set[int] = set()  # Their replies wait for the stores, not for a CPU.
+        self.excluded_count = int(np.count_nonzero(is_excluded & silos.get_connected()))
+        absences = silos.absences.copy()
+        absences[roster.active_until_s <= self.timestamp_s] = Outcome.SUSPENDED
+        absences[is_excluded] = Outcome.EXCLUDED
+        self.is_unreached = (absences == Outcome.DISCONNECTED) | (absences == Outcome.RECOVERING)
+        self.resend_counts = np.zeros(roster.count, np.uint8)
+        excludes_exhausted = np.array([query.ask.exclude_exhausted for query in queries])
+        self.collector = Collector(
+            batch_id, roster, silos.monitor, absences, excludes_exhausted, self.sent_at_s
+        )
+        self.outstanding_cost = sum(query.cost for query in queries)
         self.short_queries: dict[int, asyncio.Event] = {}  # Those without a quorum, by index.
         self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
         self.is_answerable = asyncio.Event()
         self.is_closed = asyncio.Event()
         self.findings: dict[bytes, list[Findings]] = {}  # By the outcomes that they were made of.
-        self.silo_indexes: dict[Link, int] = {}
-        self.boots: dict[int, Boot] = {}
-        self.unreached_silos: set[int] = set()  # They lacked a link, or lost it before their reply.
-        self.resent_silos: set[int] = set()
         self.timer: asyncio.TimerHandle | None = None
         self.timer_due_at_s = math.inf
-        mask = get_full_excerpt_mask(policy)
-        self.replies = ReplyTable(self.plans.size_classes, policy.top_k, mask)
+        self._message = self._create_message(root, pack_bitmap(is_excluded).tobytes(), is_immediate)
 
     @property
     def is_served(self) -> bool:
         """Whether its quorum awaits no silo's search, which frees its share of the window."""
-        count, pending = self.collector.served_count, self.collector.pending_silos
-        required_count = self.policy.quorum - self.excluded_count
-        is_unreachable = count + len(pending) + len(self.unreached_silos) < required_count
-        return is_unreachable or count + len(self.deferring_silos & pending) >= max(
-            required_count, 1
-        )
+        collector, required_count = self.collector, self.policy.quorum - self.excluded_count
+        count = collector.served_count
+        if count + collector.pending_count + np.count_nonzero(self.is_unreached) < required_count:
+            return True
+        # A deferred reply waits for the stores, not for a CPU.
+        deferred_count = np.count_nonzero(self._is_deferring & collector.is_pending)
+        return bool(count + deferred_count >= max(required_count, 1))
 
     async def wait_for_query(self, query: AdmittedQuery, timeout_s: float) -> DeadlineRule:
         """Wait until `query`, whose client allows `timeout_s`, is due. Return why it is."""
@@ -120,33 +137,88 @@ class Batch:
             if self.is_closed.is_set() or self.collector.has_own_quorum(index):
                 self.short_queries.pop(index).set()
 
-    def encode_plans(self, is_resent: bool = False) -> bytes:
-        plans = list(map(encode_plan, self.plans.plans))
-        asks = [query.ask for query in self.queries]
-        purposes = [ask.purpose for ask in asks]
-        size = sum(map(len, plans)) + len(encode_message((self.askers, purposes)))
-        padding_size = MIN_PADDING_BYTES + compute_plan_padding(self.plans.size_classes, size)
-        batch = SearchBatch(
+    def encode_section(self, silos: bytes, awaited_silos: bytes, is_resent: bool) -> bytes:
+        """Return the padded RootBatch for the leaf that serves the bitmap `silos`."""
+        message = replace(
+            self._message,
+            timeout_s=self.expires_at_s - time.monotonic(),
+            silos=silos,
+            awaited_silos=awaited_silos,
+        )
+        if is_resent:
+            message = replace(message, section=replace(message.section, is_resent=True))
+        capacity = ENVELOPE_BYTES + message.capacity + 3 * len(silos)
+        return add_padding(encode_message(message), capacity)
+
+    def is_silent(self, silo: int, sent_before_s: float) -> bool:
+        """Whether its leaf sent `silo` this batch before that time, and has heard nothing."""
+        collector = self.collector
+        is_owed = collector.is_pending[silo] and not collector.has_responded[silo]
+        return bool(is_owed and collector.forwarded_at_s[silo] < sent_before_s)
+
+    def record_report(self, leaf_number: int, report: LeafReport, now_s: float) -> None:
+        """Any leaf's reply counts if it is the first. Only the latest leaf can give a silo up."""
+        collector, forwarded_at_s = self.collector, now_s - report.age_s
+        if report.replied:
+            silos = np.frombuffer(report.replied, SILO_INDEX_DTYPE).astype(np.intp)
+            collector.record_responses(silos, forwarded_at_s, now_s)
+            self._record_replies(silos, report, now_s)
+        if responded := report.acknowledged + report.deferred:
+            collector.record_responses(np.array(responded), forwarded_at_s, now_s)
+            self._is_deferring[report.deferred] = True
+        if report.silent:
+            silos = np.array(report.silent)
+            collector.record_forwarding(
+                silos[self.leaf_numbers[silos] == leaf_number], forwarded_at_s
+            )
+        if report.absences:
+            silos, outcomes = np.array(report.absences).T
+            is_owed = collector.is_pending[silos] & (self.leaf_numbers[silos] == leaf_number)
+            is_lost = is_owed & (outcomes == Outcome.DISCONNECTED)
+            self.is_lost[silos[is_lost]] = True
+            collector.record_absences(silos[is_owed ^ is_lost], outcomes[is_owed ^ is_lost, None])
+
+    def _record_replies(self, silos: Indexes, report: LeafReport, now_s: float) -> None:
+        content: bytes | memoryview = report.replies
+        stamps = np.frombuffer(report.boot_stamps, BOOT_STAMP_DTYPE)
+        if not (is_new := self.collector.is_pending[silos]).all():
+            (table := self._create_table(silos)).store_section(None, content)
+            content = table.encode_section(0, len(self.queries), np.flatnonzero(is_new))
+            silos, stamps = silos[is_new], stamps[is_new]
+        if len(silos):
+            self.replies.store_section(silos, content)
+            self.boot_stamps[silos], self.replied_at_s = stamps, now_s
+            self.collector.record_replies(silos, self.replies.get_outcomes(silos), now_s)
+
+    def _create_table(self, silos: Indexes | slice) -> ReplyTable:
+        has_full_excerpts = self.roster.has_full_excerpts[silos]
+        return ReplyTable(self.plans.size_classes, self.policy.top_k, has_full_excerpts)
+
+    def _create_message(
+        self, root: VerifiedEnclave, excluded: bytes, is_immediate: bool
+    ) -> RootBatch:
+        asks, size_classes = [query.ask for query in self.queries], self.plans.size_classes
+        plans, purposes = encode_plans(self.plans.plans), [ask.purpose for ask in asks]
+        section = Section(root.signing_key[:ROOT_KEY_PREFIX_BYTES], self.key, len(asks))
+        call_ids = b"".join([attach_page_token(a.call_id, a.page, a.page_token) for a in asks])
+        page_keys = b"".join(map(create_page_key, self.askers, self.plans.plans))
+        bulk_flags = bytes([ask.is_bulk for ask in asks])
+        size = len(plans) + sum(map(len, map(encode_message, self.askers + purposes)))
+        fixed_size = sum(map(len, (encode_message(section), call_ids, page_keys, bulk_flags)))
+        return RootBatch(
             batch_id=self.id,
             policy_version=self.policy.version,
             timestamp_s=self.timestamp_s,
-            timeout_s=self.expires_at_s - time.monotonic(),
-            top_k=self.policy.top_k,
-            plans=b"".join(plans),
+            timeout_s=0.0,
+            section=section,
+            capacity=fixed_size + size + compute_plan_padding(size_classes, size),
+            size_classes=size_classes,
+            plans=plans,
             askers=self.askers,
             purposes=purposes,
-            call_ids=b"".join([attach_page_token(a.call_id, a.page, a.page_token) for a in asks]),
-            page_keys=b"".join(map(create_page_key, self.askers, self.plans.plans)),
-            sections=[Section(OWN_ROOT_KEY, self.key, len(plans), is_resent)],
-            padding=bytes(padding_size),
-            bulk_flags=bytes([ask.is_bulk for ask in asks]),
+            call_ids=call_ids,
+            page_keys=page_keys,
+            bulk_flags=bulk_flags,
+            is_immediate=is_immediate,
+            excluded_silos=excluded,
         )
-        return encode_message(batch)
-
-    def record_reply(self, silo: int, reply: memoryview, now_s: float) -> None:
-        self.replied_at_s = now_s
-        if self.replies.store_reply(silo, reply):
-            outcomes = bytes(map(reply.__getitem__, self.replies.cell_offsets[:-1]))
-            self.collector.record_reply(silo, outcomes, now_s)
-        else:
-            self.collector.record_absence(silo, Outcome.MALFORMED_REPLY)

@@ -193,17 +193,23 @@ class Completer:
 
     def _get_valid_outcomes(self, batch: Batch, received: Outcomes) -> Outcomes:
         """Return `received`, without the replies that a fence or the current policy rejects."""
-        outcomes, fences = received.copy(), self._store.writer.fences
-        policy, now_s = self._enclave.chain.current, time.time()
-        members = policy.members_by_name if batch.policy.top_k <= policy.top_k else {}
-        for silo, boot in batch.boots.items():
-            old = batch.policy.members[silo]
-            new = members.get(old.name)
-            # It may lack a retraction that its successor acknowledged before the query.
-            if fences.get(old.name, boot) > boot:
-                outcomes[silo] = Outcome.SUPERSEDED
-            elif not (new and new.signing_key == old.signing_key and new.is_active(now_s)):
-                outcomes[silo] = Outcome.POLICY_MISMATCH
+        outcomes, policy, now_s = received.copy(), self._enclave.chain.current, time.time()
+        if policy is batch.policy:
+            is_active = now_s < batch.roster.active_until_s
+        else:
+            members = policy.members_by_name if batch.policy.top_k <= policy.top_k else {}
+            pairs = ((old, members.get(old.name)) for old in batch.policy.members)
+            is_active = np.array(
+                [
+                    bool(n and n.signing_key == o.signing_key and n.is_active(now_s))
+                    for o, n in pairs
+                ]
+            )
+        has_replied = batch.collector.has_replied
+        outcomes[has_replied & ~is_active] = Outcome.POLICY_MISMATCH
+        # It may lack a retraction that its successor acknowledged before the query.
+        fences = batch.roster.get_fence_stamps(self._store.writer.fences)
+        outcomes[has_replied & (fences > batch.boot_stamps)] = Outcome.SUPERSEDED
         return outcomes
 
     async def _save_answers(self, batch: Batch, group: dict[int, Completion]) -> None:
@@ -240,7 +246,7 @@ class Completer:
             )
         records, padded = [], []
         for index, completion in group.items():
-            completion.rule = completion.rule if batch.collector.pending_silos else "all_replied"
+            completion.rule = completion.rule if batch.collector.pending_count else "all_replied"
             column, findings = outcomes[:, index].tobytes(), batch.findings[key][index]
             record = self._encode_record(batch, index, completion, column, findings)
             records.append(record)

@@ -1,11 +1,15 @@
-"""Sans-IO rules for when a batch stops waiting for silos (journal/slow-silos.md)."""
+"""Sans-IO rules for when a batch stops waiting for silos (journal/slow-silos.md).
+
+All state is in arrays with an item for each silo, so a root runs no Python for each silo.
+"""
 
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
-from fedanswer.common.protocol.policy import Policy
+from fedanswer.enclave.aggregator.roster import Indexes, Mask, Roster
 
 INITIAL_ROUND_TRIP_S = 0.1
 MAX_SAMPLE_EXCESS_S = 0.1  # Over the estimate, so that a pause is not taken for distance.
@@ -13,240 +17,263 @@ MAX_SAMPLE_EXCESS_S = 0.1  # Over the estimate, so that a pause is not taken for
 LAGGING_SCORE, MAX_LAG_SCORE = 3, 6
 TIMELY_CREDIT = 0.25  # For a timely batch, or 1 for each second since the last if that is more.
 LAGGING_GRACE_S = 0.01  # So a silo that has caught up is rarely missed while its score falls.
-REVIEW_INTERVAL_S = 0.005
-# A silo also lags while so many replicas have lately found it late, with no timely batch since.
-MIN_REPORTING_REPLICAS, REPORT_LIFETIME_S = 2, 1.0
+# Nearly all have replied once the awaited silos are at most these shares of those that were asked.
+MAX_AWAITED_COUNT_SHARE, MAX_AWAITED_SIZE_SHARE = 0.005, 0.001
+LEAF_FAILOVER_S = 0.5  # Beyond the grace period, for silos whose leaf has not reported.
 
-_REPORTABLE_OUTCOMES = bytes(
-    [Outcome.CONTRIBUTED, *(outcome for outcome in Outcome if outcome >= Outcome.LIMIT_EXCEEDED)]
+Outcomes = NDArray[np.uint8]
+
+
+def _create_table(*outcomes: Outcome) -> Mask:
+    return np.isin(np.arange(256), outcomes)
+
+
+_IS_REPORTABLE = _create_table(
+    Outcome.CONTRIBUTED, *(outcome for outcome in Outcome if outcome >= Outcome.LIMIT_EXCEEDED)
 )
-_SHED_OUTCOMES = bytes([Outcome.OVERLOADED, Outcome.EXPIRED])
-_IS_ASKER_SPECIFIC = np.isin(np.arange(256), [Outcome.BLOCKED, Outcome.QUOTA_FORFEITED])
+_IS_SHED = _create_table(Outcome.OVERLOADED, Outcome.EXPIRED)
+_IS_OVER_LIMIT = _create_table(Outcome.LIMIT_EXCEEDED, Outcome.LOOKUP_LIMIT_EXCEEDED)
+_IS_ASKER_SPECIFIC = _create_table(Outcome.BLOCKED, Outcome.QUOTA_FORFEITED)
 
 
 class SiloMonitor:
-    """One link's time to a first response, estimated as in TCP (RFC 6298), and its lag."""
+    """Each silo's time to a first response, estimated as in TCP (RFC 6298), and its lag."""
 
-    def __init__(self) -> None:
-        self.round_trip_s = INITIAL_ROUND_TRIP_S  # The mean plus four deviations.
-        self.silent_since_s = math.inf  # Finite while an acknowledgment is outstanding.
-        self.heard_at_s = -math.inf
-        self._is_lagging = False
-        self._reported_at_s: dict[int, float] = {}  # By replica slot.
-        self._suspect_until_s = -math.inf
-        self._mean_s = self._deviation_s = self._timed_at_s = 0.0
-        self._lag_score = self._judged_at_s = 0.0
-        self._sent_id = self._acknowledged_id = self._timed_id = self._late_id = 0
+    def __init__(self, silo_count: int) -> None:
+        self.round_trips_s = np.full(silo_count, INITIAL_ROUND_TRIP_S)  # Mean plus 4 deviations.
+        self.silent_since_s = np.full(silo_count, math.inf)  # Finite while one owes a response.
+        self.heard_at_s = np.full(silo_count, -math.inf)
+        self._is_lagging = np.zeros(silo_count, np.bool_)
+        self._means_s, self._deviations_s = np.zeros((2, silo_count))
+        self._lag_scores, self._judged_at_s = np.zeros((2, silo_count))
+        self._sent_ids, self._heard_ids, self._late_ids = np.zeros((3, silo_count), np.int64)
 
-    def is_lagging(self, now_s: float) -> bool:
-        return self._is_lagging or now_s < self._suspect_until_s
+    def get_keeping_up(self) -> Mask:
+        """Return the silos that first answers wait for."""
+        return (self._late_ids <= self._heard_ids) & ~self._is_lagging
 
-    def is_keeping_up(self, now_s: float) -> bool:
-        return self._late_id <= self._acknowledged_id and not self.is_lagging(now_s)
+    def get_recovering(self) -> Mask:
+        """Return the silos that keep up, or soon will."""
+        is_improving = (self._lag_scores <= MAX_LAG_SCORE - 1) | ~self._is_lagging
+        return (self._late_ids <= self._heard_ids) & is_improving
 
-    def inherit_lag(self, previous: "SiloMonitor") -> None:
-        """A starved process loses its links, and is no faster on new ones."""
-        self._is_lagging, self._lag_score = previous._is_lagging, previous._lag_score
-        self._judged_at_s = previous._judged_at_s
+    def reset_silence(self, silos: int | Mask) -> None:
+        """A starved process loses its links, and is no faster on new ones, so its lag remains."""
+        self.silent_since_s[silos] = math.inf
+        self._heard_ids[silos] = np.maximum(self._sent_ids[silos], self._late_ids[silos])
 
-    @property
-    def is_recovering(self) -> bool:
-        return self._lag_score <= MAX_LAG_SCORE - 1 and self._late_id <= self._acknowledged_id
+    def reset_lag(self, silo: int) -> None:
+        self._is_lagging[silo], self._lag_scores[silo] = False, 0
 
-    def record_send(self, batch_id: int, now_s: float) -> None:
-        self._sent_id, self.silent_since_s = batch_id, min(self.silent_since_s, now_s)
-        if not self._timed_id:
-            self._timed_id, self._timed_at_s = batch_id, now_s
+    def record_send(self, silos: Mask, batch_id: int, now_s: float) -> None:
+        np.maximum(self._sent_ids, batch_id, out=self._sent_ids, where=silos)
+        np.minimum(self.silent_since_s, now_s, out=self.silent_since_s, where=silos)
 
-    def record_acknowledgment(self, batch_id: int, now_s: float) -> None:
-        """A reply counts as one too."""
-        self.heard_at_s = now_s
-        if batch_id <= self._acknowledged_id:
-            return
-        self._acknowledged_id = batch_id
-        self.silent_since_s = now_s if batch_id < self._sent_id else math.inf
-        if 0 < self._timed_id <= batch_id:
-            sample_s = min(now_s - self._timed_at_s, self.round_trip_s + MAX_SAMPLE_EXCESS_S)
-            mean_s = self._mean_s or sample_s
-            self._deviation_s += (abs(sample_s - mean_s) - self._deviation_s) / 4
-            self._mean_s = mean_s + (sample_s - mean_s) / 8
-            self._timed_id, self.round_trip_s = 0, self._mean_s + 4 * self._deviation_s
+    def record_responses(self, silos: Indexes, batch_id: int, now_s: float) -> None:
+        self.heard_at_s[silos] = now_s
+        heard_ids = self._heard_ids[silos] = np.maximum(self._heard_ids[silos], batch_id)
+        self.silent_since_s[silos] = np.where(heard_ids < self._sent_ids[silos], now_s, math.inf)
 
-    def record_late_batch(self, batch_id: int, now_s: float) -> None:
-        self._lag_score, self._judged_at_s = min(self._lag_score + 1, MAX_LAG_SCORE), now_s
-        self._is_lagging |= self._lag_score >= LAGGING_SCORE
-        self._late_id = max(self._late_id, batch_id)
+    def record_round_trips(self, samples_s: NDArray[np.float64]) -> None:
+        """`samples_s` is NaN for the silos that did not respond."""
+        has_sample = ~np.isnan(samples_s)
+        samples_s = np.minimum(samples_s, self.round_trips_s + MAX_SAMPLE_EXCESS_S)
+        means_s = np.where(self._means_s > 0, self._means_s, samples_s)
+        steps_s = (np.abs(samples_s - means_s) - self._deviations_s) / 4
+        np.add(self._deviations_s, steps_s, out=self._deviations_s, where=has_sample)
+        np.add(means_s, (samples_s - means_s) / 8, out=self._means_s, where=has_sample)
+        np.add(self._means_s, 4 * self._deviations_s, out=self.round_trips_s, where=has_sample)
 
-    def record_late_report(self, slot: int, now_s: float) -> None:
-        """One replica's word is not enough, because its own link or process may be the cause."""
-        self._reported_at_s[slot] = now_s
-        if len(times_s := sorted(self._reported_at_s.values())) >= MIN_REPORTING_REPLICAS:
-            self._suspect_until_s = times_s[-MIN_REPORTING_REPLICAS] + REPORT_LIFETIME_S
+    def record_late_batch(self, silos: Indexes, batch_id: int, now_s: float) -> None:
+        scores = self._lag_scores[silos] = np.minimum(self._lag_scores[silos] + 1, MAX_LAG_SCORE)
+        self._is_lagging[silos] |= scores >= LAGGING_SCORE
+        self._late_ids[silos] = np.maximum(self._late_ids[silos], batch_id)
+        self._judged_at_s[silos] = now_s
 
-    def record_timely_batch(self, now_s: float) -> None:
-        if self._reported_at_s:
-            self._reported_at_s, self._suspect_until_s = {}, -math.inf
-        if self._lag_score:
-            credit = max(TIMELY_CREDIT, now_s - self._judged_at_s)
-            self._lag_score, self._judged_at_s = max(self._lag_score - credit, 0), now_s
-            self._is_lagging &= self._lag_score > 0
+    def record_timely_batch(self, silos: Indexes, now_s: float) -> None:
+        if len(silos := silos[self._lag_scores[silos] > 0]):
+            decreases = np.maximum(now_s - self._judged_at_s[silos], TIMELY_CREDIT)
+            scores = self._lag_scores[silos] = np.maximum(self._lag_scores[silos] - decreases, 0)
+            self._is_lagging[silos] &= scores > 0
+            self._judged_at_s[silos] = now_s
 
 
 class Collector:
-    """Each silo's outcomes for one batch, which was sent at `sent_at_s` to `monitors`' silos.
+    """Each silo's outcomes for one batch. It was sent to those whose `absences` is TIMEOUT.
 
-    Each silo is judged once. It is late if the first answer gave it up, or if it trails the
-    quorum by more than both the silence margin and the quorum's own time. The work for one frame
-    does not grow with the roster. A silo that refuses only some askers counts toward `has_quorum`,
-    so their queries wait alone for `has_own_quorum`.
+    A silo's times count from when its leaf sent the batch, so a slow leaf makes no silo late. Each
+    is judged once. It is late if the first answer gave it up, or if it trails a quorum, by count
+    and by declared size, by more than both the silence margin and the quorum's own time. A silo
+    that refuses only some askers counts toward `has_quorum`, so their queries wait alone for
+    `has_own_quorum`.
     """
 
     def __init__(
         self,
         batch_id: int,
-        policy: Policy,
-        query_count: int,
-        monitors: dict[int, SiloMonitor],
+        roster: Roster,
+        monitor: SiloMonitor,
+        absences: Outcomes,
+        excludes_exhausted: Mask,
         sent_at_s: float,
     ) -> None:
-        self.pending_silos = set(monitors)
-        self.acknowledged_silos: set[int] = set()
+        self.is_pending: Mask = absences == Outcome.TIMEOUT
+        self.pending_count = self._asked_count = int(np.count_nonzero(self.is_pending))
+        self.has_replied, self.has_responded, self._is_judged = np.zeros((3, roster.count), bool)
+        self.responded_count = 0
         self.has_quorum = False
-        self.quorum_at_s = self.late_from_s = math.inf  # The latter until the silos are judged.
-        self._is_quorum_reviewed = False
+        self.quorum_at_s = math.inf
+        # When each silo's leaf sent the batch. It is NaN until that leaf has reported.
+        self.forwarded_at_s, self._round_trips_s = np.full((2, roster.count), math.nan)
+        self.monitor = monitor
         self._batch_id = batch_id
-        self._monitors = monitors
-        self._awaited_silos = {
-            silo for silo, each in monitors.items() if each.is_keeping_up(sent_at_s)
-        }
-        self._late_silos: set[int] = set()
-        self._unreported_silos: list[int] = []
-        self._policy, self._quorum = policy, policy.quorum
-        self._margin_s = policy.silence_margin_ms / 1000
+        self._sizes, self._policy, self._quorum = roster.sizes, roster.policy, roster.policy.quorum
+        self._asked_size, self._replied_size = float(self._sizes @ self.is_pending), 0.0
+        self._margin_s = roster.policy.silence_margin_ms / 1000
         self._sent_at_s = self._progress_at_s = sent_at_s
-        self._query_count = query_count
-        self._all_contributed = bytes([Outcome.CONTRIBUTED]) * query_count
-        self._rows = [bytes([Outcome.TIMEOUT]) * query_count] * len(policy.members)
+        self._first_forwarded_at_s = self._late_from_s = self._nearly_all_at_s = math.inf
+        self._outcomes = np.repeat(absences[:, None], len(excludes_exhausted), axis=1)
+        self._excludes_exhausted = excludes_exhausted  # `Ask.exclude_exhausted` of each query.
         # Query q has _full_count + _partial_counts[q] contributors.
-        self._full_count = self._reply_count = 0
-        self._partial_counts = np.zeros(query_count, np.int32)
-        self._min_partial_count = 0
-        self.excludes_exhausted = np.zeros(query_count, np.bool_)  # `Ask.exclude_exhausted`
-        self._declined_counts = np.zeros(query_count, np.int32)  # Silos that refuse the asker.
+        self._full_count = self._reply_count = self._min_partial_count = 0
+        self._partial_counts, self._declined_counts = np.zeros((2, len(excludes_exhausted)), int)
 
-    def record_acknowledgment(self, silo: int, now_s: float) -> None:
-        # A delay that a quorum shares is the aggregator's or the network's, and not a silence.
-        if silo not in self.acknowledged_silos and len(self.acknowledged_silos) < self._quorum:
-            self._progress_at_s = now_s
-        self.acknowledged_silos.add(silo)
-        if silo not in self._awaited_silos and self._monitors[silo].is_keeping_up(now_s):
-            self._awaited_silos.add(silo)
+    def record_forwarding(self, silos: Indexes, forwarded_at_s: float) -> None:
+        self.forwarded_at_s[silos] = forwarded_at_s
+        self._first_forwarded_at_s = min(self._first_forwarded_at_s, forwarded_at_s)
 
-    def record_absence(self, silo: int, outcome: Outcome) -> None:
-        self._record_row(silo, bytes([outcome]) * self._query_count)
+    def record_responses(self, silos: Indexes, forwarded_at_s: float, now_s: float) -> None:
+        """Record that `silos` acknowledged the batch, or replied to it."""
+        self.monitor.record_responses(silos, self._batch_id, now_s)
+        if len(silos := silos[~self.has_responded[silos]]):
+            # A delay that a quorum shares is the service's or the network's, and not a silence.
+            if self.responded_count < self._quorum:
+                self._progress_at_s = now_s
+            self.responded_count += len(silos)
+            self.has_responded[silos], self._round_trips_s[silos] = True, now_s - forwarded_at_s
+            self.record_forwarding(silos, forwarded_at_s)
 
-    def record_resend(self, silo: int, monitor: SiloMonitor) -> None:
-        """Await `silo` on a new link. It is not judged, since it got the batch after the others."""
-        self._record_row(silo, bytes([Outcome.TIMEOUT]) * self._query_count)
-        self._monitors[silo] = monitor
-        self._late_silos.add(silo)
-        self.pending_silos.add(silo)
+    def record_absences(self, silos: Indexes | Mask, outcome: int | Indexes) -> None:
+        """Stop waiting for `silos`, which must be pending."""
+        self._outcomes[silos], self.is_pending[silos] = outcome, False
+        self.pending_count = int(np.count_nonzero(self.is_pending))
 
-    def record_reply(self, silo: int, outcomes: bytes, now_s: float) -> None:
-        """Record the untrusted per-query `outcomes` of a silo in `pending_silos`."""
-        if silo not in self._late_silos and outcomes[0] not in _SHED_OUTCOMES:
-            self._monitors[silo].record_timely_batch(now_s)
-        if outcomes == self._all_contributed:
-            self._full_count += 1
-        elif outcomes.translate(None, _REPORTABLE_OUTCOMES):
-            self.record_absence(silo, Outcome.MALFORMED_REPLY)
-            return
+    def record_resend(self, silos: Mask) -> None:
+        """Await `silos` again, on other links. They are not judged, since they have less time."""
+        self._is_judged |= silos
+        self._outcomes[silos], self.is_pending[silos] = Outcome.TIMEOUT, True
+        self.forwarded_at_s[silos], self.has_responded[silos] = math.nan, False
+        self.pending_count = int(np.count_nonzero(self.is_pending))
+        self.responded_count = int(np.count_nonzero(self.has_responded))
+
+    def record_replies(self, silos: Indexes, outcomes: Outcomes, now_s: float) -> None:
+        """Record the untrusted `outcomes`, by silo and query, of pending `silos`."""
+        is_timely = ~(self._is_judged[silos] | _IS_SHED[outcomes[:, 0]])
+        self.monitor.record_timely_batch(silos[is_timely], now_s)
+        self._outcomes[silos], self.is_pending[silos] = outcomes, False
+        self.has_replied[silos] = True
+        self.pending_count -= len(silos)
+        self._replied_size += self._sizes[silos].sum()
+        self._reply_count += len(silos)
+        if (outcomes == Outcome.CONTRIBUTED).all():
+            self._full_count += len(silos)
         else:
-            row = np.frombuffer(outcomes, np.uint8)
-            self._partial_counts += row == Outcome.CONTRIBUTED
-            # A refused query needs no contributors, so it must not hold up the rest of the batch.
-            is_refused = (row == Outcome.LIMIT_EXCEEDED) | (row == Outcome.LOOKUP_LIMIT_EXCEEDED)
-            self._partial_counts[is_refused & ~self.excludes_exhausted] = self._quorum
-            self._declined_counts += _IS_ASKER_SPECIFIC[row] | is_refused & self.excludes_exhausted
-            self._min_partial_count = int((self._partial_counts + self._declined_counts).min())
-        self._record_row(silo, outcomes)
-        # One silo can refuse every query, and its time must not stand for a quorum's.
-        self._reply_count += 1
+            self._count_outcomes(silos, outcomes)
         if not self.has_quorum and self.served_count >= self._quorum:
             self.has_quorum, self.quorum_at_s = True, now_s
-            self.late_from_s = now_s + max(self._margin_s, now_s - self._sent_at_s)
+        # Otherwise thousands of small silos would make the few large ones late.
+        has_size = self._replied_size * len(self._sizes) >= self._quorum * self._asked_size
+        if self.has_quorum and has_size and self._late_from_s == math.inf:
+            self._late_from_s = now_s + max(self._margin_s, now_s - self._sent_at_s)
+
+    def _count_outcomes(self, silos: Indexes, outcomes: Outcomes) -> None:
+        is_valid = _IS_REPORTABLE[outcomes].all(axis=1)
+        self._outcomes[silos[~is_valid]], outcomes = Outcome.MALFORMED_REPLY, outcomes[is_valid]
+        self._reply_count -= len(silos) - len(outcomes)
+        is_refused = _IS_OVER_LIMIT[outcomes]
+        self._partial_counts += (outcomes == Outcome.CONTRIBUTED).sum(axis=0)
+        # A refused query needs no contributors, so it must not hold up the rest of the batch.
+        self._partial_counts[is_refused.any(axis=0) & ~self._excludes_exhausted] = self._quorum
+        is_declined = _IS_ASKER_SPECIFIC[outcomes] | is_refused & self._excludes_exhausted
+        self._declined_counts += is_declined.sum(axis=0)
+        self._min_partial_count = int((self._partial_counts + self._declined_counts).min())
 
     @property
     def served_count(self) -> int:
-        """The number of replies that count toward `has_quorum`."""
+        """The number of replies that count toward `has_quorum`.
+
+        One silo can refuse every query, and its time must not stand for a quorum's.
+        """
         return min(self._full_count + self._min_partial_count, self._reply_count)
 
     def has_own_quorum(self, query_index: int) -> bool:
         """Whether the query has enough contributors, or is refused whatever else arrives."""
         return bool(self._full_count + self._partial_counts[query_index] >= self._quorum)
 
-    @property
-    def needs_review(self) -> bool:
-        """Whether the latest reply needs `review_silos` at once. Others leave it to the timer."""
-        return self.has_quorum > self._is_quorum_reviewed or not self._awaited_silos
-
-    def get_review_time_s(self, now_s: float) -> float:
-        """Return when further replies could next have lowered `get_wait_limit` to the present."""
-        earliest_s = max(self._progress_at_s + self._margin_s, now_s + REVIEW_INTERVAL_S)
-        return earliest_s if self.has_quorum else math.inf
-
-    def get_wait_limit(self) -> tuple[float, DeadlineRule]:
-        """Return when and why the first answer stops waiting, unless a frame arrives before."""
-        if not self.pending_silos:
+    def get_wait_limit(self, now_s: float) -> tuple[float, DeadlineRule]:
+        """Return when and why the first answer stops waiting, unless a report arrives before."""
+        if not self.pending_count:
             return -math.inf, "all_replied"
-        grace_ends_at_s = self.quorum_at_s + self._policy.grace_period_ms / 1000
-        if not (self.has_quorum and self.acknowledged_silos.isdisjoint(self._awaited_silos)):
-            return grace_ends_at_s, "grace_period"
-        if self._awaited_silos:
-            round_trip_s = max([self._monitors[silo].round_trip_s for silo in self._awaited_silos])
-            limit_s = max(self._sent_at_s + round_trip_s, self._progress_at_s) + self._margin_s
-        else:
-            is_recovering = any(self._monitors[silo].is_recovering for silo in self.pending_silos)
+        if not self.has_quorum:
+            return math.inf, "grace_period"
+        awaited = np.flatnonzero(self.is_pending & self.monitor.get_keeping_up())
+        if not len(awaited):
+            is_recovering = (self.is_pending & self.monitor.get_recovering()).any()
             limit_s = self.quorum_at_s + LAGGING_GRACE_S if is_recovering else -math.inf
-        if limit_s < grace_ends_at_s:
             return limit_s, "responsive_replied"
-        return grace_ends_at_s, "grace_period"
+        forwarded_at_s = self.forwarded_at_s[awaited]
+        delay_s = float(forwarded_at_s.max()) - self._first_forwarded_at_s
+        grace_ends_at_s = self.quorum_at_s + self._policy.grace_period_ms / 1000
+        limits: list[tuple[float, DeadlineRule]] = [
+            (
+                grace_ends_at_s + (LEAF_FAILOVER_S if math.isnan(delay_s) else delay_s),
+                "grace_period",
+            )
+        ]
+        if not (math.isnan(delay_s) or self.has_responded[awaited].any()):
+            due_at_s = float((forwarded_at_s + self.monitor.round_trips_s[awaited]).max())
+            limit_s = max(due_at_s, self._progress_at_s) + self._margin_s
+            limits.append((limit_s, "responsive_replied"))
+        if (
+            len(awaited) <= MAX_AWAITED_COUNT_SHARE * self._asked_count
+            and self._sizes[awaited].sum() <= MAX_AWAITED_SIZE_SHARE * self._asked_size
+        ):
+            self._nearly_all_at_s = min(self._nearly_all_at_s, now_s)
+            limits.append((self._nearly_all_at_s + self._margin_s, "nearly_all_replied"))
+        return min(limits)
 
-    def review_silos(self, now_s: float, read_until_s: float) -> None:
-        """Stop waiting for silos that lag. Every frame before `read_until_s` is recorded."""
-        if read_until_s >= self.late_from_s:
-            self.late_from_s = math.inf
-            self._record_late_silos(self.pending_silos, now_s)
-        if self.has_quorum:
-            self._is_quorum_reviewed = True
-            lagging = [s for s in self._awaited_silos if self._monitors[s].is_lagging(now_s)]
-            self._awaited_silos.difference_update(lagging)
+    def judge_silos(self, now_s: float, read_until_s: float) -> tuple[bool, float]:
+        """Return whether any silo was found late, and when the next can be.
 
-    def pop_late_silos(self) -> list[int]:
-        """Return the silos that were judged late since the last call."""
-        silos, self._unreported_silos = self._unreported_silos, []
-        return silos
+        Every report before `read_until_s` is recorded.
+        """
+        if max(now_s, read_until_s) < self._late_from_s:
+            return False, self._late_from_s
+        silos = self._list_unjudged(self.is_pending)
+        due_at_s = self._late_from_s + self.forwarded_at_s[silos] - self._first_forwarded_at_s
+        is_late = due_at_s <= read_until_s
+        self._record_late_silos(silos[is_late], now_s)
+        return bool(is_late.any()), float(due_at_s[~is_late].min(initial=math.inf))
 
-    def record_first_answer(self, now_s: float) -> None:
-        if self.has_quorum:
-            self._record_late_silos(self._awaited_silos, now_s)
+    def record_first_answer(self, now_s: float) -> bool:
+        """Return whether it gave up an awaited silo."""
+        silos = self._list_unjudged(self.is_pending & self.monitor.get_keeping_up())
+        self._record_late_silos(silos, now_s)
+        return bool(len(silos))
 
     def record_close(self, now_s: float) -> None:
-        if self.has_quorum:
-            self._record_late_silos(self.pending_silos, now_s)
+        self._record_late_silos(self._list_unjudged(self.is_pending), now_s)
+        self.monitor.record_round_trips(self._round_trips_s)
 
-    def get_outcomes(self) -> np.typing.NDArray[np.uint8]:
+    def get_outcomes(self) -> Outcomes:
         """Return a new array indexed by silo and query."""
-        rows = bytearray().join(self._rows)
-        return np.frombuffer(rows, np.uint8).reshape(-1, self._query_count)
+        return self._outcomes.copy()
 
-    def _record_late_silos(self, silos: set[int], now_s: float) -> None:
-        for silo in silos - self._late_silos:
-            self._monitors[silo].record_late_batch(self._batch_id, now_s)
-            self._unreported_silos.append(silo)
-        self._late_silos |= silos
+    def _list_unjudged(self, mask: Mask) -> Indexes:
+        silos = np.flatnonzero(mask & ~self._is_judged)
+        return silos.compress(~np.isnan(self.forwarded_at_s[silos]))
 
-    def _record_row(self, silo: int, outcomes: bytes) -> None:
-        self._rows[silo] = outcomes
-        self.pending_silos.discard(silo)
-        self._awaited_silos.discard(silo)
+    def _record_late_silos(self, silos: Indexes, now_s: float) -> None:
+        if self.has_quorum and len(silos):
+            self._is_judged[silos] = True
+            self.monitor.record_late_batch(silos, self._batch_id, now_s)

@@ -2,7 +2,8 @@
 
 The host controls the clock and can withhold any message, so no timeout proves that they are
 current. A challenge does: links are ordered, so a silo's confirmation follows every revocation
-that the silo knew when the challenge was created. For a query, its batch is that challenge.
+that the silo knew when the challenge was created. For a query, its batch is that challenge, and
+the leaf forwards the revocations ahead of the reply.
 """
 
 import asyncio
@@ -67,6 +68,10 @@ class FreshnessChecker:
         """Have every silo respond, although no request needs it."""
         self._challenge += 1
         self._broadcast_challenge()
+
+    def probe_link(self, member: str) -> None:
+        self._challenge += 1
+        self._silos[member].send_challenge(self._challenge)
 
     async def wait_for_confirmation(self, member: str = "") -> float:
         """Return a time that a quorum of silos confirmed after this call, or raise RefusalError.

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from enum import IntEnum
 from typing import Any
 
 from fedanswer.common.attestation.enclave import verify_recorded_enclave
@@ -18,6 +17,7 @@ from fedanswer.common.protocol.policy_rules import check_draft_roster, compute_h
 from fedanswer.common.tasks import start_task
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.keyring import Keyring
+from fedanswer.enclave.aggregator.peer_messages import PeerKind
 from fedanswer.enclave.runtime import Enclave, HostRequest
 
 # Anyone can request a key for any roster, so these bound the rate of that work.
@@ -25,17 +25,8 @@ MAX_CREATION_DUTY_CYCLE = 0.05
 CREATION_BURST_S = 0.5
 
 
-class PeerKind(IntEnum):
-    """Messages between aggregators."""
-
-    KEY_REQUEST = 1
-    KEYS = 2
-    LATE_SILOS = 3  # The names of the members that were late for one batch.
-    ASKERS = 4  # A padded AskerReport: of the day when a link opens, and then of each batch.
-
-
 class KeyManager(Keyring):
-    """Runs a Keyring's jobs. It is the LinkHandler of links between aggregators."""
+    """Runs a Keyring's jobs. It is the LinkHandler of the links that request keys."""
 
     def __init__(self, enclave: Enclave, freshness: FreshnessChecker) -> None:
         super().__init__(enclave.chain)

@@ -1,33 +1,50 @@
-"""Run the admission queue on the event loop."""
+"""Run the admission queue on the event loop: at once while idle, and otherwise on each tick."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from fedanswer.common.protocol.requests import TURN_S
-from fedanswer.enclave.aggregator.admission import TURN_MARGIN_S, AdmissionQueue
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.batch import Batch
-from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.root import Root
+from fedanswer.enclave.aggregator.roster import get_tick_s
 
-POLL_INTERVAL_S = 0.005
-MAX_SPLIT_SILOS = 256  # With more, a second batch's frames cost more time than it saves.
+IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
 
 
-def choose_turn_end_s(
-    queue: AdmissionQueue[AdmittedQuery], query: AdmittedQuery, silo_count: int
-) -> float:
-    """Split the turn in two while even the fastest quorum takes longer than a turn.
+class TickPacer:
+    """When queries leave. The service is idle while it gets less than one query a tick. Sans-IO.
 
-    That saves about 12 ms where distance has used up the latency budget, and doubles the silos'
+    Ticks are multiples of the wall clock, so all roots' batches reach a leaf together. A clock that
+    is off only adds a wait of up to one tick.
+    """
+
+    def __init__(self) -> None:
+        self._busy_until_s = -math.inf  # A leaky bucket.
+
+    def add_query(self, now_s: float, member_count: int, root_count: int) -> bool:
+        """Return whether the query leaves at once. Clients spread their load over the roots."""
+        interval_s, debt_s = (
+            get_tick_s(member_count) * root_count,
+            max(self._busy_until_s - now_s, 0),
+        )
+        max_debt_s = IDLE_BURST_S + max(IDLE_BURST_S, 2 * interval_s)
+        self._busy_until_s = now_s + min(debt_s + interval_s, max_debt_s)
+        return debt_s < IDLE_BURST_S
+
+
+def choose_tick_s(queue: AdmissionQueue[AdmittedQuery], member_count: int, now_s: float) -> float:
+    """Halve the tick while even the fastest quorum takes longer than one.
+
+    That saves about 6 ms where distance has used up the latency budget, and doubles the silos'
     cost for batches, so it ends when they fall behind (journal/batch-latency.md).
     """
-    now_s, middle_s = query.received_at_s, query.turn_ends_at_s - TURN_S / 2
-    is_split = queue.has_distant_quorum and silo_count <= MAX_SPLIT_SILOS
-    if is_split and now_s < middle_s and not queue.is_saturated(now_s):
-        return middle_s - TURN_MARGIN_S  # A request that misses the first batch takes the second.
-    return query.turn_ends_at_s
+    is_distant = queue.has_distant_quorum(get_tick_s(member_count))
+    return get_tick_s(member_count, is_distant and not queue.is_saturated(now_s))
 
 
 class BatchScheduler:
@@ -35,44 +52,51 @@ class BatchScheduler:
 
     def __init__(
         self,
-        fan_out: FanOut,
+        chain: PolicyChain,
+        root: Root,
         queue: AdmissionQueue[AdmittedQuery],
         get_save_delay_s: Callable[[], float],
     ) -> None:
         self.queue = queue
-        self._fan_out = fan_out
+        self._chain = chain
+        self._root = root
         self._get_save_delay_s = get_save_delay_s
+        self._pacer = TickPacer()
         self._futures: dict[AdmittedQuery, asyncio.Future[Batch | None]] = {}
-        self._has_queries = asyncio.Event()
+        self._is_scheduled = False
 
     async def send_query(self, query: AdmittedQuery) -> Batch | None:
         """Return the batch in which `query` was sent, or None if the queue dropped it."""
         future = self._futures[query] = asyncio.Future[Batch | None]()
-        silo_count = len(self._fan_out.connected_members)
-        query.turn_ends_at_s = choose_turn_end_s(self.queue, query, silo_count)
         for excess in self.queue.add_entry(query):
             self._futures.pop(excess).set_result(None)
-        self._has_queries.set()
+        member_count, now_s = len(self._chain.current.members), query.received_at_s
+        is_idle = self._pacer.add_query(now_s, member_count, len(self._root.router.leaves))
+        if not self._is_scheduled:
+            self._schedule_batches(0 if is_idle else choose_tick_s(self.queue, member_count, now_s))
         return await future
 
-    async def send_forever(self) -> None:
-        while await self._has_queries.wait():
-            now_s = time.monotonic()
-            for query in self.queue.pop_expired(now_s):
-                self._futures.pop(query).set_result(None)
-            silo_count = len(self._fan_out.connected_members) or 1
-            while queries := self.queue.pop_batch(
-                now_s, self._fan_out.outstanding_cost, silo_count, self._get_save_delay_s()
-            ):
-                self._send_queries(queries)
-            if self.queue.entries:
-                delay_s = self.queue.due_at_s - now_s
-                await asyncio.sleep(max(delay_s, 0.001) if delay_s > 0 else POLL_INTERVAL_S)
-                await asyncio.sleep(0)  # Timers run before the loop reads the turn's last requests.
-            else:
-                self._has_queries.clear()
+    def _schedule_batches(self, tick_s: float) -> None:
+        self._is_scheduled, loop = True, asyncio.get_running_loop()
+        if tick_s:  # Timers run before the loop reads the tick's last requests.
+            delay_s = max(-time.time() % tick_s, 0.001)
+            loop.call_later(delay_s, loop.call_soon, self._send_batches, False)
+        else:
+            loop.call_soon(self._send_batches, True)
 
-    def _send_queries(self, queries: list[AdmittedQuery]) -> None:
+    def _send_batches(self, is_immediate: bool) -> None:
+        self._is_scheduled, now_s = False, time.monotonic()
+        member_count = len(self._chain.current.members)
+        for query in self.queue.pop_expired(now_s):
+            self._futures.pop(query).set_result(None)
+        while queries := self.queue.pop_batch(
+            now_s, self._root.outstanding_cost, member_count, self._get_save_delay_s()
+        ):
+            self._send_queries(queries, is_immediate)
+        if self.queue.entries:  # They wait for capacity, and leaves send no more often than this.
+            self._schedule_batches(get_tick_s(member_count, is_shortest=True))
+
+    def _send_queries(self, queries: list[AdmittedQuery], is_immediate: bool) -> None:
         groups = defaultdict(list)
         for query in queries:
             if query.responder.host_request.connection.is_open:
@@ -81,7 +105,7 @@ class BatchScheduler:
                 self._futures.pop(query).set_result(None)
         for group in groups.values():
             try:
-                batch = self._fan_out.send_batch(group)
+                batch = self._root.send_batch(group, is_immediate)
             except Exception as error:  # A crash would follow the failover to all replicas.
                 for query in group:
                     self._futures.pop(query).set_exception(error)

@@ -43,15 +43,18 @@ from fedanswer.enclave.aggregator.completion import (
     create_quorum_refusal,
     sign_answer,
 )
-from fedanswer.enclave.aggregator.fanout import FanOut
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
+from fedanswer.enclave.aggregator.inbound import InboundLinks, connect_own_leaf
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.late_replies import LateReplies
+from fedanswer.enclave.aggregator.leaf import Leaf
 from fedanswer.enclave.aggregator.lost_answers import LossDetector
 from fedanswer.enclave.aggregator.metrics import Metrics
-from fedanswer.enclave.aggregator.peers import PeerLinks
 from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute_cost
+from fedanswer.enclave.aggregator.root import Root
+from fedanswer.enclave.aggregator.routes import REVIEW_INTERVAL_S
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
+from fedanswer.enclave.aggregator.sessions import SiloSessions
 from fedanswer.enclave.runtime import Enclave, HostRequest, HostRequestPacer
 
 TICK_INTERVAL_S = 0.1
@@ -92,24 +95,21 @@ class Aggregator:
         self._chain.listeners.append(
             lambda: queue.set_member_count(len(self._chain.current.members))
         )
-        self._peers = PeerLinks(enclave.config.slot, enclave.measurement)
-        self._fan_out = FanOut(
-            self._chain,
-            self._key_manager,
-            revocations,
-            self._freshness,
-            self._store,
-            self._metrics,
-            self._peers,
-            queue.record_duration,
+        self._sessions = SiloSessions(self._chain, self._key_manager, revocations, self._freshness)
+        own, witnesses = enclave.describe_self(), self._sessions.witnesses
+        self._leaf = Leaf(self._chain, self._sessions, own)
+        self._root = Root(
+            self._chain, self._sessions, own, self._store, self._metrics, queue.record_duration
         )
-        witnesses = self._fan_out.witnesses
+        connect_own_leaf(own, self._root, self._leaf)
         self._loss_detector = LossDetector(self._store, self._key_manager, witnesses)
         self._completer = Completer(
             enclave, self._store, self._key_manager, self._metrics, witnesses
         )
         self._late_replies = LateReplies(self._completer, aggregator_count)
-        self._scheduler = BatchScheduler(self._fan_out, queue, self._completer.get_delay_s)
+        self._scheduler = BatchScheduler(
+            self._chain, self._root, queue, self._completer.get_delay_s
+        )
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
         self._new_sessions = HostRequestPacer(self._start_request)
         # The arrival times of ordinary requests, and of those that wait for every silo.
@@ -124,9 +124,9 @@ class Aggregator:
         for address in enclave.config.store_addresses:
             enclave.network.dial(address, "store", self._store)
         for address in enclave.config.aggregator_addresses:
-            enclave.network.dial(address, "aggregator", self._peers)
+            enclave.network.dial(address, "aggregator", self._root)
         await enclave.listen(
-            self._fan_out,
+            InboundLinks(self._sessions, self._leaf, self._root, self._key_manager),
             self._get_status,
             {
                 HostKind.PING: self._handle_ping,
@@ -134,35 +134,42 @@ class Aggregator:
                 HostKind.CREATE_STORAGE_KEY: self._key_manager.handle_create_request,
             },
         )
-        loops = self._fan_out.witnesses.broadcast_forever, self._loss_detector.review_forever
+        witnesses = self._sessions.witnesses
+        loops = witnesses.broadcast_forever, self._loss_detector.review_forever, self._tick_forever
         tasks = list(map(start_supervised_task, loops))
-        async with asyncio.TaskGroup() as group:
-            sender = group.create_task(self._scheduler.send_forever())
-            while not enclave.stop.is_set():
-                slept_at_s = time.monotonic()
-                await asyncio.sleep(TICK_INTERVAL_S)
-                self._authenticator.rotate_request_key_if_due(time.monotonic())
-                self._find_missing_dependency()
-                lag_s = (now_s := time.monotonic()) - slept_at_s - TICK_INTERVAL_S
-                self._scheduler.queue.record_loop_lag(lag_s)
-                if lag_s < TICK_INTERVAL_S:  # Otherwise the silos' frames may merely be unread.
-                    self._update_stall(now_s)
-            deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
-            while time.monotonic() < deadline_s and (any(self._requests) or self._fan_out.batches):
-                await asyncio.sleep(TICK_INTERVAL_S)
-            sender.cancel()
+        while not enclave.stop.is_set():
+            slept_at_s = time.monotonic()
+            await asyncio.sleep(TICK_INTERVAL_S)
+            self._authenticator.rotate_request_key_if_due(time.monotonic())
+            self._find_missing_dependency()
+            lag_s = (now_s := time.monotonic()) - slept_at_s - TICK_INTERVAL_S
+            self._scheduler.queue.record_loop_lag(lag_s)
+            if lag_s < TICK_INTERVAL_S:  # Otherwise the leaves' reports may merely be unread.
+                self._update_stall(now_s)
+        self._leaf.withdraw_silos()
+        deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
+        while time.monotonic() < deadline_s and (
+            any(self._requests) or self._root.batches or self._leaf.is_awaited
+        ):
+            await asyncio.sleep(TICK_INTERVAL_S)
         for task in tasks:
             task.cancel()
-        self._fan_out.witnesses.broadcast_saves()
+        witnesses.broadcast_saves()
         self._store.close()
+
+    async def _tick_forever(self) -> None:
+        while True:
+            await asyncio.sleep(REVIEW_INTERVAL_S)
+            self._leaf.handle_tick()
+            self._root.handle_tick()
 
     def _find_missing_dependency(self) -> str:
         """Return what the aggregator waits for before it takes questions, or an empty string."""
         policy, now_s = self._chain.current, time.monotonic()
-        connected_count = len(self._fan_out.connected_members)
+        connected_count = len(self._sessions.connected)
         if connected_count < policy.quorum:
             self._joined_at_s = math.inf
-            recovering_count = len(self._fan_out.active_sessions) - connected_count
+            recovering_count = len(self._sessions.active) - connected_count
             causes = f", {recovering_count} recovering" if recovering_count else ""
             return f"a quorum of silos: {connected_count} of {policy.quorum}{causes}"
         # Answering as soon as a quorum has joined would miss the silos that are about to.
@@ -182,50 +189,53 @@ class Aggregator:
         dependency = self._find_missing_dependency()
         is_stopping = self._enclave.stop.is_set()
         names = self._chain.current.member_names
-        sessions, now_s = self._fan_out.active_sessions, time.monotonic()
-        lagging = {name for name, each in sessions.items() if not each.monitor.is_keeping_up(now_s)}
+        lagging = self._root.silos.get_lagging().astype(int).tolist()
         return EnclaveStatus(
             state="stopping" if is_stopping else "recovering" if dependency else "ready",
             waiting_for=dependency,
             request_key=self._authenticator.sign_request_key(),
             metrics={
-                "batches_total": self._fan_out.batch_count,
-                "batch_bytes_total": self._fan_out.byte_count,
+                "batches_total": self._root.batch_count,
+                "resent_batches_total": self._root.resend_count,
+                "avoided_leaves": len(self._root.router.avoided),
+                "silo_batches_total": self._leaf.frame_count,
+                "batch_bytes_total": self._leaf.byte_count,
                 **self._metrics.get_values(),
             },
             stage_counts=self._metrics.stage_counts,
             silo_metrics={
-                "silo_connected": {n: int(n in self._fan_out.connected_members) for n in names},
-                "silo_lagging": {n: int(n in lagging) for n in names},
-                "silo_sessions_total": {n: self._fan_out.session_counts[n] for n in names},
+                "silo_connected": {n: int(n in self._sessions.connected) for n in names},
+                "silo_lagging": dict(zip(names, lagging, strict=True)),
+                "silo_sessions_total": {n: self._sessions.open_counts[n] for n in names},
                 "silo_missed_total": {n: self._metrics.missed_counts[n] for n in names},
             },
         )
 
     def _update_stall(self, now_s: float) -> None:
-        fan_out, policy = self._fan_out, self._chain.current
+        silos, policy = self._root.silos, self._chain.current
         since_s = now_s - max(STALL_TIMEOUT_S, 4 * self._scheduler.queue.fan_out_s)
-        self._is_stalled = fan_out.is_stalled(since_s)
-        counts = fan_out.count_slow_silos(now_s - SILENT_LINK_S, now_s)
-        self._silent_count, self._lagging_count = counts
+        self._is_stalled = self._root.is_stalled(since_s)
+        is_reachable = silos.get_reachable(now_s - SILENT_LINK_S)
+        self._silent_count = len(self._sessions.connected) - int(is_reachable.sum())
+        self._lagging_count = int((is_reachable & silos.get_lagging()).sum())
         # A silo that pauses leaves the first count everywhere before it leaves the second anywhere.
-        self._heard_count = len(fan_out.list_heard_silos(now_s - STALL_TIMEOUT_S / 3))
-        self._responsive_count = len(fan_out.list_reachable_silos(now_s - STALL_TIMEOUT_S / 2))
-        if is_silent := self._is_stalled and not fan_out.has_heard_quorum(since_s):
-            reachable = fan_out.list_reachable_silos(since_s)
-            if len(reachable) >= policy.quorum:  # A new link owes no acknowledgment yet.
-                reachable = fan_out.list_heard_silos(since_s)
-            absent = [name for name in policy.member_names if name not in reachable]
+        self._heard_count = int(silos.get_heard(now_s - STALL_TIMEOUT_S / 3).sum())
+        self._responsive_count = int(silos.get_reachable(now_s - STALL_TIMEOUT_S / 2).sum())
+        if is_silent := self._is_stalled and not silos.has_heard_quorum(since_s):
+            is_reachable = silos.get_reachable(since_s)
+            if is_reachable.sum() >= policy.quorum:  # A new link owes no acknowledgment yet.
+                is_reachable = silos.get_heard(since_s)
+            absent = silos.list_names(~is_reachable)
             self._stall_refusal = create_quorum_refusal(policy, absent, is_retryable=True)
         self._scheduler.queue.set_stalled(is_silent, now_s)
 
     def _handle_ping(self, request: HostRequest) -> None:
         if request.payload:
             self._freshness.probe_links()
-        now_s, fan_out = time.monotonic(), self._fan_out
-        reachable_count = max(len(fan_out.connected_members) - self._silent_count, 0)
+        now_s = time.monotonic()
+        reachable_count = max(len(self._sessions.connected) - self._silent_count, 0)
         ordinary_s, waiting_s = (next(iter(each.values()), now_s) for each in self._requests)
-        short_tasks = {query.task for query in fan_out.list_short_queries()}
+        short_tasks = {query.task for query in self._root.list_short_queries()}
         delayed_s = (
             time_s for task, time_s in self._requests[0].items() if task not in short_tasks
         )
@@ -234,7 +244,7 @@ class Aggregator:
             is_accepting=not (self._enclave.stop.is_set() or self._find_missing_dependency()),
             can_finish=not self._store.find_missing_dependency(),
             is_stalled=self._is_stalled,
-            has_heard_quorum=fan_out.has_heard_quorum(now_s - STALL_TIMEOUT_S / 2),
+            has_heard_quorum=self._root.silos.has_heard_quorum(now_s - STALL_TIMEOUT_S / 2),
             unreachable_share=1 - reachable_count / len(self._chain.current.members),
             lagging_share=self._lagging_count / len(self._chain.current.members),
             queue_wait_s=self._scheduler.queue.get_wait_s(now_s),
@@ -319,9 +329,11 @@ class Aggregator:
             > len(responder.host_request.payload) - SESSION_HEADER_BYTES
         ):
             raise RefusalError("invalid_request", "The request is shorter than its full encoding")
-        await self._fan_out.wait_for_reconnections(ask.exclude_silos, now_s + request.timeout_s / 2)
-        connected = self._fan_out.connected_members
-        if len(connected) - len(ask.exclude_silos & connected) < policy.quorum:
+        await self._root.silos.wait_for_reconnections(
+            ask.exclude_silos, now_s + request.timeout_s / 2
+        )
+        connected = self._sessions.connected.keys()
+        if len(connected) - len(connected & ask.exclude_silos) < policy.quorum:
             absent = [
                 n for n in policy.member_names if n in ask.exclude_silos or n not in connected
             ]
@@ -337,7 +349,7 @@ class Aggregator:
             investigator=request.investigator,
             cost=compute_cost(ask, len(responder.host_request.payload)),
             received_at_s=now_s,
-            turn_ends_at_s=now_s + request.turn_remaining_s,
+            turn_ends_at_s=-math.inf,  # The scheduler decides when batches leave.
             deadline_s=now_s + min(request.timeout_s, policy.max_deadline_ms / 1000),
             is_light=request.is_light,
             responder=responder,
@@ -358,7 +370,7 @@ class Aggregator:
                 < policy.max_deadline_ms / 1000 - STALL_TIMEOUT_S / 2
             )
         )
-        if is_cut_short and self._fan_out.has_heard_quorum(time.monotonic() - STALL_TIMEOUT_S):
+        if is_cut_short and self._root.silos.has_heard_quorum(time.monotonic() - STALL_TIMEOUT_S):
             return self._explain_expiry(query), compute_record_capacity(batch.policy, query)
         first = Completion(query, rule, previous)
         result = await self._completer.complete_query(batch, first)

@@ -4,7 +4,7 @@ import asyncio
 import hmac
 import random
 from collections.abc import Iterable
-from itertools import count
+from itertools import count, islice
 
 from fedanswer.common.crypto.symmetric import derive_key
 from fedanswer.common.errors import RefusalError
@@ -15,8 +15,10 @@ from fedanswer.common.protocol.saved_ranges import KnownRanges, RangeSet, SavedR
 from fedanswer.common.replication.streams import TAG_BYTES, Extent
 from fedanswer.enclave.aggregator.keyring import Keyring
 
-# A broadcast costs a frame for each silo. A loss that is confined to the interval goes unnoticed.
+# A broadcast costs a frame for each silo, so on a large roster it reaches the next
+# MAX_BROADCAST_SILOS. A loss that is confined to the time since a sample's newest goes unnoticed.
 BROADCAST_INTERVAL_PER_SILO_S, MAX_BROADCAST_INTERVAL_S = 0.01, 1.0
+MAX_BROADCAST_SILOS = 256
 SAMPLED_SILO_COUNT = 8
 # The wait for all of the sampled silos, and then for a majority of them.
 ALL_REPLIES_TIMEOUT_S, MAJORITY_TIMEOUT_S = 0.3, 1.5
@@ -30,6 +32,7 @@ class Witnesses:
         self._links: dict[str, Link] = {}
         self._runs: list[SavedRange] = []  # This boot's consecutive saves, without tags.
         self._issued = RangeSet()
+        self._outdated: dict[str, None] = {}  # Members that lack the latest runs, oldest first.
         self._saved = asyncio.Event()
         self._request_ids = count()
         self._replies: dict[tuple[Link, bytes], asyncio.Future[KnownRanges]] = {}
@@ -55,16 +58,25 @@ class Witnesses:
     async def broadcast_forever(self) -> None:
         while await self._saved.wait():
             self._saved.clear()
-            self.broadcast_saves()
+            self.broadcast_saves(MAX_BROADCAST_SILOS)
             interval_s = BROADCAST_INTERVAL_PER_SILO_S * len(self._links)
             await asyncio.sleep(min(interval_s, MAX_BROADCAST_INTERVAL_S))
 
-    def broadcast_saves(self) -> None:
-        self.issue_ranges(self._runs)
+    def broadcast_saves(self, max_silo_count: int | None = None) -> None:
+        """Send this boot's saves to the silos that have gone longest without them."""
+        tagged = list(map(self._add_tag, self._runs))
+        if self._issued.add_ranges(tagged):
+            # Each aggregator has its own order, so that a silo's frames are spread over time.
+            self._outdated |= dict.fromkeys(random.sample(list(self._links), len(self._links)))
+        members = list(islice(self._outdated, max_silo_count))
+        for member in members:
+            del self._outdated[member]
+        _send_ranges(filter(None, map(self._links.get, members)), tagged)
+        if self._outdated:
+            self._saved.set()
 
     def issue_ranges(self, ranges: Iterable[SavedRange]) -> None:
-        tagged = (each._replace(tag=self._compute_tag(each)) for each in ranges)
-        _send_ranges(self._links.values(), self._issued.add_ranges(tagged))
+        _send_ranges(self._links.values(), self._issued.add_ranges(map(self._add_tag, ranges)))
 
     def handle_reply(self, link: Link, payload: bytes) -> None:
         header, body = payload[: REPLY_HEADER.size], payload[REPLY_HEADER.size :]
@@ -102,6 +114,9 @@ class Witnesses:
             for link in links:
                 self._replies.pop((link, header), None)
         raise RefusalError("unavailable", "Too few silos confirmed which answers were saved")
+
+    def _add_tag(self, saved: SavedRange) -> SavedRange:
+        return saved._replace(tag=self._compute_tag(saved))
 
     def _compute_tag(self, saved: SavedRange) -> bytes:
         key = derive_key(self._keyring.keys[0], "saved range")

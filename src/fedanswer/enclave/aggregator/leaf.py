@@ -1,0 +1,251 @@
+"""The leaf: sends its silos one batch for all roots, and splits the replies (journal/leaves.md)."""
+
+import asyncio
+import math
+import time
+from itertools import count
+
+from fedanswer.common.attestation.enclave import VerifiedEnclave
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.enclave.aggregator.askers import AskerReport
+from fedanswer.enclave.aggregator.merged_batch import (
+    MergedBatch,
+    Request,
+    group_requests,
+    partition_silos,
+)
+from fedanswer.enclave.aggregator.peer_messages import (
+    LeafReport,
+    LeafStatus,
+    PeerKind,
+    PeerLink,
+    RootBatch,
+)
+from fedanswer.enclave.aggregator.roster import Roster, get_roster, get_tick_s
+from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
+
+TICK_MARGIN_SHARE = 0.25  # Roots send on the tick, and a leaf so much of a tick later.
+# While an awaited silo is pending, a report waits so long after the first response that it holds.
+# A batch's first report waits at most FIRST_REPORT_DELAY_S, and then names the silent silos.
+REPORT_DELAY_S, FIRST_REPORT_DELAY_S = 0.025, 0.06
+MAX_QUEUED_PLAN_BYTES = 2 * 2**20  # To one silo.
+MAX_QUEUED_QUERIES, MAX_OPEN_BATCHES = 4096, 2048
+
+
+class Leaf:
+    """Its only state is what it has yet to forward, so nothing moves to a successor."""
+
+    def __init__(self, chain: PolicyChain, sessions: SiloSessions, own: VerifiedEnclave) -> None:
+        self.frame_count = self.byte_count = 0
+        self._chain = chain
+        self._sessions = sessions
+        self._own_key = own.signing_key
+        self._roster = get_roster(chain)
+        # For each root, the bitmap of the silos that it may reach, and the last that it was sent.
+        self._silos: dict[PeerLink, int] = {}
+        self._statuses: dict[PeerLink, LeafStatus] = {}
+        self._is_withdrawn = False
+        self._queue: list[Request] = []
+        self._queued_query_count = 0
+        self._send_at_s = math.inf
+        self._batches: dict[int, MergedBatch] = {}
+        self._batch_ids = count(1)
+        sessions.change_listeners.append(self._handle_silo_change)
+        sessions.end_listeners.append(self._abandon_replies)
+        sessions.revocation_listeners.append(self._forward_revocations)
+        chain.listeners.append(self._handle_policy_change)
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether a root's first answer still needs this leaf."""
+        return bool(self._queue) or any(b.awaited or b.replies for b in self._batches.values())
+
+    def withdraw_silos(self) -> None:
+        """Have the other roots use other leaves, because this process is stopping."""
+        self._is_withdrawn = True
+        self._send_statuses()
+
+    def handle_tick(self) -> None:
+        now_s = time.monotonic()
+        for batch in [each for each in self._batches.values() if each.expires_at_s < now_s]:
+            del self._batches[batch.id]
+        self._send_statuses()
+
+    def handle_root_message(self, link: PeerLink, kind: int, payload: bytes) -> None:
+        if kind == PeerKind.BATCH:
+            self._queue_batch(link, decode_message(remove_padding(payload), RootBatch))
+        elif kind == PeerKind.PING:
+            link.send(PeerKind.PING)
+        elif kind == PeerKind.ROOT_HELLO:
+            revocations = self._sessions.revocations.signed_revocations
+            link.send(PeerKind.REVOCATIONS, encode_message(revocations))
+            self._silos[link] = self._find_silos(link, self._roster)
+            self._send_statuses()
+        elif kind == PeerKind.ASKERS:
+            self._sessions.askers.add_report(decode_message(remove_padding(payload), AskerReport))
+
+    def handle_root_close(self, link: PeerLink) -> None:
+        self._silos.pop(link, None)
+        self._statuses.pop(link, None)
+
+    def handle_silo_response(self, session: SiloSession, kind: int, payload: bytes) -> None:
+        """Record an ACKNOWLEDGMENT, a DEFERRAL or a REPLY."""
+        if len(payload) < REPLY_HEADER.size:
+            raise ProtocolError("malformed_message", f"The message of kind={kind} has no batch_id")
+        batch = self._batches.get(REPLY_HEADER.unpack_from(payload)[0])
+        if batch is None or (silo := batch.pending.get(session)) is None:
+            return
+        if kind == FanoutKind.REPLY:
+            batch.replies.append((session, silo, memoryview(payload)[REPLY_HEADER.size :]))
+            self._end_wait(batch, session)
+        else:
+            (batch.deferred if kind == FanoutKind.DEFERRAL else batch.acknowledged).add(silo)
+            self._schedule_report(batch, REPORT_DELAY_S)
+
+    def send_sections(self) -> None:
+        """Send the queued batches to their silos."""
+        queue, self._queue = [each for each in self._queue if each.link in self._silos], []
+        self._queued_query_count, self._send_at_s = 0, math.inf
+        for requests in group_requests(queue):
+            roster = get_roster(self._chain, requests[0].batch.policy_version)
+            for request in requests:
+                is_current = roster.policy.version == self._roster.policy.version
+                link = request.link
+                silos = self._silos[link] if is_current else self._find_silos(link, roster)
+                if unreachable := request.silos & ~silos:
+                    self._send_statuses()
+                    self._refuse_silos(request, unreachable, Outcome.DISCONNECTED)
+                    request.silos &= silos
+            for silos, included in partition_silos(requests):
+                self._send_batch(roster, silos, included)
+
+    def send_reports(self) -> None:
+        """Report all that waits for a timer."""
+        for batch in [each for each in self._batches.values() if each.report_at_s < math.inf]:
+            self._send_report(batch)
+
+    def _queue_batch(self, link: PeerLink, batch: RootBatch) -> None:
+        roster, excluded = get_roster(self._chain, batch.policy_version), frozenset[str]()
+        if bits := int.from_bytes(batch.excluded_silos, "little"):
+            excluded = frozenset(roster.policy.member_names[i] for i in roster.list_indexes(bits))
+        askers = dict.fromkeys(batch.askers, excluded)
+        self._sessions.askers.add_report(AskerReport(batch.timestamp_s, askers))
+        if not (silos := int.from_bytes(batch.silos, "little")):
+            return
+        now_s = time.monotonic()
+        request = Request(link, batch, silos, now_s + batch.timeout_s)
+        if self._queued_query_count >= MAX_QUEUED_QUERIES or len(self._batches) >= MAX_OPEN_BATCHES:
+            self._refuse_silos(request, silos, Outcome.OVERLOADED)
+            return
+        self._queue.append(request)
+        self._queued_query_count += len(batch.askers)
+        tick_s = get_tick_s(roster.count, is_shortest=True)
+        delay_s = 0 if batch.is_immediate else (TICK_MARGIN_SHARE * tick_s - time.time()) % tick_s
+        if now_s + delay_s < self._send_at_s - tick_s / 2 * bool(delay_s):
+            self._send_at_s = now_s + delay_s
+            # The loop first reads the batches that other roots sent while it was busy.
+            loop = asyncio.get_running_loop()
+            loop.call_later(delay_s, loop.call_soon, self._handle_send_timer, self._send_at_s)
+
+    def _handle_send_timer(self, send_at_s: float) -> None:
+        if send_at_s == self._send_at_s:
+            self.send_sections()
+
+    def _refuse_silos(self, request: Request, silos: int, outcome: Outcome) -> None:
+        indexes = get_roster(self._chain, request.batch.policy_version).list_indexes(silos)
+        report = LeafReport(request.batch.batch_id, absences=[(silo, outcome) for silo in indexes])
+        request.link.send(PeerKind.REPORT, encode_message(report))
+
+    def _send_batch(self, roster: Roster, silos: int, requests: list[Request]) -> None:
+        batch = MergedBatch(next(self._batch_ids), roster, requests, time.monotonic())
+        self._batches[batch.id], frame = batch, batch.encode_frame()
+        names, connected, awaited = roster.policy.member_names, self._sessions.connected, 0
+        for silo in roster.list_indexes(silos):
+            session = connected[names[silo]]
+            if session.link.queued_bytes > MAX_QUEUED_PLAN_BYTES:
+                batch.absences.append((silo, Outcome.OVERLOADED))
+            else:
+                batch.pending[session] = silo
+                session.link.send(FanoutKind.BATCH, frame)
+        for request in requests:
+            awaited |= int.from_bytes(request.batch.awaited_silos, "little")
+        batch.awaited = set(roster.list_indexes(silos & awaited))
+        batch.awaited.difference_update(silo for silo, _ in batch.absences)
+        self.frame_count += len(batch.pending)
+        self.byte_count += len(frame) * len(batch.pending)
+        self._schedule_report(batch, FIRST_REPORT_DELAY_S if batch.pending else 0)
+
+    def _end_wait(self, batch: MergedBatch, session: SiloSession) -> None:
+        silo = batch.pending.pop(session)
+        is_last_awaited = silo in batch.awaited and len(batch.awaited) == 1
+        batch.awaited.discard(silo)
+        if is_last_awaited or not batch.pending:
+            self._send_report(batch)
+        else:
+            self._schedule_report(batch, REPORT_DELAY_S)
+
+    def _schedule_report(self, batch: MergedBatch, delay_s: float) -> None:
+        if (report_at_s := time.monotonic() + delay_s) < batch.report_at_s:
+            batch.report_at_s = report_at_s
+            # After a pause of this process, the extra millisecond lets it read the frames that
+            # arrived in time before it declares their silos silent.
+            call_later = asyncio.get_running_loop().call_later
+            call_later(delay_s, call_later, 0.001, self._handle_report_timer, batch.id, report_at_s)
+
+    def _handle_report_timer(self, batch_id: int, report_at_s: float) -> None:
+        if (batch := self._batches.get(batch_id)) and batch.report_at_s == report_at_s:
+            self._send_report(batch)
+
+    def _send_report(self, batch: MergedBatch) -> None:
+        if batch.absences:  # A root then chooses another leaf for them.
+            self._send_statuses()
+        self.byte_count += sum([len(reply) for _, _, reply in batch.replies])
+        for link, report in batch.pop_reports(self._own_key, time.monotonic()):
+            link.send(PeerKind.REPORT, encode_message(report))
+        if not batch.pending:
+            del self._batches[batch.id]
+
+    def _may_reach(self, link: PeerLink, session: SiloSession | None) -> bool:
+        """P6: a silo has itself verified every root that gets its replies."""
+        key = link.peer.signing_key
+        return session is not None and (key in session.roots or key == self._own_key)
+
+    def _find_silos(self, link: PeerLink, roster: Roster) -> int:
+        sessions = enumerate(map(self._sessions.connected.get, roster.policy.member_names))
+        return sum(1 << silo for silo, session in sessions if self._may_reach(link, session))
+
+    def _handle_silo_change(self, member: str) -> None:
+        if (silo := self._roster.policy.member_indexes.get(member)) is not None:
+            session, bit = self._sessions.connected.get(member), 1 << silo
+            for link, silos in self._silos.items():
+                self._silos[link] = silos | bit if self._may_reach(link, session) else silos & ~bit
+
+    def _abandon_replies(self, session: SiloSession) -> None:
+        for batch in [each for each in self._batches.values() if session in each.pending]:
+            batch.absences.append((batch.pending[session], Outcome.DISCONNECTED))
+            self._end_wait(batch, session)
+
+    def _handle_policy_change(self) -> None:
+        self._roster = get_roster(self._chain)
+        self._silos = {link: self._find_silos(link, self._roster) for link in self._silos}
+        self._send_statuses()
+
+    def _forward_revocations(self, encoded: bytes) -> None:
+        """Links are ordered, so a root has a silo's revocations before that silo's next reply."""
+        for link in self._silos:
+            link.send(PeerKind.REVOCATIONS, encoded)
+
+    def _send_statuses(self) -> None:
+        for link, silos in self._silos.items():
+            bitmap = (0 if self._is_withdrawn else silos).to_bytes(
+                self._roster.bitmap_size, "little"
+            )
+            if (status := LeafStatus(self._roster.policy.version, bitmap)) != self._statuses.get(
+                link
+            ):
+                self._statuses[link] = status
+                link.send(PeerKind.LEAF_STATUS, encode_message(status))

@@ -1,0 +1,92 @@
+"""Messages between aggregators. A root dials every leaf, and a leaf responds on that link.
+
+A silo's *index* is its position in the roster of a message's policy version. A *bitmap* has one
+bit for each index, least significant first, so its size depends only on the roster.
+"""
+
+from enum import IntEnum
+from typing import Protocol
+
+import msgspec
+import numpy as np
+
+from fedanswer.common.network.session import Peer
+from fedanswer.common.protocol.encoding import Buffer
+from fedanswer.common.protocol.fanout import Section
+
+SILO_INDEX_DTYPE = np.dtype("<u2")
+BOOT_STAMP_DTYPE = np.dtype("S16")  # From `create_boot_stamp`.
+
+
+class PeerKind(IntEnum):
+    """Message kinds, with their payloads."""
+
+    KEY_REQUEST = 1  # Empty.
+    KEYS = 2  # The storage keys, by epoch.
+    ROOT_HELLO = 3  # Root: empty; when the link opens, and after each change of its policy.
+    ASKERS = 4  # Root: the day's padded AskerReport, when the link opens.
+    BATCH = 5  # Root: padded RootBatch.
+    PING = 6  # Root: empty. The leaf repeats it.
+    LEAF_STATUS = 7  # Leaf: LeafStatus, after ROOT_HELLO and whenever it changes.
+    REPORT = 8  # Leaf: LeafReport.
+    REVOCATIONS = 9  # Leaf: list[Signed]; all after ROOT_HELLO, and then each before later reports.
+
+
+class PeerLink(Protocol):
+    """A Link, or the LocalLink between an aggregator's own root and leaf."""
+
+    peer: Peer
+
+    @property
+    def queued_bytes(self) -> int: ...
+
+    def send(self, kind: int, payload: Buffer = b"") -> None: ...
+
+    def close(self) -> None: ...
+
+
+class RootBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One root's queries, in the columns of SearchBatch, for those silos that one leaf serves."""
+
+    batch_id: int
+    policy_version: int
+    timestamp_s: float
+    timeout_s: float
+    section: Section
+    capacity: int  # The public size that this section and its queries take in any frame.
+    size_classes: bytes
+    plans: bytes
+    askers: list[str]
+    purposes: list[str]
+    call_ids: bytes
+    page_keys: bytes
+    bulk_flags: bytes
+    is_immediate: bool  # The service is idle, so the leaf does not wait for its tick.
+    excluded_silos: bytes  # A bitmap, for the history of askers.
+    awaited_silos: bytes = b""  # A bitmap. The leaf delays no report for any other silo.
+    silos: bytes = b""  # A bitmap of the recipients, which may be none.
+
+
+class LeafStatus(msgspec.Struct, frozen=True, array_like=True):
+    """`silos` is a bitmap of those that are connected to the leaf and have verified this root."""
+
+    policy_version: int
+    silos: bytes
+
+
+class LeafReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What silos did since the last report. They got the batch `age_s` ago.
+
+    The first report names every recipient. Its size depends only on which silos sent which kind
+    of frame, which the host has seen.
+    """
+
+    batch_id: int
+    age_s: float = 0.0
+    replied: bytes = b""  # Their indexes, as SILO_INDEX_DTYPE.
+    boot_stamps: bytes = b""  # Of the same silos.
+    replies: memoryview = memoryview(b"")  # The same, from `ReplyTable.encode_section`.
+    silent: list[int] = []
+    acknowledged: list[int] = []
+    deferred: list[int] = []
+    absences: list[tuple[int, int]] = []  # Each index with its Outcome.

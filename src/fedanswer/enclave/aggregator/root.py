@@ -1,0 +1,249 @@
+"""The root: sends batches through the leaves, and collects their reports (journal/leaves.md)."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+from fedanswer.common.attestation.enclave import VerifiedEnclave
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.replication.client import StoreClient
+from fedanswer.enclave.aggregator.batch import Batch
+from fedanswer.enclave.aggregator.metrics import Metrics
+from fedanswer.enclave.aggregator.peer_messages import LeafReport, LeafStatus, PeerKind, PeerLink
+from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.roster import Mask, get_roster, pack_bitmap
+from fedanswer.enclave.aggregator.routes import LeafState, Router, Routes
+from fedanswer.enclave.aggregator.sessions import SiloSessions
+from fedanswer.enclave.aggregator.silo_states import SiloStates
+
+MAX_QUEUED_BATCH_BYTES = 8 * 2**20  # To one leaf.
+MAX_RESEND_COUNT = 3  # Of one batch to one silo.
+
+
+class Root:
+    """The LinkHandler of the links to leaves. `record_duration` gets each time to a quorum."""
+
+    def __init__(
+        self,
+        chain: PolicyChain,
+        sessions: SiloSessions,
+        own: VerifiedEnclave,
+        store: StoreClient,
+        metrics: Metrics,
+        record_duration: Callable[[float, int], None],
+    ) -> None:
+        self.batch_count = self.resend_count = 0
+        self.outstanding_cost = 0  # Of the batches that have yet to reach a quorum.
+        self.batches: dict[int, Batch] = {}
+        self.router = Router(own)
+        self.silos = SiloStates(chain, sessions)
+        self._chain = chain
+        self._sessions = sessions
+        self._own = own
+        self._store = store
+        self._metrics = metrics
+        self._record_duration = record_duration
+        sessions.change_listeners.append(self._handle_silo_change)
+        chain.listeners.append(self._handle_policy_change)
+
+    def send_batch(self, queries: list[AdmittedQuery], is_immediate: bool) -> Batch:
+        """Send `queries`, which all exclude the same silos."""
+        self.batch_count += 1
+        silos, roster = self.silos, get_roster(self._chain)
+        batch = Batch(self.batch_count, queries, roster, silos, self._own, is_immediate)
+        self.batches[batch.id] = batch
+        routes = self._get_routes(batch)
+        batch.leaf_numbers = routes.numbers.copy()
+        self._send_section(batch, routes, batch.collector.is_pending, is_resent=False)
+        batch.fence_read = self._store.start_fence_read()
+        oldest_s = min(query.received_at_s for query in queries)
+        self._metrics.count_stage("queue", batch.sent_at_s - oldest_s)
+        self.outstanding_cost += batch.outstanding_cost
+        self._update_batch(batch)
+        return batch
+
+    def list_short_queries(self) -> set[AdmittedQuery]:
+        """Return the queries that lack a quorum only by exclusions, blocks or deferred replies."""
+        queries: set[AdmittedQuery] = set()
+        for batch in self.batches.values():
+            if not (batch.outstanding_cost or batch.collector.has_quorum):
+                queries.update(batch.queries)
+            queries.update(batch.queries[index] for index in batch.short_queries)
+        return queries
+
+    def is_stalled(self, since_s: float) -> bool:
+        """Whether a quorum is connected, and has owed an acknowledgment since `since_s`."""
+        quorum = self._chain.current.quorum
+        counts = [
+            batch.collector.responded_count + batch.excluded_count
+            for batch in self.batches.values()
+            if batch.sent_at_s < since_s and batch.outstanding_cost
+        ]
+        responsive_count = min([int(self.silos.get_reachable(since_s).sum()), *counts])
+        return responsive_count < quorum <= len(self._sessions.connected)
+
+    def handle_tick(self) -> None:
+        """Call this every REVIEW_INTERVAL_S. It finds failed leaves and links, and resends."""
+        router, now_s = self.router, time.monotonic()
+        previously_silent = router.silent
+        router.review_leaves(now_s)
+        for leaf in router.silent - previously_silent:
+            self._abandon_leaf(leaf)
+        for leaf in router.pop_due_pings(now_s) if self.batches else ():
+            leaf.link.send(PeerKind.PING)
+        for member, probed_at_s in self.silos.review_silent_silos(now_s):
+            for batch in self.batches.values():
+                silo = batch.policy.member_indexes.get(member)
+                if silo is not None and batch.is_silent(silo, probed_at_s):
+                    router.record_broken_link(int(batch.leaf_numbers[silo]), member, now_s)
+                    batch.is_lost[silo] = True
+        self._resend_batches()
+
+    def handle_open(self, link: PeerLink) -> None:
+        peer = link.peer
+        if not isinstance(peer, VerifiedEnclave):
+            raise ProtocolError("wrong_role", f"role={peer.role} cannot be a leaf")
+        # Two addresses can lead to one process, and one usually leads to this one.
+        if any(peer.signing_key == each.peer.signing_key for each in self.router.leaves.values()):
+            return
+        self.router.add_leaf(link, peer)
+        link.send(PeerKind.ROOT_HELLO)
+        # A member may have vetoed any other code.
+        is_same_code = peer.measurement == self._own.measurement and peer is not self._own
+        if is_same_code and (report := self._sessions.askers.encode_day_report(time.time())):
+            link.send(PeerKind.ASKERS, report)
+
+    def handle_message(self, link: PeerLink, kind: int, payload: bytes) -> None:
+        if (leaf := self.router.leaves.get(link)) is None:
+            return
+        leaf.silent_review_count = 0
+        if kind == PeerKind.REPORT:
+            report = decode_message(payload, LeafReport)
+            if batch := self.batches.get(report.batch_id):
+                batch.record_report(leaf.number, report, time.monotonic())
+                self._update_batch(batch)
+        elif kind == PeerKind.PING:
+            self.router.record_ping_response(leaf, time.monotonic())
+        elif kind == PeerKind.LEAF_STATUS:
+            self.router.record_status(leaf, decode_message(payload, LeafStatus))
+        elif kind == PeerKind.REVOCATIONS:
+            self._sessions.add_revocations(decode_message(payload, list[Signed]))
+
+    def handle_close(self, link: PeerLink) -> None:
+        if leaf := self.router.leaves.get(link):
+            self.router.remove_leaf(leaf)
+            self._abandon_leaf(leaf)
+            self._resend_batches()
+
+    def _get_routes(self, batch: Batch) -> Routes:
+        """A leaf of other code gets a batch only if every asker's own silo has verified it."""
+        members = {query.member for query in batch.queries}
+        sessions = list(map(self._sessions.connected.get, members))
+        leaves = tuple(
+            leaf
+            for leaf in self.router.leaves.values()
+            if leaf.peer.measurement == self._own.measurement
+            or all(each and leaf.peer.signing_key in each.roots for each in sessions)
+        )
+        return self.router.get_routes(batch.roster, leaves)
+
+    def _send_section(self, batch: Batch, routes: Routes, silos: Mask, is_resent: bool) -> None:
+        """A leaf without recipients also gets a new batch, so that the askers' names survive."""
+        monitor = batch.collector.monitor
+        monitor.record_send(silos, batch.id, time.monotonic())
+        awaited, no_silos = pack_bitmap(monitor.get_recovering()).tobytes(), bytes(len(silos))
+        for leaf, row in zip(routes.leaves, routes.bitmaps & pack_bitmap(silos), strict=True):
+            if leaf.link.queued_bytes > MAX_QUEUED_BATCH_BYTES:
+                leaf.link.close()  # The next link starts with all of today's askers.
+            elif not (no_silos.startswith(bitmap := row.tobytes()) and is_resent):
+                leaf.link.send(PeerKind.BATCH, batch.encode_section(bitmap, awaited, is_resent))
+
+    def _abandon_leaf(self, leaf: LeafState) -> None:
+        for batch in self.batches.values():
+            batch.is_lost |= batch.leaf_numbers == leaf.number
+
+    def _resend_batches(self) -> None:
+        """Ask through another leaf the silos whose link or leaf has failed.
+
+        One that has reconnected is asked only if the batch lacks a quorum. Either must be the same
+        boot, which searches again and waives the charge.
+        """
+        for batch in list(self.batches.values()):
+            collector = batch.collector
+            is_short = bool(batch.short_queries or not collector.has_quorum)
+            if not (batch.is_lost.any() or (is_short and batch.is_unreached.any())):
+                continue
+            is_lost = batch.is_lost & collector.is_pending
+            may_resend = self.silos.get_connected(batch.roster)
+            may_resend &= batch.resend_counts < MAX_RESEND_COUNT
+            silos = (is_lost | batch.is_unreached & is_short) & may_resend
+            collector.record_absences(is_lost & ~silos, Outcome.DISCONNECTED)
+            batch.is_unreached = (batch.is_unreached | is_lost) & ~silos
+            batch.is_lost[:] = False
+            if silos.any():
+                self.resend_count += 1
+                routes = self._get_routes(batch)
+                batch.resend_counts += silos
+                batch.leaf_numbers[silos] = routes.numbers[silos]
+                collector.record_resend(silos)
+                collector.monitor.reset_silence(silos)
+                self._send_section(batch, routes, silos, is_resent=True)
+            self._update_batch(batch)
+
+    def _handle_silo_change(self, member: str) -> None:
+        if self.silos.update_silo(member):
+            for batch in self.batches.values():  # A new boot would charge it again.
+                if (silo := batch.policy.member_indexes.get(member)) is not None:
+                    batch.resend_counts[silo] = MAX_RESEND_COUNT
+
+    def _handle_policy_change(self) -> None:
+        """A leaf repeats its revocations, since some may be of members that this root lacked."""
+        for link in self.router.leaves:
+            link.send(PeerKind.ROOT_HELLO)
+
+    def _handle_timeout(self, batch_id: int) -> None:
+        if batch := self.batches.get(batch_id):
+            due_at_s, batch.timer_due_at_s = batch.timer_due_at_s, math.inf
+            self._update_batch(batch, min(due_at_s, time.monotonic()))
+
+    def _update_batch(self, batch: Batch, read_until_s: float = -math.inf) -> None:
+        """Only the timer passes `read_until_s`, so reports already received are never late."""
+        collector, now_s = batch.collector, time.monotonic()
+        is_closed = read_until_s >= batch.expires_at_s or not collector.pending_count
+        if batch.outstanding_cost and (is_closed or batch.is_served):
+            self.outstanding_cost -= batch.outstanding_cost
+            self._record_duration(now_s - batch.sent_at_s, batch.outstanding_cost)
+            batch.outstanding_cost = 0
+            self._metrics.count_stage("quorum", now_s - batch.sent_at_s)
+        has_late_silos, due_at_s = collector.judge_silos(now_s, read_until_s)
+        due_at_s = min(due_at_s, batch.expires_at_s)
+        if not batch.is_answerable.is_set():
+            limit_s, rule = collector.get_wait_limit(now_s)
+            if read_until_s < limit_s and not is_closed:
+                due_at_s = min(due_at_s, limit_s)
+            else:
+                batch.rule = "maximum" if read_until_s >= batch.expires_at_s else rule
+                has_late_silos |= collector.record_first_answer(now_s)
+                self._metrics.count_stage("remaining_silos", now_s - collector.quorum_at_s)
+                batch.is_answerable.set()
+        if batch.timer and (is_closed or due_at_s < batch.timer_due_at_s):
+            batch.timer.cancel()
+        if is_closed:
+            del self.batches[batch.id]
+            collector.record_close(now_s)
+            batch.is_closed.set()
+        elif due_at_s < batch.timer_due_at_s:
+            # After a pause of this process, the extra millisecond lets it read the reports that
+            # arrived in time before it declares their silos late.
+            call_later, delay_s = asyncio.get_running_loop().call_later, due_at_s - now_s
+            batch.timer = call_later(delay_s, call_later, 0.001, self._handle_timeout, batch.id)
+            batch.timer_due_at_s = due_at_s
+        batch.wake_short_queries()
+        for other in list(self.batches.values()) if has_late_silos else ():
+            if other.id in self.batches and not other.is_answerable.is_set():
+                self._update_batch(other)

@@ -1,0 +1,155 @@
+"""Which leaf a root uses for each silo, and which leaves it avoids. Sans-IO."""
+
+import math
+from dataclasses import dataclass
+from itertools import count
+from statistics import median_low
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedanswer.common.attestation.enclave import VerifiedEnclave
+from fedanswer.enclave.aggregator.peer_messages import LeafStatus, PeerLink
+from fedanswer.enclave.aggregator.roster import Roster, pack_bitmap, unpack_bitmap
+
+REVIEW_INTERVAL_S = 0.05
+MIN_SILOS_PER_LEAF = 40  # Every leaf in use costs each root's batch a report.
+PING_INTERVAL_PER_LEAF_S = 0.005
+LEAF_TIMEOUT_S = 0.2  # Beyond twice the usual round trip.
+# A ping is late after twice the usual round trip and LATE_PING_S. It adds 1 to the leaf's score,
+# and any other subtracts TIMELY_PING_CREDIT.
+LATE_PING_S, TIMELY_PING_CREDIT, SLOW_SCORE = 0.05, 0.25, 3
+AVOIDANCE_S = 10.0  # A starved process is fast again as soon as it has no work.
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+
+@dataclass(slots=True, eq=False)
+class LeafState:
+    """What a root knows of one leaf. At most one ping is outstanding."""
+
+    number: int
+    link: PeerLink
+    peer: VerifiedEnclave
+    status: LeafStatus | None = None
+    pinged_at_s: float = -math.inf
+    has_ping: bool = False
+    silent_review_count: int = 0  # Not a time, so a pause of this process times out no leaf.
+    round_trip_s: float = 0.0
+    slow_score: float = 0.0
+    slow_until_s: float = -math.inf
+
+
+class Routes(NamedTuple):
+    """Each silo's `LeafState.number`, and the same as a bitmap for each of `leaves`."""
+
+    leaves: tuple[LeafState, ...]
+    numbers: NDArray[np.int64]
+    bitmaps: NDArray[np.uint8]
+
+
+class Router:
+    """Ranks the leaves for each silo by rendezvous hashing, so all roots choose the same one.
+
+    A silo's second leaf is on another replica than its first. The last resort is the root's own
+    leaf, which has every link that the root has.
+    """
+
+    def __init__(self, own: VerifiedEnclave) -> None:
+        self.leaves: dict[PeerLink, LeafState] = {}
+        self.avoided: set[LeafState] = set()
+        self.silent: set[LeafState] = set()  # Some of `avoided`.
+        self._own_key = own.signing_key
+        self._numbers = count()
+        self._usual_round_trip_s = 0.0
+        self._broken_links: dict[tuple[int, str], float] = {}  # Until when, by leaf and member.
+        self._routes: dict[tuple[Roster, tuple[LeafState, ...]], Routes] = {}
+
+    def add_leaf(self, link: PeerLink, peer: VerifiedEnclave) -> None:
+        self.leaves[link] = LeafState(next(self._numbers), link, peer)
+        self._routes.clear()
+
+    def remove_leaf(self, leaf: LeafState) -> None:
+        del self.leaves[leaf.link]
+        self._routes.clear()
+
+    def record_status(self, leaf: LeafState, status: LeafStatus) -> None:
+        leaf.status = status
+        self._routes.clear()
+
+    def record_broken_link(self, leaf_number: int, member: str, now_s: float) -> None:
+        self._broken_links[leaf_number, member] = now_s + AVOIDANCE_S
+        self._routes.clear()
+
+    def record_ping_response(self, leaf: LeafState, now_s: float) -> None:
+        leaf.has_ping, leaf.round_trip_s = False, now_s - leaf.pinged_at_s
+        is_late = leaf.round_trip_s > 2 * self._usual_round_trip_s + LATE_PING_S
+        score = leaf.slow_score + (1 if is_late else -TIMELY_PING_CREDIT)
+        leaf.slow_score = min(max(score, 0), SLOW_SCORE)
+        if score >= SLOW_SCORE:
+            leaf.slow_until_s = now_s + AVOIDANCE_S
+
+    def pop_due_pings(self, now_s: float) -> list[LeafState]:
+        """Return the leaves that the caller must ping."""
+        since_s = now_s - PING_INTERVAL_PER_LEAF_S * len(self.leaves)
+        due = [each for each in self.leaves.values() if not each.has_ping]
+        due = [each for each in due if each.pinged_at_s <= since_s]
+        for leaf in due:
+            leaf.has_ping, leaf.pinged_at_s, leaf.silent_review_count = True, now_s, 0
+        return due
+
+    def review_leaves(self, now_s: float) -> None:
+        """Call this every REVIEW_INTERVAL_S, to update `avoided` and `silent`.
+
+        At most half are avoided: if most are late, moving their silos would only add load.
+        """
+        leaves = list(self.leaves.values())
+        self._usual_round_trip_s = median_low([each.round_trip_s for each in leaves] or [0.0])
+        max_count = (LEAF_TIMEOUT_S + 2 * self._usual_round_trip_s) / REVIEW_INTERVAL_S
+        silent, slow = [], []
+        for leaf in leaves:
+            leaf.silent_review_count += leaf.has_ping
+            if leaf.peer.signing_key != self._own_key:
+                if leaf.silent_review_count >= max_count:
+                    silent.append(leaf)
+                elif now_s < leaf.slow_until_s:
+                    slow.append(leaf)
+        avoided = set((silent + slow)[: len(leaves) // 2])
+        broken_links = {key: end_s for key, end_s in self._broken_links.items() if end_s > now_s}
+        if avoided != self.avoided or broken_links != self._broken_links:
+            self._routes.clear()
+        self.avoided, self.silent = avoided, avoided.intersection(silent)
+        self._broken_links = broken_links
+
+    def get_routes(self, roster: Roster, leaves: tuple[LeafState, ...]) -> Routes:
+        """Choose among `leaves`, which include the root's own."""
+        if (roster, leaves) not in self._routes:
+            self._routes[roster, leaves] = self._compute_routes(roster, leaves)
+        return self._routes[roster, leaves]
+
+    def _compute_routes(self, roster: Roster, leaves: tuple[LeafState, ...]) -> Routes:
+        key_hashes = np.frombuffer(b"".join(each.peer.signing_key[:8] for each in leaves), "<u8")
+        ranks = (key_hashes[:, None] ^ roster.name_hashes) * _MULTIPLIER
+        ranks = (ranks ^ ranks >> np.uint64(32)) * _MULTIPLIER >> np.uint64(4)
+        # Each criterion sets a higher bit of the rank than the one before.
+        used_count = math.ceil(roster.count / MIN_SILOS_PER_LEAF)
+        ranks[key_hashes.argsort()[:used_count]] |= np.uint64(1 << 60)
+        rows, firsts = np.arange(len(leaves))[:, None], ranks.argmax(axis=0)
+        slots = np.array([each.peer.slot for each in leaves])
+        is_apart = (rows == firsts) | (slots[:, None] != slots[firsts])
+        is_reachable = np.zeros(ranks.shape, np.bool_)
+        for row, leaf in enumerate(leaves):
+            if leaf.peer.signing_key == self._own_key:
+                is_reachable[row] = True
+            elif leaf.status and leaf.status.policy_version == roster.policy.version:
+                is_reachable[row] = unpack_bitmap(leaf.status.silos, roster.count)
+        is_healthy = np.ones_like(is_reachable)
+        is_healthy[[each in self.avoided for each in leaves]] = False
+        numbers = [each.number for each in leaves]
+        for number, member in self._broken_links:
+            if number in numbers and member in roster.policy.member_indexes:
+                is_healthy[numbers.index(number), roster.policy.member_indexes[member]] = False
+        for bit, criterion in enumerate((is_apart, is_healthy, is_reachable), 61):
+            ranks |= criterion * np.uint64(1 << bit)
+        chosen = ranks.argmax(axis=0)
+        return Routes(leaves, np.array(numbers)[chosen], pack_bitmap(rows == chosen))

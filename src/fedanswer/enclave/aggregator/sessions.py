@@ -1,0 +1,174 @@
+"""An aggregator's direct links to silos: their boots, verified roots, revocations and shares."""
+
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from itertools import product
+
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.network.links import Link
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.credentials import Revocation, RevocationSet
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.envelopes import ENVELOPE_KIND
+from fedanswer.common.protocol.fanout import FanoutKind, SiloHello, VerifiedRoots
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.signatures import Signed
+from fedanswer.common.work_pacer import WorkBudget
+from fedanswer.enclave.aggregator.askers import AskerHistory, encode_askers
+from fedanswer.enclave.aggregator.envelope_router import EnvelopeRouter
+from fedanswer.enclave.aggregator.freshness import FreshnessChecker
+from fedanswer.enclave.aggregator.key_manager import KeyManager
+from fedanswer.enclave.aggregator.roster import create_boot_stamp
+from fedanswer.enclave.aggregator.witnesses import Witnesses
+
+MAX_SESSIONS_PER_MEMBER = 4
+
+
+@dataclass(slots=True, eq=False)
+class SiloSession:
+    """One boot on one link. `roots` has the signing keys of the aggregators that it verified."""
+
+    link: Link
+    member: str
+    boot: Boot | None = None  # None while the silo recovers.
+    boot_stamp: bytes = b""
+    roots: frozenset[bytes] = frozenset()
+
+
+class SiloSessions:
+    """The listeners get the member whose active session may have changed, each session that will
+    send no more replies, and the encoded revocations that are new to this process.
+    """
+
+    def __init__(
+        self,
+        chain: PolicyChain,
+        key_manager: KeyManager,
+        revocations: RevocationSet,
+        freshness: FreshnessChecker,
+    ) -> None:
+        self.by_link: dict[Link, SiloSession] = {}
+        self.active: dict[str, SiloSession] = {}  # By member. It may lack a boot.
+        self.connected: dict[str, SiloSession] = {}  # The active ones that have a boot.
+        self.open_counts: Counter[str] = Counter()
+        # Of those that are not connected. At a boot, every silo is about to reconnect.
+        self.disconnected_at_s = dict.fromkeys(chain.current.member_names, time.monotonic())
+        self.askers = AskerHistory()
+        self.witnesses = Witnesses(key_manager)
+        self.revocations = revocations
+        self.freshness = freshness
+        self.change_listeners: list[Callable[[str], None]] = []
+        self.end_listeners: list[Callable[[SiloSession], None]] = []
+        self.revocation_listeners: list[Callable[[bytes], None]] = []
+        self._chain = chain
+        self._envelopes = EnvelopeRouter()
+        self._key_manager = key_manager
+        self._links_by_member = defaultdict[str, list[Link]](list)  # The newest first.
+        self._work_budgets = defaultdict[str, WorkBudget](WorkBudget)
+        chain.listeners += [self._request_shares, lambda: revocations.discard_replaced_keys(chain)]
+
+    def open_session(self, link: Link, member: str) -> None:
+        self.by_link[link] = SiloSession(link, member)
+        links = self._links_by_member[member]
+        links.insert(0, link)
+        for oldest in links[MAX_SESSIONS_PER_MEMBER:]:
+            oldest.close()
+        self.open_counts[member] += 1
+        if self._key_manager.is_key_missing:
+            link.send(FanoutKind.SHARE_REQUEST)
+
+    def close_session(self, session: SiloSession) -> None:
+        del self.by_link[session.link]
+        self._links_by_member[session.member].remove(session.link)
+        self._select_session(session.member, [session])
+
+    def handle_message(self, session: SiloSession, kind: int, payload: bytes) -> None:
+        if kind in (FanoutKind.SILO_HELLO, FanoutKind.REVOCATIONS):
+            self._handle_revocation_frame(session, kind, payload)
+        elif kind == FanoutKind.VERIFIED_ROOTS:
+            session.roots = frozenset(decode_message(payload, VerifiedRoots).keys)
+            self._select_session(session.member)
+        elif kind == FanoutKind.SHARE:
+            self._key_manager.handle_share(session.member, payload)
+        elif kind == ENVELOPE_KIND:
+            state = self._chain.current, time.monotonic(), time.time()
+            session.link.send(
+                kind, self._envelopes.exchange_envelope(session.member, payload, *state)
+            )
+        elif kind == FanoutKind.KNOWN_RANGES:
+            self.witnesses.handle_reply(session.link, payload)
+
+    def add_revocations(self, revocations: list[Signed]) -> list[Signed]:
+        """Pass on and return those that are new and valid."""
+        if added := self.revocations.add_from_peer(revocations, self._chain):
+            encoded = encode_message(added)
+            for listener in self.revocation_listeners:
+                listener(encoded)
+            for link in self.by_link:
+                link.send(FanoutKind.REVOCATIONS, encoded)
+        return added
+
+    def _handle_revocation_frame(self, session: SiloSession, kind: int, payload: bytes) -> None:
+        """Charge a member for this work, unless it supplies other members' revocations."""
+        budget, started_at_s = self._work_budgets[session.member], time.monotonic()
+        if started_at_s < budget.next_start_s:
+            raise ProtocolError("overloaded", "The member's revocations exceed its share of time")
+        start_cpu_s, issuers = time.thread_time(), set[str]()
+        try:
+            if kind == FanoutKind.SILO_HELLO:
+                self._handle_hello(session, hello := decode_message(payload, SiloHello))
+                revocations = hello.revocations
+            else:
+                revocations = decode_message(payload, list[Signed])
+            added = self.add_revocations(revocations)
+            issuers = {decode_message(each.body, Revocation).member for each in added}
+        finally:
+            if issuers <= {session.member}:
+                budget.charge_work(started_at_s, time.thread_time() - start_cpu_s)
+
+    def _handle_hello(self, session: SiloSession, hello: SiloHello) -> None:
+        link, member = session.link, session.member
+        if hello.boot and not session.boot and hello.needs_askers:
+            self._send_askers(link, member)
+        ended = []
+        if hello.boot != session.boot:
+            stamp = create_boot_stamp(hello.boot) if hello.boot else b""
+            # A paused coordinator keeps the same boot's earlier link open.
+            sessions = [self.by_link[each] for each in self._links_by_member[member]]
+            ended = [each for each in sessions if each is session or each.boot == hello.boot]
+            self.by_link[link] = SiloSession(link, member, hello.boot, stamp, session.roots)
+        link.send(FanoutKind.CLOCK, encode_message(time.time()))
+        self._select_session(member, ended)
+        if missing := self.revocations.signed_revocations.difference(hello.revocations):
+            link.send(FanoutKind.REVOCATIONS, encode_message(missing))
+
+    def _send_askers(self, link: Link, member: str) -> None:
+        known = self.askers.get_askers(member, now_s := time.time())
+        if self._chain.current.members_by_name[member].is_active(now_s) and known.askers:
+            link.send(FanoutKind.ASKERS, encode_askers(known))
+
+    def _select_session(self, member: str, ended: Iterable[SiloSession] = ()) -> None:
+        """Use the latest boot, so that a standby replaces a predecessor that is only paused."""
+        sessions = [self.by_link[link] for link in self._links_by_member[member]]
+        self.active.pop(member, None)
+        if self.connected.pop(member, None):
+            self.disconnected_at_s[member] = time.monotonic()
+        link = None
+        if sessions:
+            active = self.active[member] = max(sessions, key=lambda session: session.boot or ())
+            if active.boot:
+                self.connected[member], link = active, active.link
+                self.disconnected_at_s.pop(member, None)
+        self.freshness.set_link(member, link)
+        self.witnesses.set_link(member, link)
+        for listener in self.change_listeners:
+            listener(member)
+        for session, end_listener in product(ended, self.end_listeners):
+            end_listener(session)
+
+    def _request_shares(self) -> None:
+        if self._key_manager.is_key_missing:
+            for link in self.by_link:
+                link.send(FanoutKind.SHARE_REQUEST)

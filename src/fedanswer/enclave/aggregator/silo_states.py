@@ -1,0 +1,120 @@
+"""What a root knows of all silos between batches: who is connected, silent or lagging."""
+
+import asyncio
+import math
+import time
+from itertools import compress
+
+import numpy as np
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.enclave.aggregator.deadline import SiloMonitor
+from fedanswer.enclave.aggregator.roster import Mask, Roster
+from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
+
+RECONNECTION_TIMEOUT_S = 1.0
+# A silo that is silent for PROBE_DELAY_S is challenged on its direct link. If it confirms, and its
+# leaf still has not heard it BROKEN_LINK_DELAY_S later, the fault is that link and not a pause.
+PROBE_DELAY_S, BROKEN_LINK_DELAY_S = 0.3, 0.15
+MAX_PROBES = 32  # For each review.
+
+
+class SiloStates:
+    """`absences` has the outcome of each silo that cannot be asked, and TIMEOUT for the others."""
+
+    def __init__(self, chain: PolicyChain, sessions: SiloSessions) -> None:
+        self._chain = chain
+        self._sessions = sessions
+        self._last_sessions: dict[str, SiloSession] = {}  # The latest with a boot, open or not.
+        self._probed_at_s: dict[str, float] = {}
+        self._confirmed_at_s: dict[str, float] = {}
+        self._reset_arrays()
+        chain.listeners.append(self._handle_policy_change)
+
+    def update_silo(self, member: str) -> bool:
+        """Apply a change of `member`'s sessions. Return whether it has a new boot."""
+        if (silo := self._chain.current.member_indexes.get(member)) is None:
+            return False
+        self.absences[silo] = self._get_absence(member)
+        session, previous = self._sessions.connected.get(member), self._last_sessions.get(member)
+        if session is None or session is previous:
+            return False
+        self._last_sessions[member] = session
+        self._probed_at_s.pop(member, None)
+        self.monitor.reset_silence(silo)
+        self.monitor.heard_at_s[silo] = -math.inf
+        if is_new_boot := previous is None or previous.boot != session.boot:
+            self.monitor.reset_lag(silo)
+        return is_new_boot
+
+    def record_confirmation(self, member: str) -> None:
+        if (silo := self._chain.current.member_indexes.get(member)) is not None:
+            self.monitor.heard_at_s[silo] = now_s = time.monotonic()
+            if member in self._probed_at_s:
+                self._confirmed_at_s.setdefault(member, now_s)
+
+    def review_silent_silos(self, now_s: float) -> list[tuple[str, float]]:
+        """Return the members that respond only on their direct link, and when each was probed."""
+        policy, silent_since_s, results = self._chain.current, self.monitor.silent_since_s, []
+        for member, confirmed_at_s in list(self._confirmed_at_s.items()):
+            if now_s > confirmed_at_s + BROKEN_LINK_DELAY_S:
+                del self._confirmed_at_s[member]
+                probed_at_s = self._probed_at_s.pop(member, -math.inf)
+                if silent_since_s[silo := policy.member_indexes[member]] < probed_at_s:
+                    self.monitor.reset_silence(silo)
+                    results.append((member, probed_at_s))
+        silent = self.list_names(self.get_connected() & (silent_since_s < now_s - PROBE_DELAY_S))
+        for member in [each for each in silent if each not in self._probed_at_s][:MAX_PROBES]:
+            self._probed_at_s[member] = now_s
+            self._sessions.freshness.probe_link(member)
+        return results
+
+    def list_names(self, mask: Mask) -> list[str]:
+        return list(compress(self._chain.current.member_names, mask)) if mask.any() else []
+
+    def get_connected(self, roster: Roster | None = None) -> Mask:
+        """`roster` is the current one, unless it is given."""
+        if roster is None or roster.policy.member_names is self._chain.current.member_names:
+            return np.equal(self.absences, Outcome.TIMEOUT)
+        return np.array([name in self._sessions.connected for name in roster.policy.member_names])
+
+    def get_reachable(self, since_s: float) -> Mask:
+        """Omit those that are silent since `since_s`: a link that drops packets stays open."""
+        return self.get_connected() & (self.monitor.silent_since_s > since_s)
+
+    def get_heard(self, since_s: float) -> Mask:
+        return self.get_connected() & (self.monitor.heard_at_s > since_s)
+
+    def has_heard_quorum(self, since_s: float) -> bool:
+        return bool(np.count_nonzero(self.get_heard(since_s)) >= self._chain.current.quorum)
+
+    def get_lagging(self) -> Mask:
+        return self.get_connected() & ~self.monitor.get_keeping_up()
+
+    async def wait_for_reconnections(self, excluded: frozenset[str], deadline_s: float) -> None:
+        """Wait while a quorum without `excluded` lacks only silos whose links have just closed."""
+        connected, quorum = self._sessions.connected.keys(), self._chain.current.quorum
+        while (missing_count := quorum - len(connected) + len(connected & excluded)) > 0:
+            since_s = (now_s := time.monotonic()) - RECONNECTION_TIMEOUT_S
+            recent = {n for n, at_s in self._sessions.disconnected_at_s.items() if at_s > since_s}
+            if len(recent - excluded) < missing_count or now_s >= deadline_s:
+                return
+            await asyncio.sleep(RECONNECTION_TIMEOUT_S / 20)
+
+    def _get_absence(self, member: str) -> Outcome:
+        if member in self._sessions.connected:
+            return Outcome.TIMEOUT
+        return Outcome.RECOVERING if member in self._sessions.active else Outcome.DISCONNECTED
+
+    def _handle_policy_change(self) -> None:
+        if self._chain.current.member_names != self._names:
+            self._reset_arrays()
+
+    def _reset_arrays(self) -> None:
+        """Batches of an earlier roster keep its monitor."""
+        self._names = self._chain.current.member_names
+        self.absences = np.array(list(map(self._get_absence, self._names)), np.uint8)
+        self.monitor = SiloMonitor(len(self._names))
+        self._probed_at_s.clear()
+        self._confirmed_at_s.clear()
