@@ -115,12 +115,12 @@ def select_excerpts(
     """
     is_quotable = citations.rows["flags"] & KIND_MASK == _EXCERPT
     # Within a tier, each member's first excerpt precedes any second one.
-    tiers = ~citations.tiers
+    tiers, ranks = ~citations.tiers, citations.ranks.copy()
     for query, requested_silos in excerpt_silos.items():
         is_own = citations.queries == query
         is_quotable[is_own] &= np.isin(citations.silos[is_own], requested_silos)
-        tiers[is_own] = 0
-    order = np.lexsort((citations.ranks, tiers, citations.queries.astype(np.uint16)))
+        tiers[is_own], ranks[is_own] = 0, citations.slots[is_own]
+    order = np.lexsort((ranks, tiers, citations.queries.astype(np.uint16)))
     order = order[is_quotable[order]]
     order = order[rank_in_groups(citations.queries[order]) < MAX_COMPARED_EXCERPTS]
     queries, silos, slots = (column[order] for column in citations[:3])

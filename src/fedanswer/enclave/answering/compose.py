@@ -49,6 +49,8 @@ def compose_findings(
     """
     cells = CellReader(replies, outcomes == Outcome.CONTRIBUTED.value)
     graded = GradedBatch(queries, batch.plans, cells, has_word_vectors)
+    for index, silos in excerpt_silos.items():
+        graded.cite_first_slots(index, silos)
     citations = list_citations(graded)
     columns = zip(
         batch.plans,

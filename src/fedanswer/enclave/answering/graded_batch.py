@@ -88,6 +88,15 @@ class GradedBatch:
         self._held_rows = np.flatnonzero(self._subject_grades)
         self._held_parts = slice_groups(self._queries[self._held_rows], len(plans))
 
+    def cite_first_slots(self, query: int, silos: Sequence[int]) -> None:
+        """Cite the first passage of each of `silos` that has a citation, at least as possible.
+
+        That passage has the silo's excerpt, even if only a later one matches the pattern.
+        """
+        grades = self.grades[query]
+        is_cited = np.isin(np.arange(grades.shape[1]), silos) & grades.any(axis=0)
+        grades[0, is_cited] = np.maximum(grades[0, is_cited], _POSSIBLE)
+
     def pack_grades(self) -> list[bytes]:
         """Return each query's `Findings.grades`."""
         heads, counts, silo_count = self.cells.heads, self._subject_counts, self.grades.shape[2]
