@@ -11,7 +11,7 @@ from msgspec import UNSET, UnsetType
 
 from fedanswer.common.protocol.answer import Answer, Citation, Match, NoExcerptReason
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.findings import NO_EXCERPT, decompress_details
+from fedanswer.common.protocol.findings import NO_EXCERPT, Details, decompress_details
 from fedanswer.common.protocol.grades import (
     ATTRIBUTE_MASK,
     DISPOSITION_SHIFT,
@@ -31,6 +31,7 @@ from fedanswer.member.answers.citations import (
     add_derived_citations,
     read_citations,
 )
+from fedanswer.member.answers.grade_columns import unpack_column
 from fedanswer.member.answers.matches import list_matches
 from fedanswer.member.answers.notices import list_flagged_silos, list_notices
 from fedanswer.member.answers.wording import write_text
@@ -57,7 +58,6 @@ class _Expansion:
     def __init__(self, saved: SavedAnswer, chain: PolicyChain) -> None:
         self._record = record = decode_message(saved.record, AnswerRecord)
         self._policy = policy = chain.get_policy(record.policy_version)
-        self._details = decompress_details(record.findings)
         query = record.query
         self.header = header = create_answer(
             saved, record, chain, query.question, query.since, query.until
@@ -67,6 +67,10 @@ class _Expansion:
         header.previous_answer_id = record.previous_answer_id
         if record.format_version >= 6:
             header.searched_document_share = _compute_searched_share(header, policy)
+
+    @cached_property
+    def _details(self) -> Details:
+        return decompress_details(self._record.findings)
 
     @cached_property
     def _columns(self) -> CitationColumns:
@@ -81,7 +85,11 @@ class _Expansion:
 
     @cached_property
     def matches(self) -> list[Match]:
-        return list_matches(self._record, self._columns, self._details.subjects, self._policy)
+        if not (grades := unpack_column(self._record, 0)):
+            return []
+        return list_matches(
+            self._record, grades, self._columns, self._details.subjects, self._policy
+        )
 
     @cached_property
     def not_searched(self) -> list[NotSearched]:

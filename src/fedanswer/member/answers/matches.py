@@ -31,11 +31,13 @@ _list_reasons = cache(partial(_select_items, _REASON_NAMES))
 
 
 def list_matches(
-    record: AnswerRecord, columns: CitationColumns, findings: list[SubjectFinding], policy: Policy
+    record: AnswerRecord,
+    grades: bytearray,
+    columns: CitationColumns,
+    findings: list[SubjectFinding],
+    policy: Policy,
 ) -> list[Match]:
     """Return full matches before possible ones, each in the order of their best citations."""
-    if not (grades := unpack_column(record, 0)):
-        return []
     names, contacts = policy.member_names, policy.member_contacts
     terms, bitmaps = sorted(record.query.pattern.split()), columns.missing_terms
     missing_terms = {bitmap: _select_items(terms, bitmap) for bitmap in set(bitmaps)}
