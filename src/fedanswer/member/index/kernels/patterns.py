@@ -123,10 +123,12 @@ def _find_terms(batch: Array, workspace: Struct, table: Struct, row: int, first_
         hit = passage.hits[index]
         sentence, token_terms[hit.position] = hit.sentence, hit.terms
         offset = hit.position - passage.token_offsets[sentence]
-        negated_terms |= np.int64(hit.terms) * (passage.negations[sentence] >> min(offset, 63) & 1)
+        negated_terms |= int(np.int64(hit.terms)) * (
+            passage.negations[sentence] >> min(offset, 63) & 1
+        )
         if index + 1 < passage.hit_count and passage.hits[index + 1].sentence == sentence:
             continue
-        held_terms = np.int64(passage.sentence_terms[sentence])
+        held_terms = int(np.int64(passage.sentence_terms[sentence]))
         rarity = _sum_rarities(pattern, table, held_terms)
         rarity += _COMPLETE_SENTENCE * (held_terms & words == words)
         if rarity > best_rarity:

@@ -235,7 +235,10 @@ def _weigh_page(workspace: Struct, segments: Array, top_k: int) -> tuple[int, in
                 _load_passage(workspace, segments, result.passage)
                 _weigh_result(workspace, result)
             has_partial |= result.term_count >= workspace.query.term_count - 1
-            weight, count = np.int64(result.sentence_weight), result.sentence_weight & COUNT_MASK
+            weight, count = (
+                int(np.int64(result.sentence_weight)),
+                result.sentence_weight & COUNT_MASK,
+            )
             is_last_best = rank == top_k - 1 and (weight > max_weight or count > max_count)
             max_weight, max_count = max(max_weight, weight), max(max_count, count)
     return max_weight, max_count, is_last_best, has_partial

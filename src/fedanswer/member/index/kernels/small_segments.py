@@ -42,7 +42,7 @@ def _add_list(workspace: Struct, segment: Struct, saturations: Array, entry: Str
     """Add the part of each posting's impact that the term's bitmaps do not add."""
     postings, scores = get_columns(segment).postings, get_pointer(workspace.scores, 0)
     classes = cast_address(segment.passage_classes_address, np.uint8)
-    weight, level = np.int64(entry.weight), entry.level
+    weight, level = int(np.int64(entry.weight)), entry.level
     if workspace.collector.sentence_weight:
         for position in range(entry.start, entry.stop):
             scores[postings[position] >> FREQUENCY_BITS] += weight

@@ -199,7 +199,7 @@ def _hash_cut(state: Struct, left: int, right: int) -> int:
     for index in range(len(_CUT_PREFIX)):
         key[start + index] = _CUT_PREFIX[index]
     digest = hash_bytes(get_address(get_pointer(key, 0), start), len(key) - start)
-    return int(max(np.int64(digest >> np.uint64(1)), 1))
+    return max(int(np.int64(digest >> np.uint64(1))), 1)
 
 
 @subroutine
