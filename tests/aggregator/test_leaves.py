@@ -153,10 +153,18 @@ async def test_failed_leafs_silos_are_asked_through_another_replica(fault):
     assert all(list_leaves(harness, later, silo) for silo in silos)
 
 
+async def test_resumed_leaf_does_not_forward_what_other_leaves_have(harness):
+    (paused := harness.nodes[1]).is_paused = True
+    batch = harness.send_batch()
+    harness.run_ticks(FAILOVER_TICKS)
+    paused.is_paused = False
+    harness.flush_leaves()
+    assert [len(list_leaves(harness, batch, silo)) for silo in SILOS] == [1] * SILO_COUNT
+
+
 async def test_resumed_leafs_replies_replace_none_that_arrived(harness):
-    paused = harness.nodes[1]
-    paused.is_paused = True
-    harness.send_replies(batch := harness.send_batch(), *SILOS[:-1])
+    batch = harness.send_batch()
+    (paused := harness.nodes[1]).is_paused = True
     harness.run_ticks(FAILOVER_TICKS)
     harness.send_replies(batch, *SILOS[:-1])
     expected = batch.replies.encode_section(0, 1)

@@ -52,3 +52,14 @@ def start_supervised_task(run: Callable[[], Awaitable[object]]) -> asyncio.Task[
                 return
 
     return asyncio.create_task(supervise_task())
+
+
+def call_after_reading(
+    delay_s: float, callback: Callable[..., object], *arguments: object
+) -> asyncio.TimerHandle:
+    """As `call_later`, but the loop first reads what arrived while it was busy or paused.
+
+    Timers, and the callbacks that they schedule, run before the loop polls its sockets.
+    """
+    loop = asyncio.get_running_loop()
+    return loop.call_later(delay_s, loop.call_soon, loop.call_soon, callback, *arguments)

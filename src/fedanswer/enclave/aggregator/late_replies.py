@@ -8,9 +8,10 @@ from weakref import WeakKeyDictionary
 from fedanswer.common.protocol.requests import LATE_REPLY_RETENTION_S, Refusal, SavedAnswer
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.completion import Completer, Completion
+from fedanswer.enclave.aggregator.roster import get_tick_s
 
 # A silo that resumes completes seconds of batches at once, which must not delay first answers.
-MAX_SERVICE_BATCHES_PER_S = 80
+MAX_BATCHES_PER_TICK = 2
 
 
 @dataclass(slots=True, repr=False)
@@ -26,10 +27,9 @@ class IncompleteAnswer:
 class LateReplies:
     """`answers` holds each incomplete answer by its ID, for LATE_REPLY_RETENTION_S."""
 
-    def __init__(self, completer: Completer, aggregator_count: int) -> None:
+    def __init__(self, completer: Completer) -> None:
         self.answers: dict[str, IncompleteAnswer] = {}
         self._completer = completer
-        self._interval_s = aggregator_count / MAX_SERVICE_BATCHES_PER_S
         self._next_start_s = 0.0
         self._delays: WeakKeyDictionary[Batch, asyncio.Task[None]] = WeakKeyDictionary()
 
@@ -44,7 +44,7 @@ class LateReplies:
         await (batch := answer.batch).is_closed.wait()
         if batch not in self._delays:
             start_s = max(min(self._next_start_s, batch.expires_at_s), now_s := time.monotonic())
-            self._next_start_s = start_s + self._interval_s
+            self._next_start_s = start_s + get_tick_s(batch.roster.count) / MAX_BATCHES_PER_TICK
             self._delays[batch] = asyncio.create_task(asyncio.sleep(start_s - now_s))
         await self._delays[batch]
         if answer.second is None:

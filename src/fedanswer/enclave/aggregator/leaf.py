@@ -1,6 +1,5 @@
 """The leaf: sends its silos one batch for all roots, and splits the replies (journal/leaves.md)."""
 
-import asyncio
 import math
 import time
 from itertools import count
@@ -11,6 +10,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message, encode_message, remove_padding
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.askers import AskerReport
 from fedanswer.enclave.aggregator.merged_batch import (
     MergedBatch,
@@ -80,6 +80,8 @@ class Leaf:
             self._queue_batch(link, decode_message(remove_padding(payload), RootBatch))
         elif kind == PeerKind.PING:
             link.send(PeerKind.PING)
+        elif kind == PeerKind.CANCELLATION:
+            self._queue = [request for request in self._queue if request.link is not link]
         elif kind == PeerKind.ROOT_HELLO:
             revocations = self._sessions.revocations.signed_revocations
             link.send(PeerKind.REVOCATIONS, encode_message(revocations))
@@ -147,9 +149,7 @@ class Leaf:
         delay_s = 0 if batch.is_immediate else (TICK_MARGIN_SHARE * tick_s - time.time()) % tick_s
         if now_s + delay_s < self._send_at_s - tick_s / 2 * bool(delay_s):
             self._send_at_s = now_s + delay_s
-            # The loop first reads the batches that other roots sent while it was busy.
-            loop = asyncio.get_running_loop()
-            loop.call_later(delay_s, loop.call_soon, self._handle_send_timer, self._send_at_s)
+            call_after_reading(delay_s, self._handle_send_timer, self._send_at_s)
 
     def _handle_send_timer(self, send_at_s: float) -> None:
         if send_at_s == self._send_at_s:
@@ -191,10 +191,7 @@ class Leaf:
     def _schedule_report(self, batch: MergedBatch, delay_s: float) -> None:
         if (report_at_s := time.monotonic() + delay_s) < batch.report_at_s:
             batch.report_at_s = report_at_s
-            # After a pause of this process, the extra millisecond lets it read the frames that
-            # arrived in time before it declares their silos silent.
-            call_later = asyncio.get_running_loop().call_later
-            call_later(delay_s, call_later, 0.001, self._handle_report_timer, batch.id, report_at_s)
+            call_after_reading(delay_s, self._handle_report_timer, batch.id, report_at_s)
 
     def _handle_report_timer(self, batch_id: int, report_at_s: float) -> None:
         if (batch := self._batches.get(batch_id)) and batch.report_at_s == report_at_s:

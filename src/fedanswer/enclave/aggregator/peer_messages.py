@@ -30,6 +30,7 @@ class PeerKind(IntEnum):
     LEAF_STATUS = 7  # Leaf: LeafStatus, after ROOT_HELLO and whenever it changes.
     REPORT = 8  # Leaf: LeafReport.
     REVOCATIONS = 9  # Leaf: list[Signed]; all after ROOT_HELLO, and then each before later reports.
+    CANCELLATION = 10  # Root: empty. It has sent the batches that are still queued to other leaves.
 
 
 class PeerLink(Protocol):

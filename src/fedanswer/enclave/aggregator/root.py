@@ -1,6 +1,5 @@
 """The root: sends batches through the leaves, and collects their reports (journal/leaves.md)."""
 
-import asyncio
 import math
 import time
 from collections.abc import Callable
@@ -12,6 +11,7 @@ from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.client import StoreClient
+from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.peer_messages import LeafReport, LeafStatus, PeerKind, PeerLink
@@ -23,6 +23,7 @@ from fedanswer.enclave.aggregator.silo_states import SiloStates
 
 MAX_QUEUED_BATCH_BYTES = 8 * 2**20  # To one leaf.
 MAX_RESEND_COUNT = 3  # Of one batch to one silo.
+TIMER_RESOLUTION_S = 0.001
 
 
 class Root:
@@ -93,6 +94,7 @@ class Root:
         previously_silent = router.silent
         router.review_leaves(now_s)
         for leaf in router.silent - previously_silent:
+            leaf.link.send(PeerKind.CANCELLATION)
             self._abandon_leaf(leaf)
         for leaf in router.pop_due_pings(now_s) if self.batches else ():
             leaf.link.send(PeerKind.PING)
@@ -206,9 +208,9 @@ class Root:
         for link in self.router.leaves:
             link.send(PeerKind.ROOT_HELLO)
 
-    def _handle_timeout(self, batch_id: int) -> None:
-        if batch := self.batches.get(batch_id):
-            due_at_s, batch.timer_due_at_s = batch.timer_due_at_s, math.inf
+    def _handle_timeout(self, batch_id: int, due_at_s: float) -> None:
+        if (batch := self.batches.get(batch_id)) and batch.timer_due_at_s == due_at_s:
+            batch.timer_due_at_s = math.inf
             self._update_batch(batch, min(due_at_s, time.monotonic()))
 
     def _update_batch(self, batch: Batch, read_until_s: float = -math.inf) -> None:
@@ -238,10 +240,8 @@ class Root:
             collector.record_close(now_s)
             batch.is_closed.set()
         elif due_at_s < batch.timer_due_at_s:
-            # After a pause of this process, the extra millisecond lets it read the reports that
-            # arrived in time before it declares their silos late.
-            call_later, delay_s = asyncio.get_running_loop().call_later, due_at_s - now_s
-            batch.timer = call_later(delay_s, call_later, 0.001, self._handle_timeout, batch.id)
+            delay_s = max(due_at_s - now_s, 0) + TIMER_RESOLUTION_S
+            batch.timer = call_after_reading(delay_s, self._handle_timeout, batch.id, due_at_s)
             batch.timer_due_at_s = due_at_s
         batch.wake_short_queries()
         for other in list(self.batches.values()) if has_late_silos else ():

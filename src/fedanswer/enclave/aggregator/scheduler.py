@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.query import AdmittedQuery
@@ -77,12 +78,9 @@ class BatchScheduler:
         return await future
 
     def _schedule_batches(self, tick_s: float) -> None:
-        self._is_scheduled, loop = True, asyncio.get_running_loop()
-        if tick_s:  # Timers run before the loop reads the tick's last requests.
-            delay_s = max(-time.time() % tick_s, 0.001)
-            loop.call_later(delay_s, loop.call_soon, self._send_batches, False)
-        else:
-            loop.call_soon(self._send_batches, True)
+        self._is_scheduled = True
+        delay_s = max(-time.time() % tick_s, 0.001) if tick_s else 0
+        call_after_reading(delay_s, self._send_batches, not tick_s)
 
     def _send_batches(self, is_immediate: bool) -> None:
         self._is_scheduled, now_s = False, time.monotonic()

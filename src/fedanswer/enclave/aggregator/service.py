@@ -106,7 +106,7 @@ class Aggregator:
         self._completer = Completer(
             enclave, self._store, self._key_manager, self._metrics, witnesses
         )
-        self._late_replies = LateReplies(self._completer, aggregator_count)
+        self._late_replies = LateReplies(self._completer)
         self._scheduler = BatchScheduler(
             self._chain, self._root, queue, self._completer.get_delay_s
         )
