@@ -12,6 +12,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
 from fedanswer.common.protocol.query import Part
+from fedanswer.common.protocol.replies import FULL_EXCERPT_MEMBER_COUNT, MAX_SMALL_ROSTER_MEMBERS
 from fedanswer.member.silo.release.batches import decode_batch
 from fedanswer.member.silo.release.gate import POLICY_PROPAGATION_S, Gate
 from tests.consortium import MemoryConsortium
@@ -29,6 +30,13 @@ def open_gate(consortium, limit=10**6):
     gate = Gate(consortium.chain, limit, monotonic_s=0)
     gate.is_recovering = False
     return gate
+
+
+def test_only_the_largest_members_of_a_large_roster_send_full_excerpts():
+    chain = MemoryConsortium(MAX_SMALL_ROSTER_MEMBERS + 1).chain
+    gates = [Gate(chain, 10**6, 0, name) for name in chain.current.member_names]
+    for batch in (BATCH, replace(BATCH, policy_version=0), replace(BATCH, policy_version=9)):
+        assert sum(gate.has_full_excerpts(batch) for gate in gates) == FULL_EXCERPT_MEMBER_COUNT
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Disposition, Field, Role
 from fedanswer.common.protocol.grades import PassageKind, RecordFlag, encode_party_attributes
 from fedanswer.member.importers.parties import select_party_labels
 from fedanswer.member.index.kernels.layout import INDEX_MASK
@@ -15,7 +15,19 @@ from fedanswer.member.index.segment import Segment
 
 _NON_PARTY_KINDS = frozenset(["amount", "phrase", "birth_date", "routing_number"])
 _PREFIX_BYTES = 4  # Of a title's party line, which masks may change after that.
-_decode_document = msgspec.msgpack.Decoder(Document).decode
+
+
+class _Party(msgspec.Struct, gc=False):
+    """The fields of a `Document` that describe its party. Its text is skipped."""
+
+    title: str | None = None
+    fields: tuple[Field, ...] = ()
+    role: Role | None = None
+    disposition: Disposition | None = None
+    party_location: str | None = None
+
+
+_decode_party = msgspec.msgpack.Decoder(_Party).decode
 
 
 def mark_edited_records(search: Search) -> None:
@@ -29,12 +41,12 @@ def mark_edited_records(search: Search) -> None:
 def mark_party_attributes(search: Search) -> None:
     """Add the role and the disposition of each quotable record whose own party is a subject."""
     hits = search.get_field("excerpt_ranges")
-    for query, slot in np.argwhere(hits[:, :, 1]).tolist():
+    for query, slot in zip(*(each.tolist() for each in hits[:, :, 1].nonzero()), strict=True):
         if search.get_field("kinds")[query, slot] != PassageKind.EXCERPT.value:
             continue
         segment, index = _locate_document(search, query, slot)
         (record,) = segment.read_records([index])
-        document = _decode_document(get_encoded_document(record))
+        document = _decode_party(get_encoded_document(record))
         if (document.role or document.disposition) and _has_party_subject(search, query, slot):
             ranges = hits[query, slot].reshape(-1, 2).tolist()
             lines = _list_party_lines(document, record)
@@ -59,7 +71,7 @@ def _has_party_subject(search: Search, query: int, slot: int) -> bool:
     )
 
 
-def _list_party_lines(document: Document, record: memoryview) -> Iterator[range]:
+def _list_party_lines(document: _Party, record: memoryview) -> Iterator[range]:
     """Yield the bytes of `record` that have the masked form of the party's columns.
 
     The masked text has the title, the text and then one line for each field that is not withheld.
