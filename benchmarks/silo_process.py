@@ -32,6 +32,7 @@ from fedanswer.common.config import parse_address
 from fedanswer.common.network.links import Link, Network
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import (
+    MAX_BATCH_QUERIES,
     OWN_ROOT_KEY,
     REPLY_HEADER,
     FanoutKind,
@@ -101,11 +102,14 @@ class Probe:
                 await asyncio.sleep(0.01)
 
 
-def create_messages(batches: list[Batch], policy_version: int) -> Iterator[SearchBatch]:
+def create_messages(
+    batches: list[Batch], policy_version: int, section_size: int
+) -> Iterator[SearchBatch]:
     random = Random()
     for batch_id, batch in enumerate(batches):
         ranks = [sample_zipf(random, INVESTIGATOR_COUNT) for _ in batch.queries]
         askers = [f"bank-{rank % MEMBER_COUNT:03}/investigator-{rank}" for rank in ranks]
+        sizes = [min(section_size, count) for count in range(len(ranks), 0, -section_size)]
         yield SearchBatch(
             batch_id=batch_id,
             policy_version=policy_version,
@@ -117,7 +121,7 @@ def create_messages(batches: list[Batch], policy_version: int) -> Iterator[Searc
             purposes=["fraud investigation"] * len(ranks),
             call_ids=secrets.token_bytes(CALL_ID_BYTES * len(ranks)),
             page_keys=b"".join(map(create_page_key, askers, batch.plans.plans)),
-            sections=[Section(OWN_ROOT_KEY, create_batch_key(time.time()), len(ranks))],
+            sections=[Section(OWN_ROOT_KEY, create_batch_key(time.time()), n) for n in sizes],
             padding=bytes(PADDING_BYTES_PER_QUERY * len(ranks)),
         )
 
@@ -156,7 +160,11 @@ async def print_figures(
     pids = [node.pids[0] for node in cluster.get_status().nodes if node.role == "silo"]
     batches, interval_s = generate_batches(consortium, options), options.batch_size / options.rate
     network, probe = Network(create_identity(cluster)), Probe(options.concurrency)
-    messages = list(create_messages(batches, network.identity.chain.version))
+    messages = list(create_messages(batches, network.identity.chain.version, options.section_size))
+    if options.repeat:
+        for index in range(1, len(batches), 2):
+            batches[index] = batches[index - 1]
+            messages[index] = replace(messages[index - 1], batch_id=index)
     address = parse_address(cluster.topology.aggregator_addresses[0][0])
     server = await asyncio.get_running_loop().create_server(lambda: Link(network, probe), *address)
     while len(probe.links) < len(pids):
@@ -200,6 +208,8 @@ def main() -> None:
     add("--concurrency", type=int, default=0, help="send closed-loop, this many batches at a time")
     add("--cores-per-silo", type=int, default=0, help="pin each silo to its own CPUs")
     add("--batch-size", type=int, default=10, help="queries")
+    add("--section-size", type=int, default=MAX_BATCH_QUERIES, help="queries of one root")
+    add("--repeat", action="store_true", help="send each batch twice, as after a leaf's failure")
     add("--duration-s", type=float, default=20, help="of the measurement")
     add("--warmup-s", type=float, default=5, help="before the measurement")
     add("--narrative-percent", type=float, default=5, help="of the questions")
