@@ -49,7 +49,7 @@ def main() -> None:
     with ExitStack() as stack:
         cluster = stack.enter_context(open_cluster(options))
         consortium = prepare_cluster(cluster, options, create_consortium)
-        if not consortium.wide_holder_share:
+        if not consortium.is_national:
             sys.exit(f"{cluster.directory} holds the corpora of benchmarks.main_job.run")
         if options.prepare_only:
             return

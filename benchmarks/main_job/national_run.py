@@ -134,6 +134,7 @@ def print_figures(history: Sequence[Event], consortium: Consortium, duration_s: 
         "checked_cases": {name: verdict.case_count for name, verdict in verdicts.items()},
         "violation_count": len(violations),
         "wrong_answers": report.wrong_answers,
+        "least_right_full_matches": min(report.full_match_precision_by_kind.values(), default=1),
         "refusals": report.refusals,
         "write_errors": dict(Counter(report.import_errors) + Counter(report.retraction_errors)),
         "retraction_p99_ms": report.retraction_p99_ms,

@@ -109,8 +109,7 @@ def create_cluster(cluster: Cluster, consortium: Consortium, options: argparse.N
     if "--population" in usage:
         arguments += ["--population", options.population or document_count]
     if "--document-count" in usage:
-        is_national = bool(consortium.wide_holder_share)
-        sizes = compute_nominal_sizes(consortium.silo_count) if is_national else None
+        sizes = compute_nominal_sizes(consortium.silo_count) if consortium.is_national else None
         pairs = zip(consortium.silo_names, sizes or consortium.document_counts, strict=True)
         arguments += [f"--document-count={name}={size}" for name, size in pairs]
     with tempfile.TemporaryDirectory() as corpus_directory:

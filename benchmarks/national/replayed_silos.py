@@ -1,6 +1,6 @@
 """Silos that have real links and a real fence, but answer from a `benchmarks.reply_recording`.
 
-They do not search, charge or log, and after their boot they only renew their leases at the stores.
+They do not search, charge, log or send envelopes. After their boot, the stores only renew leases.
 """
 
 import asyncio
@@ -97,7 +97,7 @@ class _ReplayingLinks(AggregatorLinks):
         stretch_factor: float,
     ) -> None:
         roots = Roots(lambda interval_s: stretch_factor * interval_s)
-        super().__init__(identity, None, roots, RangeKeeper(trust), lambda: None)
+        super().__init__(identity, None, roots, RangeKeeper(trust), lambda: None, lambda *_: None)
         self._create_selector = replies.create_selector
         self._parts = replies.split_reply(identity.member)
 

@@ -105,6 +105,11 @@ class Consortium:
         return indexes
 
     @property
+    def is_national(self) -> bool:
+        """Whether `national.create_national_consortium` made it."""
+        return bool(self.wide_holder_share)
+
+    @property
     def wide_account(self) -> str:
         """The account number that `wide_holders` hold."""
         return f"83{self.seed % 10**5:05d}00000"

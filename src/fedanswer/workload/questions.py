@@ -65,6 +65,7 @@ PARTY_MIX: Mapping[QuestionKind, float] = {
     "topic": 15,
     "case_narrative": 5,
 }
+NAME_LABELS = ("customer", "company")
 HOT_SHARE = 0.25
 INVESTIGATOR_COUNT = 3000
 HOT_QUESTIONS_PER_KIND = 100  # Beside new questions.
@@ -154,9 +155,11 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
     match kind:
         case "identifier" | "absent_identifier":
             label, spellings = create_identifier(consortium.seed, ring_index, is_planted=is_planted)
-            text = random.choice(_IDENTIFIER_QUESTIONS).format(
-                *sample_domain_words(random, 2), label=label, value=random.choice(spellings)
-            )
+            template, words = random.choice(_IDENTIFIER_QUESTIONS), sample_domain_words(random, 2)
+            text = template.format(*words, label=label, value=(value := random.choice(spellings)))
+            # Among thousands of rings, a name can be one typing error from another ring's.
+            if consortium.is_national and label in NAME_LABELS:
+                return Question(kind, text, members, subjects=(value.removesuffix("LLC"),))
             return Question(kind, text, members, is_exact=True)
         case "identifier_list":
             indexes = consortium.ring_indexes_by_label["account"]
