@@ -80,11 +80,15 @@ def wait_for_enclaves(topology: Topology, timeout_s: float = START_TIMEOUT_S) ->
 
 
 def print_stages(topology: Topology) -> None:
-    """Print the running aggregators' batches since their boot, by stage and duration."""
+    """Print the sums of the running aggregators' metrics, and their batches by stage and duration."""
     counts: dict[str, Counter[int]] = {}
+    metrics = Counter[str]()
     for address in chain.from_iterable(topology.aggregator_addresses):
-        for stage, buckets in asyncio.run(fetch_enclave_status(address)).stage_counts.items():
+        status = asyncio.run(fetch_enclave_status(address))
+        metrics.update(status.metrics)
+        for stage, buckets in status.stage_counts.items():
             counts.setdefault(stage, Counter()).update(dict(enumerate(buckets)))
+    print(*(f"{name}={value:g}" for name, value in (+metrics).items()))
     print("up_to_ms", *(f"{1000 * bound_s:g}" for bound_s in STAGE_BUCKETS_S), "inf")
     for stage, stage_counts in counts.items():
         print(stage, *stage_counts.values())
