@@ -21,6 +21,7 @@ from fedanswer.workload.history import (
     Outage,
     Retraction,
     open_recorder,
+    select_answers,
     select_events,
 )
 from fedanswer.workload.load import Load, run_load
@@ -42,6 +43,7 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     add("--process-count", type=int, default=6, help="that send this machine's questions")
     add("--no-bursts", action="store_true", help="omit the 5 s of bursts from 10 s, 30 s, ...")
     add("--no-background-faults", action="store_true", help="no silo is offline or pauses")
+    add("--warm-clients", action="store_true", help="each connects and asks before the start")
     add("--no-writes", action="store_true", help="no silo imports or retracts")
     example = " ".join(ALL_EVENTS)
     add("--events", nargs="+", type=parse_event, default=[], help=f"such as {example}")
@@ -72,6 +74,7 @@ def run_machine(
         process_count=options.process_count,
         stream_seed=options.stream_seed,
         clock_url=clock_url,
+        has_warm_clients=options.warm_clients,
         national=create_traffic(
             consortium,
             options.rate,
@@ -134,7 +137,10 @@ def print_figures(history: Sequence[Event], consortium: Consortium, duration_s: 
         "checked_cases": {name: verdict.case_count for name, verdict in verdicts.items()},
         "violation_count": len(violations),
         "wrong_answers": report.wrong_answers,
-        "least_right_full_matches": min(report.full_match_precision_by_kind.values(), default=1),
+        "answers_with_namesakes": sum(
+            answer.right_full_match_count < answer.full_match_count
+            for _, answer in select_answers(history)
+        ),
         "refusals": report.refusals,
         "write_errors": dict(Counter(report.import_errors) + Counter(report.retraction_errors)),
         "retraction_p99_ms": report.retraction_p99_ms,

@@ -80,7 +80,7 @@ def wait_for_enclaves(topology: Topology, timeout_s: float = START_TIMEOUT_S) ->
 
 
 def print_stages(topology: Topology) -> None:
-    """Print the sums of the running aggregators' metrics, and their batches by stage and duration."""
+    """Print the running aggregators' summed metrics, and their batches by stage and duration."""
     counts: dict[str, Counter[int]] = {}
     metrics = Counter[str]()
     for address in chain.from_iterable(topology.aggregator_addresses):

@@ -41,6 +41,7 @@ MAX_QUERIES_PER_S_PER_PROCESS = 100  # About half of a CPU.
 MAX_RETRACTIONS_PER_S_PER_PROCESS = 35
 STOP_POLL_INTERVAL_S = 0.5
 PARSED_COUNT_PER_KIND = 20  # Enough text that the parser loads its compiled code.
+WARM_UP_CONCURRENCY = 8
 RETRACTION_BACKLOG = 8  # With `has_imports`, the documents that await their retraction.
 
 
@@ -76,6 +77,7 @@ class Load:
     https_proxy: str | None = None  # For `clock_url`.
     process_count: int | None = None  # By default, it follows from `queries_per_s`.
     national: NationalTraffic | None = None
+    has_warm_clients: bool = False  # With `national`: each client asks once before the start.
 
     @property
     def query_process_count(self) -> int:
@@ -220,6 +222,13 @@ class _Worker:
         for kind, serial in itertools.product(create_mix(consortium), range(PARSED_COUNT_PER_KIND)):
             question = create_question(consortium, kind, -1 - serial)
             parse_question(question.text, **operations.select_options(parse_question, question))
+        lookups = traffic.create_question_stream(Random(self.index), is_lookup=True)
+        for start in range(0, len(clients) if load.has_warm_clients else 0, WARM_UP_CONCURRENCY):
+            asks = (
+                client.ask(next(lookups).query or "", investigator="warm-up")
+                for client in clients[start : start + WARM_UP_CONCURRENCY]
+            )
+            await asyncio.gather(*asks, return_exceptions=True)
         return clients, traffic.generate_arrivals(silo_indexes)
 
     def _list_profile_paths(self) -> Sequence[Path]:
