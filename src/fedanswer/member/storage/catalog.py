@@ -71,6 +71,7 @@ class Commit:
     deletions: dict[str, Array] = field(default_factory=dict)
     import_token: bytes | None = None
     arrival_times: dict[str, Array] = field(default_factory=dict)  # By segment name.
+    is_synced: bool = True  # Otherwise a power loss can undo it, until the next commit that is.
 
 
 def _connect(name: Path | str) -> sqlite3.Connection:
@@ -193,7 +194,7 @@ class Catalog:
             self._file.executescript("DROP TABLE retractions; VACUUM;")
 
     def write_commit(self, commit: Commit) -> None:
-        """Apply all of `commit` durably, or none of it."""
+        """Apply all of `commit`, or none of it."""
         deletions = [
             (name, documents.astype("<i4").tobytes(), float(commit.deleted_at))
             for name, documents in commit.deletions.items()
@@ -206,6 +207,7 @@ class Catalog:
         names = [*commit.removed_segments, *commit.arrival_times]
         names += (name + INHERITED_SUFFIX for name in commit.removed_segments)
         deleted_rows += chain(*map(self._read_arrivals, names))
+        self._file.execute(f"PRAGMA synchronous = {'FULL' if commit.is_synced else 'NORMAL'}")
         for connection in (self._file, self._memory):
             with connection:
                 connection.executemany("DELETE FROM arrivals WHERE segment = ?", zip(names))
@@ -216,6 +218,7 @@ class Catalog:
 
     def rewrite_file(self) -> None:
         """Atomically replace every page of the file, which repairs any damage since opening."""
+        self._file.execute("PRAGMA synchronous = FULL")
         self._memory.backup(self._file)
         self._file.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
 

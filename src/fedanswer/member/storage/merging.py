@@ -33,6 +33,8 @@ _MAX_MERGE_COUNT = 3
 _RELEASE_DELAY_S = 0.5
 # Sizes are fractions of the largest allowed segment. Merging this much takes about 20 ms.
 _SMALL_SIZE = 1 / 512
+# Such a segment loses its deleted documents in the next merge, and not in one for each of them.
+_MAX_TINY_DOCUMENTS = 16
 
 
 def choose_merge(sizes: Sequence[float], is_idle: bool) -> list[int]:
@@ -78,6 +80,7 @@ def measure_sizes(views: Sequence[SegmentView], collection: Sequence[SegmentView
 
 def _needs_compaction(view: SegmentView) -> bool:
     is_sparse = view.document_count < (1 - MAX_DELETED_FRACTION) * view.segment.document_count
+    is_sparse &= view.segment.document_count > _MAX_TINY_DOCUMENTS
     return is_sparse or time.time() - view.deleted_at >= MAX_DELETION_AGE_S
 
 

@@ -542,10 +542,11 @@ class DocumentStore:
         self._delete_documents(view_indexes << 32 | (retracted - offsets[view_indexes]))
 
     def _delete_documents(self, locations: Array) -> None:
-        """Publish even if the catalog fails, because each start deletes retracted documents."""
+        """The catalog may fail or lose this: each start applies the ledger's retractions."""
         try:
             if deletions := _group_locations(self.snapshot, locations[locations != ABSENT]):
-                self.snapshot = self._create_snapshot(commit := Commit(deletions=deletions), [])
+                commit = Commit(deletions=deletions, is_synced=False)
+                self.snapshot = self._create_snapshot(commit, [])
                 self.changed.set()
                 self._catalog.write_commit(commit)
         finally:

@@ -48,6 +48,7 @@ DocumentLike = Document | Mapping[str, Any]
 
 DEFAULT_TIMEOUT_S = 60.0
 PROGRAM_LABEL = "import_documents"
+MAX_UNFED_DOCUMENTS = 100  # So few need no thread that sends them as a stream.
 MAX_CONCURRENT_CALLS = 32
 ORIGIN_LENGTH = 16
 REMEMBERED_SETTINGS = SourceSettings()
@@ -395,6 +396,9 @@ class AsyncSiloAdmin:
         self, documents: Iterable[DocumentLike] | AsyncIterable[DocumentLike], **options: Any
     ) -> ImportCounts:
         """`documents` is consumed on the event loop's thread."""
+        if isinstance(documents, list | tuple) and len(documents) <= MAX_UNFED_DOCUMENTS:
+            copies = [dict(each) if isinstance(each, Mapping) else each for each in documents]
+            return await self._run_call(partial(self._admin.import_documents, copies, **options))
         feed = Feed(documents)
         try:
             return await self._run_call(partial(self._admin.import_documents, feed, **options))

@@ -86,6 +86,7 @@ class _RequestHandler:
         self._long_requests = long_requests
         self._import_order = import_order
         self._append: Future[None] | None = None
+        self._has_results = False
         self._rejected_count: int | None = None  # Until an import's client has sent all its rows.
 
     def handle_request(self) -> None:
@@ -267,7 +268,11 @@ class _RequestHandler:
         if not command.is_dry_run:
             if self._append:  # This bounds the pending entries while the stores are unreachable.
                 self._append.result()
-            self._append = asyncio.run_coroutine_threadsafe(self._silo.record_imports(), self._loop)
+            # An import's only batch shares the append at its end.
+            if self._has_results or self._rejected_count is None:
+                record_imports = self._silo.record_imports()
+                self._append = asyncio.run_coroutine_threadsafe(record_imports, self._loop)
+            self._has_results = True
             store, source = self._silo.collection.store, command.source or DEFAULT_SOURCE
             items = list_unblocked_content(store, blocked)
             if items := items + list_moved_files(store, blocked, source):
