@@ -8,7 +8,7 @@ from playwright.sync_api import sync_playwright
 
 from tests.gateway.console import BROWSER_PROGRAMS, click_button, sign_in
 from tests.gateway.provider import configure_provider, run_provider
-from tests.gateway.support import CORPUS, run_gateway
+from tests.gateway.support import CORPUS, run_member_gateway
 from tests.support import wait_until
 
 
@@ -34,7 +34,7 @@ def issuer(provider):
 @pytest.fixture(scope="module")
 def gateway(tmp_path_factory, cluster, issuer):
     directory = tmp_path_factory.mktemp("gateway")
-    with run_gateway(directory, cluster.get_profile_path("bank-a"), issuer) as running_gateway:
+    with run_member_gateway(directory, cluster, "bank-a", issuer) as running_gateway:
         yield running_gateway
 
 

@@ -137,3 +137,11 @@ def run_gateway(directory, profile, issuer, oidc_fields=None, **fields):
         with open_process(command, stdout=log_file, stderr=log_file) as process:
             wait_until(is_ready)
             yield Gateway(config.origin, directory, process)
+
+
+def run_member_gateway(directory, cluster, silo, issuer, **fields):
+    """If the cluster has desks, people with the group `desk` get the inbox."""
+    if silo in cluster.topology.desk_addresses:
+        fields["desk_profile"] = cluster.layout.get_desk_profile_file(silo)
+        fields["oidc_fields"] = {"desk_claims": {"groups": "desk"}}
+    return run_gateway(directory, cluster.get_profile_path(silo), issuer, **fields)

@@ -53,7 +53,7 @@ def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, is
     description = client.get("/openapi.json").json()
     validate_openapi(description)
     client.get(PERSON, headers=create_bearer_header(issuer, "schema-reader"))
-    headers = create_bearer_header(issuer, "schema")
+    headers = create_bearer_header(issuer, "schema", groups=["fraud", "desk"])
     answer_id = client.post(
         ANSWERS, json=QUESTION | {"wait_for_all": True}, headers=headers
     ).json()["id"]
@@ -70,6 +70,11 @@ def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, is
         "mark_updates_read": {"sequence": 1},
         "start_screening": upload,
         "preview_list": upload,
+        "preview_text": {"text": "Hello"},
+        "send_request": {"answer_id": answer_id, "citations": [1], "text": "Hello"},
+        "send_reply": {"text": "Hello again"},
+        "assign_owner": {"owner": "schema"},
+        "open_records": {"references": ["ab"]},
     }
     operations = [
         (method, template, operation)
@@ -91,6 +96,8 @@ def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, is
         validate_instance(
             value, content[media_type]["schema"] | {"components": description["components"]}
         )
+        if name == "send_request":
+            parameters["thread_id"] = value["id"]
         if name == "start_screening":
             parameters["screening_id"] = value["id"]
             wait_until(

@@ -33,7 +33,7 @@ from fedanswer.common.protocol.policy_types import MAX_TIMESTAMP_S
 from fedanswer.common.protocol.proposals import Proposal
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.profile import DeskEndpoint, issue_profile
-from fedanswer.member.gateway.config import write_local_config
+from fedanswer.member.gateway.config import GatewayConfig, write_local_config
 from fedanswer.member.governance.changes import (
     DEFAULT_MINIMUM_DAILY_LIMIT,
     PolicyChanges,
@@ -369,3 +369,7 @@ def _configure_node(
                 _set_config_field(config_file, name, value)
     else:
         write_config(config_file, _create_node_config(layout, topology, node))
+    if node.role == "gateway" and not (old_node and previous and previous.desk_addresses):
+        path = _get_relative_layout(layout, node).get_desk_profile_file(topology.silo_names[0])
+        if not read_config(config_file, GatewayConfig).oidc and topology.desk_addresses:
+            _set_config_field(config_file, "desk_profile", str(path))

@@ -79,7 +79,10 @@ class Desk:
             kind=kind,
             references=tuple(each.reference for each in cited),
             answer_id=answer.id,
-            case_reference=case_reference or answer.audit.case_reference or None,
+            case_reference=(
+                answer.audit.case_reference if case_reference is None else case_reference
+            )
+            or None,
         )
         return self.run_command(command, Thread)
 

@@ -84,6 +84,7 @@ class ListThreads(_Command, frozen=True, kw_only=True):
     direction: Direction | None = None
     state: Literal["open", "closed"] | None = None
     case_reference: Label | None = None
+    answer_id: Label | None = None
     after: int | None = None
     before: int | None = None
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_LISTED_THREADS)] = MAX_LISTED_THREADS

@@ -14,7 +14,10 @@ from fedanswer.common.protocol.connection_pool import ConnectionPool
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.answers.coverage import compute_coverage
 from fedanswer.member.client.asynchronous import AsyncClient
+from fedanswer.member.client.profile import Profile
 from fedanswer.member.client.receipt import Receipt
+from fedanswer.member.follow_up.threads import OpenedRecord, Thread
+from fedanswer.member.gateway import requests
 from fedanswer.member.gateway.cases import CaseOverview, create_overview
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.details import AnswerDetails, compute_details
@@ -51,7 +54,13 @@ class Api:
     """The docstrings of the operations' handlers are their OpenAPI summaries."""
 
     def __init__(
-        self, client: AsyncClient, database: Database, people: People, sign_in: SignIn
+        self,
+        client: AsyncClient,
+        database: Database,
+        people: People,
+        sign_in: SignIn,
+        profile: Profile,
+        desk_profile: Profile | None,
     ) -> None:
         self._client = client
         self._receipt_chain = PolicyChain(client.credential.service_id)
@@ -63,6 +72,10 @@ class Api:
         self.screenings = screenings = Screenings(database, history, client)
         questions = Questions(database, history, client)
         shares = Shares(database, history, people)
+        desk, thread = (
+            requests.Requests(history, profile, desk_profile),
+            "/api/v1/requests/{thread_id}",
+        )
         answer, watch = "/api/v1/answers/{answer_id}", "/api/v1/watches/{answer_id}"
         screening = "/api/v1/screenings/{screening_id}"
         self.operations = [
@@ -135,6 +148,24 @@ class Api:
                 response_media_type="text/csv",
             ),
             Operation("DELETE", screening, screenings.delete_screening, None),
+            Operation("GET", "/api/v1/desk", desk.get_desk_access, requests.DeskAccess),
+            Operation(
+                "POST", "/api/v1/request-preview", desk.preview_text, requests.Text, requests.Text
+            ),
+            Operation("POST", "/api/v1/requests", desk.send_request, Thread, requests.NewRequest),
+            Operation(
+                "GET", "/api/v1/requests", desk.list_threads, list[Thread], requests.ThreadQuery
+            ),
+            Operation("GET", thread, desk.get_thread, Thread),
+            Operation("POST", f"{thread}/replies", desk.send_reply, Thread, requests.NewReply),
+            Operation("POST", f"{thread}/owner", desk.assign_owner, Thread, requests.Assignment),
+            Operation(
+                "POST",
+                "/api/v1/records",
+                desk.open_records,
+                list[OpenedRecord],
+                requests.RecordQuery,
+            ),
         ]
 
     def get_routes(self, pool: ConnectionPool) -> list[web.RouteDef]:

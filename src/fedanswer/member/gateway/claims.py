@@ -56,10 +56,14 @@ def has_group_overage(claims: Claims) -> bool:
     return bool(is_omitted) and "groups" not in claims
 
 
+def has_claim(claims: Claims, path: str, required_value: str) -> bool:
+    values = get_claim(claims, path)
+    return required_value in (values if isinstance(values, list) else [values])
+
+
 def check_required_claims(claims: Claims, required_claims: Mapping[str, str]) -> None:
     for path, required_value in required_claims.items():
-        values = get_claim(claims, path)
-        if required_value not in (values if isinstance(values, list) else [values]):
+        if not has_claim(claims, path, required_value):
             message = f"The claim {path!r} does not include {required_value!r}."
             if path == "groups" and has_group_overage(claims):
                 message = (

@@ -38,9 +38,18 @@ class OidcConfig(
     scope: str = "openid profile"
     api_audience: str | None = None
     api_issuer: str | None = None
+    desk_claims: dict[str, str] | None = None  # Of the people who work at the desk.
 
     def __post_init__(self) -> None:
         check_transport("issuer", self.issuer)
+
+
+class WebhookConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    url: str
+    secret_file: Path
+
+    def __post_init__(self) -> None:
+        check_transport("webhook.url", self.url)
 
 
 class GatewayConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -50,18 +59,22 @@ class GatewayConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     listen_address: str = "127.0.0.1:8080"
     public_url: str | None = None
     profile: Path
+    desk_profile: Path | None = None
     data_directory: Path
     tls_certificate_file: Path | None = None
     tls_key_file: Path | None = None
     session_lifetime_s: Annotated[int, msgspec.Meta(ge=1)] = 8 * 3600
     local_token_file: Path | None = None
     oidc: OidcConfig | None = None
+    webhook: WebhookConfig | None = None
 
     def __post_init__(self) -> None:
         if (self.oidc is None) == (self.local_token_file is None):
             raise ValueError("exactly one of [oidc] and local_token_file must be set")
         if (self.tls_certificate_file is None) != (self.tls_key_file is None):
             raise ValueError("tls_certificate_file and tls_key_file must be set together")
+        if self.oidc and (self.oidc.desk_claims is None) != (self.desk_profile is None):
+            raise ValueError("desk_profile and oidc.desk_claims must be set together")
         is_local = is_loopback(parse_address(self.listen_address)[0])
         url = urlsplit(self.origin)
         if self.local_token_file and not (is_local and is_loopback(url.hostname)):

@@ -102,6 +102,9 @@ _MIGRATIONS = (
     -- The newest unfiltered answer that the watch has added to its case.
     ALTER TABLE watches ADD COLUMN totals_answer_id TEXT;
     """,
+    """
+    CREATE TABLE webhook_cursors (source TEXT PRIMARY KEY, sequence INTEGER);
+    """,
 )
 
 

@@ -23,6 +23,7 @@ from fedanswer.member.gateway.claims import (
     get_access_token_person_id,
     get_claim,
     get_directory_id,
+    has_claim,
     has_group_overage,
     is_access_token,
 )
@@ -141,22 +142,22 @@ class RelyingParty:
             claims = await self._verify_token(
                 token, [config.issuer], config.client_id, attempt.nonce
             )
-            if "groups" in config.required_claims and has_group_overage(claims):
+            paths = config.person_id_claim, *config.required_claims, *(config.desk_claims or ())
+            if "groups" in paths and has_group_overage(claims):
                 claims["groups"] = await self._fetch_required_groups(token["access_token"])
-            paths = config.person_id_claim, *config.required_claims
             if missing_paths := [path for path in paths if get_claim(claims, path) is None]:
                 user_info = await self._fetch_user_info(token["access_token"], claims["sub"])
                 claims |= {path: get_claim(user_info, path) for path in missing_paths}
                 claims.setdefault("name", user_info.get("name"))
         check_required_claims(claims, config.required_claims)
-        person = create_person(get_claim(claims, config.person_id_claim), claims.get("name"))
+        person = self._create_person(get_claim(claims, config.person_id_claim), claims)
         if directory_id := get_directory_id(claims):
             with _translate_errors():
                 await self._link_api_id(directory_id, token.get("access_token", ""))
             investigator = await self._people.resolve_sign_in_id(
                 directory_id, person.investigator, is_pairwise=config.person_id_claim == "sub"
             )
-            person = create_person(investigator, claims.get("name"))
+            person = self._create_person(investigator, claims)
         return person
 
     async def verify_access_token(self, access_token: str) -> Person:
@@ -171,7 +172,12 @@ class RelyingParty:
         if directory_id := get_directory_id(claims):
             own_id = create_person(person_id).investigator
             person_id = await self._people.resolve_token_id(directory_id, own_id)
-        return create_person(person_id, claims.get("name"))
+        return self._create_person(person_id, claims)
+
+    def _create_person(self, person_id: object, claims: dict[str, Any]) -> Person:
+        required = self._config.desk_claims
+        is_at_desk = required is not None and all(has_claim(claims, *x) for x in required.items())
+        return create_person(person_id, claims.get("name"), is_at_desk)
 
     async def _verify_api_token(self, access_token: str, audience: str) -> dict[str, Any]:
         issuers = [self._config.issuer, self._config.api_issuer or self._config.issuer]
@@ -208,12 +214,14 @@ class RelyingParty:
             await self._client.fetch_jwk_set(force=True)
 
     async def _fetch_required_groups(self, access_token: str) -> object:
-        """Ask Microsoft Graph, which also serves Entra ID's userinfo, for the required group."""
+        """Ask Microsoft Graph, which also serves Entra ID's userinfo, for the required groups."""
         metadata = await self._client.load_server_metadata()
+        required = self._config.required_claims, self._config.desk_claims or {}
+        group_ids = [claims["groups"] for claims in required if "groups" in claims]
         async with httpx2.AsyncClient(timeout=PROVIDER_TIMEOUT_S) as http_client:
             response = await http_client.post(
                 urljoin(metadata.get("userinfo_endpoint", ""), "/v1.0/me/checkMemberGroups"),
-                json={"groupIds": [self._config.required_claims["groups"]]},
+                json={"groupIds": group_ids},
                 headers={"Authorization": f"Bearer {access_token}"},
             )
         return response.raise_for_status().json().get("value")

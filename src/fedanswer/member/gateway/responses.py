@@ -31,7 +31,7 @@ _CODES_BY_STATUS = {
     401: "unauthenticated",
     403: "forbidden credential_expired credential_revoked invalid_credential member_inactive",
     404: "not_found",
-    409: "conflict session_changed",
+    409: "confirmation_required conflict session_changed",
     413: "question_too_long",
     429: "lookup_limit_exceeded release_limit_exceeded too_many_requests",
     503: "overloaded quorum_not_met unavailable",

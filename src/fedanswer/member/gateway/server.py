@@ -18,6 +18,8 @@ from fedanswer.common.errors import UsageError
 from fedanswer.common.http_connection import PooledConnection
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.connection_pool import ConnectionPool, get_descriptor_limit
+from fedanswer.common.protocol.credentials import Credential
+from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.tasks import start_supervised_task
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.profile import Profile
@@ -33,6 +35,7 @@ from fedanswer.member.gateway.responses import (
     create_json_response,
 )
 from fedanswer.member.gateway.sign_in import SignIn, create_sign_in
+from fedanswer.member.gateway.webhook import Webhook
 
 # An access token that lists many groups exceeds aiohttp's default of 8 KiB.
 MAX_HEADER_BYTES = 2**15
@@ -59,27 +62,49 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
         if client.credential.investigator is not None or client.credential.role != "investigator":
             message = f"profile={config.profile} is not from `silo issue --any-investigator`"
             raise UsageError("invalid_config", message)
-        private_seed = read_config(config.profile, Profile).private_seed
-        with closing(Database(config.data_directory, private_seed)) as database:
+        profile, desk_profile = (
+            read_config(config.profile, Profile),
+            _read_desk_profile(config, client.member),
+        )
+        with closing(Database(config.data_directory, profile.private_seed)) as database:
             people = People(database)
             sign_in = create_sign_in(config, people)
-            api = Api(client, database, people, sign_in)
+            api = Api(client, database, people, sign_in, profile, desk_profile)
+            loops = [api.watches.run_schedule]
+            if config.webhook:
+                loops.append(
+                    Webhook(config.webhook, config.origin, database, desk_profile).announce_forever
+                )
             pool = ConnectionPool(
                 min(MAX_CONNECTIONS, get_descriptor_limit() - RESERVED_DESCRIPTORS)
             )
             application = _create_application(api, sign_in, client.member, pool)
             runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
             await runner.setup()
-            schedule = start_supervised_task(api.watches.run_schedule)
+            tasks = list(map(start_supervised_task, loops))
             try:
                 with closing(await _start_listener(config, runner, pool)):
                     log_event("gateway_started", url=config.origin, sign_in=sign_in.method)
                     await stop.wait()
             finally:
-                schedule.cancel()
+                for task in tasks:
+                    task.cancel()
                 await runner.cleanup()
                 await api.screenings.close()
     log_event("gateway_stopped")
+
+
+def _read_desk_profile(config: GatewayConfig, member: str) -> Profile | None:
+    if not config.desk_profile:
+        return None
+    profile = read_config(config.desk_profile, Profile)
+    credential = decode_message(profile.credential.body, Credential)
+    if (credential.member, credential.role, credential.investigator) != (member, "desk", None):
+        message = (
+            f"{config.desk_profile} is not from `silo issue --desk --any-investigator` of {member=}"
+        )
+        raise UsageError("invalid_config", message)
+    return profile
 
 
 async def _start_listener(

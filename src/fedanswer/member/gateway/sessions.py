@@ -18,10 +18,16 @@ class Person(msgspec.Struct, frozen=True):
     display_name: str
 
 
-def create_person(investigator: object, display_name: object = None) -> Person:
+class DeskPerson(Person, frozen=True):
+    """A person who also works at the member's desk."""
+
+
+def create_person(
+    investigator: object, display_name: object = None, is_at_desk: bool = False
+) -> Person:
     fields = {"investigator": investigator, "display_name": display_name or investigator}
     try:
-        return msgspec.convert(fields, Person)
+        return msgspec.convert(fields, DeskPerson if is_at_desk else Person)
     except msgspec.ValidationError:
         message = "The person ID is missing or is not 1 to 128 printable characters."
         raise FedanswerError("unauthenticated", message) from None

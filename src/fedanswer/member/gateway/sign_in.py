@@ -57,7 +57,9 @@ class LocalSignIn:
     async def authenticate_request(self, request: web.Request) -> Person:
         if not _is_equal(_get_bearer_token(request), self._token):
             raise FedanswerError("unauthenticated", "The sign-in token is missing or incorrect.")
-        return create_person(unquote(request.headers.get("X-Investigator", "")).strip())
+        return create_person(
+            unquote(request.headers.get("X-Investigator", "")).strip(), is_at_desk=True
+        )
 
 
 class OidcSignIn:

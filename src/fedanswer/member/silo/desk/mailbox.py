@@ -93,6 +93,7 @@ class Mailbox:
             return (
                 (query.after or 0) < thread.sequence < (query.before or thread.sequence + 1)
                 and query.direction in (None, thread.direction)
+                and query.answer_id in (None, thread.answer_id)
                 and query.state in (None, thread.state)
                 and (query.case_reference or case).casefold() == case
                 and is_visible(thread)

@@ -1,0 +1,132 @@
+"""Requests between two members' gateways, and the webhook that announces them."""
+
+import base64
+import hmac
+import json
+import threading
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import httpx2
+import pytest
+
+from fedanswer.member.gateway.config import WebhookConfig
+from tests.gateway.provider import create_bearer_header
+from tests.gateway.support import ACCOUNT, get_error, import_text, run_member_gateway
+from tests.support import wait_until
+
+KEY = b"k" * 32
+
+
+class Receiver(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.posts.append((self.headers, body, self.server.status))
+        self.send_response(self.server.posts[-1][2])
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def receiver():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as server:
+        server.posts, server.status = [], 204
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def list_events(receiver, event_type):
+    events = []
+    for headers, body, status in receiver.posts:
+        signed = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode() + body
+        expected_signature = base64.b64encode(hmac.digest(KEY, signed, "sha256")).decode()
+        assert headers["webhook-signature"] == f"v1,{expected_signature}"
+        assert ACCOUNT.encode() not in body
+        if status == 204 and (event := json.loads(body))["type"] == event_type:
+            events.append(event["data"])
+    return events
+
+
+@pytest.fixture
+def start_gateway(tmp_path, cluster, issuer, receiver):
+    @contextmanager
+    def start_gateway(silo):
+        (directory := tmp_path / silo).mkdir(exist_ok=True)
+        (secret_file := directory / "webhook-secret").write_bytes(b"whsec_" + base64.b64encode(KEY))
+        webhook = WebhookConfig(f"http://127.0.0.1:{receiver.server_port}/hook", secret_file)
+        with run_member_gateway(directory, cluster, silo, issuer, webhook=webhook) as gateway:
+
+            def send_request(person, path, body=None):
+                groups = ["fraud", "desk"] if person == "dana" else ["fraud"]
+                headers = create_bearer_header(issuer, person, groups=groups)
+                method, url = "GET" if body is None else "POST", f"{gateway.url}/api/v1/{path}"
+                return httpx2.request(method, url, json=body, headers=headers, timeout=60)
+
+            yield send_request, gateway.process
+
+    return start_gateway
+
+
+def ask_question(send, **fields):
+    body = {"question": f"account {ACCOUNT}", "wait_for_all": True} | fields
+    return send("alice", "answers", body).raise_for_status().json()
+
+
+def test_hold_is_announced_and_answered_although_both_gateways_are_killed(start_gateway, receiver):
+    with start_gateway("bank-b") as (_, process):
+        process.kill()
+    with start_gateway("bank-a") as (send, process):
+        answer = ask_question(send, case_reference="FR-7")
+        [citation] = [each for each in answer["citations"] if each["silo"] == "bank-b"]
+        body = {"answer_id": answer["id"], "citations": [citation["number"]], "kind": "hold"}
+        body |= {"text": f"Please hold account {ACCOUNT}. The PIN is 4421.", "request_id": "r"}
+        assert get_error(send("bob", "requests", body)) == (404, "not_found")
+        assert get_error(send("alice", "requests", body)) == (409, "confirmation_required")
+        assert get_error(send("alice", "requests", body | {"citations": [99]}))[0] == 400
+        body["accepts_masking"] = True
+        thread_id = send("alice", "requests", body).json()["id"]
+        process.kill()
+
+    receiver.status = 500
+    with start_gateway("bank-b") as (send, _):
+        wait_until(lambda: receiver.posts)
+        receiver.status = 204
+        [event] = wait_until(lambda: list_events(receiver, "request.received"))
+        assert (event["thread_id"], event["member"], event["kind"]) == (thread_id, "bank-a", "hold")
+        assert len({headers["webhook-id"] for headers, _, _ in receiver.posts}) == 1
+        assert send("bob", "desk").json() == {"can_send": True, "has_inbox": False}
+        assert send("bob", "requests").json() == []
+        [thread] = send("dana", "requests?direction=incoming&state=open").json()
+        assert "4421" not in thread["messages"][0]["text"]
+        references = {"references": thread["references"]}
+        assert get_error(send("bob", "records", references)) == (403, "forbidden")
+        assert "quokkacanary" in send("dana", "records", references).json()[0]["text"]
+        reply = {"text": "Done.", "hold_status": "held"}
+        send("dana", f"requests/{thread_id}/replies", reply).raise_for_status()
+
+    with start_gateway("bank-a") as (send, _):
+        assert send("alice", "requests", body).json()["id"] == thread_id
+        [event] = wait_until(lambda: list_events(receiver, "reply.received"))
+        assert (event["investigator"], event["hold_status"]) == ("alice", "held")
+        [thread] = send(
+            "alice", f"requests?answer_id={ask_question(send, case_reference='fr-7')['id']}"
+        ).json()
+        assert (thread["hold_status"], len(thread["messages"])) == ("held", 2)
+        assert send("alice", f"requests?answer_id={ask_question(send)['id']}").json() == []
+
+
+def test_watch_hit_is_announced(start_gateway, receiver, cluster):
+    with start_gateway("bank-a") as (send, _):
+        watch_id = ask_question(send, question="account 6604-1182-7730")["id"]
+        until = (datetime.now(UTC) + timedelta(days=1)).date().isoformat()
+        send("alice", "watches", {"answer_id": watch_id, "until": until}).raise_for_status()
+        import_text(cluster, "bank-c", "A wire went to account 6604-1182-7730.")
+        send("alice", f"watches/{watch_id}/check", {}).raise_for_status()
+        event = wait_until(lambda: list_events(receiver, "watch.updated"))[0]
+        assert (event["watch_id"], event["investigator"]) == (watch_id, "alice")
+        matches = send("alice", f"answers/{event['answer_id']}").json()["matches"]
+        assert [match["silo"] for match in matches] == ["bank-c"]
