@@ -84,7 +84,7 @@ def test_hold_is_announced_and_answered_although_both_gateways_are_killed(start_
         [citation] = [each for each in answer["citations"] if each["silo"] == "bank-b"]
         body = {"answer_id": answer["id"], "citations": [citation["number"]], "kind": "hold"}
         body |= {"text": f"Please hold account {ACCOUNT}. The PIN is 4421.", "request_id": "r"}
-        assert get_error(send("bob", "requests", body)) == (404, "not_found")
+        assert get_error(send("bob", "requests", body)) == (403, "forbidden")
         assert get_error(send("alice", "requests", body)) == (409, "confirmation_required")
         assert get_error(send("alice", "requests", body | {"citations": [99]}))[0] == 400
         body["accepts_masking"] = True
