@@ -56,7 +56,8 @@ def list_field_edits(scan: Scan) -> Iterator[Edit]:
         yield Edit(match.end("value"), match.end(), "")
     for match in _STATE_LICENSE.finditer(text) if "DL" in text else ():
         yield Edit(*match.span(), f"{match[1]} DL")
-    for separator in (_SEPARATOR if scan.cues & layout.ASSIGNMENT_CUE else _COLON).finditer(text):
+    has_assignment = scan.cues & layout.ASSIGNMENT_CUE or "\u2192" in text or "\u2014" in text
+    for separator in (_SEPARATOR if has_assignment else _COLON).finditer(text):
         window = max(0, separator.start() - MAX_KEY_LENGTH), separator.start()
         last_words = text[window[0] : window[1]].rsplit(maxsplit=1)
         if not last_words or _is_ordinary_word(last_words[-1]):
@@ -88,10 +89,17 @@ def _find_key(text: str, start: int, end: int) -> re.Match[str] | None:
 def _may_be_sensitive(chunk: str) -> bool:
     """Return whether a sensitive key can end with `chunk`, whose last letters must end a label."""
     letters = "".join(LETTER_RUN.findall(_KEY_SUFFIX.sub("", chunk))).lower()
-    endings = *_collect_label_words(), "number", "numbers", "no", "id", "ids"
     if not (chunk[-1:].isalnum() or chunk.endswith("-")):
         return False
-    return not letters or any(word.endswith(letters) or letters.endswith(word) for word in endings)
+    words, endings = _list_key_endings()
+    return letters.endswith(words) or letters in endings
+
+
+@cache
+def _list_key_endings() -> tuple[tuple[str, ...], set[str]]:
+    """Return the words that can end a sensitive key, and all their endings."""
+    words = *_collect_label_words(), "number", "numbers", "no", "id", "ids"
+    return words, {word[index:] for word in words for index in range(len(word) + 1)}
 
 
 def _is_abbreviated_password(key: re.Match[str], separator: str) -> bool:
@@ -137,8 +145,9 @@ def _edit_field(
 @lru_cache(maxsize=4096)
 def _is_ordinary_word(word: str) -> bool:
     """Return whether `word` ends no sensitive key, as most words before a colon do not."""
-    is_label_word = word.lower() in _collect_label_words()
-    return word.isalpha() and not is_label_word and not _read_key(word) and word[1:].islower()
+    if not (word.isalpha() and word[1:].islower()) or word.lower() in _collect_label_words():
+        return False
+    return not (_may_be_sensitive(word) and _read_key(word))
 
 
 @cache

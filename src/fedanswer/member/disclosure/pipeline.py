@@ -26,6 +26,7 @@ from fedanswer.member.disclosure.unquoted import (
 )
 from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.disclosure.withholding import withhold_sentences
+from fedanswer.member.text.layout import RUN_ON_CUE
 from fedanswer.member.text.scanning import Scan, scan_text
 
 _BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
@@ -242,7 +243,12 @@ def _mask_remainder(remainder: _Remainder, scan: Scan, masks: list[Mask]) -> Dis
             *split_sentences(text[: fields[0].start] if fields else text),
             *((each.start, each.end) for each in fields),
         ]
-    unquoted = list_unquoted_spans(text, sentences, privileged)
+    # A change can add words, or remove the punctuation between them.
+    may_run_on = bool(scan.cues & RUN_ON_CUE) or not all(
+        scan.text[change.start : change.end].isalnum() and " " not in change.replacement
+        for change in changes
+    )
+    unquoted = list_unquoted_spans(text, sentences, privileged, may_run_on)
     return Disclosed(
         text, values, redactions, sentences, None if changes else scan, unquoted, fields
     )

@@ -237,7 +237,11 @@ def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = Fal
     for heading in dict.fromkeys([phrase, _QUALIFIERS.sub("", phrase)]) if is_heading else [phrase]:
         if not _may_end_label(heading.rpartition(" ")[2]):
             continue
-        words = " ".join(split_heading(heading)).lower().split()
+        # The label, and the words before it that `_accepts_value` reads.
+        chunks = heading.split(" ")
+        words: list[str] = []
+        while chunks and len(words) <= 2 * MAX_LABEL_WORDS:
+            words[:0] = _split_chunk(chunks.pop())
         for count in range(min(MAX_LABEL_WORDS, len(words)), 0, -1):
             for kind in _index_labels().get("".join(words[-count:]), ()):
                 if is_name == (kind == "organization") and _accepts_value(
@@ -274,8 +278,13 @@ def _read_label_end(tail: str) -> tuple[int, Link, bool]:
 
 @lru_cache(maxsize=_CACHE_SIZE)
 def _may_end_label(chunk: str) -> bool:
-    words = split_heading(chunk)
-    return not words or words[-1].lower() in _collect_label_endings()
+    words = _split_chunk(chunk)
+    return not words or words[-1] in _collect_label_endings()
+
+
+@lru_cache(maxsize=_CACHE_SIZE)
+def _split_chunk(chunk: str) -> tuple[str, ...]:
+    return tuple(word.lower() for word in split_heading(chunk))
 
 
 @cache

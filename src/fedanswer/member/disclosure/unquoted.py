@@ -10,10 +10,7 @@ from typing import Literal, NamedTuple
 
 from fedanswer.member.disclosure.disclaimers import find_claims, is_mail_footer
 from fedanswer.member.disclosure.sentences import Spans
-
-# The topic model misses a statement whose bounds it does not know.
-RUN_ON_WORDS = 40
-_MIN_RUN_ON_LENGTH = 2 * RUN_ON_WORDS - 1
+from fedanswer.member.text.layout import RUN_ON_WORDS
 
 _PUNCTUATION = re.compile(r"""[,;:.!?)\]"\u201d] | [(\["\u201c]| [-/|>=\u2013\u2022]+ |\u2014""")
 
@@ -41,15 +38,15 @@ def locate_privileged_text(text: str, is_file: bool) -> int | None:
     return offsets[0] if offsets else None
 
 
-def list_unquoted_spans(text: str, sentences: Spans, privileged: range) -> list[UnquotedSpan]:
+def list_unquoted_spans(
+    text: str, sentences: Spans, privileged: range, may_run_on: bool
+) -> list[UnquotedSpan]:
     """Return the unquoted `sentences` of `text`. A footer covers the offsets `privileged`.
 
     A field is one sentence, which its own footer covers.
     """
     spans, has_privilege = [], "privileg" in text.lower()
-    for start, end in sentences:
-        if not (has_privilege or privileged or end - start >= _MIN_RUN_ON_LENGTH):
-            continue
+    for start, end in sentences if has_privilege or privileged or may_run_on else ():
         sentence = text[start:end]
         is_covered = privileged and start < privileged.stop and privileged.start < end
         if is_covered or (has_privilege and list(find_claims(sentence))):

@@ -161,8 +161,6 @@ def _read_whole_header(
 
 def _read_legend(layout: Layout, row: Cells) -> Marking:
     """A legend is alone in its row but for a page number, or is where a record has its ID."""
-    if _is_plain_record(layout, row):
-        return UNMARKED
     values = {i: text for i, cell in enumerate(row) if cell and (text := str(cell).strip())}
     text_indexes = layout.indexes.get("text", ())
     if len(values) > 1:
@@ -187,7 +185,9 @@ def _is_plain_record(layout: Layout, row: Cells) -> bool:
         key = str(row[index] or "").strip()
         if " " in key and is_restricting_legend(key):
             return False
-        has_key |= key != "" and index not in indexes["text"] and not is_print_detail(key)
+        has_key = has_key or (
+            key != "" and index not in indexes["text"] and not is_print_detail(key)
+        )
     text = str(row[indexes["text"][0]] or "").strip()
     return has_key and text != "" and not is_print_detail(text)
 
@@ -199,7 +199,12 @@ def _find_legends(
         if isinstance(row, InputError) or tracker.advance_to_row(row):
             yield number, row, UNMARKED
         else:
-            yield number, row, _read_legend(tracker.layout, row)
+            layout = tracker.layout
+            yield (
+                number,
+                row,
+                UNMARKED if _is_plain_record(layout, row) else _read_legend(layout, row),
+            )
 
 
 def _remove_legends(

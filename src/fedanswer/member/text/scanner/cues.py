@@ -54,7 +54,7 @@ def _list_symbol_cues(scan: Workspace, index: int) -> int:
         cues |= layout.SLASHED_LABEL_CUE
     is_dash = character in b"-" and text[index + 1] in b"-"
     is_leader = character in b"." and has_literal(text, index, b"....")
-    if is_dash or is_leader or character in b"=>" or character == layout.OTHER_SYMBOL:
+    if is_dash or is_leader or character in b"=>":
         cues |= layout.ASSIGNMENT_CUE
     if character in _NAME_SEPARATORS and _has_name_noun(scan, index):
         cues |= layout.NAME_FIELD_CUE
@@ -109,12 +109,21 @@ def _mark_values(scan: Workspace) -> None:
 def find_cues(scan: Workspace) -> None:
     """Set `scan.cues`, and list the digits and number words in `scan.numerals`."""
     _mark_values(scan)
-    text, cues, count, gap_start = scan.text, 0, 0, 0
+    text, cues, count, gap_start, space_count = scan.text, 0, 0, 0, 0
     for index in range(scan.word_count + 1):
         word = scan.words[index]
         if word.start != gap_start + 1 or text[gap_start] not in b" ":
             for offset in range(gap_start, word.start):
                 cues |= _list_symbol_cues(scan, offset)
+                if text[offset] in b" ":
+                    is_pause = text[offset - 1] in b',;:.!?)]"' or text[offset + 1] in b'(["'
+                    space_count = 0 if is_pause else space_count + 1
+                elif text[offset] in b"\n":
+                    space_count = 0
+                cues |= layout.RUN_ON_CUE * (space_count + 1 >= layout.RUN_ON_WORDS)
+        else:
+            space_count += 1
+            cues |= layout.RUN_ON_CUE * (space_count + 1 >= layout.RUN_ON_WORDS)
         gap_start = word.end
         if word.flags & layout.DIGITS:
             cues |= _list_digit_cues(scan, word.start, word.end)
