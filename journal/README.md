@@ -101,6 +101,7 @@ In each area, entries about replaced designs come last.
 | | [slow-silos](slow-silos.md) | Which silos a first answer waits for, and repeating a call for late replies |
 | | [separate-machines](separate-machines.md) | Bottlenecks at 2,000 queries a second and 1,000 members, and faults on real machines |
 | | [large-rosters](large-rosters.md) | What grows with 2,700 members, and why p99 misses its goal there |
+| | [compact-replies](compact-replies.md) | Cells of 200 bytes, slots against a pool, and composition for 2,700 silos |
 | | [leaves](leaves.md) | How roots and leaves divide a batch, and what ticks, reports and failover cost |
 | | [baseline](baseline.md) | The commit that later speed is compared with |
 | | [throughput](throughput.md) | What each change gained on ten CPUs |

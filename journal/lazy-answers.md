@@ -42,3 +42,16 @@ Its figures are below the earlier 1.3 to 1.6 ms for the old client too, so they 
 | Routing, encryption, sockets and timers | About 26 | About 25 |
 
 No line of the transport has over 2.3% of the samples.
+
+## At 2,700 members
+
+The header then filled a dictionary of all members, scanned the grades with an expression, and built every notice. Now it copies a dictionary that the policy keeps, skips a column of zeros with one comparison,
+and leaves the notices and the details for their first use. A match copies lists that are computed once for each bitmap. These were not timed apart.
+
+| CPU µs to expand an answer and read `matches`: mean of the 256 [recorded answers](compact-replies.md), three alternating runs | 120 members | 2,700 |
+|---|---|---|
+| 0.4.0 | 62, 56, 68 | 222, 207, 213 |
+| Now | 32, 27, 27 | 141, 112, 113 |
+
+That is 0.46 and 0.57 times. At 2,700 the new figure includes the derived citations, which 0.4.0 lacks; on the same records of format 5 an earlier step already took 0.42 times, with identical JSON.
+An account with 800 holders takes 1.2 ms, against 2.2. What remains is about 1.4 µs for each holder's two structs and eight lists.

@@ -2,11 +2,14 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.grades import Grade, Omission, PassageKind
 from fedanswer.common.protocol.query import NotSearched, Query, Subject
-from tests.answers.replies import QUERY_ID, Replies, create_random_table
+from fedanswer.member.answers.expansion import expand_answer
+from fedanswer.member.gateway.watch_changes import ChangeTracker
+from tests.answers.replies import QUERY_ID, Replies, create_random_table, get_chain
 
 
 def create_query(subject_count=1, **fields):
@@ -157,6 +160,14 @@ def test_each_of_800_holders_has_a_citation():
     derived = [each for each in answer.citations if each.no_excerpt_reason == "citation_limit"]
     assert len(derived) > 400
     assert {(each.reference, *each.subjects) for each in derived} == {(f"{QUERY_ID.hex()}00", 0)}
+
+
+def test_watch_reports_no_derived_citation_as_a_new_record():
+    saved = create_widely_held_replies().save_answer()
+    repeated = replace(saved, record=saved.record.replace(QUERY_ID, QUERY_ID[::-1]))
+    first, second = (expand_answer(each, get_chain(2700)) for each in (saved, repeated))
+    assert first.citations != second.citations
+    assert not any(change.citations for change in ChangeTracker(first).add_answer(second, None))
 
 
 def test_any_of_800_holders_can_be_quoted():

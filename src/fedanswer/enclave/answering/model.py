@@ -31,7 +31,8 @@ class Model(NamedTuple):
 def stack_inputs(features: Features[Floats]) -> Floats:
     """Return a constant and `features` as [query, input, passage]."""
     query_count, passage_count = features.coverage.shape
-    inputs = np.ones((query_count, 1 + len(features), passage_count), np.float32)
+    inputs = np.empty((query_count, 1 + len(features), passage_count), np.float32)
+    inputs[:, 0] = 1
     for index, values in enumerate(features, 1):
         inputs[:, index] = values
     return inputs

@@ -152,18 +152,24 @@ def _grade_group(
     features, term_bits = group.compute_features(), group.term_bits
     log_odds = model.compute_log_odds(stack_inputs(features)).swapaxes(0, 1)
     is_match, is_listed = log_odds >= 0
-    is_term = term_bits[..., None] > 0
-    is_equal = is_term & (group.term_frequencies > 0)
-    is_held = is_equal | is_term & (group.term_similarities >= RELATED_SIMILARITY)
-    missing_terms = np.bitwise_or.reduce(~is_held * term_bits[..., None], axis=1)
+    is_equal = group.term_frequencies > 0
+    is_equal[term_bits == 0] = False
+    is_held = is_equal | (group.term_similarities >= RELATED_SIMILARITY)
+    equal_terms, held_terms = (
+        np.bitwise_or.reduce(each * term_bits[..., None], axis=1) for each in (is_equal, is_held)
+    )
+    all_terms = np.bitwise_or.reduce(term_bits, axis=1, keepdims=True)
+    missing_terms = all_terms ^ held_terms
     rarities = group.statistics.rarities * (term_bits > 0)
     # The model never unlists all the words: a silo can release them in place of the exact phrase.
     is_distinctive = features.pattern_weight >= MIN_DISTINCTIVE_LOG_WEIGHT
-    is_complete = (is_equal | ~is_term).all(axis=1)
+    is_complete = equal_terms == all_terms
     is_phrase = is_complete & (features.phrase_weight >= group.max_phrase_weights - 1e-4)
     # A longer pattern matches by two words, or three words and cues. With cues, a lead needs two.
-    word_counts, has_cue = is_held.sum(axis=1, dtype=np.uint8), features.cue_count > 0
-    is_match &= (word_counts > 1) | is_complete | (features.cue_count > 2 - is_equal.any(axis=1))
+    word_counts, has_cue = np.bitwise_count(held_terms), features.cue_count > 0
+    is_match &= (
+        (word_counts > 1) | is_complete | (features.cue_count > np.uint8(2) - (equal_terms > 0))
+    )
     is_match &= has_cue | (missing_terms & head_terms[:, None] == 0)
     is_listed &= word_counts + features.cue_count > group.has_cues
     is_rare = is_distinctive & (rarities.sum(axis=1, keepdims=True) >= MIN_PHRASE_RARITY)
@@ -171,15 +177,17 @@ def _grade_group(
     is_match |= is_phrase & is_rare & is_topic
     is_listed |= is_match | is_complete
     is_name = rarities >= MIN_NAME_RARITY
-    has_only_names = (is_name | (term_bits == 0)).all(axis=1, keepdims=True)
-    is_listed |= has_only_names & is_equal.any(axis=1)
+    name_terms = np.bitwise_or.reduce(term_bits * is_name, axis=1, keepdims=True)
+    is_listed |= equal_terms * (name_terms == all_terms) > 0
     if is_equal.shape[1] > MAX_DESCRIPTION_TERMS:
         is_listed |= _has_distinctive_run(is_equal, is_name)
     else:  # Two names have so much weight that the model ignores a missing English word.
-        lacks_word = (is_term & ~is_held & ~is_name[..., None]).any(axis=1)
-        is_match &= ~lacks_word | has_cue | ((is_equal & is_name[..., None]).sum(axis=1) < 2)
+        has_all_words = missing_terms & ~name_terms == 0
+        is_match &= has_all_words | has_cue | (np.bitwise_count(equal_terms & name_terms) < 2)
     if is_equal.shape[1] == GROUP_WIDTH_STEP and not group.has_cues:
-        is_match &= ~_omits_condition(group, features.sentence_coverage, is_equal, is_held)
+        lacks_one = (np.bitwise_count(missing_terms) == 1) & (held_terms == equal_terms) & is_match
+        if lacks_one.any():
+            is_match &= ~(lacks_one & _omits_condition(group, features.sentence_coverage, is_equal))
     is_listed &= (features.coverage > 0) | has_cue
     grades = is_listed * _POSSIBLE
     queries, passages = cells = (is_match & is_listed).nonzero()
@@ -202,16 +210,15 @@ def _score_literally(group: PassageGroup) -> Floats:
 
 
 def _omits_condition(
-    group: PassageGroup, coverages: Floats, is_equal: NDArray[np.bool_], is_held: NDArray[np.bool_]
+    group: PassageGroup, coverages: Floats, is_equal: NDArray[np.bool_]
 ) -> NDArray[np.bool_]:
-    """Return whether each [query, passage] is the exact phrase but for one term that it lacks.
+    """Return whether each [query, passage] that lacks one term is otherwise the exact phrase.
 
     That term must be the last, or have no substitute. Otherwise the passage may be a paraphrase.
     """
     counts = np.count_nonzero(group.term_bits, axis=1)
-    lacks_one = (is_equal.sum(axis=1) == counts[:, None] - 1) & (is_held == is_equal).all(axis=1)
     lacks_last = ~is_equal[np.arange(len(counts)), counts - 1]
-    is_omitted: NDArray[np.bool_] = lacks_one & group.test_adjacency(is_equal)
+    is_omitted: NDArray[np.bool_] = group.test_adjacency(is_equal)
     has_no_substitute = group.test_closed_gaps(is_equal)
     has_no_substitute |= coverages >= MIN_LITERAL_SENTENCE_COVERAGE
     is_omitted &= lacks_last | has_no_substitute
