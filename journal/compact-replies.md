@@ -70,7 +70,17 @@ Packing a cell takes 0.26 µs. On a silo of 2,000 documents, in batches of 64, a
 A root reads six bytes of each cell, and the rest only of a pattern's cells and of those with a subject. Words that only rank are scored for the holders alone, and not at all for one holder.
 These changes and the smaller copy were not timed apart. On the same replies, all 256 queries had the same grades as before, and the 221 without a graded pattern had identical findings.
 
-COMPOSITION_TABLE
+| CPU µs a query, with the copy of its replies (`benchmarks.composition`; three alternating runs) | Batches of 2 | 4 | 16 |
+|---|---|---|---|
+| 2,700 silos, before | 2,382, 3,264, 3,349 | 2,555, 3,187, 3,330 | 2,312, 2,819, 2,946 |
+| **2,700 silos** | 1,288, 1,397, 1,368 | 978, 1,147, 1,174 | 765, 996, 1,169 |
+| 120 silos, before | 597, 564, 698 | 448, 426, 529 | 297, 275, 327 |
+| **120 silos** | 373, 453, 548 | 347, 346, 417 | 235, 235, 261 |
+
+The roofline is zeroing and copying 0.8 MB, about 0.17 ms. A pattern takes 3.5 to 6 ms, which is over half of the mix's time, and its profile is flat: the model is under a tenth of it. Bitmaps of terms in its rules were worth about 6% by that profile.
+A batch's fixed cost is about 0.4 ms of numpy calls. At one core for each 1,000 queries/s, composition was left there.
+
+A small batch's composition is padded to a multiple of 5 ms. At this size a pattern takes about that long, so whether it has many holders can move it to the next multiple. That was not measured from outside.
 
 ## The record
 
