@@ -226,6 +226,7 @@ WORKSPACE_DTYPE = define_struct(
         list_count="i8",
         bitmap_count="i8",
         candidate_count="i8",
+        gain_count="i8",  # Of the current chunk.
         saturation_offset="i8",  # Of the current length class.
         deferred_lists="i8",  # A bitmap of the `lists` that the scan does not read.
         deferral_threshold="i8",  # At which they were chosen.

@@ -43,11 +43,13 @@ from fedanswer.member.index.kernels.layout import (
 from fedanswer.member.index.kernels.query import bind_query
 from fedanswer.member.index.kernels.small_segments import search_small_segment
 from fedanswer.member.index.kernels.tiles import (
+    COARSE_SHIFT,
     MAX_COARSE_SCORE,
     add_masked,
     add_to_scores,
     clear_tile,
     convert_postings,
+    create_tile,
     find_words_at_least,
     has_score_at_least,
     load_tile,
@@ -178,6 +180,8 @@ def _choose_bitmaps(scorer: Struct, saturations: Array, threshold: int) -> int:
         increment = compute_increment(bitmap.weight, saturations, bitmap.low, bitmap.high)
         bound += increment
         bitmap.increment, bitmap.bound = increment, bound
+        # Rounded up, so that a score above a cutoff has at least that cutoff's coarse score.
+        bitmap.coarse_increment = min(-(-increment >> COARSE_SHIFT), MAX_COARSE_SCORE)
     for count in range(scorer.bitmap_count):
         cutoff = threshold - scorer.bitmaps[np.uint64(count)].bound
         # The first bitmap alone has several passages in each tile.
@@ -226,18 +230,8 @@ def _scan_postings(
 
 
 @subroutine
-def _coarsen_increments(scorer: Struct, bitmap_count: int, cutoff: int) -> int:
-    """Set each `coarse_increment`, and return the shift with which `cutoff` fits in a byte.
-
-    They are rounded up, so a score above `cutoff` has a coarse score of at least `cutoff >> shift`.
-    """
-    shift = 0
-    while cutoff >> shift > MAX_COARSE_SCORE:
-        shift += 1
-    for slot in range(bitmap_count):
-        bitmap = scorer.bitmaps[np.uint64(slot)]
-        bitmap.coarse_increment = min(-(-bitmap.increment >> shift), MAX_COARSE_SCORE)
-    return shift
+def _is_sparse(scorer: Struct, first: int, stop: int) -> bool:
+    return bool(scorer.gain_count * TILE_PASSAGES <= _SPARSE_TILE_POSTINGS * (stop - first))
 
 
 @subroutine
@@ -251,19 +245,20 @@ def _scan_tiles(
     """
     scorer, bitmaps, (first, start, stop) = workspace.scorer, get_columns(segment).bitmaps, bounds
     max_count = scorer.candidate_count + _MAX_EXCESS_CANDIDATES
-    shift = _coarsen_increments(scorer, bitmap_count, cutoff)
+    min_score, is_sparse = max(cutoff, 0) >> COARSE_SHIFT, _is_sparse(scorer, first, stop)
     scores = get_pointer(workspace.scores, -first)
     for tile_start in range(start & -TILE_PASSAGES, stop, TILE_PASSAGES):
-        tile = load_tile(get_pointer(scores, tile_start), shift)
+        tile = load_tile(get_pointer(scores, tile_start)) if scorer.gain_count else create_tile()
         for slot in range(bitmap_count):
             bitmap = scorer.bitmaps[np.uint64(slot)]
             bits = get_pointer(bitmaps, bitmap.offset + (tile_start >> 6))
             prefetch_line(get_pointer(bits, _PREFETCHED_TILES * TILE_WORDS))
             tile = add_masked(tile, bits, bitmap.coarse_increment)
-        if not has_score_at_least(tile, cutoff >> shift):
-            clear_tile(get_pointer(scores, tile_start))
+        if not has_score_at_least(tile, min_score):
+            if not is_sparse:
+                clear_tile(get_pointer(scores, tile_start))
             continue
-        words = find_words_at_least(tile, cutoff >> shift)
+        words = find_words_at_least(tile, min_score)
         while words:
             word, words = (tile_start >> 6) + find_lowest_bit(words), words & words - 1
             word_scores = get_pointer(scores, 64 * word)
@@ -290,7 +285,8 @@ def _search_chunk(
     scorer, first = workspace.scorer, start & -TILE_PASSAGES
     factors = get_pointer(saturations, scorer.saturation_offset)
     count = _add_lists(workspace, get_columns(segment).postings, factors, first, stop)
-    is_sparse = count * TILE_PASSAGES <= _SPARSE_TILE_POSTINGS * (stop - first)
+    scorer.gain_count = count
+    is_sparse = _is_sparse(scorer, first, stop)
     while start != ABSENT:
         threshold = get_threshold(workspace.collector)
         bitmap_count = _choose_bitmaps(scorer, factors, threshold)
@@ -306,6 +302,9 @@ def _search_chunk(
             scorer.min_cutoffs[bitmap_count] = (cutoff + 1 << SCORE_BITS) // factors[1]
         if has_excess or scorer.candidate_count >= CANDIDATE_GROUP_SIZE or not threshold:
             offer_candidates(workspace, segment, saturations)
+    gains, scores = get_pointer(workspace.gains, 0), get_pointer(workspace.scores, 0)
+    for index in range(count if is_sparse else 0):
+        scores[gains[index] >> SCORE_BITS] = 0
 
 
 @subroutine

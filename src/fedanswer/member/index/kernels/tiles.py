@@ -26,7 +26,7 @@ from fedanswer.member.index.kernels.layout import (
     TILE_WORDS,
 )
 
-MAX_COARSE_SCORE = 255
+COARSE_SHIFT, MAX_COARSE_SCORE = 8, 255
 
 _I1, _I8, _I16, _I32, _I64 = (ir.IntType(bit_count) for bit_count in (1, 8, 16, 32, 64))
 _MASK, _BYTES, _SCORES = (ir.VectorType(element, 64) for element in (_I1, _I8, _I16))
@@ -54,20 +54,24 @@ def _is_any_at_least(builder: Any, tile: Any, words: range, minimum: Any) -> Any
 
 
 @intrinsic
-def load_tile(_: Any, scores: Any, shift: Any) -> Any:
-    """Return the tile of `min(score >> shift, MAX_COARSE_SCORE)` for the uint16 at `scores`."""
+def create_tile(_: Any) -> Any:
+    """Return a tile of zeros."""
+    return tile_type(), lambda *_: _TILE(None)
+
+
+@intrinsic
+def load_tile(_: Any, scores: Any) -> Any:
+    """Return the tile of `score >> COARSE_SHIFT` for the uint16 at `scores`: their high bytes."""
 
     def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        tile, limits = _TILE(None), _SCORES(MAX_COARSE_SCORE)
-        shifts = broadcast_scalar(builder, arguments[1], _SCORES)
+        tile, indexes = _TILE(None), ir.VectorType(_I32, 64)(list(range(1, 128, 2)))
         for word in range(TILE_WORDS):
-            vector = builder.load(index_pointer(builder, arguments[0], _SCORES, word), align=2)
-            vector = builder.lshr(vector, shifts)
-            vector = call_function(builder, "llvm.umin.v64i16", _SCORES, vector, limits)
-            tile = builder.insert_value(tile, builder.trunc(vector, _BYTES), word)
+            halves = (index_pointer(builder, arguments[0], _BYTES, 2 * word + i) for i in (0, 1))
+            vector = builder.shuffle_vector(*(builder.load(h, align=2) for h in halves), indexes)
+            tile = builder.insert_value(tile, vector, word)
         return tile
 
-    return tile_type(scores, types.int64), generate
+    return tile_type(scores), generate
 
 
 @intrinsic

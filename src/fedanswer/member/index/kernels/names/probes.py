@@ -18,19 +18,18 @@ from fedanswer.member.index.kernels.names.dictionary import (
 )
 from fedanswer.member.index.kernels.names.layout import MAX_PROBES, TARGET_BITS
 from fedanswer.member.index.kernels.names.organizations import is_distinctive
+from fedanswer.member.index.kernels.names.signatures import BLOCK_SIZE, match_signatures
 from fedanswer.member.index.kernels.names.words import (
     INITIAL_MASK,
     SIGNATURE_BITS,
     SIGNATURE_MASK,
     compute_signature,
-    estimate_distance,
     join_letters,
 )
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
 
-BLOCK_SIZE = 32
-
+_ANY_VALUE = -(1 << 63), (1 << 63) - 1
 _ABBREVIATION_MASK = SIGNATURE_MASK - 0xFFF0  # All but the second to fourth letters.
 _MAX_ACRONYM_LETTERS = 4
 _MAX_PARTICLE_LETTERS = 3
@@ -171,16 +170,15 @@ def find_bucket(segment: Struct, code: int) -> tuple[int, int]:
 @subroutine
 def match_codes(asked: int, tolerance: int, codes: Array, start: int, stop: int) -> int:
     """Return a bitmap of those of a block of `codes` that are within `tolerance` of `asked`."""
-    count, matches = min(stop - start, BLOCK_SIZE), 0
-    margin = tolerance + 1 << SIGNATURE_BITS if tolerance else 0
-    if codes[start] - margin > asked or codes[start + count - 1] < asked - margin:
+    count, margin = min(stop - start, BLOCK_SIZE), tolerance << SIGNATURE_BITS
+    low = (asked & ~SIGNATURE_MASK) - margin if tolerance else asked
+    high = (asked | SIGNATURE_MASK) + margin if tolerance else asked
+    high = high if high >= 0 else _ANY_VALUE[1]
+    if codes[start] > high or codes[start + count - 1] < low:
         return 0
-    for index in range(count):  # Without a branch, it is vectorized.
-        code = codes[start + index]
-        is_similar = abs((code >> SIGNATURE_BITS) - (asked >> SIGNATURE_BITS)) <= tolerance
-        is_similar &= (estimate_distance(code, asked) <= tolerance) & (tolerance > 0)
-        matches |= (is_similar | (code == asked)) << index
-    return matches
+    return int(
+        match_signatures(get_pointer(codes, start), count, -1, asked, tolerance, (low, high))
+    )
 
 
 @subroutine
@@ -200,9 +198,10 @@ def match_entries(name: Struct, probe: Struct, entries: Array, start: int, stop:
     count, partners, matches = min(stop - start, BLOCK_SIZE), probe.partners, 0
     if not partners:
         return (1 << count) - 1
+    targets = get_pointer(name.targets, 0)
     for position in range(count):
         index, bits = _locate_target(entries[start + position])
-        matches |= (name.targets[index] & bits == bits) << position
+        matches |= (targets[index] & bits == bits) << position
     while partners:
         word, partners = name.words[find_lowest_bit(partners)], partners & partners - 1
         signature, tolerance = (
@@ -210,9 +209,8 @@ def match_entries(name: Struct, probe: Struct, entries: Array, start: int, stop:
             min(_get_tolerance(word), probe.tolerance + 1),
         )
         mask = INITIAL_MASK if word.length == 1 else SIGNATURE_MASK
-        for position in range(count):
-            distance = estimate_distance(entries[start + position] & mask, signature)
-            matches |= (distance <= tolerance) << position
+        block = get_pointer(entries, start)
+        matches |= match_signatures(block, count, mask, signature, tolerance, _ANY_VALUE)
         for position in range(count if word.flags & flag.ENGLISH and not name.is_person else 0):
             is_abbreviation = (
                 entries[start + position] & _ABBREVIATION_MASK == signature & INITIAL_MASK

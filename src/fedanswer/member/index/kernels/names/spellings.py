@@ -18,9 +18,9 @@ from fedanswer.member.index.kernels.names.layout import (
     MAX_WORD_LETTERS,
     NO_MATCH,
 )
+from fedanswer.member.index.kernels.names.signatures import estimate_distance
 from fedanswer.member.index.kernels.names.words import (
     INITIAL_MASK,
-    estimate_distance,
     extend_hash,
     find_row,
     finish_hash,

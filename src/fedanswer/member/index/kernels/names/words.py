@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, count_bits, prefetch_line
+from fedanswer.member.index.kernels.intrinsics import cast_address, prefetch_line
 from fedanswer.member.index.kernels.names.layout import MAX_TEXT_LETTERS, MAX_TEXT_WORDS
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
@@ -13,7 +13,6 @@ SIGNATURE_LETTERS = 9
 SIGNATURE_BITS = 4 * SIGNATURE_LETTERS
 SIGNATURE_MASK, INITIAL_MASK = (1 << SIGNATURE_BITS) - 1, 15
 
-_LOWEST_BITS = SIGNATURE_MASK // 15
 _LETTER_CLASSES = (
     "a0",
     "e1",
@@ -98,28 +97,6 @@ def compute_signature(address: int, length: int) -> int:
     for index in range(min(length, SIGNATURE_LETTERS)):
         signature |= _CLASS_NUMBERS[letters[index]] << 4 * index
     return signature
-
-
-@subroutine
-def _mark_nonzero(classes: int) -> int:
-    classes |= classes >> 2
-    return (classes | classes >> 1) & _LOWEST_BITS
-
-
-@subroutine
-def estimate_distance(left: int, right: int) -> int:
-    """Return the letters of one signature that the other lacks at or next to their position.
-
-    One edit gives at most 1. Higher bits of the arguments are ignored.
-    """
-    left, right = left & SIGNATURE_MASK, right & SIGNATURE_MASK
-    different = _mark_nonzero(left ^ right)
-    ahead, behind = _mark_nonzero(left ^ right >> 4), _mark_nonzero(left >> 4 ^ right)
-    # An insertion moves the other word's last letter out of the signature.
-    different &= SIGNATURE_MASK >> 4
-    left_count = count_bits(different & ahead & (behind << 4 | 1) & _mark_nonzero(left))
-    right_count = count_bits(different & behind & (ahead << 4 | 1) & _mark_nonzero(right))
-    return int(max(left_count, right_count))
 
 
 @subroutine

@@ -13,11 +13,11 @@ from fedanswer.member.index.kernels.intrinsics import (
     prefetch_line,
 )
 from fedanswer.member.index.kernels.names.probes import (
-    BLOCK_SIZE,
     find_bucket,
     match_codes,
     match_entries,
 )
+from fedanswer.member.index.kernels.names.signatures import BLOCK_SIZE
 from fedanswer.member.index.kernels.names.words import INITIAL_MASK, SIGNATURE_BITS, prefetch_words
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.layout import (
@@ -94,15 +94,16 @@ def _filter_codes(subject: Struct, segment: Struct, name: Struct, code_count: in
     """
     columns, codes = get_columns(segment), subject.matched_codes
     for index in range(code_count):
-        start = columns.name_ranges[2 * codes[index].row]
-        prefetch_line(get_pointer(columns.name_entries, start))
+        bounds = get_pointer(columns.name_ranges, 2 * codes[index].row)
+        stop = bounds[0] + 1 if bounds[1] - bounds[0] > MAX_FILTERED_ENTRIES else bounds[1]
+        _prefetch_range(columns.name_entries, bounds[0], stop)
+    entries, indexes = get_pointer(subject.block_entries, 0), get_pointer(subject.block_codes, 0)
     size = count = subject.prefetched_count = 0
     for index in range(code_count):
         code, bounds = codes[index], get_pointer(columns.name_ranges, 2 * codes[index].row)
         code.is_kept = bounds[1] - bounds[0] > MAX_FILTERED_ENTRIES
         for position in range(bounds[0], 0 if code.is_kept else bounds[1]):
-            subject.block_entries[size] = columns.name_entries[position]
-            subject.block_codes[size], size = index, size + 1
+            entries[size], indexes[size], size = columns.name_entries[position], index, size + 1
         is_last = index + 1 == code_count or codes[index + 1].probe != code.probe
         if is_last or size >= MAX_FILTERED_ENTRIES:
             _match_block(subject, name, name.probes[code.probe], size)

@@ -14,7 +14,8 @@ from fedanswer.member.index.kernels.layout import FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.alignment import INNER_WORD, match_name
 from fedanswer.member.index.kernels.names.dictionary import SOUND_KEY, compute_code
 from fedanswer.member.index.kernels.names.layout import LOOSE
-from fedanswer.member.index.kernels.names.probes import BLOCK_SIZE, find_bucket, match_codes
+from fedanswer.member.index.kernels.names.probes import find_bucket, match_codes
+from fedanswer.member.index.kernels.names.signatures import BLOCK_SIZE
 from fedanswer.member.index.kernels.names.words import (
     SIGNATURE_BITS,
     SIGNATURE_MASK,

@@ -12,10 +12,10 @@ from fedanswer.member.index.kernels.intrinsics import (
 from fedanswer.member.index.kernels.layout import FREQUENCY_BITS
 from fedanswer.member.index.kernels.names.dictionary import get_last_day
 from fedanswer.member.index.kernels.names.probes import (
-    BLOCK_SIZE,
     find_initial,
     match_entries,
 )
+from fedanswer.member.index.kernels.names.signatures import BLOCK_SIZE
 from fedanswer.member.index.kernels.names.words import INITIAL_MASK, SIGNATURE_BITS
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.index.kernels.subjects.candidates import (
