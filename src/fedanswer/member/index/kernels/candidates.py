@@ -25,7 +25,7 @@ from fedanswer.member.index.kernels.layout import (
     Array,
     Struct,
 )
-from fedanswer.member.index.kernels.sentences import offer_sentences
+from fedanswer.member.index.kernels.sentences import is_promising, offer_sentences
 
 _PREFETCHED_CANDIDATES = 3
 _SEARCH_COST = 32  # Of finding a posting, in postings that a scan could read instead.
@@ -133,31 +133,53 @@ def _probe_lists(
 
 
 @subroutine
-def offer_candidates(workspace: Struct, segment: Struct, saturations: Array) -> None:
-    """Complete the scores of the candidates, offer those that rank, and remove all."""
+def _offer_sentences(workspace: Struct, segment: Struct) -> None:
+    """Offer the candidates, whose weights are exact, and load each a few candidates ahead."""
+    scorer, offsets, count = workspace.scorer, get_columns(segment).forward_offsets, 0
+    live_words = cast_address(segment.live_passages_address, np.int64)
+    for index in range(scorer.candidate_count):
+        candidate, kept = scorer.candidates[np.uint64(index)], scorer.candidates[np.uint64(count)]
+        kept.passage, kept.bound = candidate.passage, candidate.bound
+        count += is_promising(workspace.collector, segment, candidate.passage, candidate.bound)
+    for index in range(count):
+        prefetch_line(get_pointer(offsets, scorer.candidates[np.uint64(index)].passage))
+        prefetch_line(get_pointer(live_words, scorer.candidates[np.uint64(index)].passage >> 6))
+    for index in range(-_PREFETCHED_CANDIDATES, count):
+        if index + _PREFETCHED_CANDIDATES < count:
+            ahead = scorer.candidates[index + _PREFETCHED_CANDIDATES]
+            if is_promising(workspace.collector, segment, ahead.passage, ahead.bound):
+                prefetch_passage(segment, ahead.passage)
+        if index >= 0:
+            candidate = scorer.candidates[np.uint64(index)]
+            if live_words[candidate.passage >> 6] >> (candidate.passage & 63) & 1:
+                offer_sentences(workspace, segment, candidate.passage, candidate.bound)
+
+
+@subroutine
+def _offer_passages(workspace: Struct, segment: Struct, saturations: Array) -> None:
     scorer, collector, columns = workspace.scorer, workspace.collector, get_columns(segment)
-    is_probing = scorer.bitmap_count > 0
-    while is_probing:
-        is_probing = _probe_bitmaps(scorer, columns.bitmaps, saturations, get_threshold(collector))
     live_words = cast_address(segment.live_passages_address, np.int64)
     for index in range(scorer.candidate_count):
         passage = scorer.candidates[np.uint64(index)].passage
-        column = columns.forward_offsets if collector.sentence_weight else columns.passage_documents
-        prefetch_line(get_pointer(column, passage))
+        prefetch_line(get_pointer(columns.passage_documents, passage))
         prefetch_line(get_pointer(live_words, passage >> 6))
-    for index in range(-_PREFETCHED_CANDIDATES, scorer.candidate_count):
-        if collector.sentence_weight and index + _PREFETCHED_CANDIDATES < scorer.candidate_count:
-            prefetch_passage(segment, scorer.candidates[index + _PREFETCHED_CANDIDATES].passage)
-        if index < 0:
-            continue
+    for index in range(scorer.candidate_count):
         candidate, threshold = scorer.candidates[np.uint64(index)], max(get_threshold(collector), 1)
         score = _probe_lists(scorer, segment, saturations, candidate, threshold)
-        if (
-            score >= threshold
-            and live_words[candidate.passage >> 6] >> (candidate.passage & 63) & 1
-        ):
-            if collector.sentence_weight:
-                offer_sentences(workspace, segment, candidate.passage, score)
-            else:
-                offer_passage(collector, segment, candidate.passage, score)
+        is_live = live_words[candidate.passage >> 6] >> (candidate.passage & 63) & 1
+        if score >= threshold and is_live:
+            offer_passage(collector, segment, candidate.passage, score)
+
+
+@subroutine
+def offer_candidates(workspace: Struct, segment: Struct, saturations: Array) -> None:
+    """Complete the scores of the candidates, offer those that rank, and remove all."""
+    scorer, collector, bitmaps = workspace.scorer, workspace.collector, get_columns(segment).bitmaps
+    is_probing = scorer.bitmap_count > 0 and scorer.candidate_count > 0
+    while is_probing:
+        is_probing = _probe_bitmaps(scorer, bitmaps, saturations, get_threshold(collector))
+    if collector.sentence_weight:  # Then no list is deferred.
+        _offer_sentences(workspace, segment)
+    else:
+        _offer_passages(workspace, segment, saturations)
     scorer.candidate_count = 0

@@ -256,6 +256,24 @@ def _add_to_page(
 
 
 @subroutine
+def _weigh_lightest_pair(batch: Array, workspace: Struct) -> int:
+    """Return the least weight of two terms that the silo has, or over MAX_SCORE if it has fewer.
+
+    Without this threshold, every passage of a lone frequent term would be a candidate.
+    """
+    fields, query = get_fields(batch), workspace.query
+    start, first, second = (
+        fields.term_offsets[workspace.collector.query_index],
+        MAX_SCORE,
+        MAX_SCORE,
+    )
+    for column in range(query.term_count):
+        weight = query.weights[column] if fields.passage_frequencies[start + column] else MAX_SCORE
+        first, second = min(first, weight), min(second, max(first, weight))
+    return first + second
+
+
+@subroutine
 def _find_better_sentence(
     batch: Array, workspace: Struct, segments: Array, saturations: Array, weight: int
 ) -> int:
@@ -263,8 +281,10 @@ def _find_better_sentence(
 
     If the work limit ends the search, the reply says so.
     """
-    collector = workspace.collector
-    collector.sentence_weight, collector.sentence_passage = max(weight, 1), ABSENT
+    collector, min_weight = workspace.collector, _weigh_lightest_pair(batch, workspace)
+    if min_weight > MAX_SCORE:
+        return ABSENT
+    collector.sentence_weight, collector.sentence_passage = max(weight, min_weight - 1), ABSENT
     collector.remaining_work = get_fields(batch).work_limit
     start_scan(workspace)
     for segment in segments:

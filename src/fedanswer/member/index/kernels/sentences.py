@@ -56,17 +56,24 @@ def weigh_best_sentence(workspace: Struct) -> tuple[int, int]:
 
 
 @subroutine
+def is_promising(collector: Struct, segment: Struct, index: int, weight: int) -> bool:
+    """Return whether a sentence of `weight` in passage `index` would be the best so far."""
+    is_later = segment.location | index > collector.sentence_passage
+    is_heavier = weight >= collector.sentence_weight + is_later
+    return bool(is_heavier & (weight & COUNT_MASK >= MIN_SENTENCE_TERMS))
+
+
+@subroutine
 def offer_sentences(workspace: Struct, segment: Struct, index: int, max_weight: int) -> None:
     """Keep passage `index` if it has the best sentence. Of equal ones, the lower location wins."""
-    collector, location = workspace.collector, segment.location | index
-    min_weight = collector.sentence_weight + (location > collector.sentence_passage)
-    if max_weight < min_weight or max_weight & COUNT_MASK < MIN_SENTENCE_TERMS:
+    collector = workspace.collector
+    if not is_promising(collector, segment, index, max_weight):
         return
     decode_passage(workspace.passage, segment, index)
     match_query(workspace)
     weight, _ = weigh_best_sentence(workspace)
-    if weight >= min_weight:
-        collector.sentence_weight, collector.sentence_passage = weight, location
+    if is_promising(collector, segment, index, weight):
+        collector.sentence_weight, collector.sentence_passage = weight, segment.location | index
     token_work = count_tokens(workspace.passage) * workspace.query.term_count
     collector.remaining_work -= _PASSAGE_WORK + token_work
     if collector.remaining_work < 0:
