@@ -21,7 +21,9 @@ from unittest import mock
 import msgspec
 import numpy as np
 
+from benchmarks.reply_records import decode_reply
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.fanout import REPLY_HEADER
 from fedanswer.common.protocol.grades import Omission
 from fedanswer.common.protocol.plans import PART_KINDS, Plan, SubjectPlan, encode_plans
 from fedanswer.common.protocol.query import MAX_PART_LENGTH, NAME_KINDS, QUALIFIER_KINDS, Part
@@ -175,7 +177,25 @@ def compare_segmentations(directory: Path, seed: int, batch_count: int) -> int:
     for snapshot in snapshots * batch_count:  # Deleted passages count in a pattern's weights.
         plans = [generate_pattern_plan(random) for _ in range(10)]
         searcher.search_batch(snapshot, Search(encode_plans(plans), top_k), math.inf)
+        plans += [generate_plan(random) for _ in range(10)]
+        check_compact_reply(searcher, snapshot, plans, random.choice([1, 3, 10]))
     return finding_count
+
+
+def check_compact_reply(
+    searcher: Searcher, snapshot: Snapshot, plans: list[Plan], top_k: int
+) -> None:
+    """A compact reply must lose nothing but text, which a write beyond its cell would change."""
+    replies = []
+    for has_full_excerpts in (True, False):
+        search = Search(encode_plans(plans), top_k)
+        search.set_full_excerpts(has_full_excerpts)
+        searcher.search_batch(snapshot, search, math.inf)
+        replies.append(decode_reply(search.plans, search.encode_reply(0)[REPLY_HEADER.size :]))
+    full, compact = replies
+    for name in set(full.dtype.names or ()) - {"texts", "text_ends", "kinds"}:
+        np.testing.assert_array_equal(full[name], compact[name], f"{name} of {plans}")
+    np.testing.assert_array_equal(full["text_ends"].any(axis=1), compact["text_ends"].any(axis=1))
 
 
 def main() -> None:

@@ -132,6 +132,20 @@ def test_only_excerpts_differ(collection, words, record_count, top_k):
             assert_cuts_are_marked(excerpt, text)
 
 
+def test_unquoted_record_leaves_its_share_to_the_next_one(tmp_path):
+    clause, _ = CLAUSES["account"]
+    run_on = f"{clause}{'and then they went to the branch again ' * 8}"
+    texts = [f"Then {FILLER * 8}{clause}for case {name}." for name in "ABCDE"]
+    subjects = [*ACCOUNT.subjects, *(Subject(identifiers=[str(10**11 + i)]) for i in range(9))]
+    with Collection(tmp_path, bytes(32)) as collection:
+        _, (answer,) = ask_both_ways(
+            collection, [run_on, *texts, run_on], [Query(subjects=subjects)], 7
+        )
+    lengths = [len(each.excerpt) for each in answer.citations if each.excerpt]
+    assert [each.no_excerpt_reason for each in answer.citations].count("match_only") >= 1
+    assert len(lengths) == 5 and min(lengths) > 200
+
+
 @given(st.binary())
 def test_any_bytes_decode_to_valid_text(content):
     assert len(decode_excerpt(content).encode()) <= len(content) * max(map(len, FRAGMENTS))

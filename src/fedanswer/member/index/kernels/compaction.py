@@ -178,7 +178,10 @@ def _cut_tail(text: Array, stop: int) -> int:
 
 @subroutine
 def compact_excerpt(text: Array, size: int, capacity: int, batch: Array, row: int) -> int:
-    """Replace slot `row`'s excerpt with at most `capacity` bytes of code, and count them."""
+    """Replace slot `row`'s excerpt with at most `capacity` bytes of code, and count them.
+
+    `capacity` must hold a word between two marks, unless the excerpt fits it as it is.
+    """
     stop = size if size <= capacity else _encode_text(text, size, capacity, False)[0]
     if stop < size:
         anchor = _find_anchor(text, size, batch, row)

@@ -74,7 +74,6 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
     is_compact, excerpt_count = capacity < full_capacity, slot_count
     if is_compact:  # No excerpt is built that has no room.
         excerpt_count = max(min(subject_count, capacity // COMPACT_EXCERPT_BYTES), 1)
-        subject_count = excerpt_count
     for row in rows:
         if fields.passages[row] == ABSENT:
             break
@@ -87,7 +86,8 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
         fields.kinds[row] = max(fields.kinds[row], _EXCERPT) if fields.is_quoting else _MATCH_ONLY
         if fields.kinds[row] == _EXCERPT and excerpt_count:
             # Subjects' records share the slot equally. A pattern's record takes what is left.
-            share = min((capacity - text_size) // max(subject_count, 1), MAX_EXCERPT_BYTES)
+            share_count = excerpt_count if is_compact else max(subject_count, 1)
+            share = min((capacity - text_size) // share_count, MAX_EXCERPT_BYTES)
             budget = max_size = share
             if is_compact:
                 max_size = min(full_capacity - text_size, MAX_EXCERPT_BYTES)
