@@ -103,6 +103,8 @@ async def play_silos(group, members, options, barrier):
     for wave in options.waves:
         await run_phase(SiloStub.append_entries, *wave, delay_s=WAVE_DELAY_S)
     await run_phase(SiloStub.recover_ledger, RESTARTED_SHARE, delay_s=WAVE_DELAY_S)
+    if options.store_count > 1:
+        await run_phase(SiloStub.recover_ledger, RESTARTED_SHARE, delay_s=WAVE_DELAY_S)
     await asyncio.Future()  # The idle links stay open.
 
 
@@ -119,6 +121,14 @@ async def time_phase(barrier):
     await asyncio.to_thread(barrier.wait)
     started_at_s = time.monotonic()
     await asyncio.to_thread(barrier.wait)
+    return round(time.monotonic() - started_at_s, 2)
+
+
+async def time_store_start(group, options):
+    started_at_s = time.monotonic()
+    group.start_store(1)
+    pin_stores(group, options)
+    await group.wait_for_status(1)
     return round(time.monotonic() - started_at_s, 2)
 
 
@@ -166,11 +176,14 @@ async def measure_stores(group, options, barrier):
     async def report_phase(name, *phases, **fields):
         initial_cpu_s = read_cpu_s(group)
         saves = measure_saves(roots, options.answer_rate, options, options.duration_s)
-        latency, *ledgers_s = await asyncio.gather(saves, *phases)
+        latency, *phases_s = await asyncio.gather(saves, *phases)
         cpu_s = round(read_cpu_s(group) - initial_cpu_s, 2)
         metrics = (await group.wait_for_status(0)).metrics
-        fields |= {key: metrics[key] for key in ("copied_records_total", "overloaded_total")}
-        print_result(name, **latency, cpu_s=cpu_s, ledgers_s=ledgers_s, **fields)
+        fields |= {
+            key: metrics[key]
+            for key in ("copied_records_total", "overloaded_total", "archived_segments")
+        }
+        print_result(name, **latency, cpu_s=cpu_s, phases_s=phases_s, **fields)
 
     async with group:
         pin_stores(group, options)
@@ -183,6 +196,10 @@ async def measure_stores(group, options, barrier):
             await report_phase("wave", time_phase(barrier), wave=wave)
         await report_phase("restart", time_phase(barrier))
         await report_phase("saves")
+        if options.store_count > 1:
+            group.kill_store(1)
+            await report_phase("store_down")
+            await report_phase("return", time_phase(barrier), time_store_start(group, options))
 
 
 def main():
@@ -202,12 +219,13 @@ def main():
     )
     parser.add_argument("--head-bytes", type=int, default=50_000, help="of a ledger's checkpoint")
     parser.add_argument("--root-count", type=int, default=24)
-    parser.add_argument("--answer-bytes", type=int, default=20_000)
+    parser.add_argument("--answer-bytes", type=int, default=12_500)
     parser.add_argument("--answer-rate", type=int, default=2000)
     parser.add_argument("--batch-rate", type=float, default=400, help="saves per second")
     parser.add_argument(
         "--history-s", type=float, default=20, help="of saves before the cold start"
     )
+    parser.add_argument("--max-log-bytes", type=int, help="archive beyond this; default: never")
     parser.add_argument("--store-cpus", type=int, nargs="+", help="default: those of this process")
     parser.add_argument("--duration-s", type=float, default=5, help="of each phase's saves")
     options = parser.parse_args()
@@ -219,7 +237,11 @@ def main():
         uvloop.run(play_silos(group, members[index :: options.process_count], options, barrier))
 
     with tempfile.TemporaryDirectory(dir=options.directory) as directory, ExitStack() as stack:
-        group = StoreGroup(Path(directory), options.store_count, members)
+        archives = [f"{directory}/archive-{name}" for name in "ab" if options.max_log_bytes]
+        settings = (
+            {"archives": archives, "max_log_bytes": options.max_log_bytes} if archives else {}
+        )
+        group = StoreGroup(Path(directory), options.store_count, members, **settings)
         for index in range(options.process_count):
             (process := context.Process(target=run_silos, args=[index])).start()
             stack.callback(process.kill)

@@ -82,7 +82,7 @@ class Replica:
         self._rejoin_at_s: float | None = None
         self._rejoin_delay_s = 0.0
         self._synchronize_at_s = float("-inf")
-        self._boot_scrub = self.scrub_records()
+        self._boot_scrub = self.scrub_records(checks_chains=False)
         self._start_incarnation()
 
     @property
@@ -123,8 +123,11 @@ class Replica:
                 self.is_operational, self.is_repairing = True, False
         return BatchOutput(replies, requests)
 
-    def scrub_records(self) -> Iterator[int]:
-        """Verify each record's checksum and hash link, yielding its size. Run between batches."""
+    def scrub_records(self, checks_chains: bool = True) -> Iterator[int]:
+        """Verify each record's checksum and hash link, yielding its size. Run between batches.
+
+        A broken link is only counted, so a boot leaves the hashes to the periodic pass.
+        """
         inventories = (part.committed for part in (self.storage, self.storage.retained) if part)
         names = [(inventory, stream) for inventory in inventories for stream in inventory.streams]
         for extent in (each for inventory, name in names for each in inventory.list_extents(name)):
@@ -137,7 +140,8 @@ class Replica:
                     continue
                 if digest and record.previous_digest not in (digest, streams.FIRST_PREVIOUS_DIGEST):
                     self.counters["chain_breaks_total"] += 1
-                digest = streams.compute_chain_digest(record.previous_digest, record.payload)
+                if checks_chains:
+                    digest = streams.compute_chain_digest(record.previous_digest, record.payload)
                 yield len(record.payload)
 
     def record_manifest(self, manifest: Manifest) -> None:
