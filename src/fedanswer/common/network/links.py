@@ -20,6 +20,7 @@ TICK_INTERVAL_S = 1.0
 # Timeouts count ticks and not seconds, so a pause of this process times out no peer.
 HEARTBEAT_TICKS = 3
 IDLE_TIMEOUT_TICKS = 10
+LINKS_PER_TICK_STEP = 128  # About 2 ms. A large roster's tick would stall the loop for 40 ms.
 CONNECT_TIMEOUT_S = 3.0
 MIN_REDIAL_DELAY_S = 0.05
 MAX_REDIAL_DELAY_S = 0.4
@@ -199,5 +200,8 @@ class Network:
     async def _tick_forever(self) -> None:
         while True:
             await sleep_until_tick(TICK_INTERVAL_S)
-            for link in list(self.links):
-                link.handle_tick()
+            for number, link in enumerate(list(self.links), 1):
+                if link in self.links:
+                    link.handle_tick()
+                if number % LINKS_PER_TICK_STEP == 0:
+                    await asyncio.sleep(0)
