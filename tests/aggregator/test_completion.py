@@ -19,7 +19,10 @@ from fedanswer.enclave.aggregator.completion import extends_answer
         (Outcome.TIMEOUT, Outcome.TIMEOUT, False),
     ],
 )
-def test_second_answer_omits_a_contributor_only_if_its_reply_is_rejected(received, valid, expected):
+@pytest.mark.parametrize("has_new_roster", [False, True])
+def test_second_answer_omits_a_contributor_only_if_its_reply_is_rejected(
+    received, valid, expected, has_new_roster
+):
     policy = SimpleNamespace(member_names=["bank-a", "bank-b"])
     record = AuditRecord(
         format_version=3,
@@ -36,4 +39,6 @@ def test_second_answer_omits_a_contributor_only_if_its_reply_is_rejected(receive
     previous = SimpleNamespace(record=encode_message(record))
     chain = SimpleNamespace(get_policy=lambda version: policy)
     columns = [np.array([each, Outcome.CONTRIBUTED], np.uint8) for each in (received, valid)]
-    assert extends_answer(previous, chain, policy, *columns) is expected
+    current = SimpleNamespace(member_names=policy.member_names[::-1]) if has_new_roster else policy
+    columns = [column[::-1] if has_new_roster else column for column in columns]
+    assert extends_answer(previous, chain, current, *columns) is expected

@@ -118,10 +118,10 @@ class ReplyTable:
     def encode_section(self, start: int, stop: int, rows: Rows = None) -> bytes:
         """Return the replies of `rows` to the queries `start:stop`, for `store_section`."""
         rows, cells, extensions = _select_rows(rows), self.cell_offsets, self.extension_offsets
-        content = self.cells[rows, cells[start] : cells[stop]].tobytes()
+        parts = [self.cells[rows, cells[start] : cells[stop]]]
         if len(full_rows := self.extension_rows[rows][self.has_full_excerpts[rows]]):
-            content += self.extensions[full_rows, extensions[start] : extensions[stop]].tobytes()
-        return content
+            parts.append(self.extensions[full_rows, extensions[start] : extensions[stop]])
+        return b"".join([np.ascontiguousarray(part).data for part in parts])
 
     def store_section(self, rows: Rows, content: bytes | memoryview) -> None:
         """Copy what another table encoded for the same silos and all queries of this one."""

@@ -55,7 +55,13 @@ _LIMITS = {
     Outcome.LIMIT_EXCEEDED: ("release_limit_exceeded", "release limit"),
     Outcome.LOOKUP_LIMIT_EXCEEDED: ("lookup_limit_exceeded", "limit on card and ID lookups"),
 }
-_IS_OVER_LIMIT = np.isin(np.arange(256), list(_LIMITS))
+_CONTRIBUTED = Outcome.CONTRIBUTED.value  # numpy widens an array to compare it with an enum.
+
+
+def _find_exhausted(outcomes: Outcomes) -> NDArray[np.bool_]:
+    is_exhausted: NDArray[np.bool_] = outcomes == Outcome.LIMIT_EXCEEDED.value
+    is_exhausted |= outcomes == Outcome.LOOKUP_LIMIT_EXCEEDED.value
+    return is_exhausted
 
 
 def compute_record_capacity(policy: Policy, query: AdmittedQuery) -> int:
@@ -90,8 +96,8 @@ def create_quorum_refusal(policy: Policy, absent_silos: list[str], is_retryable:
 
 def find_refusals(policy: Policy, outcomes: Outcomes) -> dict[int, Refusal]:
     """Return the refusal of each query, by index, that is over a limit or below the quorum."""
-    is_exhausted = _IS_OVER_LIMIT[outcomes]
-    is_absent = outcomes != Outcome.CONTRIBUTED
+    outcomes = np.asfortranarray(outcomes)  # A sum over short rows is slow.
+    is_exhausted, is_absent = _find_exhausted(outcomes), outcomes != _CONTRIBUTED
     spare_counts = len(outcomes) - is_absent.sum(axis=0) - policy.quorum
     refusals = {}
     for index in np.flatnonzero(is_exhausted.any(axis=0) | (spare_counts < 0)).tolist():
@@ -132,12 +138,12 @@ def extends_answer(
     A repeated search can miss a silo that contributed before, and so lose that silo's matches.
     """
     record = decode_message(previous.record, AuditRecord)
-    previous_names = chain.get_policy(record.policy_version).member_names
-    had_contributed = np.frombuffer(record.outcomes, np.uint8) == Outcome.CONTRIBUTED
-    previous_contributors = set(compress(previous_names, had_contributed))
-    contributors = set(compress(policy.member_names, valid == Outcome.CONTRIBUTED))
-    missed = compress(policy.member_names, received != Outcome.CONTRIBUTED)
-    return bool(contributors - previous_contributors) and previous_contributors.isdisjoint(missed)
+    had_contributed = np.frombuffer(record.outcomes, np.uint8) == _CONTRIBUTED
+    if (previous_policy := chain.get_policy(record.policy_version)) is not policy:
+        names = set(compress(previous_policy.member_names, had_contributed))
+        had_contributed = np.array([name in names for name in policy.member_names])
+    is_added = (valid == _CONTRIBUTED) & ~had_contributed
+    return bool(is_added.any() and not (had_contributed & (received != _CONTRIBUTED)).any())
 
 
 class Completer:
@@ -219,7 +225,7 @@ class Completer:
         self._metrics.count_outcomes(policy.member_names, outcomes[:, first_indexes])
         excludes_exhausted = np.array([query.ask.exclude_exhausted for query in batch.queries])
         if excludes_exhausted.any():
-            outcomes[_IS_OVER_LIMIT[outcomes] & excludes_exhausted] = Outcome.EXCLUDED
+            outcomes[_find_exhausted(outcomes) & excludes_exhausted] = Outcome.EXCLUDED
         started_at_s, refusals = time.monotonic(), find_refusals(policy, outcomes)
         for index, completion in list(group.items()):
             result: SavedAnswer | Refusal | None = refusals.get(index)
