@@ -80,6 +80,9 @@ These changes and the smaller copy were not timed apart. On the same replies, al
 The roofline is zeroing and copying 0.8 MB, about 0.17 ms. A pattern takes 3.5 to 6 ms, which is over half of the mix's time, and its profile is flat: the model is under a tenth of it. Bitmaps of terms in its rules were worth about 6% by that profile.
 A batch's fixed cost is about 0.4 ms of numpy calls. At one core for each 1,000 queries/s, composition was left there.
 
+Somebody is always late, so nearly every query also gets a second answer. The check that it adds a contributor built sets of names; as arrays it takes 12 µs and not 260. A batch's refusals take 20 µs and not 143,
+since numpy no longer widens the outcomes for an enumeration or sums short rows. A second answer still composes its whole batch again.
+
 A small batch's composition is padded to a multiple of 5 ms. At this size a pattern takes about that long, so whether it has many holders can move it to the next multiple. That was not measured from outside.
 
 ## The record

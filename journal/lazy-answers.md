@@ -54,4 +54,5 @@ and leaves the notices and the details for their first use. A match copies lists
 | Now | 32, 27, 27 | 141, 112, 113 |
 
 That is 0.46 and 0.57 times. At 2,700 the new figure includes the derived citations, which 0.4.0 lacks; on the same records of format 5 an earlier step already took 0.42 times, with identical JSON.
+Copying `contributed` on first use then gave 0.38 and 0.54 times, on a busier machine.
 An account with 800 holders takes 1.2 ms, against 2.2. What remains is about 1.4 µs for each holder's two structs and eight lists.

@@ -36,7 +36,7 @@ from fedanswer.member.answers.matches import list_matches
 from fedanswer.member.answers.notices import list_flagged_silos, list_notices
 from fedanswer.member.answers.wording import write_text
 
-_LAZY_FIELDS = ("citations", "matches", "text", "not_searched", "stale_silos")
+_LAZY_FIELDS = ("citations", "matches", "text", "not_searched", "stale_silos", "contributed")
 # The values of `Citation.is_edited`, `role` and `disposition`, by `record_flags`.
 _FLAG_VALUES = (
     [flags & RecordFlag.EDITED.value != 0 for flags in range(256)],
@@ -94,6 +94,10 @@ class _Expansion:
     @cached_property
     def not_searched(self) -> list[NotSearched]:
         return list_notices(self._record, self._policy)
+
+    @property
+    def contributed(self) -> list[str]:
+        return self.header.contributed
 
     @property
     def stale_silos(self) -> list[str] | UnsetType:
@@ -156,7 +160,7 @@ def expand_record(saved: SavedAnswer, chain: PolicyChain) -> Answer:
     fields.update(vars(answer._expansion.header))
     for name in _LAZY_FIELDS:
         del fields[name]
-    for name in ("contributed", "missed_deadline", "excluded"):
+    for name in ("missed_deadline", "excluded"):
         fields[name] = fields[name].copy()
     return answer
 
