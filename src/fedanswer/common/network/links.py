@@ -24,6 +24,8 @@ LINKS_PER_TICK_STEP = 128  # About 2 ms. A large roster's tick would stall the l
 CONNECT_TIMEOUT_S = 3.0
 MIN_REDIAL_DELAY_S = 0.05
 MAX_REDIAL_DELAY_S = 0.4
+# Every silo redials a stopped enclave, so a larger roster stretches the longest delay of silos.
+MAX_UNSTRETCHED_MEMBERS = 500
 REJECTED_REDIAL_DELAY_S = 1.0
 
 OpenTunnel = Callable[[str, int], Awaitable[socket.socket]]
@@ -137,6 +139,11 @@ class Dialer:
         self._task.cancel()
         self._network.dialers.discard(self)
 
+    def _get_max_delay_s(self) -> float:
+        identity = self._network.identity
+        member_count = len(identity.chain.current.members) if identity.member else 0
+        return MAX_REDIAL_DELAY_S * max(1, member_count / MAX_UNSTRETCHED_MEMBERS)
+
     async def _connect(self, link: Link) -> None:
         loop = asyncio.get_running_loop()
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
@@ -158,7 +165,7 @@ class Dialer:
                 delay_s = REJECTED_REDIAL_DELAY_S if was_rejected else MIN_REDIAL_DELAY_S
             except OSError as error:
                 self.last_error = error
-                delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)
+                delay_s = min(2 * delay_s, self._get_max_delay_s())
             finally:
                 link.close()
             await asyncio.sleep(delay_s * random.uniform(0.5, 1))

@@ -8,7 +8,14 @@ from contextlib import suppress
 from functools import partial
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.network.links import Dialer, Link, LinkHandler, Network, OpenTunnel
+from fedanswer.common.network.links import (
+    MAX_UNSTRETCHED_MEMBERS,
+    Dialer,
+    Link,
+    LinkHandler,
+    Network,
+    OpenTunnel,
+)
 from fedanswer.common.protocol.credentials import VetoList
 from fedanswer.common.protocol.host import Directory
 from fedanswer.common.protocol.launch import EnclaveRole
@@ -21,8 +28,6 @@ from fedanswer.member.silo.links.addresses import select_endpoint
 POLL_INTERVAL_S = 3.0
 FIRST_POLL_INTERVAL_S = 0.2
 MAX_ENCLAVES = 256
-# Every silo's polls reach the coordinators, so a larger roster stretches those that are not urgent.
-MAX_UNSTRETCHED_MEMBERS = 500
 VETO_REPEAT_INTERVAL_S = 10.0  # A coordinator forgets the list when it restarts.
 EMPTY_VETO_REPEAT_INTERVAL_S = 30.0
 REJECTED_ADDRESS_ERROR = "The address is not among the policy's enclave addresses"

@@ -31,6 +31,7 @@ class Gate:
         self._lowest_limit = lowest_limit
         self._last_tick_s = monotonic_s
         self._last_stall_s = 0.0
+        self._full_excerpts: dict[int, bool] = {}  # By policy version.
         # When this process learned of each version's successor. Version 0 does not exist.
         self._superseded_s = [-math.inf] * chain.version
 
@@ -60,9 +61,12 @@ class Gate:
 
     def has_full_excerpts(self, batch: ReceivedBatch) -> bool:
         """Return whether the policy of `batch`, or else the newest, gives this member them."""
-        policy = self._chain.get_policy(min(max(batch.policy_version, 1), self._chain.version))
-        index = policy.member_indexes.get(self._member)
-        return index is None or bool(get_full_excerpt_mask(policy)[index])
+        if (result := self._full_excerpts.get(batch.policy_version)) is None:
+            policy = self._chain.get_policy(min(max(batch.policy_version, 1), self._chain.version))
+            index = policy.member_indexes.get(self._member)
+            result = index is None or bool(get_full_excerpt_mask(policy)[index])
+            self._full_excerpts[policy.version] = result
+        return result
 
     def find_rejection(
         self, batch: ReceivedBatch, now_s: float, monotonic_s: float

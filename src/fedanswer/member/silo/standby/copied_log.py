@@ -10,8 +10,6 @@ import threading
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from itertools import groupby
-from operator import itemgetter
 from pathlib import Path
 
 from fedanswer.common.logs import log_error
@@ -47,9 +45,10 @@ class CopiedLog(ChainedLog):
         self._required_directories = required_directories
         self._is_inline = False
         self._send_lock = threading.Lock()
-        self._changed = threading.Condition()
+        self._state_lock = threading.Lock()  # It is cheaper to enter than its condition.
+        self._changed = threading.Condition(self._state_lock)
         self._has_work = threading.Event()
-        self._queue: list[tuple[str, LocatedRecord]] = []
+        self._queue: list[tuple[str, list[LocatedRecord]]] = []  # A run for each log file.
         self._queued_count = self._sent_count = 0
         self._resume_at_s = -math.inf  # Appends do not wait before this. Infinite during a stall.
         self._needs_new_part = False
@@ -105,11 +104,13 @@ class CopiedLog(ChainedLog):
 
     def _write_payloads(self, payloads: list[bytes]) -> list[LocatedRecord]:
         records = super()._write_payloads(payloads)
-        with self._changed:
-            if len(self._queue) >= MAX_QUEUED_RECORDS:
+        with self._state_lock:
+            if self._queued_count - self._sent_count >= MAX_QUEUED_RECORDS:
                 self._reconciler.mark_uncopied(self.file_name)
             elif records:
-                self._queue += ((self.file_name, record) for record in records)
+                if not self._queue or self._queue[-1][0] != self.file_name:
+                    self._queue.append((self.file_name, []))
+                self._queue[-1][1].extend(records)
                 self._queued_count += len(records)
         return records
 
@@ -126,20 +127,21 @@ class CopiedLog(ChainedLog):
     def _send_queue(self) -> None:
         """Return once every record that was queued before this call is sent."""
         with self._send_lock:
-            with self._changed:
-                queue, self._queue = self._queue, []
+            with self._state_lock:
+                queue, self._queue, count = self._queue, [], self._queued_count
             started_at_s = time.monotonic()
-            for name, group in groupby(queue, itemgetter(0)):
-                self._send_records(name, [record for _, record in group])
-            with self._changed:
+            for name, records in queue:
+                self._send_records(name, records)
+            with self._state_lock:
                 now_s = time.monotonic()
                 if self._resume_at_s == math.inf or now_s - started_at_s > COPY_TIMEOUT_S:
                     self._resume_at_s = now_s + RESUME_DELAY_S
-                self._sent_count += len(queue)
+                self._sent_count = count
                 self._changed.notify_all()
 
     def _send_records(self, name: str, records: list[LocatedRecord]) -> None:
-        if self._errors.keys() & {"send", "space"}:  # The reconciler finds out when to try again.
+        # The reconciler finds out when to try again.
+        if "send" in self._errors or "space" in self._errors:
             return self._reconciler.mark_uncopied(name)
         try:
             if self._needs_new_part or (self._writer and self._writer.log_name != name):
