@@ -5,6 +5,7 @@ python -m benchmarks.snapshot [--document-count 1000000] [--process-count N] [--
 
 import argparse
 import csv
+import math
 import os
 import re
 import resource
@@ -24,6 +25,7 @@ from fedanswer.common.protocol.sources import SourceSettings
 from fedanswer.workload.corpus import Consortium
 
 SAMPLING_INTERVAL_S = 0.05
+IDLE_INTERVAL_S, IDLE_CPU_S = 5.0, 0.5
 
 
 def read_private_mib(pid: int) -> float:
@@ -46,6 +48,13 @@ def append_documents(path: Path, documents: Iterable[Document]) -> None:
                 writer.writerow(msgspec.to_builtins(document))
             else:
                 file.write(msgspec.json.encode(document).decode() + "\n")
+
+
+def wait_for_merges(admin: SiloAdmin) -> None:
+    """Return once the silo is idle. Until then, its memory includes the first import's merges."""
+    pid, cpu_s = admin.get_status().pid, -math.inf
+    while cpu_s + IDLE_CPU_S < (cpu_s := read_cpu_s(pid)):
+        time.sleep(IDLE_INTERVAL_S)
 
 
 def measure_snapshot(admin: SiloAdmin, name: str, path: Path, process_count: int | None) -> float:
@@ -95,6 +104,7 @@ def main() -> None:
         admin = SiloAdmin.from_config(cluster.get_silo_config_path("birch"))
         first_s = measure_snapshot(admin, "First", path, arguments.process_count)
         unchanged_s = measure_snapshot(admin, "Unchanged", path, arguments.process_count)
+        wait_for_merges(admin)
         append_documents(path, [Document("last", "Another note.")])
         changed_s = measure_snapshot(admin, "One new row", path, arguments.process_count)
     print(f"Of the first one's time: {unchanged_s / first_s:.2f} and {changed_s / first_s:.2f}")

@@ -109,13 +109,16 @@ class Restriction(msgspec.Struct, frozen=True, gc=False):
 Change = Document | Deletion | Restriction
 
 
+_SHORT_HEADERS = {bytes([0xDE, 0, count]): bytes([0x80 | count]) for count in range(16)}
+
+
 def shorten_header(encoded: bytes) -> bytes:
     """Return an encoded Document as earlier releases encoded it, so that its digests are theirs.
 
     msgspec writes a 3-byte map header for a struct of over 15 fields, even if it omits most.
     """
-    is_padded = encoded[:2] == b"\xde\x00" and encoded[2] < 16
-    return bytes([0x80 | encoded[2]]) + encoded[3:] if is_padded else encoded
+    header = _SHORT_HEADERS.get(encoded[:3])
+    return header + encoded[3:] if header else encoded
 
 
 def remove_import_fields(document: Document) -> Document:

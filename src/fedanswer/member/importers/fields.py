@@ -185,7 +185,7 @@ def check_document_id(document_id: str) -> None:
     # `silo resolve` prints one ID per line, and an invisible character would defeat retraction.
     if not document_id.isprintable():
         raise InputError("invalid_document", "id has a control or invisible character")
-    if ROUNDED_NUMBER.fullmatch(document_id):
+    if "+" in document_id and ROUNDED_NUMBER.fullmatch(document_id):
         cause = "id is a number that a spreadsheet has rounded; export the column as text"
         raise InputError("invalid_document", cause)
 

@@ -308,12 +308,12 @@ def _read_source(source: Source) -> Rows:
     restricted_count = sar_count = 0
     if not source.is_attachment:
         rows = _identify_files(source, rows)
-    combine_markings = source.id_registry.combine_markings
+    registry = source.id_registry
     for row in mark_rows(rows, source.marking):
-        if not isinstance(row, Document):
+        if not (isinstance(row, Document) and registry.may_share_marking(row)):
             yield row
             continue
-        changes = [row] if source.is_attachment else combine_markings(row)
+        changes = [row] if source.is_attachment else registry.combine_markings(row)
         document: Any = changes[0]
         restricted_count += document.is_restricted
         sar_count += document.type == "sar"

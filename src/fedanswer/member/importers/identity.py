@@ -169,6 +169,15 @@ class IdRegistry:
         )
         return cursor.fetchone()  # type: ignore[no-any-return]
 
+    def may_share_marking(self, document: Document) -> bool:
+        """Return whether `combine_markings` must see `document`. Few records are marked."""
+        return (
+            document.is_restricted
+            or document.type == "sar"
+            or document.identity == "path"
+            or hash(document.id) in self._marked_names
+        )
+
     def combine_markings(self, document: Document) -> list[Document | Restriction]:
         """Return `document` with the markings of its earlier copies, and give them its own.
 
@@ -176,9 +185,6 @@ class IdRegistry:
         """
         is_file = document.identity == "path"
         name = document.alias_ids[0] if is_file else document.id
-        is_marked = document.is_restricted or document.type == "sar"
-        if not (is_marked or is_file or hash(name) in self._marked_names):
-            return [document]
         key, marking = hash((name, document.text, document.version)), get_marking(document)
         earlier, restrictions = self._markings.get(key, UNMARKED), []
         combined = marking if earlier == UNMARKED else marking.combine(earlier)

@@ -32,6 +32,7 @@ class _CanonicalRow(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=
     is_restricted: bool = False
 
 
+_DERIVED_DIGEST_LENGTH = 24
 _CANONICAL_DECODER = msgspec.json.Decoder(_CanonicalRow)
 
 
@@ -82,7 +83,7 @@ def _decode_canonical_row(line: str) -> Document | None:
         or text in UNCHANGED_VALUES
         or document_id.isspace()
         or document_id in PLACEHOLDER_IDS
-        or DERIVED_ID_SUFFIX.search(document_id)
+        or (len(document_id) > _DERIVED_DIGEST_LENGTH and DERIVED_ID_SUFFIX.search(document_id))
     ):
         return None
     return Document(

@@ -40,18 +40,23 @@ class Batcher:
             self._thread.join()
 
     def add_change(self, change: Document) -> None:
-        with self._lock:
-            size = len(self._pending)
-            try:
-                self._encode_into(change, self._pending, size)
-            except BaseException:
-                del self._pending[size:]
-                raise
-            if not self._count:
-                self._started_at_s = time.monotonic()
-            self._count += 1
-            if self._count == MAX_BATCH_DOCUMENTS or len(self._pending) >= TARGET_BATCH_BYTES:
-                self._send_pending()
+        if self._is_stream:
+            with self._lock:
+                self._started_at_s = self._started_at_s if self._count else time.monotonic()
+                self._append_change(change)
+        else:
+            self._append_change(change)
+
+    def _append_change(self, change: Document) -> None:
+        size = len(self._pending)
+        try:
+            self._encode_into(change, self._pending, size)
+        except BaseException:
+            del self._pending[size:]
+            raise
+        self._count += 1
+        if self._count == MAX_BATCH_DOCUMENTS or len(self._pending) >= TARGET_BATCH_BYTES:
+            self._send_pending()
 
     def flush_changes(self) -> None:
         with self._lock:
