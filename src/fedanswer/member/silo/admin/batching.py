@@ -25,7 +25,8 @@ class Batcher:
     def __init__(self, send_batch: Callable[[DocumentBatch], object], is_stream: bool) -> None:
         self._send_batch, self._is_stream = send_batch, is_stream
         self._encode_into = msgspec.msgpack.Encoder().encode_into
-        self._pending, self._count, self._started_at_s = bytearray(_ARRAY_HEADER), 0, 0.0
+        self._buffer, self._size = bytearray(_ARRAY_HEADER), len(_ARRAY_HEADER)
+        self._count, self._started_at_s = 0, 0.0
         self._lock, self._stopped = threading.Lock(), threading.Event()
         self._thread = threading.Thread(target=self._send_delayed_batches, daemon=True)
 
@@ -48,14 +49,9 @@ class Batcher:
             self._append_change(change)
 
     def _append_change(self, change: Document) -> None:
-        size = len(self._pending)
-        try:
-            self._encode_into(change, self._pending, size)
-        except BaseException:
-            del self._pending[size:]
-            raise
-        self._count += 1
-        if self._count == MAX_BATCH_DOCUMENTS or len(self._pending) >= TARGET_BATCH_BYTES:
+        self._encode_into(change, self._buffer, self._size)
+        self._size, self._count = len(self._buffer), self._count + 1
+        if self._count == MAX_BATCH_DOCUMENTS or self._size >= TARGET_BATCH_BYTES:
             self._send_pending()
 
     def flush_changes(self) -> None:
@@ -64,9 +60,10 @@ class Batcher:
 
     def _send_pending(self, is_delayed: bool = False) -> None:
         if self._count:
-            documents, self._pending = self._pending, bytearray(_ARRAY_HEADER)
-            documents[1 : len(_ARRAY_HEADER)], self._count = self._count.to_bytes(4), 0
-            self._send_batch(DocumentBatch(memoryview(documents), is_delayed))
+            self._buffer[1 : len(_ARRAY_HEADER)] = self._count.to_bytes(4)
+            size, self._size, self._count = self._size, len(_ARRAY_HEADER), 0
+            with memoryview(self._buffer) as view, view[:size] as documents:
+                self._send_batch(DocumentBatch(documents, is_delayed))
 
     def _send_delayed_batches(self) -> None:
         while not self._stopped.wait(_POLL_INTERVAL_S):

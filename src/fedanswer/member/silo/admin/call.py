@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.directories import shorten_socket_path
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.encoding import LENGTH_BYTES, decode_message
 from fedanswer.member.silo.admin.authentication import authenticate_to_silo
 from fedanswer.member.silo.admin.messages import Request, Response
 from fedanswer.member.silo.admin.transport import receive_frame, send_frame
@@ -29,7 +29,7 @@ class Call:
     """A request in progress. Its methods raise FedanswerError."""
 
     def __init__(self, connection: socket.socket) -> None:
-        self._connection = connection
+        self._connection, self._buffer = connection, bytearray(LENGTH_BYTES)
 
     def disconnect(self) -> None:
         """End the request, and interrupt a `receive_result` on another thread."""
@@ -40,7 +40,7 @@ class Call:
     def send_message(self, message: object) -> None:
         """If the silo has closed the connection, the next `receive_result` says why."""
         with suppress(ConnectionError):
-            send_frame(self._connection, message)
+            send_frame(self._connection, message, self._buffer)
 
     @_report_socket_errors()
     def receive_result(self, result_type: type[T]) -> T:

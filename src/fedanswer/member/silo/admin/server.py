@@ -28,7 +28,7 @@ from fedanswer.member.silo.admin.authentication import authenticate_client
 from fedanswer.member.silo.admin.import_order import ImportOrder
 from fedanswer.member.silo.admin.status import find_blocker, get_status
 from fedanswer.member.silo.admin.threaded_server import THREAD_COUNT, serve_connections
-from fedanswer.member.silo.admin.transport import receive_frame, send_frame
+from fedanswer.member.silo.admin.transport import receive_frame, receive_frames, send_frame
 from fedanswer.member.silo.backup import check_output_directory, write_backup
 from fedanswer.member.silo.controls import AWAIT_IMPORT
 from fedanswer.member.silo.desk.records import resolve_references
@@ -282,9 +282,9 @@ class _RequestHandler:
 
     def _receive_batches(self, session: ImportSession) -> Iterator[list[Document]]:
         frame_type = cast(Any, messages.DocumentBatch | int | None)
+        payloads = receive_frames(self._connection)
         while isinstance(
-            frame := decode_message(receive_frame(self._connection), frame_type),
-            messages.DocumentBatch,
+            frame := decode_message(next(payloads), frame_type), messages.DocumentBatch
         ):
             if frame.is_delayed:
                 session.handle_pause()
