@@ -53,7 +53,7 @@ def _list_symbol_cues(scan: Workspace, index: int) -> int:
     if character in b"/" and text[skip_any(text, index + 1, b" ", 1)] in b"pPwW":
         cues |= layout.SLASHED_LABEL_CUE
     is_dash = character in b"-" and text[index + 1] in b"-"
-    is_leader = character in b"." and has_literal(text, index, b"....")
+    is_leader = has_literal(text, index, b"...")  # The scanner may read a fourth as a comma.
     if is_dash or is_leader or character in b"=>":
         cues |= layout.ASSIGNMENT_CUE
     if character in _NAME_SEPARATORS and _has_name_noun(scan, index):
