@@ -1,5 +1,6 @@
 from contextlib import suppress
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -87,3 +88,17 @@ def test_only_opening_records_are_not_padded_to_the_largest():
     top_ups = [AccountRecord(1, 0, 50), AccountRecord(1, 0, 0), AccountRecord(1, 2**40, 2**41)]
     (top_up_size,) = set(map(measure_size, top_ups))
     assert measure_size(AccountRecord(0, 0, 50)) < top_up_size / 2
+
+
+@pytest.mark.parametrize(
+    ("account_counts", "expected_days"),
+    [([1] * 12, range(3, 12)), ([5000] * 12, [10, 11]), ([5000] * 6 + [0] * 6, range(5, 12))],
+    ids=["small", "large", "wrong_clock"],
+)
+def test_earlier_days_are_kept_until_they_hold_many_accounts(account_counts, expected_days):
+    state = LedgerState(
+        Reservation(b"", day, 5, 5, {f"a/{n}": AccountRecord(1, 0, 5) for n in range(count)})
+        for day, count in enumerate(account_counts)
+    )
+    state.discard_old_reservations(11)
+    assert [entry.day for entry in state.get_entries(Reservation)] == list(expected_days)

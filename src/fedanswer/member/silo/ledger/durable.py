@@ -15,7 +15,6 @@ from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.messages import Vector
 from fedanswer.common.replication.operations import FencedError, Operation
 from fedanswer.member.silo.ledger.entries import (
-    RETAINED_DAY_COUNT,
     Entry,
     LedgerState,
     Segment,
@@ -124,7 +123,7 @@ class DurableLedger:
         """Repair the stores or write a checkpoint, if either is due."""
         session = self.session
         counts = session.checkpoint_count, session.repair_count
-        session.state.discard_old_reservations(get_day(time.time()), RETAINED_DAY_COUNT)
+        session.state.discard_old_reservations(get_day(time.time()))
         try:
             await self._run_steps(session.maintain_ledger(self._confirmed_vector))
         except IncompleteLedgerError as error:

@@ -4,7 +4,7 @@ Merging is commutative and idempotent, so the local copy and the stores' copies 
 any order, with duplicates.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Literal, NamedTuple, TypeVar
 
@@ -28,7 +28,8 @@ UNKNOWN_SEQUENCE = (0, 0)
 
 T = TypeVar("T")
 Budget = Literal["passages", "lookups"]
-RETAINED_DAY_COUNT = 8  # Of reservations.
+RETAINED_DAY_COUNT = 8  # Of reservations, for a clock that is set back.
+RETAINED_ACCOUNT_COUNT = 4096  # Every boot reads and rewrites the retained days.
 
 
 def get_day(timestamp_s: float) -> int:
@@ -324,10 +325,16 @@ class LedgerState:
                 if self._keyed_entries.get(key := _get_merge_key(item)) == item:
                     del self._keyed_entries[key]
 
-    def discard_old_reservations(self, today: int, retained_day_count: int) -> None:
-        """Of the days before `today` that have reservations, keep the last `retained_day_count`."""
-        earlier_days = sorted({e.day for e in self._reservations.values() if e.day < today})
-        old_days = set(earlier_days[:-retained_day_count])
+    def discard_old_reservations(self, today: int) -> None:
+        """Keep the last earlier days that have reservations, until either count is reached."""
+        account_counts = Counter[int]()
+        for entry in self._reservations.values():
+            account_counts[entry.day] += len(entry.accounts)
+        old_days = sorted(day for day in account_counts if day < today)
+        retained_count = 0
+        for _ in range(RETAINED_DAY_COUNT):
+            if old_days and retained_count < RETAINED_ACCOUNT_COUNT:
+                retained_count += account_counts[old_days.pop()]
         self._reservations = {k: e for k, e in self._reservations.items() if e.day not in old_days}
 
     def get_entries(self, entry_type: type[T]) -> list[T]:
