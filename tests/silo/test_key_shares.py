@@ -14,7 +14,7 @@ BOOT = Boot(1, bytes(32))
 
 def request_share(identity, is_open=True):
     links, link = (
-        AggregatorLinks(identity, Mock(), Mock(by_link={}), Mock(), Mock()),
+        AggregatorLinks(identity, Mock(), Mock(by_link={}), Mock(), Mock(), Mock()),
         Mock(is_open=is_open),
     )
     links.roots.by_link[link] = Mock(measurement=MEASUREMENT)
@@ -57,6 +57,6 @@ def test_stored_revocation_outlasts_the_key_that_signed_it():
     )
     consortium.adopt_policy(signers=old_keys, updated_members=[consortium.create_member("bank-0")])
     identity = consortium.create_member_identity()
-    links = AggregatorLinks(identity, Mock(), Mock(by_link={}), Mock(), Mock())
+    links = AggregatorLinks(identity, Mock(), Mock(by_link={}), Mock(), Mock(), Mock())
     links.add_revocations([own, forged])
     assert [signed.body for signed in links.revocations.signed_revocations] == [own.body]

@@ -71,7 +71,11 @@ def provision_cluster(
     chain = _read_newest_chain(layout, topology)
     initialize_new_archives(layout, topology.settings.archives)
     if measurement not in (approved := chain.current.measurements):
-        changes = PolicyChanges(approved_measurements=[measurement], revoked_measurements=approved)
+        # A policy of an earlier release lacks this field.
+        consent = {"empty_start_until_s": _get_policy_values(topology)["empty_start_until_s"]}
+        changes = PolicyChanges(
+            approved_measurements=[measurement], revoked_measurements=approved, values=consent
+        )
         _append_policy(layout, topology, chain, changes)
     previous_values = _get_policy_values(previous or topology)
     values = {
