@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from itertools import compress, repeat
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -50,6 +51,7 @@ class BatchPlan(NamedTuple):
     A change of `new_indexes` adds a record that the silo has never had, and one of
     `marking_indexes` raises a stored record's marking. `write` has the records that `is_written`.
     `earlier_pairs` are the keys and digests of the versions that the batch itself replaces.
+    Without a recovery or a tombstone, an unchanged record is the change that repeats it.
     """
 
     ids: list[str]
@@ -84,8 +86,11 @@ class _Planner:
     ) -> None:
         self._store, self._changes, self._rules, self._recovery = store, changes, rules, recovery
         self._retraction_version, self._snapshot = store.retraction_version, store.snapshot
-        self._rows = list(map(get_stored_form, changes, repeat(rules.source or DEFAULT_SOURCE)))
-        self._digests = compute_document_digests(self._rows)
+        # An unchanged row's stored form is freed at once, while it is still in the cache.
+        self._source = rules.source or DEFAULT_SOURCE
+        self._digests = compute_document_digests(
+            map(get_stored_form, changes, repeat(self._source))
+        )
         self._ids = [item.id for item in changes]
         self._references = pack_references(map(store.get_reference, self._ids))
         self._stored_digests = store.find_digests(self._snapshot, self._references)
@@ -146,7 +151,8 @@ class _Planner:
         return np.asarray(is_repeated | check.find_retracted())
 
     def _apply_row(self, index: int, resolver: Resolver) -> None:
-        row, document_id, change = self._rows[index], self._ids[index], self._changes[index]
+        document_id, change = self._ids[index], self._changes[index]
+        row = get_stored_form(change, self._source)
         stored = resolver.stored.get(document_id)
         own_id = get_own_id(stored) if stored and row.id == document_id else row.id
         linked_ids = resolver.linked_ids.get(document_id) or ()
@@ -213,10 +219,12 @@ class _Planner:
         )
         change_keys = get_prefixes(self._references)
         _, first_indexes = np.unique(change_keys[~is_changed], return_index=True)
-        unchanged = np.flatnonzero(~is_changed)[first_indexes]
+        unchanged = np.flatnonzero(~is_changed)[np.sort(first_indexes)]
         keys = np.append(get_prefixes(references), change_keys[unchanged])
         digests = np.append(digests, self._digests[unchanged])
-        rows = list(map(self._rows.__getitem__, unchanged.tolist()))
+        rows = list(map(self._changes.__getitem__, unchanged.tolist()))
+        if self._recovery or any(map(attrgetter("tombstone"), self._changes)):
+            rows = [get_stored_form(row, self._source) for row in rows]
         references_of_ids = self._references
         if resolver.has_other_ids:
             references_of_ids = pack_references(map(store.get_reference, self._ids))

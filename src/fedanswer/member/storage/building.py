@@ -74,7 +74,7 @@ def compute_digests(encoded_documents: Iterable[bytes]) -> Array:
 
 def compute_document_digests(documents: Iterable[Document]) -> Array:
     """Return the `compute_digests` of `documents`, without keeping their encodings."""
-    contents = [replace(each, id_column="") if each.id_column else each for each in documents]
+    contents = (replace(each, id_column="") if each.id_column else each for each in documents)
     encoded = map(shorten_header, map(msgspec.msgpack.Encoder().encode, contents))
     return np.fromiter(map(xxh3_64_intdigest, encoded), np.uint64)
 

@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
 import msgspec
@@ -26,7 +27,9 @@ class Batcher:
         self._send_batch, self._is_stream = send_batch, is_stream
         self._encode_into = msgspec.msgpack.Encoder().encode_into
         self._buffer, self._size = bytearray(_ARRAY_HEADER), len(_ARRAY_HEADER)
-        self._count, self._started_at_s = 0, 0.0
+        self._spare_buffer, self._count, self._started_at_s = bytearray(_ARRAY_HEADER), 0, 0.0
+        self._sender = ThreadPoolExecutor(1, "import-sender")
+        self._sending: Future[None] | None = None
         self._lock, self._stopped = threading.Lock(), threading.Event()
         self._thread = threading.Thread(target=self._send_delayed_batches, daemon=True)
 
@@ -37,6 +40,7 @@ class Batcher:
 
     def __exit__(self, *_: object) -> None:
         self._stopped.set()
+        self._sender.shutdown(wait=False)  # After an interruption, the disconnection ends a send.
         if self._is_stream:
             self._thread.join()
 
@@ -52,18 +56,36 @@ class Batcher:
         self._encode_into(change, self._buffer, self._size)
         self._size, self._count = len(self._buffer), self._count + 1
         if self._count == MAX_BATCH_DOCUMENTS or self._size >= TARGET_BATCH_BYTES:
-            self._send_pending()
+            self._send_pending(is_full=True)
 
     def flush_changes(self) -> None:
+        """Return once every change has been sent."""
         with self._lock:
             self._send_pending()
+            self._wait_for_sender()
 
-    def _send_pending(self, is_delayed: bool = False) -> None:
-        if self._count:
-            self._buffer[1 : len(_ARRAY_HEADER)] = self._count.to_bytes(4)
-            size, self._size, self._count = self._size, len(_ARRAY_HEADER), 0
-            with memoryview(self._buffer) as view, view[:size] as documents:
-                self._send_batch(DocumentBatch(documents, is_delayed))
+    def _wait_for_sender(self) -> None:
+        sending, self._sending = self._sending, None
+        if sending:
+            sending.result()
+
+    def _send_pending(self, is_delayed: bool = False, is_full: bool = False) -> None:
+        """Another thread sends a batch that `is_full`, while the caller fills the spare buffer."""
+        if not self._count:
+            return
+        self._wait_for_sender()
+        self._buffer[1 : len(_ARRAY_HEADER)] = self._count.to_bytes(4)
+        arguments = self._buffer, self._size, is_delayed
+        self._buffer, self._spare_buffer = self._spare_buffer, self._buffer
+        self._size, self._count = len(_ARRAY_HEADER), 0
+        if is_full:
+            self._sending = self._sender.submit(self._send_buffer, *arguments)
+        else:
+            self._send_buffer(*arguments)
+
+    def _send_buffer(self, buffer: bytearray, size: int, is_delayed: bool) -> None:
+        with memoryview(buffer) as view, view[:size] as documents:
+            self._send_batch(DocumentBatch(documents, is_delayed))
 
     def _send_delayed_batches(self) -> None:
         while not self._stopped.wait(_POLL_INTERVAL_S):

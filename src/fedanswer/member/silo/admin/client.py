@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, cast
 
 import msgspec
+from msgspec.structs import force_setattr
 
 from fedanswer.common.config import read_config
 from fedanswer.common.errors import FedanswerError, UsageError
@@ -79,7 +80,9 @@ def read_rows(
             yield root, path
 
     for row in read_files(track_files()):
-        yield msgspec.structs.replace(row, origin=origin) if isinstance(row, Document) else row
+        if isinstance(row, Document):  # The reader has just created it.
+            force_setattr(row, "origin", origin)
+        yield row
 
 
 class SiloAdmin:
