@@ -17,6 +17,7 @@ from typer import Option
 from benchmarks.main_job import faults
 from benchmarks.main_job.cluster import Node as RunningNode
 from benchmarks.main_job.machine import Machine
+from benchmarks.main_job.stages import print_aggregator_stages
 from benchmarks.national import genesis
 from fedanswer import Client
 from fedanswer.cli.application import create_app
@@ -95,7 +96,7 @@ def wait_until_ready(directory: Path, timeout_s: float = 180) -> None:
 @app.command("stages")
 def print_stages(directory: Path) -> None:
     """Print the running aggregators' batches since their boot, by stage and duration."""
-    genesis.print_stages(LocalCluster(directory).topology)
+    print_aggregator_stages(Machine(directory))
 
 
 @app.command("examine")

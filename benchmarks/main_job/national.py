@@ -19,6 +19,7 @@ from benchmarks.main_job.preparation import (
     prepare_cluster,
     start_cluster,
 )
+from benchmarks.main_job.stages import print_aggregator_stages, print_silo_stages
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import read_history
 from fedanswer.workload.national import create_national_consortium
@@ -60,6 +61,8 @@ def main() -> None:
         history_directory = Path(parent, str(options.stream_seed))
         machine = Machine(cluster.directory)
         run_machine(machine, consortium, consortium.silo_names, options, history_directory)
+        print_aggregator_stages(machine)
+        print_silo_stages(machine)
         is_kept = print_figures(read_history(history_directory), consortium, options.duration_s)
         sys.exit(0 if is_kept else 1)
 

@@ -10,7 +10,6 @@ from fedanswer import FedanswerError
 from fedanswer.cluster.provisioning import create_storage_key, provision_cluster
 from fedanswer.cluster.settings import ClusterSettings, Layout, Topology
 from fedanswer.common.config import write_json
-from fedanswer.common.protocol.host import STAGE_BUCKETS_S
 from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.platform.builder import build_image
 from fedanswer.workload.corpus import Consortium
@@ -77,18 +76,3 @@ def wait_for_enclaves(topology: Topology, timeout_s: float = START_TIMEOUT_S) ->
         raise TimeoutError(f"The cluster is not ready after {timeout_s=}")
 
     asyncio.run(poll_enclaves())
-
-
-def print_stages(topology: Topology) -> None:
-    """Print the running aggregators' summed metrics, and their batches by stage and duration."""
-    counts: dict[str, Counter[int]] = {}
-    metrics = Counter[str]()
-    for address in chain.from_iterable(topology.aggregator_addresses):
-        status = asyncio.run(fetch_enclave_status(address))
-        metrics.update(status.metrics)
-        for stage, buckets in status.stage_counts.items():
-            counts.setdefault(stage, Counter()).update(dict(enumerate(buckets)))
-    print(*(f"{name}={value:g}" for name, value in (+metrics).items()))
-    print("up_to_ms", *(f"{1000 * bound_s:g}" for bound_s in STAGE_BUCKETS_S), "inf")
-    for stage, stage_counts in counts.items():
-        print(stage, *stage_counts.values())

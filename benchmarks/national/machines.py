@@ -20,6 +20,7 @@ import msgspec
 from benchmarks.main_job.machine import Machine
 from benchmarks.main_job.national_run import add_run_options, print_figures, run_machine
 from benchmarks.main_job.preparation import read_manifest, wait_until_idle, write_manifest
+from benchmarks.main_job.stages import print_aggregator_stages, print_silo_stages
 from benchmarks.national import genesis
 from benchmarks.national.collective import Collective
 from fedanswer import AsyncClient
@@ -163,6 +164,7 @@ class Participant:
         arguments = self.assignment.asking_members, options, history_directory
         clock_url = machine.topology.coordinator_urls[0]
         run_machine(machine, self.consortium, *arguments, self.peers.wait_for_all, clock_url)
+        print_silo_stages(machine)
         cpu_s = Counter[str]()
         for event in select_events(read_history(history_directory), CpuTime):
             cpu_s[event.role] += event.cpu_s
@@ -175,7 +177,7 @@ class Participant:
                 (history_directory / Path(name).name).write_bytes(history)
         if self.peers.is_first:
             print(format_figures({"busy_cores_by_host": busy_cores}))
-            genesis.print_stages(machine.topology)
+            print_aggregator_stages(machine)
             history = read_history(history_directory)
             sys.exit(0 if print_figures(history, self.consortium, options.duration_s) else 1)
 

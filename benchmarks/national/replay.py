@@ -25,6 +25,7 @@ from benchmarks import reply_recording
 from benchmarks.main_job.cluster import Node
 from benchmarks.main_job.machine import READY_POLL_INTERVAL_S, READY_TIMEOUT_S, Machine
 from benchmarks.main_job.national_run import add_run_options, print_figures, run_machine
+from benchmarks.main_job.stages import print_aggregator_stages
 from benchmarks.national import genesis
 from benchmarks.national.replayed_silos import RecordedReplies, serve_silos
 from fedanswer.cluster.local import LocalCluster
@@ -185,7 +186,7 @@ def main() -> None:
         create_traffic = partial(RecordedTraffic, questions=tuple(questions[:-1]))
         arguments = consortium.silo_names, options, directory / "history"
         run_machine(machine, consortium, *arguments, create_traffic=create_traffic)
-        genesis.print_stages(machine.topology)
+        print_aggregator_stages(machine)
         history = read_history(directory / "history")
     sys.exit(0 if print_figures(history, consortium, options.duration_s) else 1)
 
