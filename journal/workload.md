@@ -60,6 +60,32 @@ What went wrong on the way:
   of possible matches are therefore no longer checked for words; `benchmarks.quality` measures relevance.
 - **Disk bytes grew with every run,** from 7.0 to 8.7 KB a document over six, because they included the release log.
 
+## The national load
+
+The target is 2,700 members at 1,000 queries/s, and the instruments for 120 did not scale. These were found by reading:
+
+| What grew with the roster | Before | Now |
+|---|---|---|
+| An answer's contributors in the history | 2,700 names, sorted again by the check of P3 | Their count, and a digest of all three lists |
+| The outages that excuse a missed silo | A scan of all for each answer | Sets, cached between the outages' bounds |
+| The retractable account | Every silo held it, so 0.8% of the answers had 2,700 holders | 120 silos hold each |
+| The policy, 1 MB | One copy for each client, and for each silo at provisioning | One for a process's clients; each silo joins on its own machine |
+
+Nothing is sampled. With 2,700 replayed silos, grading and hashing are a quarter of a client process's samples, and most of that is the SDK building the answer's fields.
+
+**Replay.** 2,700 real silos need over 200 GB. The options were hosts of many real collections, whose searches alone would take 20 cores at 400 queries/s by calculation, and replies that are
+recorded once. The replay uses the production handshake, links, root announcements and fences, so only the search, the charge and the log are missing. It checks every answer against the same truth.
+Its 256 questions repeat, which flatters any cache in a client.
+
+What went wrong:
+
+- **One process could not write for 400 silos.** At 118 imports and retractions a second, which need 0.4 core when sent in turn, it fell 30 to 50 s behind and the load generator used 8 to 16 cores. Each call has a thread, so the guess is contention for the GIL.
+  That spoiled the baseline: p50 was 1.2 and 1.6 s, with 18% and 32% refused. Four processes use 0.8 core.
+- **Rings' names were graded as exact.** `Mosibibev Trading LLC` got a full match for another ring's `Mosizibev Trading LLC`, marked as a variant spelling: 3 in 4,000 identifier questions at 400 members, and more as the rings get denser.
+  The same answer to a `person` question only lowered precision. The national load now grades both alike and counts them as `answers_with_namesakes`. **This loosens the check**; the other loads keep it.
+- **The worst 10 s were consecutive windows,** so a fault on a boundary was halved. They now slide by a second.
+- **Staggered pauses double the work.** With 22 pausing silos, five are paused at any time, so every question gets a second answer. With one in 120, a quarter did.
+
 ## Mistakes
 
 - **Ordinary words were rare.** The 13 other words of the pattern sentences ("paid", "several") occurred

@@ -35,7 +35,9 @@ def start_cluster(
     sar: Annotated[
         Disclosure | None, Option(help="Default: exclude. match_only applies to all types.")
     ] = None,
-    aggregators: Annotated[int | None, Option(help="Aggregators per replica. Default: 1.")] = None,
+    aggregators: Annotated[
+        int | None, Option(help="Per replica. Default: in all, one for 100 silos.")
+    ] = None,
     coordinators: Annotated[int | None, Option(help="Default: 2.")] = None,
     quote_latency_ms: Annotated[float | None, Option(help="Delay of each quote.")] = None,
     evidence_lifetime_s: Annotated[float | None, Option(help="Default: 3 hours.")] = None,

@@ -290,6 +290,7 @@ class LocalCluster:
         is_started = is_started or (lambda node: node.state == "connecting" or _is_settled(node))
         window = 4 * len(os.sched_getaffinity(0))
         queue, pending = iter(nodes), set[str]()
+        silo_names = set(self.silo_names)
         deadline_s = time.monotonic() + START_TIMEOUT_S
         while True:
             for node in islice(queue, window - len(pending)):
@@ -297,7 +298,9 @@ class LocalCluster:
                 pending.add(node.name)
             if not pending:
                 return
-            for status in self._poll_nodes():
+            # A replica's status depends on the silos', but no silo's depends on another's.
+            skipped_silos = silo_names - pending if pending <= silo_names else ()
+            for status in self._poll_nodes(skipped_silos):
                 if status.name not in pending:
                     continue
                 if status.state == "stopped" or time.monotonic() > deadline_s:
@@ -313,9 +316,9 @@ class LocalCluster:
         while not all(map(_is_settled, nodes)) and time.monotonic() < deadline_s:
             nodes = self._poll_nodes()
 
-    def _poll_nodes(self) -> list[NodeStatus]:
-        time.sleep(POLL_INTERVAL_S * (1 + len(self.silo_names) / 100))
-        return self.get_status().nodes
+    def _poll_nodes(self, skipped_silos: Collection[str] = ()) -> list[NodeStatus]:
+        time.sleep(POLL_INTERVAL_S * (1 + (len(self.silo_names) - len(skipped_silos)) / 100))
+        return fetch_cluster_status(self.layout, self.topology, skipped_silos).nodes
 
 
 def _is_settled(node: NodeStatus) -> bool:

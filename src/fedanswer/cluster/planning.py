@@ -1,5 +1,6 @@
 """Turn settings and silo names into the topology of a local cluster."""
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import islice
@@ -15,6 +16,8 @@ from fedanswer.common.protocol.policy import MAX_MEMBERS
 from fedanswer.operator.archive.locations import check_locations
 
 MAX_DESK_COUNT = 200  # Each takes a port of the cluster's block.
+
+SILOS_PER_AGGREGATOR = 100  # With room for the national load when a replica fails.
 
 
 def check_settings(
@@ -59,9 +62,12 @@ def plan_topology(
 ) -> Iterator[Topology]:
     """Yield a topology on reserved loopback ports, which are the `previous` ones if still free."""
     machine_count = settings.replica_count + settings.spare_replica_count
-    count = settings.coordinator_count + 1 + machine_count * (1 + settings.aggregator_count)
     first_port = parse_address(previous.coordinator_addresses[0])[1] if previous else None
     silo_names = previous.silo_names if previous else silo_names
+    aggregator_count = settings.aggregator_count or math.ceil(
+        max(len(silo_names), 1) / SILOS_PER_AGGREGATOR / settings.replica_count
+    )
+    count = settings.coordinator_count + 1 + machine_count * (1 + aggregator_count)
     desk_names = silo_names[:MAX_DESK_COUNT] if settings.gateway else []
     with reserve_addresses(count + len(desk_names), first_port) as reserved_addresses:
         addresses = iter(reserved_addresses)
@@ -72,7 +78,7 @@ def plan_topology(
             store_addresses=list(islice(addresses, machine_count)),
             gateway_address=next(addresses) if settings.gateway else None,
             aggregator_addresses=[
-                list(islice(addresses, settings.aggregator_count)) for _ in range(machine_count)
+                list(islice(addresses, aggregator_count)) for _ in range(machine_count)
             ],
             desk_addresses=dict(zip(desk_names, addresses, strict=False)),
         )

@@ -24,7 +24,8 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     replica_count: Annotated[int, msgspec.Meta(ge=1, le=15)] = 3
     spare_replica_count: Annotated[int, msgspec.Meta(ge=0, le=15)] = 0
-    aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 1  # Per replica.
+    # Per replica. None is as many as the roster needs.
+    aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] | None = None
     coordinator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 2
     quorum: Annotated[int, msgspec.Meta(ge=1)] | None = None
     daily_limit: Annotated[int, msgspec.Meta(ge=0)] | None = None

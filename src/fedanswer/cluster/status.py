@@ -2,6 +2,7 @@
 
 import asyncio
 import http.client
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, field
@@ -59,7 +60,10 @@ class _Report:
     lacks_ledger: bool = False  # Such a silo releases no key share, like a stopped one.
 
 
-def fetch_cluster_status(layout: Layout, topology: Topology) -> ClusterStatus:
+def fetch_cluster_status(
+    layout: Layout, topology: Topology, skipped_silos: Collection[str] = ()
+) -> ClusterStatus:
+    """A running silo of `skipped_silos` is not asked, and is reported as `starting`."""
     supervisor, idle_roles = Supervisor(layout), find_idle_replicas(layout, topology)
 
     def fetch_report(node: Node) -> _Report:
@@ -67,6 +71,8 @@ def fetch_cluster_status(layout: Layout, topology: Topology) -> ClusterStatus:
             return _Report(state)
         if idle_roles.get(node) == "spare":
             return _Report("ready")
+        if node.name in skipped_silos:
+            return _Report("starting")
         try:
             return _probe_node(layout, node)
         except (FedanswerError, OSError, http.client.HTTPException):
