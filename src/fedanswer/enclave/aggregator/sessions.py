@@ -4,6 +4,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import product
 
 from fedanswer.common.errors import ProtocolError
@@ -24,6 +25,12 @@ from fedanswer.enclave.aggregator.roster import create_boot_stamp
 from fedanswer.enclave.aggregator.witnesses import Witnesses
 
 MAX_SESSIONS_PER_MEMBER = 4
+
+
+@lru_cache(maxsize=16)
+def _intern_roots(roots: frozenset[bytes]) -> frozenset[bytes]:
+    """Nearly all silos have the same roots, which a leaf then compares by identity."""
+    return roots
 
 
 @dataclass(slots=True, eq=False)
@@ -88,7 +95,7 @@ class SiloSessions:
         if kind in (FanoutKind.SILO_HELLO, FanoutKind.REVOCATIONS):
             self._handle_revocation_frame(session, kind, payload)
         elif kind == FanoutKind.VERIFIED_ROOTS:
-            session.roots = frozenset(decode_message(payload, VerifiedRoots).keys)
+            session.roots = _intern_roots(frozenset(decode_message(payload, VerifiedRoots).keys))
             self._select_session(session.member)
         elif kind == FanoutKind.SHARE:
             self._key_manager.handle_share(session.member, payload)
