@@ -1,10 +1,12 @@
 """Several roots and leaves: merging, vetoes, and the failure of a leaf or of one of its links."""
 
 import asyncio
+import math
 import sys
 import time
 from itertools import islice
 from random import Random
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -17,7 +19,9 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SECONDS_PER_DAY, FanoutKind
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.enclave.aggregator import merged_batch, routes
+from fedanswer.enclave.aggregator.merged_batch import MergedBatch, Request
 from fedanswer.enclave.aggregator.peer_messages import PeerKind
+from fedanswer.enclave.aggregator.roster import Roster
 from fedanswer.enclave.aggregator.silo_states import BROKEN_LINK_DELAY_S, PROBE_DELAY_S
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.workload.corpus import Consortium
@@ -365,3 +369,16 @@ async def test_added_message_kind_between_aggregators_is_ignored(harness):
         end.send(max(PeerKind) + 1, b"added kind")
     harness.send_replies(batch := harness.send_batch(), *SILOS)
     assert set(list_outcomes(batch)) == {"CONTRIBUTED"}
+
+
+def test_first_report_waits_for_a_pause_in_the_responses_and_later_ones_for_a_fixed_delay():
+    request = Request(mock.Mock(), mock.Mock(size_classes=b"\0", askers=["a"]), 1, 10)
+    batch = MergedBatch(1, Roster(MemoryConsortium().chain.current), [request], 0)
+    batch.awaited, times_s = {0}, [batch.report_at_s]
+    for silo, now_s in ((0, 0.05), (1, 0.07), (0, 0.14), (None, 0.15), (1, 1), (0, 1), (0, 1.02)):
+        if silo is None:
+            list(batch.pop_reports(b"", now_s))
+        else:
+            batch.record_response(silo, now_s)
+        times_s.append(batch.report_at_s)
+    assert times_s == pytest.approx([0.06, 0.075, 0.095, 0.15, math.inf, 1.1, 1.025, 1.025])

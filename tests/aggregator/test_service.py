@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from fedanswer.common.protocol.query import Query
-from fedanswer.common.protocol.requests import Ask, Request
+from fedanswer.common.protocol.requests import Ask, Request, WaitForMissed
 from fedanswer.enclave.aggregator import silo_states
 from fedanswer.enclave.aggregator.completion import convert_error
 from fedanswer.enclave.aggregator.service import Aggregator
@@ -119,3 +119,27 @@ async def test_stall_refusal_lists_silos_whose_new_links_have_yet_to_reply():
     aggregator._scheduler.queue.fan_out_s = 0
     Aggregator._update_stall(aggregator, batch.sent_at_s + 10)
     assert aggregator._stall_refusal.message == "contributing_silo_count=0 is below quorum=2"
+
+
+@pytest.mark.parametrize(
+    ("is_sent_after_call", "replied_count", "is_challenged"),
+    [(True, 2, False), (True, 1, True), (False, 2, True)],
+)
+async def test_second_answer_needs_a_challenge_or_a_later_batch_with_a_quorum(
+    is_sent_after_call, replied_count, is_challenged
+):
+    aggregator = create_aggregator(harness := Harness())
+    aggregator._prepare_read = mock.AsyncMock()
+    aggregator._late_replies.wait_for_second = mock.AsyncMock()
+    batch, responder = harness.send_batch(), mock.Mock()
+    [query], responder.host_request.payload = batch.queries, b""
+    query.responder = responder
+    aggregator._late_replies.answers = {"id": mock.Mock(batch=batch, first=mock.Mock(query=query))}
+    other = None if is_sent_after_call else harness.send_batch()
+    arguments = mock.Mock(member="bank-0"), "alice", WaitForMissed("id")
+    asking = asyncio.create_task(Aggregator._answer_again(aggregator, *arguments))
+    await asyncio.sleep(0)
+    harness.send_replies(other or harness.send_batch(), *range(replied_count))
+    harness.send_replies(batch, 0, 1, 2)
+    await asking
+    assert aggregator._prepare_read.called is is_challenged

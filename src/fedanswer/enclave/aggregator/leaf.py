@@ -29,9 +29,6 @@ from fedanswer.enclave.aggregator.roster import Roster, get_roster, get_tick_s
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
 
 TICK_MARGIN_SHARE = 0.25  # Roots send on the tick, and a leaf so much of a tick later.
-# While an awaited silo is pending, a report waits so long after the first response that it holds.
-# A batch's first report waits at most FIRST_REPORT_DELAY_S, and then names the silent silos.
-REPORT_DELAY_S, FIRST_REPORT_DELAY_S = 0.025, 0.06
 MAX_QUEUED_PLAN_BYTES = 2 * 2**20  # To one silo.
 MAX_QUEUED_QUERIES, MAX_OPEN_BATCHES = 4096, 2048
 
@@ -101,12 +98,13 @@ class Leaf:
         batch = self._batches.get(REPLY_HEADER.unpack_from(payload)[0])
         if batch is None or (silo := batch.pending.get(session)) is None:
             return
+        batch.record_response(silo, time.monotonic())
         if kind == FanoutKind.REPLY:
             batch.replies.append((session, silo, memoryview(payload)[REPLY_HEADER.size :]))
             self._end_wait(batch, session)
         else:
             (batch.deferred if kind == FanoutKind.DEFERRAL else batch.acknowledged).add(silo)
-            self._schedule_report(batch, REPORT_DELAY_S)
+            self._schedule_report(batch)
 
     def send_sections(self) -> None:
         """Send the queued batches to their silos."""
@@ -177,7 +175,7 @@ class Leaf:
         batch.awaited.difference_update(silo for silo, _ in batch.absences)
         self.frame_count += len(batch.pending)
         self.byte_count += len(frame) * len(batch.pending)
-        self._schedule_report(batch, FIRST_REPORT_DELAY_S if batch.pending else 0)
+        (self._schedule_report if batch.pending else self._send_report)(batch)
 
     def _end_wait(self, batch: MergedBatch, session: SiloSession) -> None:
         silo = batch.pending.pop(session)
@@ -186,16 +184,17 @@ class Leaf:
         if is_last_awaited or not batch.pending:
             self._send_report(batch)
         else:
-            self._schedule_report(batch, REPORT_DELAY_S)
+            self._schedule_report(batch)
 
-    def _schedule_report(self, batch: MergedBatch, delay_s: float) -> None:
-        if (report_at_s := time.monotonic() + delay_s) < batch.report_at_s:
-            batch.report_at_s = report_at_s
-            call_after_reading(delay_s, self._handle_report_timer, batch.id, report_at_s)
+    def _schedule_report(self, batch: MergedBatch) -> None:
+        if (due_at_s := batch.report_at_s) < batch.timer_at_s:
+            batch.timer_at_s, delay_s = due_at_s, max(due_at_s - time.monotonic(), 0)
+            call_after_reading(delay_s, self._handle_report_timer, batch.id, due_at_s)
 
-    def _handle_report_timer(self, batch_id: int, report_at_s: float) -> None:
-        if (batch := self._batches.get(batch_id)) and batch.report_at_s == report_at_s:
-            self._send_report(batch)
+    def _handle_report_timer(self, batch_id: int, due_at_s: float) -> None:
+        if (batch := self._batches.get(batch_id)) and batch.timer_at_s == due_at_s:
+            batch.timer_at_s = math.inf
+            (self._schedule_report if batch.report_at_s > due_at_s else self._send_report)(batch)
 
     def _send_report(self, batch: MergedBatch) -> None:
         if batch.absences:  # A root then chooses another leaf for them.
@@ -223,7 +222,8 @@ class Leaf:
 
     def _abandon_replies(self, session: SiloSession) -> None:
         for batch in [each for each in self._batches.values() if session in each.pending]:
-            batch.absences.append((batch.pending[session], Outcome.DISCONNECTED))
+            batch.absences.append((silo := batch.pending[session], Outcome.DISCONNECTED))
+            batch.record_response(silo, time.monotonic())
             self._end_wait(batch, session)
 
     def _handle_policy_change(self) -> None:

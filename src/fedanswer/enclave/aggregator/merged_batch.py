@@ -21,6 +21,10 @@ from fedanswer.enclave.aggregator.roster import Roster
 from fedanswer.enclave.aggregator.sessions import SiloSession
 
 MAX_TIME_DIFFERENCE_S = 1.0  # A silo checks one timestamp, and a wrong clock must fail alone.
+# A report costs every root's process, so it leaves early only when no awaited silo is left.
+# Otherwise the first waits until responses pause for REPORT_DELAY_S, or none came in SILENCE_S. A
+# later one waits REPORT_DELAY_S after an awaited silo's response. None waits over MAX_DELAY_S.
+REPORT_DELAY_S, SILENCE_S, MAX_DELAY_S = 0.025, 0.06, 0.1
 MAX_REPORT_BYTES = 4 * 2**20
 # A SearchBatch's other fields, and so much padding that its own length prefix has a constant size.
 ENVELOPE_BYTES = 64 + 256
@@ -84,7 +88,8 @@ class MergedBatch:
         self.deferred: set[int] = set()
         self.absences: list[tuple[int, int]] = []
         self.replies: list[tuple[SiloSession, int, memoryview]] = []
-        self.report_at_s = math.inf
+        self.report_at_s, self.timer_at_s = now_s + SILENCE_S, math.inf
+        self._max_report_at_s = math.inf
         self._roster = roster
         self._sent_at_s = now_s
         self._is_reported = False
@@ -110,6 +115,15 @@ class MergedBatch:
         size = ENVELOPE_BYTES + sum([each.capacity for each in batches])
         padding = bytes(size - len(encode_message(search)))
         return encode_message(msgspec.structs.replace(search, padding=padding))
+
+    def record_response(self, silo: int, now_s: float) -> None:
+        """Update `report_at_s` for something that `silo` did."""
+        if self._is_reported:
+            delay_s = REPORT_DELAY_S if silo in self.awaited else MAX_DELAY_S
+            self.report_at_s = min(self.report_at_s, now_s + delay_s)
+        else:
+            self._max_report_at_s = min(self._max_report_at_s, now_s + MAX_DELAY_S)
+            self.report_at_s = min(self._max_report_at_s, now_s + REPORT_DELAY_S)
 
     def pop_reports(self, own_key: bytes, now_s: float) -> Iterator[tuple[PeerLink, LeafReport]]:
         """Yield each root's reports. `own_key` is the root that every session has verified."""

@@ -60,6 +60,7 @@ from fedanswer.enclave.runtime import Enclave, HostRequest, HostRequestPacer
 TICK_INTERVAL_S = 0.1
 SILENT_LINK_S = 2.5
 JOIN_WINDOW_S = 1.0
+CONFIRMATION_WAIT_S = 0.5
 DRAIN_TIMEOUT_S = 5.0
 MAX_REQUESTS = 8192  # Of ordinary ones, and again of those that wait for every silo.
 
@@ -404,7 +405,11 @@ class Aggregator:
         if answer is None:
             return NOT_HELD, 0
         _check_reader(credential, investigator, request, answer.first.query)
-        await self._prepare_read(credential.member)
+        # A later batch is a challenge to all silos, and a busy root sends one in every tick.
+        last_batch_id = self._root.batch_count
+        await answer.batch.wait_for_replies(time.monotonic() + CONFIRMATION_WAIT_S, True)
+        if self._root.confirmed_batch_id <= last_batch_id:
+            await self._prepare_read(credential.member)
         result = await self._late_replies.wait_for_second(answer)
         return result, compute_record_capacity(answer.batch.policy, answer.first.query)
 
