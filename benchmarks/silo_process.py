@@ -154,6 +154,11 @@ def measure_cpu_s(pids: list[int]) -> float:
     return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
 
 
+def measure_private_mb(pid: int) -> float:
+    lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+    return sum(int(line.split()[1]) for line in lines if line.startswith("Private_Dirty")) / 1000
+
+
 async def print_figures(
     cluster: LocalCluster, consortium: Consortium, options: argparse.Namespace
 ) -> None:
@@ -194,6 +199,7 @@ async def print_figures(
         "failure_count": failure_count,
         "reply_ms": format_distribution(probe.latencies_ms),
         "cpu_us_per_query": round(1e6 * cpu_s / len(pids) / query_count, 1),
+        "private_mb": round(sum(map(measure_private_mb, pids)) / len(pids)),
     }
     print(format_figures(figures))
 
