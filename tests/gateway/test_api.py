@@ -92,7 +92,7 @@ def test_every_operation_needs_a_token_and_matches_its_openapi_schema(client, is
         assert response.status_code == (409 if name == "resume_screening" else 200), name
         content = operation["responses"]["200" if response.is_success else "default"]["content"]
         media_type = response.headers["Content-Type"].partition(";")[0]
-        value = response.text if media_type == "text/csv" else response.json()
+        value = response.json() if media_type == "application/json" else response.text
         validate_instance(
             value, content[media_type]["schema"] | {"components": description["components"]}
         )

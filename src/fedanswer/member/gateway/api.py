@@ -18,7 +18,8 @@ from fedanswer.member.client.profile import Profile
 from fedanswer.member.client.receipt import Receipt
 from fedanswer.member.follow_up.threads import OpenedRecord, Thread
 from fedanswer.member.gateway import requests
-from fedanswer.member.gateway.cases import CaseOverview, create_overview
+from fedanswer.member.gateway.case_export import stream_case_archive
+from fedanswer.member.gateway.cases import CaseOverview, Leads, create_overview, find_leads
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.details import AnswerDetails, compute_details
 from fedanswer.member.gateway.history import (
@@ -48,6 +49,7 @@ from fedanswer.member.gateway.watches import ReadMarker, Watch, Watches, WatchRe
 
 MAX_CONCURRENT_REQUESTS_PER_PERSON = 128
 BODY_TIMEOUT_S = 30
+ZIP_TYPE = "application/zip"
 
 
 class Api:
@@ -76,6 +78,7 @@ class Api:
             requests.Requests(history, profile, desk_profile),
             "/api/v1/requests/{thread_id}",
         )
+        self._desk = desk
         answer, watch = "/api/v1/answers/{answer_id}", "/api/v1/watches/{answer_id}"
         screening = "/api/v1/screenings/{screening_id}"
         self.operations = [
@@ -97,6 +100,10 @@ class Api:
             Operation("GET", f"{answer}/case", history.fetch_case, list[Answer]),
             Operation("POST", f"{answer}/case", history.set_case, CaseAssignment, CaseAssignment),
             Operation("GET", f"{answer}/case/overview", self.fetch_case_overview, CaseOverview),
+            Operation("GET", f"{answer}/case/leads", self.find_case_leads, Leads),
+            Operation(
+                "GET", f"{answer}/case/export", self.export_case, str, response_media_type=ZIP_TYPE
+            ),
             Operation("GET", f"{answer}/case/shares", shares.list_case_shares, list[CaseShare]),
             Operation("POST", f"{answer}/shares", shares.add_share, list[Share], ShareRequest),
             Operation("GET", f"{answer}/shares", shares.list_shares, list[Share]),
@@ -191,6 +198,20 @@ class Api:
         answers = await self._history.fetch_case(person, answer_id)
         case_reference = await self._history.read_case_reference(answers[0])
         return await asyncio.to_thread(create_overview, case_reference, answers)
+
+    async def find_case_leads(self, person: Person, answer_id: str) -> Leads:
+        """Return the subjects in a case's excerpts that it has not searched. Nothing is sent."""
+        return await asyncio.to_thread(
+            find_leads, await self._history.fetch_case(person, answer_id)
+        )
+
+    async def export_case(self, person: Person, answer_id: str) -> web.Response:
+        """Return a ZIP file with a case's answers, their receipts, and its requests."""
+        answers = await self._history.fetch_case(person, answer_id)
+        case_reference = await self._history.read_case_reference(answers[0])
+        threads = await self._desk.list_case_threads(person, answer_id)
+        body = stream_case_archive(case_reference, answers, threads, self._client.encode_receipt)
+        return web.Response(body=body, content_type=ZIP_TYPE)
 
     async def _run_operation(
         self, operation: Operation, pool: ConnectionPool, request: web.Request

@@ -1,17 +1,22 @@
 """A case's answers, with the subjects that differ only in spelling identified."""
 
 import re
+from contextlib import suppress
 
 import msgspec
 
+from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Answer
-from fedanswer.common.protocol.query import NAME_KINDS, Part, Subject
+from fedanswer.common.protocol.query import NAME_KINDS, QUALIFIER_KINDS, Part, Subject
 from fedanswer.member.answers.coverage import Coverage, compute_coverage
 from fedanswer.member.disclosure import normalize_text
+from fedanswer.member.query import parse_question
 from fedanswer.member.screening.names import is_company
 from fedanswer.member.text.lookups import REQUIRED_LOOKUP, classify_lookup
 from fedanswer.member.text.values import find_values
 from fedanswer.member.text.words import split_words
+
+MAX_READ_EXCERPTS = 2000
 
 _WHOLE_KINDS = ("identifier", "account", "phone", "card", "tax_id", "identity_document")
 
@@ -28,6 +33,13 @@ class CaseOverview(msgspec.Struct, frozen=True):
     coverage: dict[str, Coverage]
 
 
+class Leads(msgspec.Struct, frozen=True):
+    """The names and identifiers in a case's excerpts that none of its answers has searched."""
+
+    subjects: list[Subject]
+    unread_excerpt_count: int
+
+
 def create_overview(case_reference: str, answers: list[Answer]) -> CaseOverview:
     ids: dict[object, int] = {}
     coverage = {answer.id: compute_coverage(answer) for answer in answers}
@@ -36,6 +48,27 @@ def create_overview(case_reference: str, answers: list[Answer]) -> CaseOverview:
         keys = map(_normalize_subject, answer.query.subjects if answer.query else ())
         overview.subject_ids[answer.id] = [ids.setdefault(key, len(ids)) for key in keys]
     return overview
+
+
+def find_leads(answers: list[Answer]) -> Leads:
+    """`answers` are newest first. Qualifiers do not make a subject new."""
+    searched = (subject for answer in answers if answer.query for subject in answer.query.subjects)
+    known = {key for subject in searched for key in _list_main_keys(subject)}
+    excerpts = list(dict.fromkeys(c.excerpt for a in answers for c in a.citations if c.excerpt))
+    subjects = []
+    for excerpt in excerpts[:MAX_READ_EXCERPTS]:
+        with suppress(RefusalError):  # It has nothing to search.
+            for subject in parse_question(excerpt, select="all").subjects:
+                keys = _list_main_keys(subject)
+                if keys - known and not any("*" in part.value for part in subject.list_parts()):
+                    known |= keys
+                    subjects.append(subject)
+    return Leads(subjects, len(excerpts[MAX_READ_EXCERPTS:]))
+
+
+def _list_main_keys(subject: Subject) -> set[tuple[str, ...]]:
+    parts = (part for part in subject.list_parts() if part.kind not in QUALIFIER_KINDS)
+    return set(map(_normalize_part, parts))
 
 
 def _normalize_subject(subject: Subject) -> object:

@@ -123,6 +123,18 @@ class Requests:
         command = commands.ListThreads(**fields)
         return await asyncio.to_thread(self._open_desk(person).run_command, command, list[Thread])
 
+    async def list_case_threads(self, person: Person, answer_id: str) -> list[Thread]:
+        """Return all of them. If the desk is down, this fails, and does not omit them."""
+        threads: list[Thread] = []
+        while (await self.get_desk_access(person)).can_send:
+            query = ThreadQuery(
+                answer_id=answer_id, before=threads[-1].sequence if threads else None
+            )
+            threads += (page := await self.list_threads(person, query))
+            if len(page) < query.limit:
+                break
+        return threads
+
     async def get_thread(self, person: Person, thread_id: str) -> Thread:
         """Return a thread, with the delivery of each message."""
         return await asyncio.to_thread(self._open_desk(person).get_thread, thread_id)

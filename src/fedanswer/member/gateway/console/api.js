@@ -56,8 +56,9 @@ export async function sendRequest(method, path, body, options = {}) {
 
 export const getPath = (...segments) => `/api/v1/${segments.map(encodeURIComponent).join("/")}`;
 
-export async function downloadFile(path, fileName) {
-  const href = URL.createObjectURL(await sendRequest("GET", path, undefined, { bodyType: "blob" }));
+export async function downloadFile(path, fileName, timeoutMs) {
+  const options = { bodyType: "blob", timeoutMs };
+  const href = URL.createObjectURL(await sendRequest("GET", path, undefined, options));
   Object.assign(document.createElement("a"), { href, download: fileName }).click();
   URL.revokeObjectURL(href);
 }

@@ -41,9 +41,13 @@ const INITIAL_STATE = {
   expandedLists: [],
   memberFilter: NO_MEMBER_FILTER,
   toast: "",
+  // Unsent messages to other members, by thread or match, with the fields of the REST API.
+  messageDrafts: {},
+  closedPageCount: 1,
   // Every call to the gateway, by name: { isPending, value, error }. The names are session, signOut,
   // preview, ask, answer, details, lateAnswer, firstAnswer, history, case, watches, screenings,
-  // upload, listPreview, colleagues, shares and command.
+  // upload, listPreview, colleagues, shares, desk, threads, thread, caseThreads, records, leads and
+  // command.
   requests: {},
 };
 

@@ -169,6 +169,13 @@ export function askAboutSubject(answer, subject) {
   submitForm();
 }
 
+export function askAboutLeads(answer, subjects) {
+  const draft = createDraft({ subjects });
+  const question = draft.subjects.map(({ parts }) => describeParts(parts)).join("; ");
+  fillForm(answer, { question, case_reference: getCaseReference(answer), draft });
+  submitForm();
+}
+
 export function startCaseQuestion(answer) {
   fillForm(answer, { case_reference: getCaseReference(answer) });
   showForm();

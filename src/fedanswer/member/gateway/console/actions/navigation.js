@@ -1,7 +1,7 @@
 // The route in the URL's fragment, and the data that each route shows.
 
 import { getCaseReference } from "../answers.js";
-import { getPath, sendRequest } from "../api.js";
+import { downloadFile, getPath, sendRequest } from "../api.js";
 import { focusElement } from "../dom.js";
 import {
   clearRequests,
@@ -15,6 +15,7 @@ import {
 import { loadHistory, loadShares, loadWatches } from "./casework.js";
 import { expandLists, runCommand, setDialog, updateDialog } from "./commands.js";
 import { clearAnsweredForm, setField } from "./form.js";
+import { loadCaseThreads, loadThread, loadThreads } from "./requests.js";
 import { loadScreenings } from "./screenings.js";
 
 const CASE_TIMEOUT_MS = 120_000; // A screening adds up to thousands of answers to its case.
@@ -23,6 +24,8 @@ const LOADERS = {
   ask: () => focusElement("#question"),
   answer: loadAnswer,
   case: loadCase,
+  requests: loadThreads,
+  request: loadThread,
   watches: loadWatches,
   screenings: loadScreenings,
 };
@@ -36,6 +39,20 @@ const loadDetails = (id) => runRead("details", () => fetchDetails(id));
 function loadCase(id) {
   const path = getPath("answers", id, "case", "overview");
   runRead("case", () => sendRequest("GET", path, undefined, { timeoutMs: CASE_TIMEOUT_MS }));
+  loadCaseThreads(id);
+}
+
+export function openLeads(answer) {
+  const path = getPath("answers", answer.id, "case", "leads");
+  setDialog({ type: "leads", answer });
+  clearRequests("leads");
+  runRead("leads", () => sendRequest("GET", path, undefined, { timeoutMs: CASE_TIMEOUT_MS }));
+}
+
+export function downloadCase(answer) {
+  const fileName = `${`case-${getCaseReference(answer).slice(0, 64)}`.replace(/\W+/g, "-")}.zip`;
+  const path = getPath("answers", answer.id, "case", "export");
+  runCommand(() => downloadFile(path, fileName, CASE_TIMEOUT_MS));
 }
 
 async function loadAnswer(id) {
@@ -64,6 +81,7 @@ export async function setCase({ id }, case_reference) {
 
 function setRoute(view, id) {
   clearRequests("answer", "details", "lateAnswer", "firstAnswer", "case", "listPreview", "command");
+  clearRequests("thread", "caseThreads", "records");
   const memberFilter = NO_MEMBER_FILTER;
   updateState({ route: { view, id }, dialog: null, expandedLists: [], memberFilter });
 }

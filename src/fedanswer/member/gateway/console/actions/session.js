@@ -13,6 +13,7 @@ import {
 } from "../state.js";
 import { loadColleagues, loadHistory, loadWatches } from "./casework.js";
 import { openRoute } from "./navigation.js";
+import { loadDesk } from "./requests.js";
 
 const otherTabs = new BroadcastChannel("session");
 
@@ -30,6 +31,7 @@ function loadWorkspace() {
   loadHistory();
   loadWatches();
   loadColleagues();
+  loadDesk();
 }
 
 /** Shows the workspace, or else the sign-in page with the message of `failureCode`. */

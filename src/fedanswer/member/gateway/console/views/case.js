@@ -2,15 +2,18 @@
 
 import { startCaseQuestion } from "../actions/asking.js";
 import { openShareDialog } from "../actions/casework.js";
+import { downloadCase, openLeads } from "../actions/navigation.js";
 import { listMatches, listReferences, omitSuperseded } from "../answers.js";
 import { tags } from "../dom.js";
 import { listHoldings } from "../holdings.js";
 import { formatCount, formatList } from "../messages.js";
 import { describeSubject } from "../query.js";
 import { getPerson, getRequest, state } from "../state.js";
+import { renderTimeline } from "./case-records.js";
 import { getDisplayName, renderButton, renderNotice, renderTruncated } from "./components.js";
 import { renderAnswerLink } from "./history.js";
 import { renderContactButton } from "./matches.js";
+import { renderThreadItem } from "./requests.js";
 import { renderHoldings, renderNotSearched, renderStaleSilos } from "./searched.js";
 
 const { bdi, div, g, h2, h3, li, ol, p, path, rect, section, span, svg, text, title, ul } = tags;
@@ -82,13 +85,13 @@ function renderGraph(holdings) {
   );
 }
 
-function renderMember([silo, matches], audit) {
+function renderMember([silo, matches]) {
   const references = matches.flatMap((match) => listReferences(match, match.answer));
   const referenceCount = new Set(references.map(({ reference }) => reference)).size;
   return li(
     { class: "row spread" },
     p(silo, span({ class: "muted" }, ` · ${formatCount(referenceCount, "reference")}`)),
-    renderContactButton(matches[0], references, audit),
+    renderContactButton(matches[0], references, matches[0].answer),
   );
 }
 
@@ -132,7 +135,8 @@ function renderOverview({ case_reference, answers: allAnswers, subject_ids, cove
   ];
   const renderList = (items) => ul({ class: "plain stack compact" }, items);
   const renderAnswerList = (items) => ol({ class: "plain" }, items);
-  const memberItems = members.map((member) => renderMember(member, audit));
+  const memberItems = members.map(renderMember);
+  const threads = getRequest("caseThreads").value ?? [];
   return [
     section(
       { class: "card stack summary", "aria-label": "Case overview" },
@@ -145,8 +149,10 @@ function renderOverview({ case_reference, answers: allAnswers, subject_ids, cove
         div(
           { class: "row" },
           isOwner && renderButton("Ask in this case", () => startCaseQuestion(latest)),
+          isOwner && renderButton("Search new subjects", () => openLeads(latest)),
           isOwner && renderButton("Share case", () => openShareDialog(latest, "case")),
           renderButton("Print or save as PDF", () => window.print()),
+          renderButton("Export with receipts", () => downloadCase(latest)),
         ),
       ),
       !isOwner &&
@@ -180,13 +186,24 @@ function renderOverview({ case_reference, answers: allAnswers, subject_ids, cove
         renderTruncated("members", renderList, memberItems, VISIBLE_MEMBER_COUNT),
       ),
     ),
+    threads.length &&
+      section(
+        { class: "card stack compact", "aria-label": "Requests of this case" },
+        h3("Requests"),
+        renderList(threads.map(renderThreadItem)),
+      ),
+    renderTimeline(answers),
   ];
 }
 
 const renderedCases = new WeakMap(); // By overview. A screening's case has thousands of subjects.
 
 export function renderCase(overview) {
-  const inputs = [state.expandedLists, getRequest("colleagues").value];
+  const inputs = [
+    state.expandedLists,
+    getRequest("colleagues").value,
+    getRequest("caseThreads").value,
+  ];
   if (!renderedCases.get(overview)?.inputs.every((input, index) => input === inputs[index])) {
     renderedCases.set(overview, { inputs, nodes: renderOverview(overview) });
   }

@@ -8,6 +8,7 @@ import { tags } from "../dom.js";
 import { composeContactMessage, formatCount, formatList } from "../messages.js";
 import { describeSubject } from "../query.js";
 import { getPerson, getRequest } from "../state.js";
+import { renderLeads } from "./case-records.js";
 import {
   createSubmitHandler,
   getDisplayName,
@@ -17,6 +18,7 @@ import {
   renderRead,
   renderTag,
 } from "./components.js";
+import { renderRecords, renderRequestForm } from "./requests.js";
 
 const { a, bdi, button, datalist, dialog, div, form, h2, input, label, li, option, p } = tags;
 const { select, span, ul } = tags;
@@ -27,12 +29,14 @@ const DEFAULT_WATCH_DAYS = 30;
 const getFutureDay = (dayCount) =>
   new Date(Date.now() + dayCount * 86_400_000).toJSON().slice(0, 10);
 
-function renderContact({ silo, contact, references, audit }) {
+function renderContact({ match, citingAnswer, references }) {
+  const [{ silo, contact }, { audit }] = [match, citingAnswer];
   const { subject, body } = composeContactMessage(silo, references, audit, getPerson());
   const encodedBody = encodeURIComponent(body.replaceAll("\n", "\r\n"));
   const href = `mailto:${contact}?subject=${encodeURIComponent(subject)}&body=${encodedBody}`;
   return [
     `Contact ${silo}`,
+    renderRequestForm(match, citingAnswer),
     p("To: ", bdi(contact)),
     p({ class: "message" }, body),
     p(
@@ -207,6 +211,8 @@ function renderRemoval({ noun, consequence, removeItem }) {
 const RENDERERS = {
   case: renderCaseChoice,
   contact: renderContact,
+  leads: renderLeads,
+  records: renderRecords,
   removal: renderRemoval,
   share: renderShare,
   watch: renderWatch,

@@ -66,9 +66,9 @@ function renderCitation(citation, match, answer, segments) {
   );
 }
 
-export function renderContactButton({ silo, contact }, references, audit) {
-  const openDialog = () => setDialog({ type: "contact", silo, contact, references, audit });
-  return renderButton("Contact", openDialog, { "aria-label": `Contact ${silo}` });
+export function renderContactButton(match, references, citingAnswer) {
+  const openDialog = () => setDialog({ type: "contact", match, references, citingAnswer });
+  return renderButton("Contact", openDialog, { "aria-label": `Contact ${match.silo}` });
 }
 
 function describeAbsentSubjects(silo, answer) {
@@ -133,7 +133,7 @@ export function renderMatch(match, answer, options = {}) {
         span({ class: "muted small" }, notes.filter(Boolean).join(" · ")),
       ),
       span({ class: "print-only small" }, contact),
-      renderContactButton(match, references, answer.audit),
+      renderContactButton(match, references, answer),
     ),
     !references.length &&
       p(

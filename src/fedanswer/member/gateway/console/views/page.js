@@ -1,5 +1,6 @@
 // The whole page: the top bar, and the sign-in form or the route's view beside the history.
 
+import { getDeskAccess } from "../actions/requests.js";
 import { saveReturnFragment, signInLocally, signOut } from "../actions/session.js";
 import { tags } from "../dom.js";
 import { getPerson, getRequest, state } from "../state.js";
@@ -15,6 +16,7 @@ import {
 import { renderDialog } from "./dialogs.js";
 import { renderHistory } from "./history.js";
 import { renderQuestionForm, renderQuestionGuide } from "./question-form.js";
+import { needsReply, renderInbox, renderThread } from "./requests.js";
 import { renderScreenings } from "./screenings.js";
 import { renderWatches } from "./watches.js";
 
@@ -24,9 +26,13 @@ const VIEWS = {
   ask: () => [renderQuestionForm(), renderQuestionGuide()],
   answer: () => [renderQuestionForm(), renderRead("answer", renderAnswer)],
   case: () => renderRead("case", renderCase),
+  requests: renderInbox,
+  request: () => renderRead("thread", renderThread),
   watches: renderWatches,
   screenings: renderScreenings,
 };
+
+const SECTIONS = { answer: "ask", case: "ask", request: "requests" };
 
 function renderLocalSignIn(failure) {
   const tokenAttributes = { id: "token", type: "password", required: true, pattern: "[!-~]+" };
@@ -76,7 +82,8 @@ function renderSections() {
   const hasNewRecords = getRequest("watches")
     .value?.flatMap((watch) => watch.updates.flatMap((update) => update.changes))
     .some((change) => change.citations.length);
-  const current = ["answer", "case"].includes(state.route.view) ? "ask" : state.route.view;
+  const waitingCount = getRequest("threads").value?.open.filter(needsReply).length;
+  const current = SECTIONS[state.route.view] ?? state.route.view;
   const renderLink = (view, ...text) =>
     a({ href: `#${view}`, "aria-current": view === current && "page" }, text);
   return nav(
@@ -89,6 +96,12 @@ function renderSections() {
         span({ class: "badge" }, `${unreadCount} ${hasNewRecords ? "new" : "updated"}`),
     ),
     renderLink("screenings", "Screening"),
+    getDeskAccess().can_send &&
+      renderLink(
+        "requests",
+        "Requests ",
+        waitingCount && span({ class: "badge" }, `${waitingCount} waiting`),
+      ),
     renderButton("History", showHistory),
   );
 }
