@@ -9,7 +9,7 @@ import pytest
 from fedanswer.common.protocol.framing import FRAME_HEADER
 from fedanswer.common.work_pacer import BURST_S, MAX_DUTY_CYCLE, MAX_TURN_S, WorkBudget
 from fedanswer.enclave import paced_link, request_pacer
-from fedanswer.enclave.paced_link import PacedLink
+from fedanswer.enclave.paced_link import PacedLink, SliceQueue
 from fedanswer.enclave.request_pacer import BYTES_PER_COST_UNIT, MAX_QUEUED_BYTES, RequestPacer
 
 COST_S = 0.003
@@ -88,6 +88,21 @@ def test_deferred_frame_that_fails_is_charged_and_closes_its_link(clock):
     assert link.bodies == list(range(20))
     assert isinstance(link.error, ValueError)
     assert budget.charge_work.call_count == 21
+
+
+@pytest.mark.parametrize(("other_work_s", "expected_count"), [(0, 1), (3.5 * COST_S, 4), (1, 7)])
+def test_queued_frames_of_many_links_share_the_loop(clock, other_work_s, expected_count):
+    queue, links = SliceQueue(), [RecordingLink(clock, None) for _ in range(100)]
+    for number, link in enumerate(links):
+        link.get_queue = lambda kind: queue
+        link.data_received(encode_frames(["x" if number == 50 else number]))
+    assert not any(link.bodies for link in links)
+    clock.now_s += other_work_s
+    clock.timers.pop()[1]()
+    assert [number for link in links for number in link.bodies] == list(range(expected_count))
+    assert len(clock.timers) == 1
+    clock.run_timers()
+    assert [number for link in links for number in link.bodies] == [*range(50), *range(51, 100)]
 
 
 def test_one_costly_frame_delays_the_next_by_at_most_the_maximum():

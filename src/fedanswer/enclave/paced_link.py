@@ -2,12 +2,44 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Callable, Iterator
 from itertools import chain
 
 from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.framing import Frame
 from fedanswer.common.work_pacer import MAX_TURN_S, WorkBudget
+
+MIN_SLICE_S = 0.002
+
+
+class SliceQueue:
+    """Runs jobs in order. They get MIN_SLICE_S of a loop iteration, or as much as its other work.
+
+    Hundreds of silos can connect at once, and their handshakes must not delay open links.
+    """
+
+    def __init__(self) -> None:
+        self._jobs: deque[Callable[[], None]] = deque()
+        self._yielded_at_s = 0.0
+
+    def add_job(self, job: Callable[[], None]) -> None:
+        self._jobs.append(job)
+        if len(self._jobs) == 1:
+            self._schedule_slice()
+
+    def _schedule_slice(self) -> None:
+        self._yielded_at_s = time.monotonic()
+        asyncio.get_running_loop().call_later(0, self._run_slice)
+
+    def _run_slice(self) -> None:
+        now_s = time.monotonic()
+        end_s = now_s + min(max(now_s - self._yielded_at_s, MIN_SLICE_S), MAX_TURN_S)
+        while self._jobs and time.monotonic() < end_s:
+            self._jobs[0]()  # It stays queued meanwhile, so that it schedules no second slice.
+            self._jobs.popleft()
+        if self._jobs:
+            self._schedule_slice()
 
 
 class PacedLink(Link):
@@ -21,6 +53,10 @@ class PacedLink(Link):
         """Return the budget that pays for a frame of `kind` and `size`, if any does."""
         raise NotImplementedError
 
+    def get_queue(self, kind: int) -> SliceQueue | None:
+        """Return the queue in which a frame of `kind` waits for the loop, if any."""
+        return None
+
     def handle_frames(self, frames: Iterator[Frame]) -> None:
         if self._deferred_frame:
             self._frames = chain(self._frames, frames)
@@ -28,15 +64,19 @@ class PacedLink(Link):
             self._frames = frames
             self._run_turn()
 
-    def _run_turn(self) -> None:
+    def _run_turn(self, has_waited: bool = False) -> None:
         frame, self._deferred_frame = self._deferred_frame, None
         while self.transport and self.is_open and (frame := frame or next(self._frames, None)):
             budget, now_s = self.get_budget(frame[0], len(frame[1])), time.monotonic()
             delay_s = max(budget.next_start_s - now_s, 0) if budget else 0
-            if delay_s or self._turn_s > MAX_TURN_S:
+            queue = None if has_waited or delay_s else self.get_queue(frame[0])
+            if queue or delay_s or self._turn_s > MAX_TURN_S:
                 self._deferred_frame, self._turn_s = frame, 0.0
                 self.transport.pause_reading()
-                asyncio.get_running_loop().call_later(delay_s, self._resume_turn)
+                if queue:
+                    queue.add_job(self._resume_turn)
+                else:
+                    asyncio.get_running_loop().call_later(delay_s, self._resume_turn)
                 return
             start_cpu_s = time.thread_time()
             try:
@@ -50,8 +90,8 @@ class PacedLink(Link):
     def _resume_turn(self) -> None:
         if self.transport and self.is_open:
             self._ticks_since_receive = 0
-            self.transport.resume_reading()
             try:
-                self._run_turn()
+                self.transport.resume_reading()
+                self._run_turn(has_waited=True)
             except Exception as error:
                 self.close(error)

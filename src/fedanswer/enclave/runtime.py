@@ -36,7 +36,7 @@ from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES, 
 from fedanswer.common.protocol.requests import REQUEST_CAPACITIES, SESSION_HEADER_BYTES
 from fedanswer.common.tasks import start_supervised_task, start_task
 from fedanswer.common.work_pacer import WorkBudget
-from fedanswer.enclave.paced_link import PacedLink
+from fedanswer.enclave.paced_link import PacedLink, SliceQueue
 from fedanswer.enclave.request_pacer import RequestPacer
 
 EVIDENCE_CHECK_INTERVAL_S = 0.5
@@ -108,6 +108,7 @@ class _ListenerState:
     member_budgets: dict[bytes, WorkBudget] = field(default_factory=dict)  # By the same key.
     # A new connection costs nothing, so the large frames of all handshakes share one budget.
     handshake_budget: WorkBudget = field(default_factory=partial(WorkBudget, MAX_FRAME_DELAY_S))
+    handshakes: SliceQueue = field(default_factory=SliceQueue)
 
 
 class _InboundConnection(PacedLink):
@@ -134,6 +135,10 @@ class _InboundConnection(PacedLink):
             if size > LARGE_BUFFER_BYTES and kind not in self._host_handlers:
                 return self._state.handshake_budget
         return self._budget
+
+    def get_queue(self, kind: int) -> SliceQueue | None:
+        is_handshake = not (self._is_established or kind in self._host_handlers)
+        return self._state.handshakes if is_handshake else None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
