@@ -58,7 +58,8 @@ def assert_cause_is_named(admin, cause):
     assert cause in error.value.read().decode()
 
 
-def test_wrong_clock_is_named_before_any_question(cluster, tmp_path, monkeypatch):
+def test_wrong_clock_is_named_before_any_question(cluster, tmp_path_factory, monkeypatch):
+    tmp_path = tmp_path_factory.mktemp("clock")  # The silo reads it until a later test stops it.
     (tmp_path / "sitecustomize.py").write_text(CLOCK_SHIM)
     (offset_file := tmp_path / "offset").write_text("0")
     with monkeypatch.context() as patch:
