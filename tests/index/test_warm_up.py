@@ -1,5 +1,8 @@
 """Nothing slow is left for the first import or question."""
 
+import subprocess
+import sys
+
 import pytest
 
 from fedanswer.common.errors import FedanswerError
@@ -23,6 +26,19 @@ def mapped_names(monkeypatch):
 def test_topic_model_is_fitted_before_a_collection_opens(tmp_path, mapped_names):
     with open_collection(tmp_path):
         assert any(name.startswith("topics-") for name in mapped_names)
+
+
+def test_accented_name_of_a_query_loads_no_module():
+    program = """
+import sys
+from fedanswer.member.storage.warm_up import prepare_kernels
+from fedanswer.member.index.lookups import normalize_text
+prepare_kernels()
+names = set(sys.modules)
+normalize_text("José Núñez")
+assert not sys.modules.keys() - names
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
 
 
 def test_installation_continues_without_word_vectors(monkeypatch, capsys):

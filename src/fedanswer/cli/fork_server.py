@@ -22,7 +22,9 @@ def _fork_silos() -> Node | None:
     """Fork for each name on standard input. Returns its node in a child, and None at the end."""
     import_module("fedanswer.cli.silo")
     import_module("fedanswer.member.silo.process")
-    import_module("fedanswer.member.storage.warm_up").prepare_kernels()
+    (warm_up := import_module("fedanswer.member.storage.warm_up")).prepare_kernels()
+    with suppress(OSError):  # A full disk must not prevent searches.
+        warm_up.load_indexing_kernels()
     gc.freeze()  # A collection in a child would copy every shared page that it visits.
     with suppress(OSError):  # Some sandboxes forbid the call.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

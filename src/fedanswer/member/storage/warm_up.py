@@ -11,6 +11,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.plans import Plan, SubjectPlan, encode_plan
 from fedanswer.common.protocol.query import Part
+from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.topics import map_topic_model
 from fedanswer.member.index.arrays import create_slots, get_workspace, pack_references
 from fedanswer.member.index.kernels.accounts import (
@@ -42,6 +43,7 @@ def prepare_kernels() -> None:
     _load_admission_kernels()
     _load_lookup_kernels()
     _load_search_kernel()
+    normalize_text("Zoë")  # Otherwise one accented name makes every silo import ftfy at once.
 
 
 def load_indexing_kernels() -> None:
