@@ -165,8 +165,10 @@ def test_masked_word_of_a_pattern_or_address_has_a_notice_whatever_the_records(
     [
         "forged cashier's checks",
         "fake 1099 forms for a 401k rollover",
+        "elderly widow wired $67,000 after a caller claimed her grandson needed bail money abroad",
         "R10 returns within 30 days",
-        "three money orders",
+        "twenty one money orders",
+        "widow aged 82 sent 12k in eleven wires",
         "Who has seen 7 Larkspur Ave, Tampa, FL 33602?",
         "Who has seen PO Box 7719?",
         Query(subjects=[Subject(name="Devon Pike")], pattern="forged mt103", is_ranking_only=True),

@@ -51,6 +51,9 @@ _DIGIT_COUNTS = {
     )
     for word in words.split()
 }
+_QUANTITY = re.compile(r"\d\d?|\d{1,3}k")
+_FORMATTED_AMOUNT = re.compile(r"\d{1,3}(?:,\d{3})+|(?<=[$\u00a3\u20ac])\d+")
+_MIN_NARRATIVE_WORDS = 8
 _DURATION = re.compile(r"(?<![\w.,:/-])(?<!\d )\d{1,3} (?:minute|hour|day|week|month|year)s?\b")
 _BOX = re.compile(r"(?i)\W*(?:p\W{0,2}o\W{0,2}|post office )(?:b|drawer)|box\b")
 _STREET_START = re.compile(r"\d\S*(?: [^\s,]+){0,2}|[^,]*")
@@ -73,7 +76,7 @@ def list_disclosure_notices(query: Query) -> list[NotSearched]:
         for reason in dict.fromkeys(map(_find_reason, subject.list_parts()))
         if reason
     ]
-    if not query.is_ranking_only and (words := _list_maskable_words(query.pattern)):
+    if not query.is_ranking_only and (words := _list_pattern_words(query)):
         notices.append(NotSearched(" ".join(words), _PATTERN_REASON))
     return notices
 
@@ -98,6 +101,21 @@ def _find_reason(part: Part) -> str | None:
         return SHORT_NUMBER_REASON
     shape = {"amount": _WHOLE_AMOUNT, "identifier": _LETTERS_AND_NUMBER}.get(part.kind)
     return SHORT_NUMBER_REASON if shape and shape.fullmatch(part.value) else None
+
+
+def _list_pattern_words(query: Query) -> list[str]:
+    """Return the maskable words of the pattern. A record shows its counts and ages.
+
+    A narrative's amount is one word of many, and another case has another amount.
+    """
+    narrative = query.question if len(query.pattern.split()) >= _MIN_NARRATIVE_WORDS else ""
+    amounts = {each.replace(",", "") for each in _FORMATTED_AMOUNT.findall(narrative)}
+    return [
+        word
+        for word in _list_maskable_words(query.pattern)
+        if not (word in _DIGIT_COUNTS or word in amounts or _QUANTITY.fullmatch(word))
+        if not _SHOWN_WORD.fullmatch(word)
+    ]
 
 
 def _list_maskable_words(text: str) -> list[str]:
