@@ -86,3 +86,37 @@ The margin is small: before the last savings in normalization and masking, three
 
 At `8b8db1b`, on the first 20,000 complaints, the ratios were **0.53, 0.53 and 0.56** (192 to 231 µs against 363 to 432), which misses the goal of 0.5, and
 0.99, 1.02 and 1.00 for single documents. The difference from the table was not profiled.
+
+## Cues
+
+Default-deny masking made a complaint cost 1,700 µs, against about 800 in 0.4.0. The target was 270. **It is missed:** the rate is about that of 0.4.0.
+
+The roofline is the compiled work, which no change of Python affects: the classifier 80 µs, two scans 65, mentions 30, chunks and terms 30, compression 17 and the index 20.
+That sum of 240 to 290 µs is the whole budget. `perf` shows no function of the scanner or the classifier above 8 µs, so a factor of 3 needs all of disclosure compiled, and those passes merged.
+
+Most of the time went to expressions that read a whole text, or tried each start of a window before a value. The scanner now reports *cues*, which are necessary
+conditions of a rule, and lists the numerals that may need a mask. Each rule stays in one place. Sampled µs a complaint, on one core of a busy machine:
+
+| Change | Before | After |
+|---|---|---|
+| A label is read backward from its value, and the link between them is cached | 366 | 31 |
+| Attached cards are sought only after a long number | 94 | under 2 |
+| Tokens start at the scanner's numerals, which omit dates, dollar amounts and lone digits of prose | 96 | 52 |
+| Lookaheads select the evident shapes that a token can have | 52 | 31 |
+| Cues for assignments and slashed labels, and a key is sought only in three words | 80 | 20 |
+| A turn is not tried at prose, and a loose one only at a line's start | 79 | 30 |
+| A word for a secret is sought only near a short masked number | 42 | 5 |
+| Run-on text has a cue, and only long clauses are divided | 58 | 21 |
+| Only a fragment with a high score becomes an object, and the classifier marks unpunctuated sentences | 84 | 37 |
+| A cut's term reads only the nearest chunks | 28 | 4 |
+| Footers are sought only in a text about privilege | 31 | 12 |
+| Split names have a cue | 22 | under 2 |
+| Short paths for one plain token in the rest of default-deny | 275 | 130 |
+| Prefetching the words of mentions; running each pass over the whole batch | | Within the noise |
+| All | 1,704 | 735 |
+
+Disclosed text, masks and terms were equal for 18,137 texts: complaints, calls, notes, generated documents and the tests' inputs. Random sequences of labels, numbers and separators
+then found one wrong cue in 60,000 texts: the scanner reads the last period of `password....Falcon` as a comma. `tests/disclosure/test_cues.py` keeps that comparison.
+
+The remaining 470 µs of Python are about 1,000 calls, of which none takes 15 µs. Default-deny is 190. Compiling it was not attempted: its decisions call the address parser, the word
+frequencies and about 40 expressions, and a compiled path for only the simple tokens would state each rule twice.

@@ -90,6 +90,26 @@ Six later runs on 32 idle cores, with the default of 12 processes, missed the ta
 The silo grew by 0 to 972 MiB during a repeated snapshot. That probably comes from the first import's merges, and was not traced.
 Skipping a file by its digest was not built: it would omit the import's notices, and help no export that has one change.
 
+### A cheaper unchanged row
+
+The first import then fell to about 27 s, so the target left 5 µs a row. Decoding, hashing and encoding alone take about 1.5 µs in the client and 2.5 in the silo.
+Figures are µs of CPU time a row, from single runs under varying load.
+
+| Change | Before | After |
+|---|---|---|
+| The reader keeps markings in a dictionary, where 10% of the rows made three SQLite queries | 4.8 | 3.0 |
+| With it, one buffer for a batch's encoding, no loop over an unchanged batch, and no second hash of each ID: wall time | 11.3 | 7.3 |
+| Reused frame buffers, and a sort in place of `setdiff1d`: the silo; the client | 6.5; 7.0 | 5.7; 5.9 |
+| The silo frees each stored form while it is in the cache | 6.5 | 4.6 to 5.1 |
+| A thread sends a batch while the next is read: wall time | 6.7 | 4.8 to 5.6 |
+| A table's markings are remembered by their cells, and a legend is ruled out sooner: the CSV reader | 62 | 42 to 51 |
+
+At 1M documents the ratio is now 0.17 and 0.20. The silo's growth was the first import's merges: 190 to 690 MiB while they run, and 8 to 34 MiB after them.
+Up to 19 unchanged batches could also wait for their commits, and now 3 can.
+
+A CSV file misses the target by far (0.99 at 500,000 rows), because its reader limits both imports. It reads each row twice, since a legend below the rows marks them all,
+and that alone exceeds the budget. Sending only digests was not built: it spares the silo, and the client is as slow. Remembering raw rows would skip the checks between rows.
+
 ## Limits that no fix can remove
 
 Both follow from erasure: a retraction of an earlier release left only hashes, and the text that would tell records apart is gone.
