@@ -70,6 +70,7 @@ In each area, entries about replaced designs come last.
 | | [silo-cores](silo-cores.md) | Threads against search processes, a batch's fixed cost, and deferred posting lists |
 | | [silo-columns](silo-columns.md) | Compiled accounts and call IDs, cheaper pattern features, and the comparison with OpenSearch |
 | | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals (partly replaced) |
+| | [silo-fixed-cost](silo-fixed-cost.md) | A silo's cost outside its search: batches, pollers and start-up |
 | | [release-log-copy](release-log-copy.md) | A second copy of the release log, as the first part of a standby |
 | Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
 | | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |

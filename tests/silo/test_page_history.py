@@ -147,3 +147,12 @@ async def test_interleaved_programs_are_never_silently_wrong(silo, has_tokens):
         )
     assert {has_notice for _, is_shifted, has_notice in results if is_shifted} == {True}
     assert (True, False, True) not in results
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+async def test_page_without_a_token_outlasts_a_restart_beside_another_program(silo):
+    first_ids, _ = await ask_page(silo, 1)
+    silo.releaser._page_history = PageHistory()
+    silo.collection.retract_documents(first_ids[:1])
+    await ask_page(silo, 1)
+    assert (await ask_page(silo, 2))[1] != PageState.CONTINUOUS
