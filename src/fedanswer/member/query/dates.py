@@ -7,6 +7,7 @@ from datetime import date, timedelta
 from dateutil.relativedelta import relativedelta
 
 from fedanswer.common.errors import RefusalError
+from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.query.spans import Span
 from fedanswer.member.query.tokens import Question
 from fedanswer.member.query.vocabulary import WEEKDAYS, WORDS
@@ -228,7 +229,7 @@ def _compute_bounds(text: str, match: re.Match[str], today: date) -> tuple[date 
 
 def _parse_period(text: str, expression: str, today: date) -> tuple[date, date]:
     """Return the first and last day of `text`. Without a year, it is the latest up to `today`."""
-    words = re.findall(r"[a-z]+|\d+", text)
+    words = re.findall(rf"{LETTER_RUN.pattern}|\d+", text)
     if re.fullmatch(r"\d\d?/\d\d?", text):
         days = [day - relativedelta(years=day > today) for day in _scan_day(f"{text}/{today.year}")]
     elif words[-1] == "ago":
@@ -266,7 +267,7 @@ def _parse_months(text: str, today: date) -> tuple[date, date]:
     if match := re.search(rf"({_YEAR})|'(\d\d)|(this|the|last) year", text):
         year = today.year - (match[3] == "last") if match[3] else int(match[1] or f"20{match[2]}")
         text = text.replace(match[0], "")
-    words, numbers = re.findall(r"[a-z]+", text), list(map(int, re.findall(r"\d+", text)))
+    words, numbers = LETTER_RUN.findall(text), list(map(int, re.findall(r"\d+", text)))
     numbers += [_ORDINALS.index(word) + 1 for word in words if word in _ORDINALS]
     month = next((MONTHS[word] for word in words if word in MONTHS), None)
     length = 3 if {"q", "quarter"} & set(words) else 6 if {"h", "half"} & set(words) else 1
