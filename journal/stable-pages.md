@@ -48,4 +48,8 @@ A stale page that was followed by another therefore stays open, and the error is
 
 Without a token, a silo can only count. It misses a shift if it has forgotten the asker's page (by a restart, or because another program continued one page twice), and has since served a newer one.
 
+No fix exists for that case, and a second engineer checked this argument. Take two histories: one program asks pages 1 and 2, or an earlier program asks page 2 after a second program's page 1. Once the earlier page 1
+is forgotten, the silo receives the same requests in both, and memory is finite. A notice in the second history is therefore a notice on every page without a token, although that page does continue the latest one under its name.
+It is a limit in the manual. A token is exact, since a forgotten page then always has a notice.
+
 Grading is the enclave's, so a silo also reports a shift among weak hits of a pattern that no page cites. With 13% more similar records between pages, that named a member without a match on one of four pages.

@@ -149,10 +149,10 @@ async def test_interleaved_programs_are_never_silently_wrong(silo, has_tokens):
     assert (True, False, True) not in results
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
-async def test_page_without_a_token_outlasts_a_restart_beside_another_program(silo):
-    first_ids, _ = await ask_page(silo, 1)
+async def test_page_with_a_token_outlasts_a_restart_beside_another_program(silo):
+    """Without a token, this equals one program's pages 1 and 2 (journal/stable-pages.md)."""
+    first_ids, _ = await ask_page(silo, 1, batch_key=(batch_key := create_batch_key(time.time())))
     silo.releaser._page_history = PageHistory()
     silo.collection.retract_documents(first_ids[:1])
     await ask_page(silo, 1)
-    assert (await ask_page(silo, 2))[1] != PageState.CONTINUOUS
+    assert (await ask_page(silo, 2, token=create_page_token(batch_key)))[1] == PageState.UNCHECKED
