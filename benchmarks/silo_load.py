@@ -36,6 +36,8 @@ SILO_COUNT = 120
 SILO_NAME = "bank-000"
 WRITE_INTERVAL_S = 2
 WARM_UP_QUERY_COUNT = 200
+# Other kinds have possible matches.
+EXACT_KINDS = ("account", "canary", "account_lookup", "absent_account_lookup")
 
 
 def import_corpus(consortium: Consortium, options: argparse.Namespace) -> None:
@@ -73,9 +75,9 @@ def open_silo(options: argparse.Namespace, core_count: int) -> Iterator[Collecti
 def create_batches(questions: Iterator[Question], query_count: int, batch_size: int) -> list[Batch]:
     queries = []
     for question in islice(questions, query_count):
-        plan = create_plan(parse_question(question.text, select=question.select))
+        plan = create_plan(question.query or parse_question(question.text, select=question.select))
         is_holder = SILO_NAME in question.expected_silos
-        is_exact = question.kind in ("account", "canary")  # Other kinds have possible matches.
+        is_exact = question.kind in EXACT_KINDS
         queries.append(Query(plan, is_holder if is_holder or is_exact else None))
     gc.freeze()  # A collection of the parser's tables would count as a search.
     return pack_batches(queries, batch_size)
