@@ -20,15 +20,21 @@ from tests.text.test_identifiers import EQUIVALENT_FORMS
 
 
 @numba.njit
-def call_kernel(kind, text, lookup, terms):
+def call_kernel(kind, text, lookup, terms, free_terms):
     pointer = get_pointer(text, 0)
     count = write_part_terms(kind, pointer, len(text), lookup, get_pointer(terms, 0))
-    return count, classify_part(kind, pointer, len(text))
+    return count, classify_part(kind, pointer, len(text), get_pointer(free_terms, 0))
 
 
 def list_kernel_phrases(part, lookup):
     text, terms = np.frombuffer(part.value.encode(), np.uint8), np.empty(MAX_PART_TERMS, np.int64)
-    count, classified = call_kernel(PART_KINDS[part.kind], text, lookup, terms)
+    free_terms = np.empty_like(terms)
+    count, (classified, free_count) = call_kernel(
+        PART_KINDS[part.kind], text, lookup, terms, free_terms
+    )
+    if free_count:
+        assert classified == lookup == NO_LOOKUP
+        assert free_terms[:free_count].tolist() == terms[:count].tolist(), part
     assert classified == classify_lookup(part) or not part.value.isascii()
     return None if count == NEEDS_PYTHON else list(zip(terms[:count].tolist()))
 

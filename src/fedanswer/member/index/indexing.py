@@ -31,7 +31,7 @@ from fedanswer.member.index.kernels.pairs import (
 )
 from fedanswer.member.index.snapshot import LENGTH_CLASS_LIMITS, Snapshot
 
-MIN_BITMAP_PASSAGES = 1024
+MIN_BITMAP_PASSAGES = 128  # In a small segment, a bitmap is added as fast as these postings.
 _MAX_VARINT_BYTES = 5
 
 

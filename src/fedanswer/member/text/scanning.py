@@ -19,7 +19,12 @@ from fedanswer.member.native.structs import Struct
 from fedanswer.member.text import layout
 from fedanswer.member.text.dictionary import build_dictionary
 from fedanswer.member.text.layout import ROWS_PER_CHARACTER, Workspace
-from fedanswer.member.text.scanner.entry_points import classify_part, scan_document, scan_part
+from fedanswer.member.text.scanner.entry_points import (
+    classify_part,
+    finish_part,
+    scan_document,
+    scan_part,
+)
 from fedanswer.member.text.scanner.parts import PART_KINDS
 
 _DIRECTORY = Path(__file__).parent
@@ -28,7 +33,7 @@ _DICTIONARY_SOURCES = [
     *(_DIRECTORY / n for n in ("dictionary.py", "layout.py", "lexicon.py", "scanner/words.py")),
 ]
 SCANNER = NativeLibrary(
-    [scan_document, scan_part, classify_part],
+    [scan_document, scan_part, classify_part, finish_part],
     [*_DIRECTORY.glob("scanner/*.py"), _DIRECTORY / "layout.py", Path(query.__file__)],
 )
 

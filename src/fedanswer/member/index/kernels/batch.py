@@ -34,6 +34,7 @@ PARAMETER_NAMES = (
 )
 # The byte ranges of a record in which its subjects were found, the main one first.
 EXCERPT_RANGE_COUNT = 16
+MAX_PART_TERMS = 16
 COMPILED_LOOKUP_SIZE = 37  # A header, and two values for each of 16 words or terms.
 
 # Name, element type and axes of each field. An `_offsets` field has one more element than its axis.
@@ -64,6 +65,8 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("part_kinds", "u1", ("part",)),  # Indexes of PART_KINDS.
     ("lookup_addresses", "i8", ("part",)),  # See `subjects.terms`.
     ("compiled_lookups", "i8", ("part", COMPILED_LOOKUP_SIZE)),
+    ("free_terms", "i8", ("part", MAX_PART_TERMS)),  # Those that `classify_part` has written.
+    ("free_term_counts", "u1", ("part",)),
     ("unread_parts", "i4", ("part", 2)),  # The others, each with the lookup that was charged.
     # What a query can cost, which depends only on its plan.
     ("part_lookups", "u1", ("part",)),  # Values of `classify_lookup`.

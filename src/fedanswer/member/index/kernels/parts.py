@@ -8,18 +8,18 @@ import numpy as np
 from llvmlite import binding, ir  # type: ignore[import-untyped]
 from numba.core import cgutils
 
+from fedanswer.member.index.kernels.batch import MAX_PART_TERMS
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import cast_address, intrinsic, types
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.native.memory import PADDING
 from fedanswer.member.native.structs import get_row_type
-from fedanswer.member.text.layout import ROWS_PER_CHARACTER, ValueRow, Workspace
+from fedanswer.member.text.layout import NO_LOOKUP, ROWS_PER_CHARACTER, ValueRow, Workspace
 from fedanswer.member.text.scanner import entry_points
 from fedanswer.member.text.scanner.lookups import SHAPED_PART_KINDS
 from fedanswer.member.text.scanner.parts import COMPLETE
 from fedanswer.member.text.scanning import SCANNER, load_dictionary
 
-MAX_PART_TERMS = 16
 MAX_PART_BYTES = 96  # The workspace for this length takes about 100 KB of the stack.
 NEEDS_PYTHON = -1
 
@@ -64,11 +64,11 @@ def _allocate_workspace(_: Any) -> Any:
     return types.CPointer(types.int64)(), generate
 
 
-_scan_part, _classify_part = (
+_scan_part, _classify_part, _finish_part = (
     types.ExternalFunction(
         f"{entry_points.__name__}.{name}", types.int64(types.CPointer(types.int64))
     )
-    for name in ("scan_part", "classify_part")
+    for name in ("scan_part", "classify_part", "finish_part")
 )
 
 
@@ -81,15 +81,6 @@ def _copy_part(fields: Array, kind: int, text: Array, size: int) -> bool:
         copy[index] = text[index]
         all_bits |= text[index]
     return size <= MAX_PART_BYTES and all_bits < 0x80
-
-
-@subroutine
-def classify_part(kind: int, text: Array, size: int) -> int:
-    """Return the `classify_lookup` of a part, or NEEDS_PYTHON. `kind` is an index in PartKind."""
-    fields = _allocate_workspace()
-    if not _copy_part(fields, kind, text, size) and SHAPED_PART_KINDS >> kind & 1:
-        return NEEDS_PYTHON
-    return int(_classify_part(fields))
 
 
 @subroutine
@@ -107,6 +98,18 @@ def _is_normalized(text: Array, size: int) -> bool:
 
 
 @subroutine
+def _copy_terms(fields: Array, terms: Array) -> int:
+    values, found = cast_address(fields[_VALUES], np.int64), cast_address(fields[_TERMS], np.int64)
+    field = (fields[_VALUE_COUNT] - 1) * _VALUE_SIZE + _TERM_START
+    start, count = values[field], values[field + 1] - values[field]
+    if count > MAX_PART_TERMS:
+        return NEEDS_PYTHON
+    for index in range(count):
+        terms[index] = found[start + index]
+    return int(count)
+
+
+@subroutine
 def write_part_terms(kind: int, text: Array, size: int, lookup: int, terms: Array) -> int:
     """Write the alternative terms of a part, which need no text check, and return their count.
 
@@ -117,13 +120,20 @@ def write_part_terms(kind: int, text: Array, size: int, lookup: int, terms: Arra
     fields[_LOOKUP] = lookup
     if not (_copy_part(fields, kind, text, size) and _is_normalized(text, size)):
         return NEEDS_PYTHON
-    if _scan_part(fields) != COMPLETE:
-        return NEEDS_PYTHON
-    values, found = cast_address(fields[_VALUES], np.int64), cast_address(fields[_TERMS], np.int64)
-    field = (fields[_VALUE_COUNT] - 1) * _VALUE_SIZE + _TERM_START
-    start, count = values[field], values[field + 1] - values[field]
-    if count > MAX_PART_TERMS:
-        return NEEDS_PYTHON
-    for index in range(count):
-        terms[index] = found[start + index]
-    return int(count)
+    return _copy_terms(fields, terms) if _scan_part(fields) == COMPLETE else NEEDS_PYTHON
+
+
+@subroutine
+def classify_part(kind: int, text: Array, size: int, terms: Array) -> tuple[int, int]:
+    """Return the `classify_lookup` of a part, or NEEDS_PYTHON. `kind` is an index in PartKind.
+
+    If that scans a part that needs no lookup, also write its `write_part_terms`, and return their
+    count. Otherwise the count is 0.
+    """
+    fields, is_scanned = _allocate_workspace(), SHAPED_PART_KINDS >> kind & 1 != 0
+    if not _copy_part(fields, kind, text, size) and is_scanned:
+        return NEEDS_PYTHON, 0
+    lookup, fields[_LOOKUP] = int(_classify_part(fields)), NO_LOOKUP
+    if lookup != NO_LOOKUP or not (is_scanned and _is_normalized(text, size)):
+        return lookup, 0
+    return lookup, max(_copy_terms(fields, terms), 0) if _finish_part(fields) == COMPLETE else 0

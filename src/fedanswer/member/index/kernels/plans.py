@@ -20,7 +20,12 @@ from fedanswer.common.protocol.query import (
     MAX_TERM_LENGTH,
     QUALIFIER_KINDS,
 )
-from fedanswer.member.index.kernels.batch import FIELD_LAYOUTS, HEADER_INDEXES, PARAMETER_NAMES
+from fedanswer.member.index.kernels.batch import (
+    FIELD_LAYOUTS,
+    HEADER_INDEXES,
+    MAX_PART_TERMS,
+    PARAMETER_NAMES,
+)
 from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import cast_address, get_fields, get_pointer
 from fedanswer.member.index.kernels.layout import MAX_DAY, MIN_DAY, Array
@@ -60,6 +65,11 @@ def _skip_string(content: bytes, offset: int, max_length: int) -> int:
     stop = position + _read_integer(content, offset, STRING_SIZE_BYTES)
     if stop > len(content):
         return _INVALID_OFFSET
+    all_bits = 0
+    for index in range(np.uint64(position), np.uint64(stop)):
+        all_bits |= content[index]
+    if all_bits < 0x80:
+        return stop if stop - position <= max_length else _INVALID_OFFSET
     while position < stop:
         first = content[position]
         size = 1 + (first >= 0x80) + (first >= 0xE0) + (first >= 0xF0)
@@ -271,7 +281,9 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
     for part in range(part_count):
         start, stop = fields.part_starts[part], fields.part_stops[part]
         value = get_pointer(fields.plan_bytes, start)
-        lookup = classify_part(fields.part_kinds[part], value, stop - start)
+        free_terms = get_pointer(fields.free_terms, part * MAX_PART_TERMS)
+        lookup, count = classify_part(fields.part_kinds[part], value, stop - start, free_terms)
+        fields.free_term_counts[part] = count
         fields.part_lookups[part] = UNCLASSIFIED if lookup == NEEDS_PYTHON else lookup
         fields.unclassified_count[0] += lookup == NEEDS_PYTHON
     _sum_lookups(batch)

@@ -45,14 +45,16 @@ from fedanswer.member.index.kernels.small_segments import search_small_segment
 from fedanswer.member.index.kernels.tiles import (
     COARSE_SHIFT,
     MAX_COARSE_SCORE,
+    add_increment,
     add_masked,
-    add_to_scores,
     clear_tile,
     convert_postings,
     create_tile,
     find_words_at_least,
     has_score_at_least,
+    load_scores,
     load_tile,
+    store_scores,
 )
 
 # A list is deferred if its share of the passages, times this, exceeds its share of the threshold.
@@ -60,8 +62,8 @@ _DEFERRAL_FACTOR, _MIN_DEFERRED_POSTINGS = 10, 256
 # Up to this many postings in a tile, visiting each again costs less than reading the tile.
 _SPARSE_TILE_POSTINGS = 12
 # A scan has too many candidates beyond this number, and one more for each so many passages.
-_MAX_EXCESS_CANDIDATES, _CANDIDATE_INTERVAL = 8, 4 * TILE_PASSAGES
-_PREFETCHED_TILES, _PREFETCHED_POSTINGS = 32, 128
+_MAX_EXCESS_CANDIDATES, _CANDIDATE_INTERVAL = 4, 6 * TILE_PASSAGES
+_PREFETCHED_TILES, _PREFETCHED_POSTINGS = 12, 128
 
 
 @subroutine
@@ -262,9 +264,11 @@ def _scan_tiles(
         while words:
             word, words = (tile_start >> 6) + find_lowest_bit(words), words & words - 1
             word_scores = get_pointer(scores, 64 * word)
+            sums = load_scores(word_scores)
             for slot in range(bitmap_count):
                 bitmap = scorer.bitmaps[np.uint64(slot)]
-                add_to_scores(word_scores, bitmaps[bitmap.offset + word], bitmap.increment)
+                sums = add_increment(sums, bitmaps[bitmap.offset + word], bitmap.increment)
+            store_scores(word_scores, sums)
             passages = ~find_in_range(word_scores, 0, cutoff)
             passages &= _filter_passages(workspace.query, segment, word)
             while passages:

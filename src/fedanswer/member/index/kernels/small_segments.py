@@ -32,7 +32,13 @@ from fedanswer.member.index.kernels.layout import (
     Array,
     Struct,
 )
-from fedanswer.member.index.kernels.tiles import add_to_scores, clear_tile, find_max_score
+from fedanswer.member.index.kernels.tiles import (
+    add_increment,
+    clear_tile,
+    find_max_score,
+    load_scores,
+    store_scores,
+)
 
 _BAND_COUNT = 6
 
@@ -58,22 +64,21 @@ def _add_list(workspace: Struct, segment: Struct, saturations: Array, entry: Str
 
 
 @subroutine
-def _add_bitmap(workspace: Struct, segment: Struct, saturations: Array, bitmap: Struct) -> None:
-    columns, scores = get_columns(segment), get_pointer(workspace.scores, 0)
-    words = get_pointer(columns.bitmaps, bitmap.offset)
-    if workspace.collector.sentence_weight:
-        for word in range(segment.word_count):
-            add_to_scores(get_pointer(scores, 64 * word), words[word], bitmap.weight)
-        return
-    for length_class in range(LENGTH_CLASS_COUNT):
-        start, stop = columns.class_offsets[length_class], columns.class_offsets[length_class + 1]
-        factors = get_pointer(saturations, length_class << FREQUENCY_BITS)
-        increment = compute_increment(bitmap.weight, factors, bitmap.low, bitmap.low + 1)
-        while start < stop:
-            word, end = start >> 6, min(stop, (start | 63) + 1)
-            bits = words[word] & -1 << (start & 63) & ~(-2 << (end - 1 & 63))
-            add_to_scores(get_pointer(scores, 64 * word), bits, increment)
-            start = end
+def _add_bitmaps(workspace: Struct, segment: Struct, factors: Array, start: int, stop: int) -> None:
+    """Add the bitmaps to the passages from `start` to `stop`, whose saturations are `factors`."""
+    scorer, first, last = workspace.scorer, start >> 6, stop - 1 >> 6
+    scores, bitmaps = get_pointer(workspace.scores, 0), get_columns(segment).bitmaps
+    for slot in range(scorer.bitmap_count):
+        bitmap = scorer.bitmaps[np.uint64(slot)]
+        bitmap.increment = compute_increment(bitmap.weight, factors, bitmap.low, bitmap.low + 1)
+    for word in range(first, last + 1):
+        mask = -1 << (start & 63) if word == first else -1
+        mask &= ~(-2 << (stop - 1 & 63)) if word == last else -1
+        sums = load_scores(get_pointer(scores, 64 * word))
+        for slot in range(scorer.bitmap_count):
+            bitmap = scorer.bitmaps[np.uint64(slot)]
+            sums = add_increment(sums, bitmaps[bitmap.offset + word] & mask, bitmap.increment)
+        store_scores(get_pointer(scores, 64 * word), sums)
 
 
 @subroutine
@@ -106,8 +111,13 @@ def search_small_segment(workspace: Struct, segment: Struct, saturations: Array)
     scorer, scores, high = workspace.scorer, get_pointer(workspace.scores, 0), 0
     for slot in range(scorer.list_count):
         _add_list(workspace, segment, saturations, scorer.lists[np.uint64(slot)])
-    for slot in range(scorer.bitmap_count):
-        _add_bitmap(workspace, segment, saturations, scorer.bitmaps[np.uint64(slot)])
+    offsets = get_columns(segment).class_offsets
+    step = LENGTH_CLASS_COUNT if workspace.collector.sentence_weight else 1  # Lengths do not count.
+    for length_class in range(0, LENGTH_CLASS_COUNT if scorer.bitmap_count else 0, step):
+        start, stop = offsets[length_class], offsets[length_class + step]
+        if start < stop:
+            factors = get_pointer(saturations, length_class << FREQUENCY_BITS)
+            _add_bitmaps(workspace, segment, factors, start, stop)
     scorer.bitmap_count = scorer.bitmaps[0].offset = 0  # Every score is exact.
     for word in range(segment.word_count):
         score = find_max_score(get_pointer(scores, 64 * word))

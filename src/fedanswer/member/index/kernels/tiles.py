@@ -34,13 +34,18 @@ _TILE = ir.ArrayType(_BYTES, TILE_WORDS)
 _GROUP = ir.VectorType(_I32, POSTING_GROUP_SIZE)
 
 
-class _TileType(types.Type):  # type: ignore[misc]
-    """TILE_PASSAGES coarse scores of one byte, held in vector registers."""
+class _VectorType(types.Type):  # type: ignore[misc]
+    """Scores that are held in vector registers."""
+
+    def __init__(self, name: str, value_type: Any) -> None:
+        super().__init__(name)
+        self.value_type = value_type
 
 
-tile_type = _TileType("Tile")
-extending.register_model(_TileType)(
-    lambda manager, numba_type: extending.models.PrimitiveModel(manager, numba_type, _TILE)
+# TILE_PASSAGES coarse scores of one byte, and 64 exact ones.
+tile_type, scores_type = _VectorType("Tile", _TILE), _VectorType("Scores", _SCORES)
+extending.register_model(_VectorType)(
+    lambda manager, type_: extending.models.PrimitiveModel(manager, type_, type_.value_type)
 )
 
 
@@ -130,17 +135,35 @@ def find_words_at_least(_: Any, tile: Any, minimum: Any) -> Any:
 
 
 @intrinsic
-def add_to_scores(_: Any, scores: Any, bits: Any, increment: Any) -> Any:
-    """Add `increment` to those of the 64 uint16 at the pointer `scores` that `bits` selects."""
+def load_scores(_: Any, scores: Any) -> Any:
+    """Return the 64 uint16 at the pointer `scores`."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        return builder.load(index_pointer(builder, arguments[0], _SCORES, 0), align=2)
+
+    return scores_type(scores), generate
+
+
+@intrinsic
+def add_increment(_: Any, vector: Any, bits: Any, increment: Any) -> Any:
+    """Return `vector` with `increment` added to the scores that `bits` selects."""
+
+    def generate(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        sums = builder.add(arguments[0], broadcast_scalar(builder, arguments[2], _SCORES))
+        return builder.select(builder.bitcast(arguments[1], _MASK), sums, arguments[0])
+
+    return scores_type(vector, types.int64, types.int64), generate
+
+
+@intrinsic
+def store_scores(_: Any, scores: Any, vector: Any) -> Any:
+    """Write `vector` to the pointer `scores`."""
 
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        pointer = index_pointer(builder, arguments[0], _SCORES, 0)
-        vector, mask = builder.load(pointer, align=2), builder.bitcast(arguments[1], _MASK)
-        sums = builder.add(vector, broadcast_scalar(builder, arguments[2], _SCORES))
-        builder.store(builder.select(mask, sums, vector), pointer, align=2)
+        builder.store(arguments[1], index_pointer(builder, arguments[0], _SCORES, 0), align=2)
         return context.get_dummy_value()
 
-    return types.none(scores, types.int64, types.int64), generate
+    return types.none(scores, vector), generate
 
 
 @intrinsic

@@ -58,6 +58,11 @@ def scan_part(scan: Workspace) -> int:
     """Return the `add_part_terms` of a part of `scan.part_kind`, with HAS_HINTS if it applies."""
     _read_written_text(scan)
     read_dictations(scan)
+    return finish_part(scan)
+
+
+def finish_part(scan: Workspace) -> int:
+    """Return what `scan_part` does, for a part that `classify_part` has scanned."""
     status = add_part_terms(scan)
     for index in range(scan.hint_count):
         if scan.hints[index].kind < layout.DOCUMENT_HINT:
@@ -73,4 +78,7 @@ def classify_part(scan: Workspace) -> int:
         )
     _read_written_text(scan)
     read_dictations(scan)
-    return classify_shape(scan)
+    reading_size = scan.reading_size
+    lookup = classify_shape(scan)
+    scan.reading_size = reading_size
+    return lookup

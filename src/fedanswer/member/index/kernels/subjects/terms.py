@@ -8,7 +8,7 @@ import numpy as np
 
 from fedanswer.common.protocol.plans import PART_KINDS
 from fedanswer.common.protocol.query import NAME_KINDS
-from fedanswer.member.index.kernels.batch import COMPILED_LOOKUP_SIZE
+from fedanswer.member.index.kernels.batch import COMPILED_LOOKUP_SIZE, MAX_PART_TERMS
 from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     cast_address,
@@ -87,9 +87,12 @@ def _write_lookup(workspace: Struct, batch: Array, part: int, masked_lookup: int
     elif kind == _PHRASE:
         lookup[CHECK], count = PLAIN_PHRASE, 0 if is_plain_phrase(value, size) else NEEDS_PYTHON
     else:
-        lookup[CHECK], count = _NO_CHECK, write_part_terms(kind, value, size, masked_lookup, terms)
+        lookup[CHECK], count = _NO_CHECK, int(np.int64(fields.free_term_counts[part]))
+        source = get_pointer(fields.free_terms, part * MAX_PART_TERMS)
+        if not count:
+            source, count = terms, write_part_terms(kind, value, size, masked_lookup, terms)
         for index in range(count - 1, -1, -1):
-            terms[2 * index], terms[2 * index + 1] = terms[index], 0
+            terms[2 * index], terms[2 * index + 1] = source[index], 0
         count *= 2
     fields.lookup_addresses[part] = get_address(lookup, 0)
     lookup[ARGUMENT_OFFSET] = get_address(value, 0) - get_address(lookup, 0)
