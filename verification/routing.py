@@ -1,4 +1,4 @@
-"""A seeded simulation of rotation, failover and overload: scenarios and their requirements."""
+"""A seeded simulation of failover and overload: scenarios and their requirements."""
 
 import argparse
 import itertools
@@ -7,12 +7,14 @@ import sys
 from multiprocessing import Pool
 from random import Random
 
+from fedanswer.member.client.calls import MAX_SEARCH_COUNT
 from verification.routing_nodes import CAPACITY, END_S, WARM_UP_S, Client, World
 
 OVERLOADS = ("overload", "costly")
 OUTAGES = ("outage", "flapping_quorum")
 FAILOVERS = ("faults", "lost_batches", "starved")
-SCENARIOS = ("steady", "burst", "slow_silos", *OVERLOADS, *OUTAGES, *FAILOVERS)
+BURSTS = ("burst", "bulk")
+SCENARIOS = ("steady", *BURSTS, "slow_silos", *OVERLOADS, *OUTAGES, *FAILOVERS)
 BURST_S = 5  # Of work, which arrives at once.
 FAULTS = ("killed", "paused", "cut_off", "starting")
 
@@ -35,16 +37,16 @@ def _list_faults(world: World, scenario: str) -> list[tuple[str, str, float]]:
 
 def run_scenario(scenario: str, seed: int) -> World:
     random = Random(seed)
-    world = World(random, random.choice([3, 5, 15]), loses_batches=scenario == "lost_batches")
+    world = World(random, random.choice([3, 5, 24]), loses_batches=scenario == "lost_batches")
     clients = [Client(world, f"bank-{index}") for index in range(random.choice([1, 4, 12, 120]))]
     cost = 16 if scenario == "costly" else 1
     rate: float = random.choice([10, 45, 100, 400]) if scenario == "steady" else 400
     if scenario in OVERLOADS:
         rate = 3 * CAPACITY / cost
-    elif scenario == "burst":
+    elif scenario in BURSTS:
         rate, world.capacity = 1, random.choice([100, 300, CAPACITY])
         for _ in range(BURST_S * int(world.capacity)):
-            world.schedule_event(WARM_UP_S, clients[0].ask_question, "heavy")
+            world.schedule_event(WARM_UP_S, clients[0].ask_question, "heavy", 1, scenario == "bulk")
     elif scenario == "starved":
         node = random.choice(["aggregator-1", "coordinator-0"])
         world.schedule_event(WARM_UP_S - 2, world.inject_fault, node, "starved", END_S)
@@ -62,8 +64,7 @@ def measure_scenario(scenario: str, world: World) -> dict[str, tuple[float, floa
     """Return each figure that `scenario` limits, with its upper limit."""
     questions, duration_s = world.questions, END_S - WARM_UP_S
     refused = [question for question in questions if question.result != "answered"]
-    has_failovers = scenario in (*FAILOVERS, "outage")
-    is_burst = scenario == "burst"
+    is_burst = scenario in BURSTS
     held = {
         q for q in questions if is_burst and (q.investigator, q.result) == ("heavy", "answered")
     }
@@ -71,26 +72,28 @@ def measure_scenario(scenario: str, world: World) -> dict[str, tuple[float, floa
         "unfinished_count": (sum(not question.result for question in questions), 0),
         "max_latency_s": (max(q.latency_s for q in questions if q not in held), 3),
         "burst_latency_s": (max((q.latency_s for q in held), default=0), BURST_S + 3),
-        "max_search_count": (max(q.search_count for q in questions), 4 if has_failovers else 1),
-        "pings_per_s": (1 / world.min_ping_interval_s, 1),
+        "max_search_count": (max(q.actual_search_count for q in questions), MAX_SEARCH_COUNT),
+        "pings_per_s": (1 / world.min_ping_interval_s, 4),
     }
+    if scenario not in (*FAILOVERS, *OUTAGES):
+        repeated_count = sum(question.actual_search_count > 1 for question in questions)
+        limit = 0 if scenario == "steady" else 2
+        figures["repeated_percent"] = 100 * repeated_count / len(questions), limit
     if scenario in OUTAGES:
         figures["overloaded_count"] = sum(each.result == "overloaded" for each in refused), 0
     else:
         allowed = ("heavy", "overloaded") if scenario in OVERLOADS else None
         wrongful_count = sum((each.investigator, each.result) != allowed for each in refused)
         figures["wrongful_refusal_count"] = wrongful_count, 0
-    if scenario in ("steady", "burst", *OVERLOADS):
-        figures["batches_per_s"] = world.batch_count / duration_s, 50
     if scenario in OVERLOADS:
         answered_cost = sum(
             each.cost
             for each in questions
-            if each.result == "answered" and WARM_UP_S < each.called_at_s + each.latency_s < END_S
+            if each.result == "answered" and WARM_UP_S < each.asked_at_s + each.latency_s < END_S
         )
         figures["unused_percent"] = 100 - 100 * answered_cost / duration_s / CAPACITY, 10
     if scenario in ("steady", "starved"):
-        latencies_s = [each.latency_s for each in questions if each.called_at_s > WARM_UP_S]
+        latencies_s = [each.latency_s for each in questions if each.asked_at_s > WARM_UP_S]
         figures["p90_s"] = statistics.quantiles(latencies_s, n=10)[-1], 0.2
     return figures
 

@@ -1,8 +1,9 @@
 """The nodes of the routing simulation.
 
-Clients run the production `CallScheduler` and `RouteTable`, coordinators `HealthTracker`, and
-aggregators `AdmissionQueue`. The network, each process's CPU and the silos, whose quorum is one
-shared server, are modelled. A paused node loses its messages, which is worse than delaying them.
+Clients run the production `CallScheduler` and `RouteTable`, coordinators `HealthTracker` and
+`ReadWindow`, and aggregators `AdmissionQueue`. The network, each process's CPU and the silos are
+modelled: their quorum is one shared server, which gets one merged batch in each tick. A paused node
+loses its messages, which is worse than delaying them.
 """
 
 import heapq
@@ -14,11 +15,11 @@ from random import Random
 from typing import Any
 
 from fedanswer.common.protocol.host import Health
-from fedanswer.common.protocol.relay import HealthReport, RelayResponse
+from fedanswer.common.protocol.relay import HealthReport
 from fedanswer.common.protocol.requests import OVERLOADED, Refusal
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue, QueueEntry
 from fedanswer.member.client.calls import (
-    FIRST_TICK_S,
+    MAX_SEARCH_COUNT,
     TICK_INTERVAL_S,
     TIMED_OUT,
     Attempt,
@@ -27,40 +28,41 @@ from fedanswer.member.client.calls import (
     Cause,
     classify_refusal,
 )
-from fedanswer.member.client.routes import MIN_PING_INTERVAL_S, RouteTable
-from fedanswer.member.client.routes import Coordinator as Link
+from fedanswer.member.client.routes import Link, RouteTable
+from fedanswer.member.client.transport import IDLE_TICK_INTERVAL_S
 from fedanswer.operator.coordinator import health
+from fedanswer.operator.coordinator.read_window import ReadWindow
 
 WARM_UP_S, END_S = 3.0, 12.0
 CAPACITY = 800  # The silos' cost units a second.
-BATCH_OVERHEAD_S = 0.002
+BATCH_INTERVAL_S, BATCH_OVERHEAD_S = 0.025, 0.002
 SILO_ROUND_TRIP_S = 0.04
 MAX_SILO_WAIT_S = 2.5
 # CPU time. Three aggregators are 72% busy at CAPACITY, and cannot refuse twice as much again.
 AUTHENTICATION_S, REFUSAL_S, ANSWER_S, RELAY_S = 0.0004, 0.0003, 0.0023, 0.00005
+PING_S = 0.00005
 STARVED_SLOWDOWN = 100
 STARVED_PERIOD_S = 0.1  # It runs once in each.
-MISDIRECTED = Refusal("unavailable", "misdirected")
 UNAVAILABLE = Refusal("unavailable", "", is_retryable=True)
 BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)
 
 
 @dataclass(slots=True, eq=False)
 class Question(Call):
-    called_at_s: float = 0.0
-    search_count: int = 0
+    asked_at_s: float = 0.0
+    actual_search_count: int = 0
     latency_s: float = 0.0
     result: str = ""
 
 
 @dataclass(slots=True, eq=False)
 class Request(QueueEntry):
-    """Until it arrives, `turn_ends_at_s` and `deadline_s` are durations."""
+    """Until it arrives, `deadline_s` is a duration."""
 
     client: "Client"
     attempt: Attempt
     question: Question
-    relayed_at_s: float = 0.0
+    is_last: bool
 
 
 class World:
@@ -70,7 +72,7 @@ class World:
         self.capacity: float = CAPACITY
         self.faults: dict[str, str] = {}
         self.questions: list[Question] = []
-        self.batch_count, self.min_ping_interval_s = 0, math.inf
+        self.last_batch_index, self.min_ping_interval_s = -1, math.inf
         self._events: list[tuple[float, int, Callable[..., object], Any]] = []
         self._serials = itertools.count()
         names = [f"aggregator-{index}" for index in range(aggregator_count)]
@@ -136,19 +138,16 @@ class Aggregator(Node):
         is_stalled = now_s - min(self._unacknowledged_s, default=now_s) > STALL_TIMEOUT_S
         self._queue.set_stalled(is_stalled and now_s - self._heard_at_s > STALL_TIMEOUT_S, now_s)
         return Health(
-            time_s=1e9 + now_s,
             is_accepting=self.fault != "starting",
             is_stalled=is_stalled,
             has_heard_quorum=now_s - self._heard_at_s < STALL_TIMEOUT_S / 2,
             queue_wait_s=self._queue.get_wait_s(now_s),
-            queued_cost=self._queue.entries.cost,
             is_saturated=self._queue.is_saturated(now_s),
-            oldest_ages_s=(next((now_s - each.received_at_s for each in self._requests), 0), 0),
         )
 
     def handle_request(self, request: Request) -> None:
         request.received_at_s = now_s = self._world.now_s
-        request.turn_ends_at_s += now_s
+        request.turn_ends_at_s = now_s + -now_s % BATCH_INTERVAL_S
         request.deadline_s += now_s
         self._requests[request] = None
         if self.fault == "starting":
@@ -186,11 +185,7 @@ class Aggregator(Node):
     def _finish_request(self, request: Request, refusal: Refusal | None) -> None:
         if request in self._requests:
             del self._requests[request]
-            coordinator = self._world.coordinators[request.attempt.route.coordinator.url]
-            handler = request.client.handle_response
-            coordinator.send_response(
-                request.client, request.relayed_at_s, handler, request, refusal
-            )
+            self._world.coordinators[request.attempt.link.url].send_result(request, refusal)
 
     def _send_batches(self) -> None:
         world, now_s = self._world, self._world.now_s
@@ -219,9 +214,11 @@ class Aggregator(Node):
         self._unacknowledged_s.remove(sent_at_s)
         self._heard_at_s = now_s
         if not is_expired:
-            world.batch_count += WARM_UP_S < now_s < END_S
+            index, last_index = now_s // BATCH_INTERVAL_S, world.last_batch_index
+            world.last_batch_index = int(index)
             started_at_s = max(world.silos_busy_until_s, now_s)
-            world.silos_busy_until_s = started_at_s + BATCH_OVERHEAD_S + cost / world.capacity
+            overhead_s = BATCH_OVERHEAD_S * (index != last_index)
+            world.silos_busy_until_s = started_at_s + overhead_s + cost / world.capacity
             delay_s = world.silos_busy_until_s - now_s + SILO_ROUND_TRIP_S
             live = [request for request in batch if request.deadline_s > now_s]
             self._schedule_task(delay_s, self._answer_batch, live, sent_at_s, now_s + delay_s, cost)
@@ -235,7 +232,7 @@ class Aggregator(Node):
         self._queue.record_duration(self._world.now_s - sent_at_s, cost)
         for request in batch:
             self._outstanding_cost -= request.cost
-            request.question.search_count += 1
+            request.question.actual_search_count += 1
             if self._world.now_s <= request.deadline_s:
                 self._send_result(request, None)
             elif request.deadline_s >= due_at_s:  # A busy CPU has delayed it past its deadline.
@@ -246,31 +243,29 @@ class Coordinator(Node):
     def __init__(self, world: World, name: str) -> None:
         super().__init__(world, name)
         self._tracker = health.HealthTracker(world.aggregators)
+        self._windows = {name: ReadWindow[Request]() for name in world.aggregators}
         self._sent_reports: dict[Client, HealthReport] = {}
         world.schedule_event(world.random.uniform(0, health.PING_INTERVAL_S), self._handle_tick)
 
     def relay_request(self, request: Request) -> None:
-        request.relayed_at_s = now_s = self._world.now_s
-        name, client, report = (
-            request.attempt.route.aggregator,
-            request.client,
-            self._tracker.report,
+        name, client = request.attempt.aggregator, request.client
+        is_misdirected = health.is_misdirected(
+            name, self._sent_reports[client], self._tracker.report
         )
-        aggregator = self._world.aggregators[name]
-        is_misdirected = health.is_misdirected(name, self._sent_reports[client], report)
-        is_misdirected &= not request.attempt.is_last
-        if is_misdirected or aggregator.fault == "killed":
-            error = MISDIRECTED if is_misdirected else TIMED_OUT
-            self.send_response(client, now_s, client.handle_response, request, error)
-        else:
+        aggregator, now_s = self._world.aggregators[name], self._world.now_s
+        if (is_misdirected and not request.is_last) or aggregator.fault == "killed":
+            self.send_result(request, TIMED_OUT)
+        elif self._windows[name].add_request(request, client.number, request.is_light, now_s):
             aggregator.run_task(AUTHENTICATION_S, aggregator.handle_request, request)
+        else:
+            self._send_ping(name, False)
 
-    def send_response(
-        self, client: "Client", received_at_s: float, handler: Callable[..., None], *args: object
-    ) -> None:
-        response = RelayResponse(received_at_s, self._world.now_s, self._tracker.report, b"")
-        self._sent_reports[client] = response.report
-        self.run_task(RELAY_S, self._world.schedule_event, client.delay_s, handler, response, *args)
+    def send_result(self, request: Request, refusal: Refusal | None) -> None:
+        self.send_response(request.client, request.client.handle_response, request, refusal)
+
+    def send_response(self, client: "Client", handler: Callable[..., None], *args: object) -> None:
+        report = self._sent_reports[client] = self._tracker.report
+        self.run_task(RELAY_S, self._world.schedule_event, client.delay_s, handler, report, *args)
 
     def _handle_tick(self) -> None:
         self._world.schedule_event(
@@ -279,30 +274,37 @@ class Coordinator(Node):
         self.run_task(0, self._send_pings, self._world.now_s)
 
     def _send_pings(self, due_at_s: float) -> None:
-        if self._tracker.update_report(due_at_s, self._world.now_s):
-            for client, sent_report in list(self._sent_reports.items()):
-                link, reports = client.get_link(self._name), (sent_report, self._tracker.report)
-                is_affected = client.is_link_used(link) and health.has_new_failure(*reports)
-                if is_affected or health.has_ended_stall(*reports):
-                    self.send_response(client, 0, client.handle_report, link)
-        is_probe = self._tracker.needs_probe
-        for name, history in self._tracker.histories.items():
-            if history.pinged_at_s == math.inf:
-                history.pinged_at_s = self._world.now_s
-                self._deliver_ping(self._world.aggregators[name], history, is_probe)
+        self._tracker.update_report(due_at_s, self._world.now_s)
+        probed = self._tracker.choose_probed_aggregator(self._world.random)
+        for name in self._windows:
+            self._send_ping(name, name == probed)
 
-    def _deliver_ping(
-        self, aggregator: Aggregator, history: health.PingHistory, is_probe: bool
-    ) -> None:
-        world = self._world
+    def _send_ping(self, name: str, is_probe: bool) -> None:
+        if (history := self._tracker.histories[name]).pinged_at_s == math.inf:
+            history.pinged_at_s = self._world.now_s
+            self._windows[name].record_ping()
+            self._deliver_ping(name, is_probe)
+
+    def _deliver_ping(self, name: str, is_probe: bool) -> None:
+        aggregator = self._world.aggregators[name]
         if aggregator.fault == "killed":
-            history.record_disconnection()
+            self._tracker.histories[name].record_disconnection()
+            self._windows[name] = ReadWindow()
         elif aggregator.fault == "paused":
-            world.schedule_event(TICK_INTERVAL_S, self._deliver_ping, aggregator, history, is_probe)
+            self._world.schedule_event(TICK_INTERVAL_S, self._deliver_ping, name, is_probe)
         else:
-            aggregator.run_task(
-                0, lambda: history.record_health(aggregator.get_health(is_probe), world.now_s)
-            )
+            aggregator.run_task(PING_S, self._handle_pong, name, is_probe)
+
+    def _handle_pong(self, name: str, is_probe: bool) -> None:
+        aggregator, window = self._world.aggregators[name], self._windows[name]
+        history, now_s = self._tracker.histories[name], self._world.now_s
+        history.record_health(aggregator.get_health(is_probe), now_s)
+        for request in window.pop_excess(now_s):
+            self.send_result(request, OVERLOADED)
+        for request in window.record_pong(history.get_round_trip_s(now_s)):
+            aggregator.run_task(AUTHENTICATION_S, aggregator.handle_request, request)
+        if window.is_full:
+            self._send_ping(name, False)
 
 
 class Client:
@@ -310,33 +312,35 @@ class Client:
 
     def __init__(self, world: World, member: str) -> None:
         self._world, self._member, random = world, member, world.random
+        self.number = len(world.clients)
         self.delay_s, self._clock_error_s = random.uniform(0, 0.02), random.uniform(0, 30)
-        self._table = RouteTable(random.sample(list(world.coordinators), 2), world.aggregators)
+        urls = random.sample(list(world.coordinators), 2)
+        self._table = RouteTable(urls, world.aggregators, random)
         self._scheduler = CallScheduler(
             self._table, self._admit_call, self._send_attempt, self._finish_call
         )
         self._questions: dict[Call, Question] = {}
         self._pending: dict[Attempt, None] = {}
-        self._used_links: set[Link] = set()  # Their last message was no ping.
-        self._pinged_at_s = -math.inf
+        self._pinged_at_s: dict[Link, float] = {}
         self._is_ticking = False
         world.clients.append(self)
         world.schedule_event(random.random(), self._handle_idle_tick)
-        for link in self._table.coordinators:
+        for link in self._table.links:
             world.schedule_event(0.25, self._connect_link, link)
 
     @property
     def _now_s(self) -> float:
         return self._world.now_s + self._clock_error_s
 
-    def ask_question(self, investigator: str, cost: int = 1) -> None:
-        question = Question(investigator, called_at_s=self._world.now_s, cost=cost)
+    def ask_question(self, investigator: str, cost: int = 1, is_bulk: bool = False) -> None:
+        question = Question(investigator, asked_at_s=self._world.now_s, cost=cost, is_bulk=is_bulk)
         self._world.questions.append(question)
         self._questions[question] = question
-        self._scheduler.add_call(question, self._now_s)
+        if self._scheduler.add_call(question, self._now_s):
+            self._admit_call(question)
         if not self._is_ticking:
             self._is_ticking = True
-            self._world.schedule_event(FIRST_TICK_S, self._handle_tick)
+            self._world.schedule_event(2 * TICK_INTERVAL_S, self._handle_tick)
 
     def ask_questions(self, investigator: str, rate: float, cost: int = 1) -> None:
         at_s = 2 * TICK_INTERVAL_S
@@ -344,37 +348,27 @@ class Client:
             self._world.schedule_event(at_s, self.ask_question, investigator, cost)
 
     def handle_response(
-        self, response: RelayResponse, request: Request, refusal: Refusal | None
+        self, report: HealthReport, request: Request, refusal: Refusal | None
     ) -> None:
         if (attempt := request.attempt) not in self._pending:
             return
         del self._pending[attempt]
-        now_s = self._now_s
-        self._table.record_response(attempt.route.coordinator, response, attempt.sent_at_s, now_s)
+        if report is not attempt.link.report:
+            self._table.record_report(attempt.link, report)
+        self._table.record_response(attempt.link, attempt.sent_at_s, self._now_s)
         if refusal:
             cause = Cause.LOST if refusal is TIMED_OUT else classify_refusal(refusal)
-            cause = Cause.RETURNED if refusal is MISDIRECTED else cause
-            self._scheduler.handle_failure(attempt, cause, refusal, now_s)
+            self._scheduler.handle_failure(attempt, cause, refusal, self._now_s)
         else:
             self._finish_call(attempt.call, None)
 
-    def get_link(self, coordinator: str) -> Link:
-        return next(link for link in self._table.coordinators if link.url == coordinator)
-
-    def is_link_used(self, link: Link) -> bool:
-        return link in (*self._used_links, *(each.route.coordinator for each in self._pending))
-
-    def handle_report(self, response: RelayResponse, link: Link) -> None:
-        if link.routes:
-            self._table.record_report(link, response.report, self._now_s)
-
     def handle_kill(self, node: str) -> None:
-        for link in self._table.coordinators:
-            if link.url == node and link.routes:
+        for link in list(self._table.links):
+            if link.url == node and link.report.states:
                 self._table.record_disconnection(link)
                 self._world.schedule_event(0.25, self._connect_link, link)
         for attempt in list(self._pending):
-            if node in (attempt.route.aggregator, attempt.route.coordinator.url):
+            if node in (attempt.aggregator, attempt.link.url):
                 del self._pending[attempt]
                 self._scheduler.handle_failure(attempt, Cause.LOST, TIMED_OUT, self._now_s)
 
@@ -391,17 +385,22 @@ class Client:
     def _deliver_ping(self, link: Link) -> None:
         world, coordinator = self._world, self._world.coordinators[link.url]
         if coordinator.is_running:
-            coordinator.run_task(
-                RELAY_S,
-                lambda: coordinator.send_response(self, world.now_s, self._handle_pong, link),
-            )
+            coordinator.run_task(RELAY_S, self._answer_ping, coordinator, link)
         elif link.pinged_at_s < math.inf:
             world.schedule_event(TICK_INTERVAL_S, self._deliver_ping, link)
 
-    def _handle_pong(self, response: RelayResponse, link: Link) -> None:
+    def _answer_ping(self, coordinator: Coordinator, link: Link) -> None:
+        if coordinator.is_running:
+            coordinator.send_response(self, self._handle_pong, link)
+        else:
+            self._deliver_ping(link)
+
+    def _handle_pong(self, report: HealthReport, link: Link) -> None:
         if link.pinged_at_s < math.inf:
-            self._table.record_pong(link, response, self._now_s)
-            self._scheduler.handle_tick(self._now_s)
+            has_changed = report.states != link.report.states
+            self._table.record_pong(link, report, self._now_s)
+            if has_changed:
+                self._update_calls()
 
     def _admit_call(self, call: Call) -> None:
         self._world.schedule_event(0, self._start_call, call)
@@ -410,39 +409,34 @@ class Client:
         if call in self._questions:
             self._scheduler.start_call(call, self._now_s)
 
-    def _send_attempt(self, attempt: Attempt) -> None:
+    def _send_attempt(self, attempt: Attempt, unverified: str | None) -> None:
         if not (question := self._questions.get(attempt.call)):
             return
-        now_s = self._now_s
-        attempt.record_send(now_s)
+        attempt.record_send(now_s := self._now_s)
         self._pending[attempt] = None
-        self._used_links.add(attempt.route.coordinator)
         request = Request(
             member=self._member,
             investigator=question.investigator,
             cost=question.cost,
             received_at_s=0,
-            turn_ends_at_s=attempt.turn_ends_at_s - now_s,
-            deadline_s=min(attempt.get_timeout_s(now_s), MAX_SILO_WAIT_S),
+            turn_ends_at_s=0,
+            deadline_s=min(question.get_timeout_s(attempt.link, now_s), MAX_SILO_WAIT_S),
             is_light=question.is_light,
             client=self,
             attempt=attempt,
             question=question,
+            is_last=question.search_count == MAX_SEARCH_COUNT,
         )
-        coordinator = self._world.coordinators[attempt.route.coordinator.url]
-        self._world.schedule_event(
-            self._sample_delay_s(),
-            coordinator.run_task,
-            RELAY_S,
-            coordinator.relay_request,
-            request,
-        )
+        coordinator = self._world.coordinators[attempt.link.url]
+        arguments = RELAY_S, coordinator.relay_request, request
+        self._world.schedule_event(self._sample_delay_s(), coordinator.run_task, *arguments)
 
     def _finish_call(self, call: Call, refusal: Refusal | None) -> None:
         if question := self._questions.pop(call, None):
             question.result = refusal.code if refusal else "answered"
-            question.latency_s = self._world.now_s - question.called_at_s
-            self._world.schedule_event(0, self._scheduler.remove_call, call, self._now_s)
+            question.latency_s = self._world.now_s - question.asked_at_s
+            arguments = call, not refusal, self._now_s
+            self._world.schedule_event(0, self._scheduler.remove_call, *arguments)
 
     def _handle_tick(self) -> None:
         self._is_ticking = bool(self._questions)
@@ -451,14 +445,13 @@ class Client:
         self._update_calls()
 
     def _handle_idle_tick(self) -> None:
-        self._world.schedule_event(MIN_PING_INTERVAL_S, self._handle_idle_tick)
+        self._world.schedule_event(IDLE_TICK_INTERVAL_S, self._handle_idle_tick)
         self._update_calls()
 
     def _update_calls(self) -> None:
         world, now_s = self._world, self._now_s
-        self._scheduler.handle_tick(now_s)
-        if link := self._table.start_ping(self._scheduler.get_oldest_start_s(), now_s):
-            world.min_ping_interval_s = min(world.min_ping_interval_s, now_s - self._pinged_at_s)
-            self._pinged_at_s = now_s
-            self._used_links.discard(link)
+        for link in self._scheduler.handle_tick(now_s):
+            interval_s = now_s - self._pinged_at_s.get(link, -math.inf)
+            world.min_ping_interval_s = min(world.min_ping_interval_s, interval_s)
+            self._pinged_at_s[link] = now_s
             world.schedule_event(self._sample_delay_s(), self._deliver_ping, link)

@@ -33,7 +33,7 @@ def create_aggregator(harness, store_dependency=""):
 
 async def ask_question(aggregator, timeout_s=60, **options):
     ask = Ask(Query(pattern="mule"), **options)
-    request = Request(ask, "alice", bytes(32), 1, 0, timeout_s, 0, False)
+    request = Request(ask, "alice", bytes(32), 1, 0, timeout_s)
     responder, credential = mock.Mock(), mock.Mock(member="bank-0")
     responder.host_request.payload = bytes(4096)
     try:

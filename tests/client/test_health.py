@@ -1,31 +1,43 @@
-"""The coordinator's grades of aggregators."""
+"""The coordinator's grades of aggregators, and what it relays."""
 
 import math
+from random import Random
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from fedanswer.common.protocol.host import Health
-from fedanswer.member.client.circuit_breaker import CircuitBreaker
-from fedanswer.operator.coordinator.health import PING_INTERVAL_S, HealthTracker, has_new_failure
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.host import REQUEST_ID, Health, HostKind
+from fedanswer.common.protocol.relay import UNSOLICITED_ID, HealthReport, RelayRequest
+from fedanswer.common.protocol.relay import AggregatorState as State
+from fedanswer.operator.coordinator.health import PING_INTERVAL_S, HealthTracker
+from fedanswer.operator.coordinator.read_window import MAX_WAIT_S, ReadWindow
+from fedanswer.operator.coordinator.relay import Relay
 
 
-def grade_aggregators(round_trips_s=(0, 0, 0), fields=({}, {}, {}), tick_count=20):
-    tracker = HealthTracker("abc")
+def track_aggregators(round_trips_s=None, fields=({}, {}, {}), tick_count=20):
+    tracker = HealthTracker(f"{index:02}" for index in range(len(fields)))
     for tick in range(tick_count):
         for history, delay_s, values in zip(
-            tracker.histories.values(), round_trips_s, fields, strict=True
+            tracker.histories.values(), round_trips_s or [0] * len(fields), fields, strict=True
         ):
             history.pinged_at_s = min(history.pinged_at_s, now_s := tick * PING_INTERVAL_S)
             if delay_s < math.inf or not tick:
-                history.record_health(Health(now_s, **values), now_s + (delay_s if tick else 0))
+                history.record_health(Health(**values), now_s + (delay_s if tick else 0))
         tracker.update_report(now_s + PING_INTERVAL_S, now_s + PING_INTERVAL_S)
-    return " ".join(each.state.name for each in tracker.report.aggregators.values())
+    return tracker
+
+
+def grade_aggregators(*arguments, **options):
+    states = track_aggregators(*arguments, **options).report.states
+    return " ".join(state.name for state in states.values())
 
 
 @pytest.mark.parametrize(
     ("round_trips_s", "tick_count", "expected"),
     [
-        ((0.002, 0.06, 0.005), 20, "READY SLOW READY"),
+        ((0.002, 0.06, 0.005), 20, "READY DEGRADED READY"),
         ((0.06, 0.06, 0.05), 20, "READY READY READY"),
         ((0, math.inf, 0), 6, "READY SUSPECT READY"),
         ((math.inf, math.inf, 0), 20, "DOWN DOWN READY"),
@@ -39,6 +51,7 @@ def test_only_an_outlier_is_slow(round_trips_s, tick_count, expected):
 def test_stalled_aggregator_is_suspect_only_if_another_hears_the_silos(has_heard_quorum, expected):
     fields = {"is_stalled": True}, {"has_heard_quorum": has_heard_quorum}, {}
     assert grade_aggregators(fields=fields) == f"{expected} READY READY"
+    assert track_aggregators(fields=fields).report.is_busy is not has_heard_quorum
 
 
 @pytest.mark.parametrize(
@@ -51,26 +64,36 @@ def test_last_aggregator_to_notice_a_stall_attracts_no_load(has_heard_quorum, ex
 
 
 @pytest.mark.parametrize(
-    ("short_wait_s", "heard_count", "expected"),
-    [(1, 3, "SUSPECT"), (1, 2, "READY"), (0, 3, "READY")],
+    ("fields", "expected"),
+    [
+        ([{"is_stalled": True}, {"is_stalled": True}, {}], "02"),
+        ([{"is_stalled": True}, {"has_heard_quorum": True}, {}], None),
+        ([{}, {}, {}], None),
+    ],
 )
-def test_query_without_its_own_quorum_moves_only_if_another_aggregator_hears_the_silo(
-    short_wait_s, heard_count, expected
-):
-    waiting = {"short_wait_s": short_wait_s, "oldest_ages_s": (short_wait_s, 0)}
-    fields = {**waiting, "responsive_share": 2 / 3}, {"heard_share": heard_count / 3}, {}
-    assert grade_aggregators(fields=fields) == f"{expected} READY READY"
+def test_one_idle_aggregator_probes_the_silos_during_an_unexplained_stall(fields, expected):
+    assert track_aggregators(fields=fields).choose_probed_aggregator(Random(0)) == expected
+
+
+@pytest.mark.parametrize(
+    ("count", "expected"), [(1, "SUSPECT READY READY"), (3, "UNAVAILABLE UNAVAILABLE UNAVAILABLE")]
+)
+def test_calls_leave_an_aggregator_that_alone_cannot_save(count, expected):
+    fields = [{"can_finish": index >= count} for index in range(3)]
+    assert grade_aggregators(fields=fields) == expected
 
 
 @pytest.mark.parametrize(
     ("counts", "expected"),
     [
         ([(2, 3), (0, 5), (1, 4)], "READY READY READY"),
-        ([(1, 5), (0, 5), (0, 5)], "PARTIAL READY READY"),
+        ([(1, 5), (0, 5), (0, 5)], "DEGRADED READY READY"),
+        ([(1, 0), (1, 0), (0, 0)], "DEGRADED DEGRADED READY"),
         ([(0, 5), (0, 0), (0, 0)], "READY READY READY"),
+        ([(0, 0), *[(1, 0)] * 23], " ".join(["READY"] * 24)),
     ],
 )
-def test_starved_silos_neither_move_the_load_nor_hide_a_broken_link(counts, expected):
+def test_broken_link_moves_the_load_only_to_a_third_of_the_aggregators(counts, expected):
     fields = [
         {"unreachable_share": unreachable_count / 120, "lagging_share": lagging_count / 120}
         for unreachable_count, lagging_count in counts
@@ -78,61 +101,83 @@ def test_starved_silos_neither_move_the_load_nor_hide_a_broken_link(counts, expe
     assert grade_aggregators(fields=fields) == expected
 
 
-@pytest.mark.parametrize(("share", "expected"), [(1 / 120, "PARTIAL"), (5 / 2700, "READY")])
+@pytest.mark.parametrize(("share", "expected"), [(1 / 120, "DEGRADED"), (5 / 2700, "READY")])
 def test_few_broken_links_of_a_large_roster_change_no_grade(share, expected):
     fields = {"unreachable_share": share}, {}, {}
     assert grade_aggregators(fields=fields) == f"{expected} READY READY"
 
 
 def test_aggregator_that_was_slow_is_passed_over_until_it_is_needed():
-    tracker, states = HealthTracker("abc"), []
-    phases = [(3, 0.2, False), (400, 0, False), (1, 0, True), (800, 0, False)]
+    tracker, states, now_s = HealthTracker("abc"), [], 0
+    phases = [(3, 0.2, False), (300, 0, False), (1, 0, True), (800, 0, False)]
     for tick_count, delay_s, is_saturated in phases:
         for _ in range(tick_count):
+            now_s += PING_INTERVAL_S
             for name, history in tracker.histories.items():
-                history.pinged_at_s = 0
-                health = Health(0, is_saturated=is_saturated and name == "c")
-                history.record_health(health, delay_s * (name == "b"))
-            tracker.update_report(0, 0)
+                history.pinged_at_s = now_s - delay_s * (name == "b")
+                history.record_health(Health(is_saturated=is_saturated and name != "b"), now_s)
+            tracker.update_report(now_s, now_s)
         states.append(tracker.report.get_state("b").name)
-    assert states == ["SLOW", "SLOW", "READY", "READY"]
+    assert states == ["DEGRADED", "DEGRADED", "READY", "READY"]
 
 
-def test_coordinator_announces_its_first_stall_and_reports_it_for_long():
-    tracker = HealthTracker("abc")
-    healthy_report = tracker.report
-    assert tracker.update_report(0, 0.08)
-    assert not any(tracker.update_report(0, 0) for _ in range(200))
-    assert has_new_failure(healthy_report, tracker.report)
+def test_coordinator_reports_its_own_stall_for_long():
+    (tracker := HealthTracker("abc")).update_report(0, 0.08)
+    for _ in range(200):
+        tracker.update_report(0, 0)
+    assert tracker.report.lag_s > 0.04
 
 
-def test_breaker_stays_open_for_as_long_as_failures_have_lasted():
-    breaker, durations_s = CircuitBreaker(), []
-    for now_s in (0, 0.25, 1, 3, 60):
-        breaker.record_failure(now_s)
-        durations_s.append(breaker.open_until_s - now_s)
-    assert durations_s == [0.5, 0.5, 1, 3, 0.5]
-
-
-def test_overload_without_one_aggregator_does_not_prolong_an_earlier_outage():
-    tracker, flags = HealthTracker("abc"), []
-    for now_s, names in enumerate(["abc", "", *["ab"] * 20]):
+@pytest.mark.parametrize(("addresses", "spare_count"), [("abc", 0), ("abcde", 2)])
+def test_outage_is_reported_only_while_its_backlog_lasts(addresses, spare_count):
+    tracker, flags = HealthTracker(addresses, spare_count), []
+    for now_s, names in enumerate(["abc", "", *["ab"] * 10]):
         for name, history in tracker.histories.items():
             history.record_disconnection()
             if name in names:
                 history.pinged_at_s = now_s
-                history.record_health(Health(now_s, is_saturated=True), now_s)
+                history.record_health(Health(is_saturated=True), now_s)
         tracker.update_report(now_s, now_s)
         flags.append(tracker.report.has_recent_outage)
-    assert flags == [False] + [True] * 9 + [False] * 12
+    assert flags == [False] + [True] * 5 + [False] * 6
 
 
-@pytest.mark.parametrize(
-    ("round_trips_s", "expected_backlog_s"), [((0, 1), 1), ((0, 1, 0), 0), ((1, 0.8, 0), 0.8)]
-)
-def test_one_pause_that_has_ended_is_no_backlog(round_trips_s, expected_backlog_s):
-    history = HealthTracker("a").histories["a"]
-    for round_trip_s in round_trips_s:
-        history.pinged_at_s = 0
-        history.record_health(Health(0), round_trip_s)
-    assert history.get_backlog_s() == expected_backlog_s + PING_INTERVAL_S
+def test_light_requests_overtake_those_that_an_aggregator_has_yet_to_read():
+    window = ReadWindow()
+    sent_count = sum(window.add_request("heavy", client, False, 0) for client in range(500))
+    assert not window.add_request("light", 0, True, 0.1)
+    window.record_ping()
+    released = list(window.record_pong(0.2))
+    assert "light" in released[:2]
+    assert len(released) < sent_count < 100
+    assert sent_count + len(released) + len([*window.pop_excess(MAX_WAIT_S + 0.01)]) == 501
+
+
+def create_relay():
+    health = SimpleNamespace(report=HealthReport(dict.fromkeys("ab", State.READY)))
+    upstreams = SimpleNamespace(health=health, by_address={"a": mock.Mock()})
+    return Relay(None, upstreams, 8, None, mock.Mock()), upstreams
+
+
+def send_request(relay, **fields):
+    header = bytes([HostKind.ENCRYPTED_REQUEST]) + REQUEST_ID.pack(7)
+    relay._handle_request(header + encode_message(RelayRequest("a", b"", **fields)))
+
+
+@pytest.mark.parametrize("is_last_attempt", [False, True])
+def test_request_that_follows_an_old_report_is_returned_unless_it_is_the_last(is_last_attempt):
+    relay, upstreams = create_relay()
+    upstreams.health.report = HealthReport({"a": State.SUSPECT, "b": State.READY})
+    send_request(relay, is_last_attempt=is_last_attempt)
+    assert upstreams.by_address["a"].relay_request.called is is_last_attempt
+
+
+def test_changed_report_precedes_only_the_next_response():
+    relay, upstreams = create_relay()
+    for index in range(3):
+        send_request(relay)
+        if index == 1:
+            upstreams.health.report = HealthReport({"a": State.READY, "b": State.DOWN})
+        upstreams.by_address["a"].relay_request.call_args.args[1](HostKind.RESPONSE, b"")
+    messages = [relay._responses.get_nowait() for _ in range(relay._responses.qsize())]
+    assert [REQUEST_ID.unpack_from(each, 1)[0] for each in messages] == [7, UNSOLICITED_ID, 7, 7]

@@ -2,7 +2,7 @@ import pytest
 
 from fedanswer.enclave.aggregator import admission
 from fedanswer.member.client import calls, routes, window
-from fedanswer.operator.coordinator import health
+from fedanswer.operator.coordinator import health, read_window
 from verification import routing_nodes
 from verification.routing import SCENARIOS, find_violations
 
@@ -44,36 +44,21 @@ def test_requirements_hold_in_runs_that_once_failed(scenario, seed):
     assert find_violations(scenario, seed) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-routing-seeds.md")
-def test_call_ends_in_time_although_an_outages_backlog_resembles_a_burst():
+def test_outages_backlog_extends_no_deadline():
     assert find_violations("outage", 15_000_155) == []
-
-
-def choose_any_route(table, candidates, tried, now_s):
-    return candidates[int(now_s / routes.TURN_S) % len(candidates)], now_s
 
 
 @pytest.mark.parametrize(
     ("owner", "name", "value", "scenario", "expected_figure"),
     [
-        (admission, "TURN_MARGIN_S", -0.02, "steady", "batches_per_s"),
-        (routes.RouteTable, "is_overdue", lambda *_: False, "faults", "wrongful_refusal_count"),
-        (
-            routes.RouteTable,
-            "is_overdue",
-            lambda *_: False,
-            "lost_batches",
-            "wrongful_refusal_count",
-        ),
-        (routes.RouteTable, "is_overdue", lambda *_: True, "slow_silos", "max_search_count"),
-        (routes, "MIN_PING_INTERVAL_S", 0.1, "slow_silos", "pings_per_s"),
-        (calls, "MAX_RETRY_TOKENS", 0, "faults", "wrongful_refusal_count"),
-        (window, "SLOTS_PER_ANSWER", 10**9, "overload", "unused_percent"),
-        (window, "MIN_BURST_SIZE", 10**9, "burst", "wrongful_refusal_count"),
-        (window, "MAX_BURST_GROWTH", 10**9, "overload", "max_latency_s"),
-        (routes.RouteTable, "choose_route", choose_any_route, "starved", "p90_s"),
+        (calls.CallScheduler, "_is_overdue", lambda *_: False, "faults", "wrongful_refusal_count"),
+        (calls.CallScheduler, "_is_overdue", lambda *_: True, "slow_silos", "repeated_percent"),
+        (routes, "PING_INTERVAL_S", 0.1, "slow_silos", "pings_per_s"),
+        (window, "MIN_BACKLOG_COUNT", 10**9, "burst", "wrongful_refusal_count"),
+        (window, "MAX_BACKLOG_GROWTH", 10**9, "overload", "max_latency_s"),
+        (health, "_find_degraded", lambda *_: set(), "starved", "p90_s"),
         (health, "OUTAGE_BACKLOG_S", 0, "outage", "overloaded_count"),
-        (admission, "MAX_SERVICE_COST", 8, "overload", "unused_percent"),
+        (admission, "TARGET_BATCH_DURATION_S", 0.01, "overload", "unused_percent"),
     ],
 )
 def test_disabled_safeguard_is_reported(monkeypatch, owner, name, value, scenario, expected_figure):
@@ -118,7 +103,11 @@ def test_lost_call_is_repeated_after_an_older_request_has_expired():
     assert find_violations("faults", 13_001_057) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-overload-on-10-cpus.md")
 def test_light_calls_overtake_requests_that_an_aggregator_has_yet_to_read(monkeypatch):
+    def has_wrongful_refusal():
+        return any("wrongful_refusal_count" in each for each in find_violations("overload", 3))
+
     monkeypatch.setattr(routing_nodes, "AUTHENTICATION_S", 0.002)
-    assert not any("wrongful_refusal_count" in each for each in find_violations("overload", 3))
+    assert not has_wrongful_refusal()
+    monkeypatch.setattr(read_window.ReadWindow, "is_full", False)
+    assert has_wrongful_refusal()

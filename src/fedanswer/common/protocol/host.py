@@ -48,7 +48,6 @@ class HostError(msgspec.Struct, frozen=True):
 class Health(msgspec.Struct, frozen=True, array_like=True):
     """What a coordinator needs to grade an aggregator."""
 
-    time_s: float  # The clock that clients rotate by.
     is_accepting: bool = True
     can_finish: bool = True  # It can save the answers to the questions that it has accepted.
     is_stalled: bool = False  # A quorum of silos has long owed an acknowledgment.
@@ -57,20 +56,6 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     lagging_share: float = 0  # The same, for reachable silos that first answers do not await.
     queue_wait_s: float = 0
     is_saturated: bool = False  # Its queue has just overflowed, or its batches queue at the silos.
-    # Of its oldest ordinary request, and of its oldest that waits for every silo.
-    oldest_ages_s: tuple[float, float] = (0, 0)
-    fan_out_s: float = 0  # What any batch takes for the size of the roster alone.
-    # The part of the oldest ordinary age that only queries short of their own quorum have reached.
-    short_wait_s: float = 0
-    # Of the roster: the silos that it has just heard, and those that owe it no late acknowledgment.
-    heard_share: float = 0
-    responsive_share: float = 1
-    queued_cost: int = 0  # Of the queries that await a batch.
-
-    @property
-    def delay_s(self) -> float:
-        """The age of its oldest request that could be delayed by the aggregator itself."""
-        return self.oldest_ages_s[0] - self.short_wait_s
 
 
 class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -23,7 +23,6 @@ SESSION_HEADER_BYTES = 1600  # The padded Envelope, with HPKE's encapsulated key
 SESSION_LIFETIME_S = 600.0
 MAX_CLOCK_SKEW_S = 60.0
 TURN_S = 0.025  # All clients send to one aggregator for this long, and then to the next.
-MAX_TURN_WAIT_S = 0.25
 MEMBERS_PER_TURN_STEP = 1500
 SUBJECTS_PER_COST_UNIT = 4  # A short question costs one unit.
 LATE_REPLY_RETENTION_S = 5.0
@@ -85,7 +84,6 @@ class Request(msgspec.Struct, frozen=True):
     policy_version: int
     issued_at_s: float
     timeout_s: Annotated[float, msgspec.Meta(ge=0, le=60)]
-    turn_remaining_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_TURN_WAIT_S)] = 0
     is_light: bool = False  # The client's claim that the investigator has made few calls lately.
 
 

@@ -14,8 +14,8 @@ MIN_QUEUED_COST, MIN_LIGHT_QUEUED_COST, MAX_QUEUED_COST = 32, 160, 2048
 # Once a query has waited for STANDING_QUEUE_S, the queue holds only OVERLOAD_QUEUE_S of work.
 STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
-INITIAL_SERVICE_COST, MAX_SERVICE_COST = 64, 1024
-MIN_WINDOW = 6
+MIN_SERVICE_COST, INITIAL_SERVICE_COST, MAX_SERVICE_COST = 18, 64, 1024
+MIN_SERVICE_COST_PER_MEMBER, MAX_SERVICE_COST_PER_MEMBER = 0.15, 1
 TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
 # After its quorum, an answer needs several iterations of the event loop, which load lengthens.
 SAVE_ITERATION_COUNT, FREE_LAG_S = 6, 0.05
@@ -32,7 +32,6 @@ BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its
 MAX_BATCH_REPLY_COST = 100_000  # A batch's cost times the number of silos: about 140 MB.
 # An aggregator's own time for each silo of a batch, of any size (journal/large-rosters.md).
 FAN_OUT_S_PER_MEMBER = 1e-4
-MIN_WINDOW_PER_MEMBER = 0.014
 
 
 @dataclass(slots=True, repr=False, eq=False)
@@ -62,8 +61,7 @@ class AdmissionQueue(Generic[E]):
         self._is_stalled = False
         self._stalled_cost = 0  # The part of the outstanding cost that has met a stall.
         self._stalled_at_s = self._overflowed_at_s = self._scanned_at_s = -math.inf
-        self._max_window = MAX_SERVICE_COST / aggregator_count
-        self._window = max(INITIAL_SERVICE_COST / aggregator_count, MIN_WINDOW)
+        self._window = INITIAL_SERVICE_COST / aggregator_count
         self._is_window_full = False
         self._sent_cost = self._sent_at_s = 0.0  # The cost decays to that of about one second.
         self._last_duration_s, self._min_duration_s = 0.0, math.inf
@@ -80,7 +78,10 @@ class AdmissionQueue(Generic[E]):
         self._rotation_s = get_turn_s(member_count) * self._aggregator_count
         # Other batches' replies delay requests, and one that misses its turn costs a whole batch.
         self._turn_margin_s = TURN_MARGIN_S + 1.5 * (get_turn_s(member_count) - TURN_S)
-        self._min_window = max(MIN_WINDOW, MIN_WINDOW_PER_MEMBER * member_count)
+        min_cost = max(MIN_SERVICE_COST, MIN_SERVICE_COST_PER_MEMBER * member_count)
+        max_cost = max(MAX_SERVICE_COST, MAX_SERVICE_COST_PER_MEMBER * member_count)
+        self._min_window = max(min_cost / self._aggregator_count, 1)
+        self._max_window = max_cost / self._aggregator_count
         self._window = max(self._window, self._min_window)
 
     def add_entry(self, entry: E) -> list[E]:

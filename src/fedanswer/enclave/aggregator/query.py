@@ -41,7 +41,6 @@ class Responder:
 class AdmittedQuery(QueueEntry):
     responder: Responder
     ask: Ask
-    task: object = None  # The one that serves its request.
 
 
 def compute_cost(ask: Ask, request_size: int) -> int:

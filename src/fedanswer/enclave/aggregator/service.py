@@ -113,12 +113,11 @@ class Aggregator:
         )
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
         self._new_sessions = HostRequestPacer(self._start_request)
-        # The arrival times of ordinary requests, and of those that wait for every silo.
-        self._requests: list[dict[asyncio.Task[None], float]] = [{}, {}]
+        # The ordinary requests, and those that wait for every silo.
+        self._requests: list[set[asyncio.Task[None]]] = [set(), set()]
         self._is_stalled, self._stall_refusal = False, OVERLOADED
         self._joined_at_s = math.inf
         self._silent_count = self._lagging_count = 0  # Of connected silos, at the last tick.
-        self._heard_count = self._responsive_count = 0  # The same.
 
     async def serve(self) -> None:
         enclave = self._enclave
@@ -219,9 +218,6 @@ class Aggregator:
         is_reachable = silos.get_reachable(now_s - SILENT_LINK_S)
         self._silent_count = len(self._sessions.connected) - int(is_reachable.sum())
         self._lagging_count = int((is_reachable & silos.get_lagging()).sum())
-        # A silo that pauses leaves the first count everywhere before it leaves the second anywhere.
-        self._heard_count = int(silos.get_heard(now_s - STALL_TIMEOUT_S / 3).sum())
-        self._responsive_count = int(silos.get_reachable(now_s - STALL_TIMEOUT_S / 2).sum())
         if is_silent := self._is_stalled and not silos.has_heard_quorum(since_s):
             is_reachable = silos.get_reachable(since_s)
             if is_reachable.sum() >= policy.quorum:  # A new link owes no acknowledgment yet.
@@ -235,13 +231,7 @@ class Aggregator:
             self._freshness.probe_links()
         now_s = time.monotonic()
         reachable_count = max(len(self._sessions.connected) - self._silent_count, 0)
-        ordinary_s, waiting_s = (next(iter(each.values()), now_s) for each in self._requests)
-        short_tasks = {query.task for query in self._root.list_short_queries()}
-        delayed_s = (
-            time_s for task, time_s in self._requests[0].items() if task not in short_tasks
-        )
         health = Health(
-            time_s=time.time(),
             is_accepting=not (self._enclave.stop.is_set() or self._find_missing_dependency()),
             can_finish=not self._store.find_missing_dependency(),
             is_stalled=self._is_stalled,
@@ -249,13 +239,7 @@ class Aggregator:
             unreachable_share=1 - reachable_count / len(self._chain.current.members),
             lagging_share=self._lagging_count / len(self._chain.current.members),
             queue_wait_s=self._scheduler.queue.get_wait_s(now_s),
-            queued_cost=self._scheduler.queue.entries.cost,
             is_saturated=self._scheduler.queue.is_saturated(now_s),
-            oldest_ages_s=(now_s - ordinary_s, now_s - waiting_s),
-            fan_out_s=self._scheduler.queue.fan_out_s,
-            short_wait_s=next(delayed_s, now_s) - ordinary_s,
-            heard_share=self._heard_count / len(self._chain.current.members),
-            responsive_share=self._responsive_count / len(self._chain.current.members),
         )
         request.send_response(encode_message(health))
 
@@ -290,8 +274,8 @@ class Aggregator:
             self._send_result(responder, (convert_error(error), 0))
         else:
             task = start_task(self._serve_request(responder, credential, request))
-            tasks[task] = time.monotonic()
-            task.add_done_callback(tasks.pop)
+            tasks.add(task)
+            task.add_done_callback(tasks.remove)
         return session.credential is not None
 
     async def _serve_request(
@@ -350,12 +334,10 @@ class Aggregator:
             investigator=request.investigator,
             cost=compute_cost(ask, len(responder.host_request.payload)),
             received_at_s=now_s,
-            turn_ends_at_s=-math.inf,  # The scheduler decides when batches leave.
             deadline_s=now_s + min(request.timeout_s, policy.max_deadline_ms / 1000),
             is_light=request.is_light,
             responder=responder,
             ask=ask,
-            task=asyncio.current_task(),
         )
         batch = await self._scheduler.send_query(query)
         if batch is None:

@@ -14,7 +14,7 @@ from msgspec import UNSET, UnsetType
 
 from fedanswer.common.config import read_config, read_json
 from fedanswer.common.errors import FedanswerError, RefusalError
-from fedanswer.common.protocol.answer import EARLY_RULES, Answer
+from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.credentials import Credential, InvestigatorName
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
@@ -42,10 +42,9 @@ from fedanswer.member.client.arguments import (
 from fedanswer.member.client.calls import Call
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.client.fetching import FetchQueue
-from fedanswer.member.client.late_replies import IncompleteCalls
+from fedanswer.member.client.late_replies import IncompleteCalls, can_get_late_replies
 from fedanswer.member.client.listing import ListedAnswer, collect_answers
 from fedanswer.member.client.open_pages import OpenPages, read_page_token
-from fedanswer.member.client.parser_queue import ParserQueue
 from fedanswer.member.client.policy_proof import CachedChain
 from fedanswer.member.client.profile import Profile, get_chain_path
 from fedanswer.member.client.receipt import create_receipt
@@ -84,7 +83,6 @@ class AsyncClient:
         self._create_loop_state()
 
     def _create_loop_state(self) -> None:
-        self._parser_queue = ParserQueue()
         self._fetches = FetchQueue()
         self._incomplete_calls = IncompleteCalls(self._request_answer)
 
@@ -169,6 +167,7 @@ class AsyncClient:
         `is_bulk` declares automated work, and defaults to the profile's setting.
         `call_id` is 16 unguessable bytes, random by default. A prompt repeat is charged once.
         """
+        is_bulk = self._profile.is_bulk if is_bulk is None else is_bulk
         create_operation = partial(
             create_ask,
             question,
@@ -184,10 +183,10 @@ class AsyncClient:
             exclude_silos=_list_names(exclude_silos),
             excerpt_silos=_list_names(excerpt_silos),
             exclude_exhausted=exclude_exhausted,
-            is_bulk=self._profile.is_bulk if is_bulk is None else is_bulk,
+            is_bulk=is_bulk,
         )
         call = Call(self._validate_investigator(investigator), bool(wait_for_all))
-        call.cost = estimate_cost(question)
+        call.cost, call.is_bulk = estimate_cost(question), bool(is_bulk)
         load_parser()
         self._adopt_running_loop()
         if previous_page is UNSET and page != 1:
@@ -195,17 +194,15 @@ class AsyncClient:
         elif previous_page is not UNSET and previous_page is not None:
             token = await self._fetch_page_token(previous_page, page, call.investigator)
             create_operation = partial(create_operation, page_token=token)
-        ask: Ask | None = None
-        if measure_question(question) > MAX_INLINE_PARSE_LENGTH:
-            ask = await self._parser_queue.run_parser(call, create_operation)
+        call.uses_thread = measure_question(question) > MAX_INLINE_PARSE_LENGTH
         try:
-            return await self._request_answer(ask or create_operation, call)
+            return await self._request_answer(create_operation, call)
         except RefusalError as error:
             if error.code != "lookup_limit_exceeded":
                 raise
             from fedanswer.member.client.lookups import explain_lookup_refusal  # Loads the scanner.
 
-            raise explain_lookup_refusal(error, (ask or create_operation()).query) from None
+            raise explain_lookup_refusal(error, create_operation().query) from None
 
     def _continue_page(self, investigator: str, create_operation: Callable[[], Ask]) -> Ask:
         return self._open_pages.add_token(investigator, create_operation())
@@ -231,7 +228,7 @@ class AsyncClient:
         """
         if not isinstance(answer, Answer):
             raise RefusalError("invalid_request", f"Invalid answer: got {type(answer).__name__}")
-        if answer.audit.deadline_rule not in EARLY_RULES:
+        if not can_get_late_replies(answer):
             return answer
         operation: WaitForMissed = validate_argument(
             "owner", WaitForMissed(answer.id, owner), WaitForMissed
@@ -327,7 +324,7 @@ class AsyncClient:
         answer = expand_answer(cast(SavedAnswer, saved), self._chain)
         vars(answer)["_proof"] = saved, evidence
         # A repeat can return the first answer, whose retention must not start again.
-        is_incomplete = answer.audit.deadline_rule in EARLY_RULES
+        is_incomplete = can_get_late_replies(answer)
         if isinstance(sent, Ask) and sent.previous_answer_id is None:
             self._open_pages.add_answer(call.investigator, sent, answer, cast(SavedAnswer, saved))
             if is_incomplete:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
@@ -16,126 +17,148 @@ from fedanswer.common.protocol.relay import (
     PING_ID,
     RELAY_HEADER_BYTES,
     UNSOLICITED_ID,
+    HealthReport,
     RelayRequest,
-    RelayResponse,
 )
-from fedanswer.member.client.calls import RETRY_DELAY_S, TICK_INTERVAL_S
-from fedanswer.member.client.routes import Coordinator, RouteTable
+from fedanswer.member.client.calls import TICK_INTERVAL_S
+from fedanswer.member.client.routes import Link, RouteTable
 
 CONNECTION_TIMEOUT_S = 10.0  # For the handshake, and for any response while a ping is outstanding.
+RECONNECTION_DELAY_S = 0.25
 _PASSED_ERROR_CODES = ("overloaded", "misdirected", "invalid_ciphertext")
+_PING = bytes([HostKind.PING]) + REQUEST_ID.pack(PING_ID) + encode_message(RelayRequest("", b""))
+
+HandleResponse = Callable[[memoryview | FedanswerError], None]  # The response is unauthenticated.
 
 
 class Connection:
-    """Keeps `table` current, and calls `handle_open` when routes become available."""
+    """Keeps `table` current, and calls `handle_change` when the aggregators' states change."""
 
     def __init__(
         self,
         session: aiohttp.ClientSession,
         table: RouteTable,
-        coordinator: Coordinator,
+        link: Link,
         read_clock: Callable[[], float],
-        handle_open: Callable[[float], None],
+        handle_change: Callable[[], None],
     ) -> None:
-        self._session = session
-        self._table = table
-        self._coordinator = coordinator
-        self._read_clock = read_clock
-        self._handle_open = handle_open
-        self._websocket: aiohttp.ClientWebSocketResponse[Any] | None = None
+        self._session, self._table, self._link = session, table, link
+        self._read_clock, self._handle_change = read_clock, handle_change
+        self._is_open = False
         self._timeout = asyncio.timeout(None)
         self._request_ids = itertools.count(UNSOLICITED_ID + 1)
-        self._pending: dict[int, tuple[asyncio.Future[bytes | None], float]] = {}
+        self._pending: dict[int, tuple[HandleResponse, float]] = {}
+        self._outgoing: deque[tuple[int, bytes]] = deque()
+        self._has_outgoing = asyncio.Event()
 
     async def reconnect_forever(self) -> None:
         while True:
             with contextlib.suppress(aiohttp.ClientError, OSError, ProtocolError):
                 await self._receive_responses()
-            await asyncio.sleep(RETRY_DELAY_S)
+            await asyncio.sleep(RECONNECTION_DELAY_S)
 
-    async def send_ping(self) -> None:
-        if self._websocket is not None:
-            self._restart_timeout()
-            await self._send_message(HostKind.PING, PING_ID, RelayRequest("", b""))
+    def send_ping(self) -> None:
+        self._restart_timeout()
+        self._outgoing.append((PING_ID, _PING))
+        self._has_outgoing.set()
+
+    def start_request(
+        self, kind: HostKind, request: RelayRequest, handle_response: HandleResponse
+    ) -> int:
+        """Return the ID for `cancel_request`. Otherwise `handle_response` is called once, later."""
+        request_id = next(self._request_ids)
+        self._pending[request_id] = handle_response, self._read_clock()
+        if self._is_open:
+            message = bytes((kind,)) + REQUEST_ID.pack(request_id) + encode_message(request)
+            self._outgoing.append((request_id, message))
+            self._has_outgoing.set()
+        else:
+            asyncio.get_running_loop().call_soon(self._fail_request, request_id)
+        return request_id
+
+    def cancel_request(self, request_id: int) -> None:
+        self._pending.pop(request_id, None)
+
+    async def send_request(self, aggregator: str, kind: HostKind, payload: bytes) -> bytes:
+        """Return the unauthenticated response, or raise FedanswerError."""
+        responses = asyncio.Queue[memoryview | FedanswerError]()
+        request = RelayRequest(aggregator, payload)
+        request_id = self.start_request(kind, request, responses.put_nowait)
+        try:
+            if isinstance(response := await responses.get(), FedanswerError):
+                raise response
+        finally:
+            self.cancel_request(request_id)
+        return bytes(response)
+
+    def _fail_request(self, request_id: int) -> None:
+        if entry := self._pending.pop(request_id, None):
+            message = f"No aggregator is reachable through coordinator={self._link.url}"
+            entry[0](FedanswerError("unavailable", message))
 
     def _restart_timeout(self) -> None:
-        if not self._timeout.expired():
+        if self._is_open and not self._timeout.expired():
             self._timeout.reschedule(asyncio.get_running_loop().time() + CONNECTION_TIMEOUT_S)
 
-    async def send_request(
-        self,
-        aggregator: str,
-        kind: HostKind,
-        payload: bytes,
-        waits_for_all: bool = False,
-        is_last_attempt: bool = False,
-    ) -> bytes:
-        """Return the unauthenticated response, or raise FedanswerError."""
-        request_id, future = next(self._request_ids), asyncio.Future[bytes | None]()
-        self._pending[request_id] = future, self._read_clock()
-        try:
-            request = RelayRequest(aggregator, payload, waits_for_all, is_last_attempt)
-            is_sent = await self._send_message(kind, request_id, request)
-            response = await future if is_sent else None
-        finally:
-            del self._pending[request_id]
-        if response is None:
-            message = f"No aggregator is reachable through coordinator={self._coordinator.url}"
-            raise FedanswerError("unavailable", message)
-        return response
-
-    async def _send_message(self, kind: HostKind, request_id: int, request: RelayRequest) -> bool:
-        if self._websocket is not None:
-            with contextlib.suppress(OSError):
-                header = bytes((kind,)) + REQUEST_ID.pack(request_id)
-                await self._websocket.send_bytes(header + encode_message(request))
-                return True
-        return False
+    async def _send_messages(self, websocket: aiohttp.ClientWebSocketResponse[Any]) -> None:
+        with contextlib.suppress(OSError):
+            while await self._has_outgoing.wait():
+                while self._outgoing:
+                    request_id, message = self._outgoing.popleft()
+                    if request_id in self._pending or request_id == PING_ID:
+                        await websocket.send_bytes(message)
+                self._has_outgoing.clear()
 
     async def _receive_responses(self) -> None:
         connecting = self._session.ws_connect(
-            f"{self._coordinator.url}/v1/relay",
+            f"{self._link.url}/v1/relay",
             max_msg_size=MAX_FRAME_BYTES,
             timeout=aiohttp.ClientWSTimeout(ws_close=TICK_INTERVAL_S),
         )
         async with asyncio.timeout(CONNECTION_TIMEOUT_S) as self._timeout, connecting as websocket:
+            sender = asyncio.create_task(self._send_messages(websocket))
             try:
-                self._websocket, self._coordinator.pinged_at_s = websocket, self._read_clock()
-                await self.send_ping()
+                self._is_open, self._link.pinged_at_s = True, self._read_clock()
+                self.send_ping()
                 async for message in websocket:
                     self._handle_message(message.data)
             finally:
-                self._websocket = None
-                self._table.record_disconnection(self._coordinator)
-                for future, _ in self._pending.values():
-                    if not future.done():
-                        future.set_result(None)
+                self._is_open = False
+                sender.cancel()
+                self._outgoing.clear()
+                self._table.record_disconnection(self._link)
+                for request_id in list(self._pending):
+                    self._fail_request(request_id)
 
     def _handle_message(self, message: object) -> None:
-        if not isinstance(message, bytes):
-            raise ProtocolError("malformed_message", "The response is not binary")
-        response = decode_message(memoryview(message)[RELAY_HEADER_BYTES:], RelayResponse)
+        if not isinstance(message, bytes) or len(message) < RELAY_HEADER_BYTES:
+            raise ProtocolError("malformed_message", "The response is not binary, or too short")
         (request_id,) = REQUEST_ID.unpack_from(message, 1)
-        coordinator, now_s = self._coordinator, self._read_clock()
-        if request_id == PING_ID and coordinator.pinged_at_s <= now_s:
-            self._table.record_pong(coordinator, response, now_s)
-            if not self._timeout.expired():
-                self._timeout.reschedule(None)
-            self._handle_open(now_s)
-        elif request_id in self._pending:
-            future, sent_at_s = self._pending[request_id]
-            self._table.record_response(coordinator, response, sent_at_s, now_s)
-            if coordinator.pinged_at_s <= now_s:  # The pong is queued behind this response.
+        link, now_s = self._link, self._read_clock()
+        payload = memoryview(message)[RELAY_HEADER_BYTES:]
+        if entry := self._pending.get(request_id):
+            error = None if message[0] == HostKind.RESPONSE else _convert_error(payload)
+            del self._pending[request_id]
+            self._table.record_response(link, entry[1], now_s)
+            if link.pinged_at_s <= now_s:  # The pong is queued behind this response.
                 self._restart_timeout()
-            if future.done():
-                return
-            if message[0] == HostKind.RESPONSE:
-                future.set_result(response.payload)
-            else:  # The coordinator can forge a HostError, so its text is never shown to the user.
-                code = decode_message(response.payload, HostError).code
-                code = code if code in _PASSED_ERROR_CODES else "unavailable"
-                future.set_exception(
-                    FedanswerError(code, "The service is unavailable; ask again shortly")
-                )
-        elif coordinator.routes:
-            self._table.record_report(coordinator, response.report, now_s)
+            entry[0](error or payload)
+        elif request_id <= UNSOLICITED_ID:
+            previous, report = link.report, decode_message(payload, HealthReport)
+            if request_id == PING_ID and link.pinged_at_s <= now_s:
+                self._table.record_pong(link, report, now_s)
+                if not self._timeout.expired():
+                    self._timeout.reschedule(None)
+            elif previous.states:
+                self._table.record_report(link, report)
+            if link.report.states != previous.states:
+                self._handle_change()
+        else:  # Its call has ended.
+            link.heard_at_s = now_s
+
+
+def _convert_error(payload: memoryview) -> FedanswerError:
+    """The coordinator can forge a HostError, so its text is never shown to the user."""
+    code = decode_message(payload, HostError).code
+    code = code if code in _PASSED_ERROR_CODES else "unavailable"
+    return FedanswerError(code, "The service is unavailable; ask again shortly")

@@ -9,11 +9,18 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from fedanswer.common.errors import RefusalError
-from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.answer import EARLY_RULES, Answer
 from fedanswer.common.protocol.requests import LATE_REPLY_RETENTION_S, Ask, Operation, WaitForMissed
 from fedanswer.member.client.calls import Call
 
 RequestAnswer = Callable[[Operation, Call], Awaitable[Answer]]
+
+
+def can_get_late_replies(answer: Answer) -> bool:
+    """Whether a missed silo has the query. Any other has replied, or was never sent it."""
+    outcomes = answer.audit.outcomes
+    is_early = answer.audit.deadline_rule in EARLY_RULES
+    return is_early and any(outcomes[silo] == "timeout" for silo in answer.missed_deadline)
 
 
 @dataclass(slots=True, repr=False)
@@ -55,7 +62,9 @@ class IncompleteCalls:
         self._remove_expired()
         call, started_at_s = self._calls.get(first.id), time.monotonic()
         aggregator = call.aggregator if call else None
-        follow_up = Call(investigator, waits_for_all=True, is_follow_up=True, aggregator=aggregator)
+        follow_up = Call(
+            investigator, waits_for_all=True, is_follow_up=True, aggregator=aggregator, cost=0
+        )
         if not call or investigator != first.audit.investigator:
             return await self._request_answer(operation, follow_up)
         try:

@@ -47,9 +47,9 @@ class AggregatorVerifier:
         self._vetoes = VetoRegistry()
         self._vetoed_measurements: frozenset[str] = frozenset()
 
-    def is_current(self, aggregator: VerifiedAggregator, minimum_version: int) -> bool:
+    def is_current(self, aggregator: VerifiedAggregator) -> bool:
         return (
-            aggregator.policy_version >= max(minimum_version, self._chain.version)
+            aggregator.policy_version >= self._chain.version
             and aggregator.verified_at_s <= time.time() < aggregator.expires_at_s
             and aggregator.enclave.measurement not in self._vetoed_measurements
         )

@@ -90,7 +90,7 @@ class Coordinator:
         log_event("listening", address=self._config.listen_address)
         poller = start_supervised_task(self._monitor.poll_forever)
         ticker = start_supervised_task(self._pool.tick_forever)
-        pinger = start_supervised_task(lambda: self._upstreams.run_forever(self._announce_failure))
+        pinger = start_supervised_task(self._upstreams.run_forever)
         await stop.wait()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
@@ -103,10 +103,6 @@ class Coordinator:
         for writer in self._tunnel_writers:
             writer.transport.abort()
         await runner.cleanup()
-
-    def _announce_failure(self) -> None:
-        for relay in self._relays:
-            relay.announce_failure()
 
     def _create_application(self) -> web.Application:
         registry = CollectorRegistry()

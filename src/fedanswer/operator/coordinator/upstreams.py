@@ -26,11 +26,13 @@ from fedanswer.operator.coordinator.health import (
     PingHistory,
     sample_ping_interval_s,
 )
+from fedanswer.operator.coordinator.read_window import ReadWindow
 
 CONNECT_TIMEOUT_S = 2.0
 RESPONSE_TIMEOUT_S = 10.0
 MAX_POLICY_CONNECTIONS = 8  # To each aggregator.
 UNREACHABLE = encode_message(HostError("unavailable", "The aggregator is unreachable"))
+_BACKLOGGED = encode_message(HostError("overloaded", "The aggregator reads too slowly"))
 
 Respond = Callable[[int, bytes], None]  # Takes the kind and the payload of a response.
 
@@ -44,6 +46,7 @@ class Upstream:
         self._connection = HostConnection(self._handle_message)
         self._request_ids = itertools.count()
         self._pending: dict[bytes, Respond] = {}
+        self._window = ReadWindow[tuple[bytes, Respond, int]]()
         self._status_waiters: list[Respond] = []
         self._policy_slots = asyncio.Semaphore(MAX_POLICY_CONNECTIONS)
 
@@ -61,7 +64,20 @@ class Upstream:
             self._connection.close()
         elif self._connection.is_open and self._history.pinged_at_s == math.inf:
             self._history.pinged_at_s = now_s
+            self._window.record_ping()
             self.send_request(HostKind.PING, bytes(is_probe), self._handle_pong)
+
+    def relay_request(
+        self, payload: bytes, respond: Respond, client_number: int, is_light: bool
+    ) -> None:
+        """Send an encrypted request once the aggregator has read enough of the earlier ones."""
+        request, now_s = (payload, respond, client_number), time.monotonic()
+        if not self._connection.is_open:
+            respond(HostKind.ERROR, UNREACHABLE)
+        elif self._window.add_request(request, client_number, is_light, now_s):
+            self.send_request(HostKind.ENCRYPTED_REQUEST, *request)
+        else:
+            self.send_ping(False, now_s)
 
     def send_request(
         self, kind: int, payload: Buffer, respond: Respond, client_number: int = 0
@@ -100,17 +116,26 @@ class Upstream:
 
     def _handle_pong(self, kind: int, payload: bytes) -> None:
         if kind == HostKind.RESPONSE:
-            self._history.record_health(decode_message(payload, Health), time.monotonic())
+            self._history.record_health(decode_message(payload, Health), now_s := time.monotonic())
+            for _, respond, _ in self._window.pop_excess(now_s):
+                respond(HostKind.ERROR, _BACKLOGGED)
+            for request in self._window.record_pong(self._history.get_round_trip_s(now_s)):
+                self.send_request(HostKind.ENCRYPTED_REQUEST, *request)
+            if self._window.is_full:
+                self.send_ping(False, now_s)
         else:
             self._connection.close()
 
     def _handle_message(self, message: bytes | None) -> None:
         if message is None:
             self._history.record_disconnection()
+            window, self._window = self._window, ReadWindow()
+            for _, respond, _ in window.pop_excess(math.inf):
+                respond(HostKind.ERROR, UNREACHABLE)
             while self._pending:
                 self._pending.popitem()[1](HostKind.ERROR, UNREACHABLE)
-        elif respond := self._pending.pop(message[1:RELAY_HEADER_BYTES], None):
-            respond(message[0], message[RELAY_HEADER_BYTES:])
+        elif (request_id := message[1:RELAY_HEADER_BYTES]) in self._pending:
+            self._pending.pop(request_id)(message[0], message[RELAY_HEADER_BYTES:])
 
 
 class Upstreams:
@@ -120,7 +145,7 @@ class Upstreams:
         self.health = HealthTracker(addresses)
         self.by_address = {item[0]: Upstream(*item) for item in self.health.histories.items()}
 
-    async def run_forever(self, announce_failure: Callable[[], None]) -> None:
+    async def run_forever(self) -> None:
         random = Random()
         async with asyncio.TaskGroup() as tasks:
             for upstream in self.by_address.values():
@@ -128,8 +153,7 @@ class Upstreams:
             while True:
                 due_at_s = time.monotonic() + (delay_s := sample_ping_interval_s(random))
                 await asyncio.sleep(delay_s)
-                if self.health.update_report(due_at_s, now_s := time.monotonic()):
-                    announce_failure()
-                is_probe = self.health.needs_probe
-                for upstream in self.by_address.values():
-                    upstream.send_ping(is_probe, now_s)
+                self.health.update_report(due_at_s, now_s := time.monotonic())
+                probed = self.health.choose_probed_aggregator(random)
+                for address, upstream in self.by_address.items():
+                    upstream.send_ping(address == probed, now_s)

@@ -1,0 +1,170 @@
+"""Many calls of one client: which wait, and which are shed."""
+
+from collections import Counter
+
+import pytest
+
+from fedanswer.common.protocol.relay import AggregatorState as State
+from fedanswer.common.protocol.requests import OVERLOADED
+from fedanswer.member.client.calls import Call
+from fedanswer.member.client.window import MAX_BULK_STALL_S, MAX_WINDOW_SIZE, MIN_WINDOW_SIZE
+from tests.client.harness import BELOW_QUORUM, UNAVAILABLE, Harness
+
+
+@pytest.fixture
+def harness():
+    return Harness()
+
+
+def refuse_all_attempts(harness):
+    for _ in range(len(harness.attempts)):
+        harness.attempts.rotate(-1)
+        harness.fail_attempt(OVERLOADED)
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+@pytest.mark.parametrize("start_tick_count", [1, 10])
+def test_thousands_of_calls_wait_while_they_are_answered(harness, is_bulk, start_tick_count):
+    for _ in range(start_tick_count):
+        harness.add_calls(10_000 // start_tick_count, is_bulk=is_bulk)
+        harness.advance_time()
+    assert (harness.answer_all(), harness.refused) == (10_000, [])
+
+
+@pytest.mark.parametrize("answers_per_tick", [20, 75])
+def test_fixed_set_of_callers_is_never_refused(harness, answers_per_tick):
+    harness.add_calls(3000)
+    for _ in range(200):
+        assert len(harness.attempts) == MAX_WINDOW_SIZE
+        harness.advance_time()
+        harness.add_calls(harness.answer_attempts(answers_per_tick))
+    assert harness.refused == []
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_waiting_call_is_held_again_after_overloaded(harness, is_bulk):
+    harness.set_flags(is_busy=True)
+    harness.add_calls(2000, is_bulk=is_bulk, cost=3)
+    harness.advance_time(1.1)
+    for _ in range(300):
+        harness.fail_attempt(OVERLOADED)
+    harness.advance_time()
+    assert len(harness.attempts) <= MAX_WINDOW_SIZE - 300
+    assert (harness.answer_all(), harness.refused) == (2000, [])
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_growing_backlog_is_shed_in_time_unless_it_is_bulk(harness, is_bulk):
+    for _ in range(200):
+        harness.add_calls(90, is_bulk=is_bulk)
+        harness.add_calls(2, "bob")
+        harness.advance_time()
+        harness.answer_attempts(60)
+    assert {each[:2] for each in harness.refused} <= {("alice", "overloaded")}
+    assert max((latency_s for *_, latency_s in harness.refused), default=0) < 3
+    assert not harness.refused if is_bulk else len(harness.refused) > 0.8 * 200 * 32
+
+
+def test_bulk_call_outlasts_an_overload_for_a_bounded_time(harness):
+    harness.add_calls(1, is_bulk=True)
+    assert len(harness.fail_until_refused(OVERLOADED)) <= 21 * MAX_BULK_STALL_S
+    assert harness.refused == [("alice", "overloaded", pytest.approx(MAX_BULK_STALL_S, abs=0.1))]
+
+
+def test_bulk_calls_leave_slots_for_the_others(harness):
+    harness.add_calls(2000, "program", is_bulk=True)
+    harness.add_calls(100)
+    assert sum(each.call.investigator == "alice" for each in harness.attempts) == 100
+
+
+@pytest.mark.parametrize("fields", [{"cost": 0}, {}])
+def test_fetch_or_light_call_needs_no_slot(harness, fields):
+    harness.add_calls(2 * MAX_WINDOW_SIZE)
+    harness.add_calls(1, "reader", **fields)
+    assert harness.attempts[-1].call.investigator == "reader"
+
+
+def test_only_some_calls_of_many_light_investigators_bypass_the_window(harness):
+    for index in range(2 * MAX_WINDOW_SIZE):
+        harness.add_calls(1, f"investigator-{index}")
+    assert len(harness.attempts) == MAX_WINDOW_SIZE
+
+
+def test_call_that_is_shed_is_never_prepared_and_the_window_recovers(harness):
+    harness.set_flags(is_busy=True)
+    harness.add_calls(20, cost=3)
+    refuse_all_attempts(harness)
+    harness.add_calls(20, cost=3)
+    harness.advance_time(1.5)
+    assert (len(harness.attempts), len(harness.refused)) == (MIN_WINDOW_SIZE, 40 - MIN_WINDOW_SIZE)
+    harness.answer_all()
+    harness.advance_time(3)
+    harness.add_calls(50)
+    assert len(harness.attempts) == 50
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+@pytest.mark.parametrize(
+    ("state", "refusal"),
+    [(State.UNAVAILABLE, UNAVAILABLE), (State.STALLED, BELOW_QUORUM), (State.DOWN, UNAVAILABLE)],
+)
+def test_calls_that_an_outage_holds_back_report_its_cause(harness, state, refusal, is_bulk):
+    harness.send_reports(state)
+    harness.set_flags(has_recent_outage=True, is_busy=state is State.STALLED)
+    harness.add_calls(2000, is_bulk=is_bulk)
+    while harness.now_s < 2.9:
+        while harness.attempts:
+            harness.fail_attempt(refusal)
+        harness.advance_time()
+    assert Counter(harness.list_refusal_codes()) == {refusal.code: 2000}
+
+
+def test_backlog_of_a_silo_pause_drains_without_refusing_the_busiest_investigator(harness):
+    for tick in range(160):
+        harness.add_calls(4, "busiest", waits_for_all=True)
+        for index in range(16):
+            harness.add_calls(1, f"investigator-{tick}-{index}", waits_for_all=True)
+        if tick >= 40:  # The pause lasts 2 s, and then the capacity is 1.2 times the load.
+            harness.answer_attempts(24)
+        harness.advance_time()
+    assert harness.refused == []
+
+
+@pytest.mark.parametrize(
+    ("count", "fields", "responses_per_tick"),
+    [(200, {}, 1), (1000, {}, 4), (60, {"is_bulk": True}, 1), (256, {"cost": 0}, 2)],
+)
+def test_responses_that_queue_on_a_slow_link_are_neither_refused_nor_repeated(
+    harness, count, fields, responses_per_tick
+):
+    harness.add_calls(count, **fields)
+    assert (harness.answer_all(responses_per_tick), harness.refused) == (count, [])
+
+
+def test_calls_end_once_a_slow_link_stops(harness):
+    harness.add_calls(1000, is_bulk=True)
+    for _ in range(100):
+        harness.advance_time()
+        harness.answer_attempts(2)
+    harness.paused_links.update(harness.table.links)
+    harness.advance_time(6)
+    assert Counter(harness.list_refusal_codes()) == {"unavailable": 800}
+
+
+@pytest.mark.parametrize("count", [10, 100])
+@pytest.mark.parametrize("parse_s", [0.05, 1])
+def test_long_questions_wait_for_the_parser_and_keep_half_of_their_time(harness, count, parse_s):
+    scheduler, parsed = harness.scheduler, []
+    harness.run_callers = lambda: None
+    for call in [Call("alice", cost=16, uses_thread=True) for _ in range(count)]:
+        if scheduler.add_call(call, 0):
+            harness.admitted.append(call)
+            scheduler.window.set_preparing(call, True)
+    while harness.admitted:
+        assert len(harness.admitted) <= 2
+        harness.advance_time(parse_s)
+        scheduler.start_call(call := harness.admitted.popleft(), harness.now_s)
+        parsed.append(call.deadline_s - harness.now_s)
+        harness.answer_attempts(1)
+    assert (len(parsed), harness.refused) == (count, [])
+    assert min(parsed) > 1.39
