@@ -18,6 +18,7 @@ from fedanswer.common.protocol.host import Health
 from fedanswer.common.protocol.relay import HealthReport
 from fedanswer.common.protocol.requests import OVERLOADED, Refusal
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue, QueueEntry
+from fedanswer.enclave.aggregator.scheduler import TickPacer
 from fedanswer.member.client.calls import (
     MAX_SEARCH_COUNT,
     TICK_INTERVAL_S,
@@ -125,6 +126,7 @@ class Aggregator(Node):
     def __init__(self, world: World, name: str, aggregator_count: int) -> None:
         super().__init__(world, name)
         self._queue: AdmissionQueue[Request] = AdmissionQueue(aggregator_count)
+        self._pacer = TickPacer()
         self._requests: dict[Request, None] = {}
         self._unacknowledged_s: list[float] = []  # When each such batch was sent.
         self._heard_at_s = -math.inf
@@ -147,7 +149,6 @@ class Aggregator(Node):
 
     def handle_request(self, request: Request) -> None:
         request.received_at_s = now_s = self._world.now_s
-        request.turn_ends_at_s = now_s + -now_s % BATCH_INTERVAL_S
         request.deadline_s += now_s
         self._requests[request] = None
         if self.fault == "starting":
@@ -155,8 +156,10 @@ class Aggregator(Node):
             return
         for excess in self._queue.add_entry(request):
             self._refuse_expired(excess)
+        is_idle = self._pacer.add_query(now_s, 120, len(self._world.aggregators))
         if not self._is_polling:
-            self._send_batches()
+            self._is_polling = True
+            self._schedule_task(0 if is_idle else -now_s % BATCH_INTERVAL_S, self._send_batches)
 
     def _schedule_task(self, delay_s: float, handler: Callable[..., object], *args: object) -> None:
         """Call `handler` after `delay_s`, and after the tasks that the CPU has by then."""
@@ -197,7 +200,7 @@ class Aggregator(Node):
             self._search_batch(batch, now_s, world.loses_batches and not self._can_reach_silos())
         self._is_polling = bool(self._queue.entries)
         if self._is_polling:
-            self._schedule_task(max(self._queue.due_at_s - now_s, 0.005), self._send_batches)
+            self._schedule_task(BATCH_INTERVAL_S / 2, self._send_batches)
 
     def _search_batch(self, batch: list[Request], sent_at_s: float, is_lost: bool) -> None:
         """As over TCP, a batch that is not lost arrives when the fault ends."""
@@ -419,7 +422,6 @@ class Client:
             investigator=question.investigator,
             cost=question.cost,
             received_at_s=0,
-            turn_ends_at_s=0,
             deadline_s=min(question.get_timeout_s(attempt.link, now_s), MAX_SILO_WAIT_S),
             is_light=question.is_light,
             client=self,

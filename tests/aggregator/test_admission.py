@@ -4,20 +4,20 @@ import pytest
 
 from fedanswer.common.fair_queue import FairQueue
 from fedanswer.common.protocol.query import MAX_SUBJECTS, Query, Subject
-from fedanswer.common.protocol.requests import TURN_S, Ask, get_turn_s
+from fedanswer.common.protocol.requests import Ask
 from fedanswer.enclave.aggregator.admission import (
     MAX_QUEUED_COST,
-    MAX_SERVICE_COST,
     AdmissionQueue,
     QueueEntry,
 )
 from fedanswer.enclave.aggregator.query import AdmittedQuery, compute_cost
+from fedanswer.enclave.aggregator.roster import LARGE_TICK_S, SMALL_TICK_S
 
 
 def create_query(member="bank-0", investigator="alice", query=None, deadline_s=2.5, **options):
     ask = Ask(query or Query(pattern="mule account"), **options)
     cost = compute_cost(ask, 3000)
-    return AdmittedQuery(member, investigator, cost, 0, TURN_S, deadline_s, None, ask)
+    return AdmittedQuery(member, investigator, cost, 0, deadline_s, None, ask)
 
 
 def test_service_is_shared_by_cost_between_members_and_then_investigators():
@@ -84,16 +84,6 @@ def test_query_expires_when_too_little_time_remains_for_a_batch():
     assert [queue.pop_expired(now_s) for now_s in (0, 0.1, 2.3)] == [[], queries[1:], queries[:1]]
 
 
-def test_idle_aggregator_sends_at_once_and_a_busy_one_after_its_turn():
-    queue, sizes = AdmissionQueue(5), []
-    for _ in range(20):
-        queue.add_entry(create_query())
-        sizes.append(len(queue.pop_batch(0, 0, 120)))
-    assert sizes == [1] * 8 + [0] * 12
-    assert not queue.pop_batch(2 * TURN_S, MAX_SERVICE_COST, 120)
-    assert len(queue.pop_batch(2 * TURN_S, 0, 120)) == 12
-
-
 @pytest.mark.parametrize(
     ("silo_count", "subject_count", "expected_size"),
     [(120, 1, 64), (3000, 1, 34), (120, MAX_SUBJECTS, 4)],
@@ -121,15 +111,15 @@ def test_saturated_silos_get_a_partial_batch_only_when_none_is_outstanding():
     assert sizes == [0, 64, 0, 6]
 
 
-def list_batch_sizes(turn_size, durations_s, timeout_s=2.5):
-    """Queue `turn_size` queries in one turn of three, once for each time to a quorum."""
+def list_batch_sizes(tick_size, durations_s, timeout_s=2.5):
+    """Queue `tick_size` queries in one tick of three, once for each time to a quorum."""
     queue, sizes = AdmissionQueue(1), []
     queue.record_duration(0.01, 1)
     for rotation, duration_s in enumerate(durations_s):
-        now_s = 3 * TURN_S * rotation
-        for _ in range(turn_size):
-            queue.add_entry(QueueEntry("bank", "asker", 1, now_s, now_s, now_s + timeout_s))
-        if batch := queue.pop_batch(now_s + TURN_S, 0, 120):
+        now_s = 3 * SMALL_TICK_S * rotation
+        for _ in range(tick_size):
+            queue.add_entry(QueueEntry("bank", "asker", 1, now_s, now_s + timeout_s))
+        if batch := queue.pop_batch(now_s + SMALL_TICK_S, 0, 120):
             queue.record_duration(duration_s, len(batch))
             sizes.append(len(batch))
     return sizes
@@ -141,7 +131,7 @@ def test_batches_fill_in_lasting_saturation_and_no_longer():
 
 
 @pytest.mark.parametrize(
-    ("turn_size", "durations_s", "timeout_s"),
+    ("tick_size", "durations_s", "timeout_s"),
     [
         pytest.param(15, [0.1] * 60, 2.5, id="low_rate"),
         pytest.param(32, [0.02] * 60, 2.5, id="fast_quorum"),
@@ -149,8 +139,8 @@ def test_batches_fill_in_lasting_saturation_and_no_longer():
         pytest.param(32, [0.1] * 60, 0.8, id="near_deadline"),
     ],
 )
-def test_no_query_waits_for_a_full_batch(turn_size, durations_s, timeout_s):
-    assert list_batch_sizes(turn_size, durations_s, timeout_s) == [turn_size] * 60
+def test_no_query_waits_for_a_full_batch(tick_size, durations_s, timeout_s):
+    assert list_batch_sizes(tick_size, durations_s, timeout_s) == [tick_size] * 60
 
 
 def test_window_follows_the_silos_speed():
@@ -163,15 +153,14 @@ def test_window_follows_the_silos_speed():
     assert sizes == [16, 28, 46, 24, 14, 10, 9]
 
 
-def test_large_roster_sends_each_turn_as_one_batch_however_long_batches_take():
+def test_large_roster_sends_each_tick_as_one_batch_however_long_batches_take():
     queue, sizes = AdmissionQueue(26), []
     queue.set_member_count(2700)
     for rotation in range(10):
-        now_s = 26 * get_turn_s(2700) * rotation
+        now_s = 26 * LARGE_TICK_S * rotation
         for _ in range(30):
-            queue.add_entry(QueueEntry("bank", "asker", 1, now_s, now_s + TURN_S, now_s + 2.5))
-        assert not rotation or not queue.pop_batch(now_s, 0, 2700)
-        sizes.append(len(queue.pop_batch(now_s + 3 * TURN_S, 0, 2700)))
+            queue.add_entry(QueueEntry("bank", "asker", 1, now_s, now_s + 2.5))
+        sizes.append(len(queue.pop_batch(now_s + 3 * SMALL_TICK_S, 0, 2700)))
         queue.record_duration(0.3 + 0.2 * bool(rotation), 30)
     assert sizes == [30] * 10
     assert not queue.is_saturated(now_s)
@@ -188,7 +177,7 @@ def test_old_backlog_that_drains_is_not_shed():
 
 @pytest.mark.parametrize(
     ("lag_s", "member_count", "expected_range"),
-    [(0.04, 20, (1024, 1024)), (0.2, 20, (32, 128)), (0.3, 2700, (1024, 1024))],
+    [(0.04, 20, (1024, 1024)), (0.2, 20, (32, 128)), (0.3, 2700, (2700, 2700))],
 )
 def test_lagging_event_loop_shrinks_the_window_to_one_full_batch(
     lag_s, member_count, expected_range

@@ -22,8 +22,6 @@ ENVELOPE_CAPACITY = 1548  # Holds a credential with the longest names.
 SESSION_HEADER_BYTES = 1600  # The padded Envelope, with HPKE's encapsulated key and tag.
 SESSION_LIFETIME_S = 600.0
 MAX_CLOCK_SKEW_S = 60.0
-TURN_S = 0.025  # All clients send to one aggregator for this long, and then to the next.
-MEMBERS_PER_TURN_STEP = 1500
 SUBJECTS_PER_COST_UNIT = 4  # A short question costs one unit.
 LATE_REPLY_RETENTION_S = 5.0
 SHORT_TIMEOUT_S = 0.35  # A request with less follows a late failover.
@@ -173,8 +171,3 @@ class AnswerRecord(AuditRecord, frozen=True, kw_only=True):
 def encode_receipt_statement(answer_id: str, record: bytes) -> bytes:
     """Return the bytes that `SavedAnswer.signature` covers."""
     return compute_digest(record) + answer_id.encode()
-
-
-def get_turn_s(member_count: int) -> float:
-    """Every batch costs two frames for each member, so a large roster gets fewer batches."""
-    return TURN_S * (1 + member_count // MEMBERS_PER_TURN_STEP)

@@ -6,10 +6,9 @@ from typing import Generic, TypeVar
 
 from fedanswer.common.fair_queue import FairQueue
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
-from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S, TURN_S, get_turn_s
+from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S
 
-TURN_MARGIN_S = 0.004  # For requests that are in transit when their turn ends.
-IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
+EXPIRY_SCAN_INTERVAL_S = 0.025
 MIN_QUEUED_COST, MIN_LIGHT_QUEUED_COST, MAX_QUEUED_COST = 32, 160, 2048
 # Once a query has waited for STANDING_QUEUE_S, the queue holds only OVERLOAD_QUEUE_S of work.
 STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
@@ -30,7 +29,7 @@ MAX_SAVE_DELAY_S, MAX_LIGHT_SAVE_DELAY_S = 0.3, 2.0
 STALL_TIMEOUT_S = 0.6
 BACKLOG_S = 2.5  # For so long after an overflow or a stall, the queue holds its backlog.
 MAX_BATCH_REPLY_COST = 100_000  # A batch's cost times the number of silos: about 140 MB.
-# An aggregator's own time for each silo of a batch, of any size (journal/large-rosters.md).
+# What each member adds to any batch's time, by longer ticks and compositions (journal/leaves.md).
 FAN_OUT_S_PER_MEMBER = 1e-4
 
 
@@ -42,7 +41,6 @@ class QueueEntry:
     investigator: str
     cost: int
     received_at_s: float
-    turn_ends_at_s: float
     deadline_s: float
     is_light: bool = field(default=False, kw_only=True)
 
@@ -55,7 +53,6 @@ class AdmissionQueue(Generic[E]):
 
     def __init__(self, aggregator_count: int) -> None:
         self.entries: FairQueue[E] = FairQueue()
-        self.due_at_s = math.inf
         self._light_interval_s = aggregator_count / LIGHT_COST_PER_S
         self._light_until_s: dict[str, float] = {}  # Each member's leaky bucket.
         self._is_stalled = False
@@ -69,15 +66,11 @@ class AdmissionQueue(Generic[E]):
         self._delayed_batch_count = 0  # In a row.
         self._filling_until_s = -math.inf
         self._aggregator_count = aggregator_count
-        self._busy_until_s = -math.inf  # A leaky bucket that drains one query per rotation.
         self.set_member_count(1)
 
     def set_member_count(self, member_count: int) -> None:
         """With thousands of members even one query takes long, which is no sign of load."""
         self.fan_out_s = FAN_OUT_S_PER_MEMBER * member_count
-        self._rotation_s = get_turn_s(member_count) * self._aggregator_count
-        # Other batches' replies delay requests, and one that misses its turn costs a whole batch.
-        self._turn_margin_s = TURN_MARGIN_S + 1.5 * (get_turn_s(member_count) - TURN_S)
         min_cost = max(MIN_SERVICE_COST, MIN_SERVICE_COST_PER_MEMBER * member_count)
         max_cost = max(MAX_SERVICE_COST, MAX_SERVICE_COST_PER_MEMBER * member_count)
         self._min_window = max(min_cost / self._aggregator_count, 1)
@@ -86,15 +79,9 @@ class AdmissionQueue(Generic[E]):
 
     def add_entry(self, entry: E) -> list[E]:
         """Queue `entry`, and return the entries that no longer fit."""
-        now_s = entry.received_at_s
-        debt_s = max(self._busy_until_s - now_s, 0)
-        max_debt_s = IDLE_BURST_S + max(IDLE_BURST_S, 2 * self._rotation_s)
-        self._busy_until_s = now_s + min(debt_s + self._rotation_s, max_debt_s)
-        due_at_s = now_s if debt_s < IDLE_BURST_S else entry.turn_ends_at_s + self._turn_margin_s
-        self.due_at_s = min(self.due_at_s, due_at_s) if self.entries else due_at_s
         path = self._choose_class(entry), entry.member, entry.investigator
         self.entries.add_item(entry, path, entry.cost)
-        return self._pop_excess(now_s)
+        return self._pop_excess(entry.received_at_s)
 
     def _pop_excess(self, now_s: float) -> list[E]:
         # A queue that was nearly idle underestimates its drain rate, so a short wait sheds nothing.
@@ -142,7 +129,7 @@ class AdmissionQueue(Generic[E]):
 
     def pop_expired(self, now_s: float) -> list[E]:
         """Return the entries that lack the time for a batch, or overfill a standing queue."""
-        if now_s < self._scanned_at_s + TURN_S:
+        if now_s < self._scanned_at_s + EXPIRY_SCAN_INTERVAL_S:
             return []
         self._scanned_at_s = now_s
         needed_s = TARGET_BATCH_DURATION_S / 4 + 1.5 * self._last_duration_s
@@ -183,7 +170,7 @@ class AdmissionQueue(Generic[E]):
             is_due = save_delay_s < MAX_LIGHT_SAVE_DELAY_S and now_s > self._sent_at_s + MAX_FILL_S
             if is_due and budget > 0 and self.entries.get_cost("light"):
                 batch = self._pop_entries(now_s, budget, "light")
-        elif now_s >= self.due_at_s and not self._should_wait_for_more(now_s, outstanding_cost):
+        elif not self._should_wait_for_more(now_s, outstanding_cost):
             # Filling every small gap in the window would split a backlog into many small batches.
             if free_cost >= min(self._window, MAX_BATCH_QUERIES, self.entries.cost):
                 batch = self._pop_entries(now_s, budget)

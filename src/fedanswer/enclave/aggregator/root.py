@@ -69,15 +69,6 @@ class Root:
         self._update_batch(batch)
         return batch
 
-    def list_short_queries(self) -> set[AdmittedQuery]:
-        """Return the queries that lack a quorum only by exclusions, blocks or deferred replies."""
-        queries: set[AdmittedQuery] = set()
-        for batch in self.batches.values():
-            if not (batch.outstanding_cost or batch.collector.has_quorum):
-                queries.update(batch.queries)
-            queries.update(batch.queries[index] for index in batch.short_queries)
-        return queries
-
     def is_stalled(self, since_s: float) -> bool:
         """Whether a quorum is connected, and has owed an acknowledgment since `since_s`."""
         quorum = self._chain.current.quorum

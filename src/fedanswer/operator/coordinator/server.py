@@ -59,7 +59,7 @@ class Coordinator:
     def __init__(self, config: CoordinatorConfig) -> None:
         self._config = config
         self._monitor = Monitor(config)
-        self._upstreams = Upstreams(config.aggregator_addresses)
+        self._upstreams = Upstreams(config.aggregator_addresses, config.spare_aggregator_count)
         self._relays: set[Relay] = set()
         self._vetoes = VetoRegistry()
         self._proposals = ProposalRegistry()

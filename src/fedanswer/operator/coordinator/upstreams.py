@@ -141,8 +141,8 @@ class Upstream:
 class Upstreams:
     """Pings every aggregator, however many clients there are."""
 
-    def __init__(self, addresses: Iterable[str]) -> None:
-        self.health = HealthTracker(addresses)
+    def __init__(self, addresses: Iterable[str], spare_count: int) -> None:
+        self.health = HealthTracker(addresses, spare_count)
         self.by_address = {item[0]: Upstream(*item) for item in self.health.histories.items()}
 
     async def run_forever(self) -> None:
