@@ -96,7 +96,8 @@ In each area, entries about replaced designs come last.
 | | [deployment](deployment.md) | Running the operator guide as a test |
 | | [safe-defaults](safe-defaults.md) | Mistyped revocations, silos without documents, and errors that lowered quality |
 | | [python-versions](python-versions.md) | Four differences between Python 3.11.2 and 3.15, two of which changed the index |
-| Load | [routing-model](routing-model.md) | Health reports, bursts, the congestion window, starved processes, a client's CPU time, and what the simulation missed |
+| Load | [simpler-clients](simpler-clients.md) | Declared bulk work, pings in place of heartbeats, and what remains of bursts |
+| | [routing-model](routing-model.md) | (Mostly replaced) Health reports, bursts, the congestion window, starved processes, a client's CPU time, and what the simulation missed |
 | | [lazy-answers](lazy-answers.md) | Building an answer's largest fields on first use |
 | | [batch-latency](batch-latency.md) | Composition as columns, packed citations, split turns and padding in time |
 | | [slow-silos](slow-silos.md) | Which silos a first answer waits for, and repeating a call for late replies |

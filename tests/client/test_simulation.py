@@ -67,30 +67,6 @@ def test_disabled_safeguard_is_reported(monkeypatch, owner, name, value, scenari
     assert any(expected_figure in violation for violation in violations)
 
 
-def test_overload_ends_calls_in_time_although_its_onset_saturates_the_clients_cpu(monkeypatch):
-    """The clients share a CPU that can prepare about half of the offered calls."""
-
-    class SaturatedClient(routing_nodes.Client):
-        def run_task(self, cpu_s, *task):
-            self._world.clients[0].cpu.run_task(cpu_s, *task)
-
-        def __init__(self, world, member):
-            super().__init__(world, member)
-            self.cpu = routing_nodes.Node(world, "clients")
-
-        def _admit_call(self, call):
-            self.run_task(0.6 / routing_nodes.CAPACITY, self._start_call, call)
-
-        def handle_response(self, *arguments):
-            self.run_task(0.2 / routing_nodes.CAPACITY, super().handle_response, *arguments)
-
-        def _handle_tick(self):
-            self.run_task(0, super()._handle_tick)
-
-    monkeypatch.setattr("verification.routing.Client", SaturatedClient)
-    assert find_violations("overload", 930_381) == []
-
-
 @pytest.mark.parametrize(
     ("scenario", "seed"),
     [("slow_silos", 9_001_152), ("slow_silos", 9_001_272), ("lost_batches", 9_001_248)],

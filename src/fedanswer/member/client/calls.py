@@ -291,7 +291,8 @@ class CallScheduler:
         is_queued = link.report.is_busy and call.cause <= Cause.LOST and not call.is_follow_up
         if call.cause is Cause.OVERLOADED or is_queued:
             call.cause = Cause.OVERLOADED
-            can_repeat = call.cost and call.search_count < MAX_SEARCH_COUNT
+            can_repeat = call.cost and call.attempts and call.search_count < MAX_SEARCH_COUNT
+            can_repeat = can_repeat and link.best_state <= AggregatorState.DEGRADED
             if can_repeat and self.window.record_overload(call, now_s):
                 return
             refusal = self._explain_overload()

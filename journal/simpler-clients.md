@@ -1,0 +1,45 @@
+# Simpler clients
+
+## Problem
+
+[The routing model](routing-model.md) inferred bursts, saturation, link backlogs and turns from timing, in 1,413 lines of a client and its coordinator's health checks.
+Four availability bugs were open, and each response carried two timestamps for every aggregator. With leaves, turns have no purpose, and there can be 24 aggregators.
+
+## Decisions
+
+| Was | Is | Why |
+|---|---|---|
+| Turns, by a shared clock | A random aggregator, preferring verified ones | A client that seldom asks verifies one aggregator, and a busy one spreads evenly |
+| Each aggregator's oldest request in every response, heartbeats, pushed reports | The client pings while a call waits, and a report is sent only when it changes | Responses have no wrapper. The cost is up to 4 pings a second for each waiting client, against 1. |
+| Estimates of a link's backlog and latency | A request ages by the send time of the newest message with a response, as in TCP's RACK | That time stands still on a slow link and on a blocked event loop, with no further rule |
+| Three retry budgets, circuit breakers | Four searches for each call, a linear backoff, and no hedge while the service is busy | No simulated run needed more |
+| A queue for the parser | The window counts calls that are being parsed | One queue |
+| Requests waited unread in an aggregator's socket | The coordinator bounds them, and queues the rest fairly | With 2 ms for each authentication, the simulation refuses light calls without this and none with it |
+
+## What remains of bursts
+
+The plan was that only declared calls wait. But 0.4.0 promises that `gather` of thousands of plain calls works, and an open-loop overload of plain calls must end within 3 s.
+These options were rejected by reasoning, and not built:
+
+- Wait unless the service refuses: one client's 512 slots never overload it, so its queue grows without a bound.
+- Count calls of one event loop iteration as bulk: a lagging client starts hundreds in one iteration too.
+- Shed while arrivals exceed answers: a margin for noise hides a mild overload.
+
+One rule remains, with no modes: a call may wait while the pending calls, counting shed ones, do not outgrow their number 1 s after it.
+
+## What the simulation found
+
+| Failure | Change |
+|---|---|
+| Five costly calls counted as a backlog, and ended after up to 5.6 s (10 of 60 runs) | The backlog counts calls, not cost |
+| An outage's backlog counted as one (3 of 60) | None counts that is measured during or after an outage |
+| 24 aggregators with a minimum window of 6 each held 1.4 s of a slow service's work, and light calls were refused | The minimum is shared by all aggregators |
+| A hold of 0.25 s shed a moderate investigator beside costly calls | 0.5 s |
+
+The first version failed 31 of 660 runs. With these changes, the five worst scenarios failed 1 of 200, on the same seeds.
+
+## What was lost
+
+- Clients that together lack CPU time in an overload end calls after up to 4.5 s in the simulation, where 0.4.0 kept 3 s. Without shrinking the window after a late tick, it is 5.8 s. This is now a stated limit.
+- A call may be searched twice without a fault. The simulation allows 2% outside steady load, and none in it.
+- A request that a coordinator drops is repeated after 1 to 1.3 s, and a wait for all silos after 2.6 s.
