@@ -87,7 +87,7 @@ def test_dropped_request_is_sent_again_through_both_other_ends(
 def test_light_call_that_is_dropped_is_repeated_although_the_service_is_busy(harness):
     harness.set_flags(is_busy=True)
     harness.add_calls(1)
-    harness.advance_time(1.6)
+    harness.advance_time(2.1)
     assert len(harness.attempts) == 2
 
 

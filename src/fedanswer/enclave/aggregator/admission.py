@@ -14,7 +14,7 @@ MIN_QUEUED_COST, MIN_LIGHT_QUEUED_COST, MAX_QUEUED_COST = 32, 160, 2048
 STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
 MIN_SERVICE_COST, INITIAL_SERVICE_COST, MAX_SERVICE_COST = 18, 64, 1024
-MIN_SERVICE_COST_PER_MEMBER, MAX_SERVICE_COST_PER_MEMBER = 0.15, 1
+MIN_SERVICE_COST_PER_MEMBER, MAX_SERVICE_COST_PER_MEMBER = 0.35, 1
 TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
 # After its quorum, an answer needs several iterations of the event loop, which load lengthens.
 SAVE_ITERATION_COUNT, FREE_LAG_S = 6, 0.05

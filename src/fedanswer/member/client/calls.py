@@ -14,7 +14,7 @@ TICK_INTERVAL_S, MAX_TICK_GAP_S = 0.05, 0.15
 MAX_SILO_WAIT_S = 2.5  # The upper bound of a policy's `max_deadline_ms`.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after MAX_SILO_WAIT_S.
 MIN_SAVE_S = 0.02
-HEDGE_DELAY_S = 1.0
+HEDGE_DELAY_S, BUSY_HEDGE_DELAY_S = 1.0, 1.7  # While it is busy, only light calls are repeated.
 RETRY_DELAY_S = 0.1  # Times the number of earlier retries.
 MAX_SEARCH_COUNT = 4  # Silos waive the charge of three repeats.
 MAX_REFUSAL_COUNT = 3  # By different aggregators.
@@ -223,13 +223,14 @@ class CallScheduler:
         state = link.report.get_state(attempt.aggregator)
         if link.is_silent or state >= self._get_failed_state(call, now_s):
             return True
-        if link.report.is_busy and not (call.is_light and call.is_urgent(now_s)):
+        if state is AggregatorState.STALLED or (link.report.is_busy and not call.is_light):
             return False
         if call.waits_for_all and attempt.is_sent:  # Too little time remains to await a pong.
             is_backlogged = link.acknowledged_s + HEDGE_DELAY_S < link.heard_at_s
             late_at_s = attempt.sent_at_s + MAX_SILO_WAIT_S + link.round_trip_s + WAIT_EXTENSION_S
             return now_s > late_at_s and not is_backlogged
-        return link.acknowledged_s > attempt.sent_at_s + HEDGE_DELAY_S
+        delay_s = BUSY_HEDGE_DELAY_S if link.report.is_busy else HEDGE_DELAY_S
+        return link.acknowledged_s > attempt.sent_at_s + delay_s
 
     def _list_refusing_aggregators(self, call: Call) -> set[str]:
         return {
