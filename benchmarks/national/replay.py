@@ -60,7 +60,7 @@ class ReplayMachine(Machine):
             RecordedReplies(recording, names, policies),
         )
         self._groups = [set(names[start::process_count]) for start in range(process_count)]
-        self._pipes, self._processes, self._lock = [], [], Lock()
+        self._pipes, self._processes, self._locks = [], [], [Lock() for _ in self._groups]
         context = multiprocessing.get_context("fork")
         for _ in self._groups:
             pipe, child_pipe = context.Pipe()
@@ -78,15 +78,13 @@ class ReplayMachine(Machine):
 
     def send_action(self, action: str, names: Collection[str] = ()) -> list[set[str] | None]:
         """Return once each process that has one of `names` has acted. No names means all."""
-        requests = [
-            (pipe, group.intersection(names))
-            for pipe, group in zip(self._pipes, self._groups, strict=True)
-            if not (names and group.isdisjoint(names))
-        ]
-        with self._lock:
-            for pipe, own_names in requests:
-                pipe.send((action, own_names))
-            return [pipe.recv() for pipe, _ in requests]
+        results = []
+        for pipe, lock, group in zip(self._pipes, self._locks, self._groups, strict=True):
+            if not (names and group.isdisjoint(names)):
+                with lock:
+                    pipe.send((action, group.intersection(names)))
+                    results.append(pipe.recv())
+        return results
 
     def open_fork_server(self) -> nullcontext:
         return nullcontext()
@@ -101,8 +99,8 @@ class ReplayMachine(Machine):
 
     def signal_nodes(self, names: Collection[str], signal_number: int) -> None:
         super().signal_nodes(names, signal_number)
-        if action := {signal.SIGSTOP: "pause", signal.SIGCONT: "resume"}.get(signal_number):
-            self.send_action(action, names)
+        if signal_number == signal.SIGSTOP:  # It resumes by itself, which no queue can delay.
+            self.send_action("pause", names)
 
     def stop_nodes(self, names: Collection[str], is_crash: bool = False) -> None:
         self.send_action("stop", names)

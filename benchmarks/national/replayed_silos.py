@@ -18,6 +18,7 @@ from multiprocessing.connection import Connection
 from operator import itemgetter
 from pathlib import Path
 
+from benchmarks.main_job.national_faults import PAUSE_S
 from benchmarks.reply_recording import TOP_K, read_recording, read_table
 from fedanswer.cluster.settings import Layout, Node, Topology
 from fedanswer.common.config import read_config
@@ -143,6 +144,19 @@ class _Boot:
         self._links.announce_boot(writer.boot)
         self._lease = asyncio.create_task(self._renew_lease())
 
+    def pause_links(self) -> None:
+        """Read nothing for PAUSE_S."""
+        links = [link for link in self.network.links if link.is_open]
+        for link in links:
+            link.transport.pause_reading()
+
+        def resume_links() -> None:
+            for link in links:
+                if link.is_open:
+                    link.transport.resume_reading()
+
+        asyncio.get_running_loop().call_later(PAUSE_S, resume_links)
+
     def close(self) -> None:
         if self._lease:
             self._lease.cancel()
@@ -194,9 +208,8 @@ def serve_silos(
                     elif action == "stop":
                         ready_names.discard(name)
                         boots.pop(name).close()
-                    for link in boots[name].network.links if action in ("pause", "resume") else ():
-                        if link.is_open:
-                            getattr(link.transport, f"{action}_reading")()
+                    elif action == "pause":
+                        boots[name].pause_links()
                 if action == "freeze":
                     gc.freeze()
                 pipe.send(ready_names if action == "list" else None)
