@@ -61,6 +61,8 @@ In each area, entries about replaced designs come last.
 | Silo | [release-quota](release-quota.md) | Daily limits that survive a lost disk |
 | | [findings](findings.md) | Charging and logging every finding, free repeats, and arrival times |
 | | [silo-ledger](silo-ledger.md) | Commutative ledger entries, and recognizing a repeated import |
+| | [ledger-traffic](ledger-traffic.md) | Reservations, names and stores with 2,700 members, and the bulk share |
+| | [single-writes](single-writes.md) | The latency of single retractions and imports |
 | | [ledger-history](ledger-history.md) | Restarts and checkpoints that do not grow with retractions |
 | | [import-versions](import-versions.md) | Each document's confirmed version in the ledger, and what it costs |
 | | [upgrade-repetitions](upgrade-repetitions.md) | Importing an earlier release's files again without reverting corrections |
