@@ -6,6 +6,7 @@ and for which service, is the caller's decision.
 
 from collections.abc import Sequence
 from datetime import UTC, datetime
+from functools import lru_cache
 from typing import Annotated, Literal
 
 import cbor2
@@ -64,18 +65,14 @@ def encode_signed_data(payload: bytes) -> bytes:
 def verify_document(document: bytes, roots: Sequence[bytes], now_s: float) -> VerifiedDocument:
     """Verify `document` against the DER certificates `roots`, or raise `VerificationError`."""
     # 1. It is a COSE_Sign1 message, signed with ES384, whose payload has AWS's schema.
-    payload, encoded_payload, signature = _decode_document(document)
+    payload, _, _ = _decode_document(document)
 
     # 2. It names a pinned root.
     if payload.cabundle[0] not in roots:
         raise VerificationError("untrusted_root", "The document's platform root is not trusted")
 
-    # 3. Its certificate chained to that root (RFC 5280) when the document was issued.
-    issued_at_s = payload.timestamp / 1000
-    chain = _verify_chain(payload, issued_at_s)
-
-    # 4. That certificate's key signed the payload.
-    _verify_signature(chain[0], encoded_payload, signature)
+    # 3 and 4. A certificate of that root signed it.
+    issued_at_s, chain = payload.timestamp / 1000, _verify_signatures(bytes(document))
 
     # 5. It is not from the future, and no certificate of the chain has expired since.
     expires_at_s = min(certificate.not_valid_after_utc for certificate in chain).timestamp()
@@ -98,6 +95,17 @@ def verify_document(document: bytes, roots: Sequence[bytes], now_s: float) -> Ve
         issued_at_s=issued_at_s,
         expires_at_s=expires_at_s,
     )
+
+
+@lru_cache(maxsize=256)
+def _verify_signatures(document: bytes) -> tuple[x509.Certificate, ...]:
+    """Return the chain of `document`. These checks depend on nothing else, so they are cached."""
+    payload, encoded_payload, signature = _decode_document(document)
+    # 3. Its certificate chained to the root that it names (RFC 5280) when it was issued.
+    chain = _verify_chain(payload, payload.timestamp / 1000)
+    # 4. That certificate's key signed the payload.
+    _verify_signature(chain[0], encoded_payload, signature)
+    return tuple(chain)
 
 
 def read_own_document(document: bytes) -> VerifiedDocument:

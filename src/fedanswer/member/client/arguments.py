@@ -17,6 +17,14 @@ T = TypeVar("T")
 
 CHARACTERS_PER_COST_UNIT = 400
 
+_WARM_UP_QUESTIONS = (
+    "Has anyone seen Jos\u00e9 Mu\u00f1oz, Kestrel Freight or account 12345678 since March?",
+    "Any romance scam logins from 203.0.113.0/24, or 12 Elm St, Reno, or a@mail.example?",
+    "Our customer Ann Lee, born 2/17/1984, SSN 219-09-9999, was told by a caller that her card "
+    "ending in 4417 and her PIN 1234 were stolen. On 3 May she wired $9,512.44 to tunde oyelaran, "
+    "phone 415-555-0134. We filed a SAR. Who has seen him?",
+)
+
 
 def validate_argument(parameter: str, value: object, expected_type: type[T] | Any) -> T:
     """Return `value` as `expected_type`, or refuse it. The fields of a struct are checked too."""
@@ -84,6 +92,5 @@ def prepare_ask(
 @cache
 def load_parser() -> None:
     """Load the parser's tables and expressions, which would stall the first concurrent calls."""
-    create_ask(
-        "Has anyone seen Jos\u00e9 Mu\u00f1oz, Kestrel Freight or account 12345678 since March?"
-    )
+    for question in _WARM_UP_QUESTIONS:
+        create_ask(question, select="all")

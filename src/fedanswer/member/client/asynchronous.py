@@ -123,7 +123,8 @@ class AsyncClient:
         return self._chain.current
 
     async def __aenter__(self) -> Self:
-        load_parser()
+        if not load_parser.cache_info().currsize:
+            await asyncio.to_thread(load_parser)
         return self
 
     async def __aexit__(self, *exception: object) -> None:

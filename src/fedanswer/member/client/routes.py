@@ -8,7 +8,7 @@ from random import Random
 from fedanswer.common.protocol.relay import AggregatorState, HealthReport, is_far_slower
 
 PING_INTERVAL_S = 0.25  # Of a quiet coordinator on which a call waits.
-KEEPALIVE_INTERVAL_S = 5.0
+KEEPALIVE_INTERVAL_S = 10.0
 SILENCE_S = 0.3
 CALLS_PER_VERIFICATION = 8  # So a client that seldom asks verifies only one aggregator.
 

@@ -45,7 +45,7 @@ from fedanswer.member.client.routes import PING_INTERVAL_S, Link, RouteTable
 from fedanswer.member.client.session import RequestSession
 from fedanswer.member.client.verification import AggregatorVerifier, VerifiedAggregator
 
-IDLE_TICK_INTERVAL_S = 1.0
+IDLE_TICK_INTERVAL_S = 5.0
 CLOSED = Refusal("unavailable", "The client was closed")
 _ALTERED = Refusal("unavailable", "A coordinator altered or withheld the response")
 _HOST_ERRORS = {

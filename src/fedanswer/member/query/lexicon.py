@@ -217,4 +217,5 @@ def _list_terms(words: list[str]) -> tuple[str, ...]:
     return tuple(t for t in terms if len(t) <= MAX_TERM_LENGTH and (len(t) > 1 or not t.isascii()))
 
 
-get_word = lru_cache(maxsize=1 << 16)(Word)
+# Every full garbage collection of the caller traverses this cache, so it is small.
+get_word = lru_cache(maxsize=1 << 13)(Word)

@@ -210,7 +210,7 @@ def _reduce_pattern(query: Query) -> Query:
     """Reduce `query.pattern` until it is a fixed point."""
     validate_sizes(query)
     query = _add_negated_terms(query)
-    reduced = resolve_pattern(Question(query.pattern))
+    reduced = resolve_pattern(Question(query.pattern)) if query.pattern else Query()
     # Terms from separate sentences can read as a restricted statement when they are adjacent.
     is_suspect = reduced.not_searched and query.question
     if is_suspect and _list_disclosed_terms(query).issuperset(query.pattern.split()):
