@@ -79,6 +79,7 @@ In each area, entries about replaced designs come last.
 | | [verified-disks](verified-disks.md) | Verifying a store before it votes, and a silo's files while it runs |
 | | [archive](archive.md) | Moving answers to two archives, and listing them for auditors |
 | | [lost-answers](lost-answers.md) | Reading the archives back, and telling an auditor what is lost |
+| | [national-runs](national-runs.md) | 2,700 real silos on separate machines |
 | | [follow-up](follow-up.md) | Requests between members that hide their recipient |
 | | [spare-replicas](spare-replicas.md) | Replacing a replica without a vote, restarting an aggregator alone, and consent to an empty majority |
 | | [full-store-disk](full-store-disk.md) | Recovering a store while a peer's disk is full |
