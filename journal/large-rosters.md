@@ -60,7 +60,7 @@ The fan-out was later timed alone, on 2,700 loopback links to one process that a
 The kernel had 40% of the samples, the interpreter 38%, the cipher's library 10%, libc 7% and the event loop 5%. Without any Python, a round would still take 100 ms, so this path was left as it is.
 [Composition](batch-latency.md#a-second-pass-over-composition) became cheaper. Neither was run again with 2,700 members.
 
-Smaller replies help, as run 7 shows, but leave the frames. Only [a tree of aggregators](separate-machines.md#designs-that-would-remove-the-rest) removes them. It was not built.
+Smaller replies help, as run 7 shows, but leave the frames. Only [a tree of aggregators](separate-machines.md#designs-that-would-remove-the-rest) removes them. [Leaves](leaves.md) have since done so.
 
 An answer's fixed size holds 205 to 266 citations. In run 6, 8% of the answers matched more members than that: patterns of frequent words, and an account that every silo holds. Every member is
 still listed, each held subject has a finding reference, and the text counts the omitted citations. The grader calls these answers wrong, and was not changed. A citation for every member would take about 40 KB an answer.

@@ -1,4 +1,75 @@
 # Roots and leaves
 
+## Problem
+
 At 2,700 members one aggregator exchanged every frame of a batch, which took it [about 220 ms](large-rosters.md#what-is-left), and all clients had to agree on whose turn it was.
-Every aggregator is now a root and a leaf. [The architecture](../docs/architecture.md#roots-and-leaves) has the rules.
+More aggregators added throughput, and no speed. Now every aggregator is a root and a leaf. [The architecture](../docs/architecture.md#roots-and-leaves) has the rules.
+
+## Decisions
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| What a leaf does | Grade its silos and merge the results; only transpose | Transpose. Grading needs all silos' statistics, so a merge tree needs two barriers. The findings are then equal by construction, and a test compares them. |
+| Process types | Separate leaves; one type | One. The operator adds aggregators, and three silos run the same code as 2,700. The price is that a composition delays its process's leaf, and so every root's batch. |
+| The tick's phase | Each tier's own timer; the wall clock | The wall clock. Two free timers would add two waits, and a root waits for its worst leaf. A leaf sends a quarter of a tick after the roots. |
+| Who judges lag | The leaf; the root | The root, in arrays. A leaf with few silos has no quorum to compare with. Every root now sends in every tick, so the peers' reports of late silos were deleted. |
+| A silo that is silent at its leaf | Resend after a timeout; challenge it directly | The challenge. A timeout would make every paused silo search its backlog twice, and charge twice if an import came between. |
+| A silo's evidence of a root | Relay it; keep a link to every aggregator | The links. Shares, revocations and challenges needed no change. They cost a handshake for each silo and aggregator, a review each second and a heartbeat every 3 s. |
+| Leaves of other code | Never; always; if the askers' silos have verified them | The last. A client checks only its root against its member's vetoes. With "never", the first upgraded replica would be the leaf of every silo. |
+| Boots | A stream of changes; 16 bytes with each reply | With each reply. The fence check then depends on no order between messages. |
+
+## Costs
+
+`python -m journal.experiments.leaf_costs` runs real roots and leaves without sockets, ciphers or composition. Cells are an aggregator's CPU µs for one tick, in three runs on a busy machine.
+
+| Silos | Aggregators | Lookups a root | Reports a batch | Root sends | Leaf sends | Leaf reports | Root receives |
+|---|---|---|---|---|---|---|---|
+| 120 | 3 | 3 | 1 | 265-337 | 104-129 | 326-400 | 408-475 |
+| 2,700 | 12 | 4 | 1 | 773-825 | 695-712 | 2,048-2,198 | 2,329-2,437 |
+| 2,700 | 12 | 4 | 4 | 828-860 | 710-761 | 2,975-3,114 | 5,520-5,957 |
+| 2,700 | 24 | 2 | 1 | 607-701 | 626-651 | 1,274-1,430 | 2,644-3,050 |
+
+So at 960 queries/s this logic takes 6 ms of a 50 ms tick. A root's part follows the number of reports, which is the square of the aggregators for the whole service. A leaf therefore serves at least 40 silos.
+
+The frames cost more. With 2,700 replayed links, 3 aggregators and 120 queries/s on 4 saturated CPUs, an aggregator's samples were:
+
+| Work | Share |
+|---|---|
+| Sending batches to silos; all socket writes | 22%; 17% |
+| Receiving on accepted links, with the reports that a last reply sends | 30% |
+| The cipher, within the rows above and below | 11% |
+| Composition and the rest of an answer | 12% |
+| Reports on a timer; receiving reports | 7%; 5% |
+| Reviewing links; the status for coordinators | 3%; 3% |
+
+A batch to a silo and its reply take about 45 µs with all of that, against 25 to 30 for the sockets and the cipher alone. That is 2.4 cores for 2,700 members, whatever the load.
+A reply's bytes are read or written about 17 times between the two sockets and the root's table. Gathering a report directly into its frame would save four of those, and was not built.
+
+## The first run with 2,700 links
+
+One run each, on 32 idle cores with 12 aggregators and replayed replies. Clients still took turns, so one root got each tick's queries and blocked its leaf to compose them.
+
+| Faults | Answers/s at saturation | Aggregators' CPU ms an answer |
+|---|---|---|
+| None | 1,490 | 7.9 |
+| 22 pausing silos, so every question gets a second answer | 850 | 13.5 |
+
+These changes followed. Only the first was measured apart, in the table of costs.
+
+| Cause | Change |
+|---|---|
+| A leaf reported 25 ms after any reply. Under load replies spread over 100 ms and more, so a batch took several reports, which added load. | The first report waits until replies pause. One report instead of four saves 4.3 ms a tick, without its frames. |
+| Each second answer challenged the asker's silo. If that was offline or paused, the root challenged all 2,700. | A later batch with a quorum is the challenge. |
+| Second answers were paced for 80 batches a second in the whole service, and every root now sends 20 | Two a tick for each root |
+| Each root sent its saved ranges to every silo once a second, which by calculation is as many frames as all batches | 256 silos a second. A loss in the last few seconds goes unnoticed a little more often. |
+
+## The tick of a small roster
+
+A silo's wake-up costs about 0.8 ms whatever its batch holds. At 400 queries/s, silos took 0.79 of release 0.4.0's CPU time with ticks of 25 ms, and 0.54 with 50 ms.
+The longer tick adds 12 ms to the median by calculation, so rosters of up to 256 members keep 25 ms.
+
+## What remains
+
+- Roots decide alone which leaves to avoid. In saturation they disagreed, 19 times at once among 12 roots, and a silo then gets a batch from two leaves.
+- A full garbage collection blocks an aggregator with 2,700 links for 20 to 26 ms, every 3 to 10 s.
+- A second answer composes its whole batch again.

@@ -100,6 +100,8 @@ No session was reopened in about 20 s at a share of 0.07, so the guess is unconf
 
 ## Discovering a slow silo once
 
+The peers' reports of this section ended with [leaves](leaves.md).
+
 Each aggregator had to see three late batches of its own, and it has only every n-th turn. With ten aggregators, a pause delayed ten batches and a lag thirty. Three changes followed:
 
 | Change | Why |

@@ -382,3 +382,13 @@ def test_first_report_waits_for_a_pause_in_the_responses_and_later_ones_for_a_fi
             batch.record_response(silo, now_s)
         times_s.append(batch.report_at_s)
     assert times_s == pytest.approx([0.06, 0.075, 0.095, 0.15, math.inf, 1.1, 1.025, 1.025])
+
+
+@pytest.mark.parametrize(("tick_count", "is_used"), [(FAILOVER_TICKS, True), (30, False)])
+async def test_leaf_is_not_used_again_at_once_after_a_long_silence(harness, tick_count, is_used):
+    (node := harness.nodes[1]).is_paused = True
+    harness.send_batch()
+    harness.run_ticks(tick_count)
+    node.is_paused = False
+    harness.run_ticks(2)
+    assert bool(list_served_silos(harness, harness.send_batch(), node)) is is_used

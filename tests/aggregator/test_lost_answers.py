@@ -162,3 +162,14 @@ async def test_loss_under_an_earlier_release_leaves_the_past_unverified(service)
     [(first_s, last_s)] = await service.find_lost_periods()
     assert first_s == 0 and last_s >= start_s
     assert await service.find_lost_periods("elm") == []
+
+
+async def test_limited_broadcasts_reach_every_silo_in_rotation(tmp_path):
+    service, counts = Service(tmp_path), []
+    service.witnesses.record_save(b"stream", FIRST_SUMMARY_INDEX, 1000)
+    for _ in range(3):
+        service.witnesses.broadcast_saves(max_silo_count=1)
+        counts.append(
+            sum(bool(each.get_known_ranges().ranges) for each in service.keepers.values())
+        )
+    assert counts == [1, 2, 3]

@@ -21,6 +21,7 @@ LEAF_TIMEOUT_S = 0.2  # Beyond twice the usual round trip.
 # and any other subtracts TIMELY_PING_CREDIT.
 LATE_PING_S, TIMELY_PING_CREDIT, SLOW_SCORE = 0.05, 0.25, 3
 AVOIDANCE_S = 10.0  # A starved process is fast again as soon as it has no work.
+LONG_SILENCE_S = 1.0  # After a partition, a leaf's links to silos resume up to seconds apart.
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -112,6 +113,8 @@ class Router:
             if leaf.peer.signing_key != self._own_key:
                 if leaf.silent_review_count >= max_count:
                     silent.append(leaf)
+                    if leaf.silent_review_count * REVIEW_INTERVAL_S > LONG_SILENCE_S:
+                        leaf.slow_until_s = now_s + AVOIDANCE_S
                 elif now_s < leaf.slow_until_s:
                     slow.append(leaf)
         avoided = set((silent + slow)[: len(leaves) // 2])

@@ -1,0 +1,37 @@
+from collections import Counter
+
+import pytest
+
+from fedanswer.enclave.aggregator.routes import AVOIDANCE_S, MIN_SILOS_PER_LEAF
+from tests.aggregator.harness import Harness
+
+
+def list_leaf_keys(node, batch):
+    keys = {leaf.number: leaf.peer.signing_key for leaf in node.root.router.leaves.values()}
+    return [keys[number] for number in node.root._get_routes(batch).numbers]
+
+
+@pytest.mark.parametrize("leaf_count", [1, 3, 6])
+async def test_roots_agree_on_evenly_used_leaves_and_a_small_roster_uses_few(leaf_count):
+    harness = Harness(leaf_count * MIN_SILOS_PER_LEAF, ["code"] * 6)
+    first, *others = (list_leaf_keys(node, harness.send_batch()) for node in harness.nodes)
+    assert others == [first] * 5
+    expected_counts = [MIN_SILOS_PER_LEAF] * leaf_count
+    assert list(Counter(first).values()) == pytest.approx(expected_counts, rel=0.4)
+
+
+@pytest.mark.parametrize(
+    ("round_trips_s", "expected_indexes"),
+    [([0, 0.001, 0.09], [2]), ([0, 0.09, 0.09], []), ([0.09, 0.001, 0.001], [])],
+    ids=["starved", "distant", "own"],
+)
+async def test_leaf_that_alone_is_slow_is_avoided_for_a_while(round_trips_s, expected_indexes):
+    router = Harness(measurements=["code"] * 3).root.router
+    leaves = list(router.leaves.values())
+    for now_s in range(5):
+        for leaf, round_trip_s in zip(router.pop_due_pings(now_s), round_trips_s, strict=True):
+            router.record_ping_response(leaf, now_s + round_trip_s)
+        router.review_leaves(now_s + 0.5)
+    assert [leaves.index(each) for each in router.avoided] == expected_indexes
+    router.review_leaves(5 + AVOIDANCE_S)
+    assert not router.avoided
