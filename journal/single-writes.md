@@ -15,7 +15,7 @@ Both take a few milliseconds of CPU time, and the floor is one durable write at 
 | A short list in `AsyncSiloAdmin` | A stream, with a queue and a timer thread | A list |
 | A forked silo's first import | Loads 20 kernels, for 0.6 s | The fork server has them. A silo that starts by itself still loads them. |
 
-The last five rows were measured together, without the first. On one silo, an import's median fell from 32 to 22 ms, and the silo's CPU time for an import and a retraction from 21.6 to 18.8 ms.
+Rows 2 to 5 were measured together. On one silo, an import's median fell from 32 to 22 ms, and the silo's CPU time for an import and a retraction from 21.6 to 18.8 ms.
 
 ## With 120 silos
 
