@@ -31,4 +31,6 @@ In the other three, syncs took up to 120 ms, and no design with a durable write 
 
 0.4.0 did not reproduce its 324 ms either. The load generator now spreads its writes over several processes, [since one collapsed](workload.md), so that figure may have been mostly the generator's.
 
+The scenario `race_retractions` measured 358 ms in 0.4.0. One run now had 87 ms with 500 documents a silo. One with its default of 10,000 had **109 ms, and so still fails**, at a load average of 60 in which the questions' p99 was 840 ms.
+
 What remains is flat. An import spends 3.6 ms of CPU time building its segment, 1.5 planning and 1.2 committing, all in fixed costs of numpy calls. A store holds a member's request for up to 8 ms, to share a sync.

@@ -94,6 +94,25 @@ def test_source_outlasts_its_disk_and_is_stale_while_it_is_overdue(cluster):
     assert status.updated_at_s <= time.time()
 
 
+def test_status_names_an_old_snapshot_and_the_way_on(cluster):
+    admin, notes = SiloAdmin.from_config(cluster.get_silo_config_path("birch")), [create_note(1)]
+    for rows in notes, [*notes, create_note(2)]:
+        admin.import_documents(rows, source="cases", mode="snapshot")
+    cluster.stop_node("birch")
+    shutil.rmtree(admin.config.data_directory)
+    cluster.start_node("birch")
+    admin.import_documents([create_note(0)])
+    with expect_error("recovery_incomplete"):
+        admin.import_documents(notes, source="cases")
+    assert (status := admin.get_status()).state == "recovering"
+    assert "['cases'] precede confirmed changes" in status.waiting_for
+    assert "accept-loss" in status.waiting_for
+    assert ask_account(cluster, 2).audit.outcomes["birch"] == "recovering"
+    admin.import_documents([create_note(2), create_note(3)], source="cases")
+    wait_until(lambda: admin.get_status().state == "ready")
+    assert [list_holders(cluster, number) for number in (1, 2, 3)] == [[], ["birch"], ["birch"]]
+
+
 def test_pipe_of_a_named_source_is_labelled_by_that_name(cluster, tmp_path):
     """A snapshot gives up the lost documents that 0.4.0 imported under its label."""
     admin = SiloAdmin.from_config(cluster.get_silo_config_path("birch"))
