@@ -40,6 +40,7 @@ In each area, entries about replaced designs come last.
 | | [ranking-stages](ranking-stages.md) | Scanning a few bitmaps and probing the others, and why scores keep 16 bits |
 | | [coarse-scores](coarse-scores.md) | Scores of one byte as a filter, and the profile of a whole silo process |
 | | [subject-lookups](subject-lookups.md) | Overlapping the cache misses of a subject, huge pages, and the sizes of blocks and segments |
+| | [small-silo-search](small-silo-search.md) | Vector decoding, one pass over a small segment, and the search against its roofline |
 | | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 (partly replaced) |
 | | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents (replaced) |
 | | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain and cost (replaced) |

@@ -29,3 +29,6 @@ and the next read faults again. So the process does notice each read from the di
 
 A block's first read takes 180 to 270 µs from the page cache, in three passes over 64 MiB on a busy machine. A block that is present costs nothing more.
 Each paged segment has one thread, so its faults do not overlap. A silo that pages was not measured under load.
+
+Two tests run Linux's own reclaim on the index, with `MADV_PAGEOUT`: it discards the loaded pages, and concurrent searches keep their replies. A real shortage of memory is still untested.
+No resource limit of a process causes reclaim, and the test machine's control groups were not ours to change.

@@ -8,6 +8,7 @@ import argparse
 import gc
 import math
 import os
+import resource
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +17,7 @@ from random import Random
 import numpy as np
 
 from benchmarks.retrieval.common import Batch, count_failures, open_collection, print_result
+from benchmarks.retrieval.large import measure_run_queue_wait_s
 from benchmarks.silo_load import SILO_COUNT, create_batches, import_corpus
 from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.member.index.search import Search
@@ -59,12 +61,17 @@ def measure_schedule(searcher: Searcher, snapshot: Snapshot, batches: list[Batch
 
     contents = [encode_plans(batch.plans.plans) for batch in batches]
     gc.freeze()
+    initial_wait_s, initial_usage = (
+        measure_run_queue_wait_s(),
+        resource.getrusage(resource.RUSAGE_SELF),
+    )
     with ThreadPoolExecutor(8) as executor:
         start_s, initial_cpu_s, futures = time.monotonic(), time.process_time(), []
         for index, arguments in enumerate(zip(batches, contents, strict=True)):
             time.sleep(max(start_s + index * TICK_S - time.monotonic(), 0))
             futures.append(executor.submit(search_batch, *arguments, start_s + index * TICK_S))
-    latencies_s, durations_s, failure_counts = np.array([each.result() for each in futures]).T
+        latencies_s, durations_s, failure_counts = np.array([each.result() for each in futures]).T
+        wait_s = measure_run_queue_wait_s() - initial_wait_s
     cpu_s = time.process_time() - initial_cpu_s
     print_result(
         passage_count=snapshot.passage_count,
@@ -73,6 +80,9 @@ def measure_schedule(searcher: Searcher, snapshot: Snapshot, batches: list[Batch
         max_ms=1000 * latencies_s.max(),
         cpu_ms_per_query=1000 * cpu_s / sum(len(batch.queries) for batch in batches),
         busy_cores_during_a_batch=cpu_s / durations_s.sum(),
+        run_queue_wait_s=wait_s,
+        major_fault_count=resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+        - initial_usage.ru_majflt,
         failure_count=int(failure_counts.sum()),
     )
 

@@ -4,7 +4,8 @@
         OLD_PYTHON OLD_DIRECTORY NEW_PYTHON NEW_DIRECTORY
 
 Each version fills its directory with `benchmarks.silo_load` first. Both then meet the same noise of
-a busy machine, which separate runs do not (small-silo-search.md).
+a busy machine, which separate runs do not (small-silo-search.md). Results can be equal only if
+both directories hold the same index.
 """
 
 import hashlib
