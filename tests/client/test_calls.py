@@ -91,6 +91,18 @@ def test_light_call_that_is_dropped_is_repeated_although_the_service_is_busy(har
     assert len(harness.attempts) == 2
 
 
+def test_call_that_later_ones_overtake_is_repeated_although_the_service_is_busy():
+    harness = Harness("a")
+    harness.set_flags(is_busy=True)
+    harness.add_calls(1, cost=16)
+    harness.advance_time(1.8)
+    dropped = harness.attempts.pop()
+    harness.add_calls(1, cost=16)
+    harness.answer_attempts(1)
+    harness.advance_time()
+    assert [attempt.call for attempt in harness.attempts] == [dropped.call]
+
+
 @pytest.mark.parametrize("state", [State.SUSPECT, State.DOWN])
 def test_call_leaves_a_failed_aggregator_within_one_ping(harness, state):
     harness.add_calls(1)

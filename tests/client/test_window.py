@@ -71,6 +71,11 @@ def test_bulk_call_outlasts_an_overload_for_a_bounded_time(harness):
     assert harness.refused == [("alice", "overloaded", pytest.approx(MAX_BULK_STALL_S, abs=0.1))]
 
 
+def test_calls_that_wait_for_a_paused_silo_are_all_sent_during_its_pause(harness):
+    harness.add_calls(1000, waits_for_all=True)
+    assert len(harness.attempts) == 1000
+
+
 def test_bulk_calls_leave_slots_for_the_others(harness):
     harness.add_calls(2000, "program", is_bulk=True)
     harness.add_calls(100)

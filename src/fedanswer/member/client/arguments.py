@@ -2,12 +2,13 @@
 
 from collections.abc import Sized
 from datetime import date
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any, TypeVar
 
 import msgspec
 
 from fedanswer.common.errors import RefusalError
+from fedanswer.common.protocol.credentials import InvestigatorName
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE, SUBJECTS_PER_COST_UNIT, Ask
@@ -36,6 +37,18 @@ def validate_argument(parameter: str, value: object, expected_type: type[T] | An
     except (msgspec.ValidationError, OverflowError, TypeError, UnicodeError) as error:
         raise RefusalError("invalid_request", f"Invalid {parameter}: {error}") from None
     return converted
+
+
+def _convert_investigator(name: object) -> str:
+    return validate_argument("investigator", name, InvestigatorName)
+
+
+_convert_known_investigator = lru_cache(maxsize=4096)(_convert_investigator)
+
+
+def validate_investigator(name: object) -> str:
+    """msgspec compiles the constraints in each conversion, so valid names are cached."""
+    return _convert_known_investigator(name) if type(name) is str else _convert_investigator(name)
 
 
 def estimate_cost(question: object) -> int:
@@ -92,5 +105,11 @@ def prepare_ask(
 @cache
 def load_parser() -> None:
     """Load the parser's tables and expressions, which would stall the first concurrent calls."""
+    create_ask(_WARM_UP_QUESTIONS[0])
+
+
+@cache
+def load_all_parser_tables() -> None:
+    """Also load those of rarer questions, which a single command need not wait for."""
     for question in _WARM_UP_QUESTIONS:
         create_ask(question, select="all")

@@ -15,7 +15,7 @@ from msgspec import UNSET, UnsetType
 from fedanswer.common.config import read_config, read_json
 from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.answer import Answer
-from fedanswer.common.protocol.credentials import Credential, InvestigatorName
+from fedanswer.common.protocol.credentials import Credential
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.policy import Policy, PolicyChain, SignedPolicy
@@ -35,9 +35,11 @@ from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.arguments import (
     create_ask,
     estimate_cost,
+    load_all_parser_tables,
     load_parser,
     measure_question,
     validate_argument,
+    validate_investigator,
 )
 from fedanswer.member.client.calls import Call
 from fedanswer.member.client.directory import CoordinatorApi
@@ -123,8 +125,8 @@ class AsyncClient:
         return self._chain.current
 
     async def __aenter__(self) -> Self:
-        if not load_parser.cache_info().currsize:
-            await asyncio.to_thread(load_parser)
+        if not load_all_parser_tables.cache_info().currsize:
+            await asyncio.to_thread(load_all_parser_tables)
         return self
 
     async def __aexit__(self, *exception: object) -> None:
@@ -186,7 +188,7 @@ class AsyncClient:
             exclude_exhausted=exclude_exhausted,
             is_bulk=is_bulk,
         )
-        call = Call(self._validate_investigator(investigator), bool(wait_for_all))
+        call = Call(self._validate_investigator(investigator), waits_for_all=bool(wait_for_all))
         call.cost, call.is_bulk = estimate_cost(question), bool(is_bulk)
         load_parser()
         self._adopt_running_loop()
@@ -334,7 +336,7 @@ class AsyncClient:
 
     def _validate_investigator(self, investigator: str | None) -> str:
         name = self.credential.investigator if investigator is None else investigator
-        return validate_argument("investigator", name, InvestigatorName)
+        return validate_investigator(name)
 
     async def _run_call(self, operation: Operation | Callable[[], Operation], call: Call) -> Result:
         self._adopt_running_loop()

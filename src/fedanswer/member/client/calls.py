@@ -14,7 +14,7 @@ TICK_INTERVAL_S, MAX_TICK_GAP_S = 0.05, 0.15
 MAX_SILO_WAIT_S = 2.5  # The upper bound of a policy's `max_deadline_ms`.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after MAX_SILO_WAIT_S.
 MIN_SAVE_S = 0.02
-HEDGE_DELAY_S, BUSY_HEDGE_DELAY_S = 1.0, 1.7  # While it is busy, only light calls are repeated.
+HEDGE_DELAY_S, BUSY_HEDGE_DELAY_S = 1.0, 1.7
 RETRY_DELAY_S = 0.1  # Times the number of earlier retries.
 MAX_SEARCH_COUNT = 4  # Silos waive the charge of three repeats.
 MAX_REFUSAL_COUNT = 3  # By different aggregators.
@@ -60,7 +60,6 @@ class Call(WindowEntry):
     A follow-up needs state that only one aggregator holds: `aggregator`, if known.
     """
 
-    waits_for_all: bool = False
     is_follow_up: bool = False
     aggregator: str | None = None
     spent_s: float = 0.0  # By the caller's earlier request for the same result.
@@ -120,6 +119,7 @@ class CallScheduler:
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
         self._outage_refusal: Refusal | None = None
         self._ticked_at_s = math.inf
+        self._answered_s: dict[str, float] = {}  # The newest answered send, by aggregator.
 
     def add_call(self, call: Call, now_s: float) -> bool:
         """Return whether `call` is admitted at once. Otherwise `admit_call` may follow."""
@@ -138,6 +138,8 @@ class CallScheduler:
 
     def remove_call(self, call: Call, is_answered: bool, now_s: float) -> None:
         """Forget a call that was answered, refused or cancelled."""
+        if is_answered and call.cost and len(call.attempts) == 1 and not call.is_light:
+            self._answered_s[call.attempts[0].aggregator] = call.attempts[0].sent_at_s
         is_answered |= call.cause is Cause.FINAL
         self._started.pop(call, None)
         if call.cost:
@@ -223,7 +225,11 @@ class CallScheduler:
         state = link.report.get_state(attempt.aggregator)
         if link.is_silent or state >= self._get_failed_state(call, now_s):
             return True
-        if state is AggregatorState.STALLED or (link.report.is_busy and not call.is_light):
+        # Even a busy aggregator answers a client's calls of one class in about their order.
+        answered_s = self._answered_s.get(attempt.aggregator, -math.inf)
+        is_overtaken = answered_s > attempt.sent_at_s + BUSY_HEDGE_DELAY_S
+        is_queued = link.report.is_busy and not (call.is_light or is_overtaken)
+        if state is AggregatorState.STALLED or is_queued:
             return False
         if call.waits_for_all and attempt.is_sent:  # Too little time remains to await a pong.
             is_backlogged = link.acknowledged_s + HEDGE_DELAY_S < link.heard_at_s

@@ -29,6 +29,7 @@ class WindowEntry:
     investigator: str
     _: KW_ONLY
     cost: int = 1  # In short questions.
+    waits_for_all: bool = False  # It takes half a slot, since it may wait without causing load.
     is_bulk: bool = False
     uses_thread: bool = False  # Its question is too long to be parsed on the event loop.
     is_light: bool = False
@@ -49,16 +50,13 @@ class CallWindow(Generic[E]):
     def __init__(self) -> None:
         self._held: tuple[FairQueue[E], FairQueue[E]] = FairQueue(), FairQueue()  # By `is_bulk`.
         self._admitted: set[E] = set()
+        self._used_slots = 0.0
         self._preparing: dict[E, int] = {}  # Admitted after a wait or to a thread, with costs.
         self._size: float = MAX_WINDOW_SIZE
         self._drained_at_s: dict[str, float] = {}  # Leaky buckets. That of all has the key "".
         self._excess_count = 0  # Of the undeclared calls that are pending or were shed.
         self._unmeasured: deque[E] = deque()
         self._answered_at_s = self._refused_at_s = self._shed_at_s = -math.inf
-
-    @property
-    def has_held_entries(self) -> bool:
-        return any(self._held)
 
     def add_entry(self, entry: E, now_s: float) -> bool:
         """Return whether `entry` is admitted at once. Otherwise it is held."""
@@ -74,8 +72,7 @@ class CallWindow(Generic[E]):
                 self._unmeasured.append(entry)
         is_queued = self._held[0] or self._held[entry.is_bulk]
         if entry.is_light or (not is_queued and self._has_slot(entry.is_bulk)):
-            self._admitted.add(entry)
-            return True
+            return self._set_admitted(entry, True)
         self._held[entry.is_bulk].add_item(entry, (entry.investigator,), entry.cost)
         return False
 
@@ -86,7 +83,7 @@ class CallWindow(Generic[E]):
             self._preparing.pop(entry, None)
 
     def remove_entry(self, entry: E, now_s: float, is_answered: bool, is_shed: bool) -> None:
-        self._admitted.discard(entry)
+        self._set_admitted(entry, False)
         self._preparing.pop(entry, None)
         if entry in self._held[entry.is_bulk]:
             self._held[entry.is_bulk].remove_item(entry)
@@ -100,8 +97,8 @@ class CallWindow(Generic[E]):
 
     def record_overload(self, entry: E, now_s: float) -> bool:
         """Record that the service lacked capacity for `entry`. Return whether it is held again."""
-        self._admitted.discard(entry)
-        self._size = max(min(self._size - 1, len(self._admitted)), MIN_WINDOW_SIZE)
+        self._set_admitted(entry, False)
+        self._size = max(min(self._size - 1, self._used_slots), MIN_WINDOW_SIZE)
         self._refused_at_s = now_s
         if is_held := now_s < entry.held_until_s or self.can_wait(entry, now_s):
             self._held[entry.is_bulk].add_item(entry, (entry.investigator,), entry.cost)
@@ -109,7 +106,7 @@ class CallWindow(Generic[E]):
 
     def record_lag(self, now_s: float) -> None:
         """Record that the client, like the service, lacks CPU time for the calls in flight."""
-        self._size = max(min(self._size, len(self._admitted)) * 0.75, MIN_WINDOW_SIZE)
+        self._size = max(min(self._size, self._used_slots) * 0.75, MIN_WINDOW_SIZE)
         self._refused_at_s = now_s
 
     def can_wait(self, entry: E, now_s: float) -> bool:
@@ -124,7 +121,7 @@ class CallWindow(Generic[E]):
         """Yield the held entries that now have a slot."""
         for is_bulk, held in enumerate(self._held):
             while held and self._has_slot(bool(is_bulk)):
-                self._admitted.add(entry := held.pop_next())
+                self._set_admitted(entry := held.pop_next(), True)
                 self.set_preparing(entry, True)
                 yield entry
 
@@ -145,9 +142,14 @@ class CallWindow(Generic[E]):
         if now_s > self._refused_at_s + DEADLINE_S and not self._held[1]:
             self._size = MAX_WINDOW_SIZE
 
+    def _set_admitted(self, entry: E, is_admitted: bool) -> bool:
+        self._used_slots += (is_admitted - (entry in self._admitted)) / (1 + entry.waits_for_all)
+        (self._admitted.add if is_admitted else self._admitted.discard)(entry)
+        return is_admitted
+
     def _has_slot(self, is_bulk: bool) -> bool:
         size = min(self._size, BULK_SHARE * MAX_WINDOW_SIZE) if is_bulk else self._size
-        return len(self._admitted) < size and sum(self._preparing.values()) < MAX_PREPARING_COST
+        return self._used_slots < size and sum(self._preparing.values()) < MAX_PREPARING_COST
 
     def _add_recent_cost(self, name: str, cost: float, now_s: float) -> bool:
         """Add `cost` to the leaky bucket `name`, and return whether it stays below LIGHT_COST."""
