@@ -2,10 +2,12 @@
 
 ## Problem
 
-[The routing model](routing-model.md) inferred bursts, saturation, link backlogs and turns from timing, in 1,413 lines of a client and its coordinator's health checks.
+[The routing model](routing-model.md) inferred bursts, saturation, link backlogs and turns from timing, in about 1,400 lines of a client and its coordinator's health checks.
 Four availability bugs were open, and each response carried two timestamps for every aggregator. With leaves, turns have no purpose, and there can be 24 aggregators.
 
 ## Decisions
+
+The same files now have about 860 lines.
 
 | Was | Is | Why |
 |---|---|---|
@@ -37,6 +39,38 @@ One rule remains, with no modes: a call may wait while the pending calls, counti
 | A hold of 0.25 s shed a moderate investigator beside costly calls | 0.5 s |
 
 The first version failed 31 of 660 runs. With these changes, the five worst scenarios failed 1 of 200, on the same seeds.
+
+On 25 unused seeds of all 11 scenarios, one run failed: a starved coordinator's report of its lag queued behind its responses. A client now leaves a link whose responses are 0.6 s behind, and all 275 pass.
+
+Real processes found more. These are single runs on a machine with a load average of 40 to 90 on 32 CPUs.
+
+| Run | Result |
+|---|---|
+| 30 silos, the national mix at 150 queries/s, an aggregator pauses and one dies | No refusal, and a p99 of 281 ms in the worst 10 s |
+| `corrupt_messages`, 20 silos | One call of 5,559 was `overloaded`, probably a dropped request while the service was busy. Such a call is now repeated once later ones overtake it, and the scenario passed. |
+| `wait_for_paused_silo`, 20 silos without narratives | No refusal |
+| The same, 120 silos with narratives | 15% refused, and 3% once a wait for all silos took half a slot. The client process used 2.2 ms a call, or 89% of a core, with its grading. **It still fails.** |
+
+A unit test also found a busy loop: during a stall, a bulk call without time for an attempt was held and admitted again at once.
+
+## CPU time and pauses
+
+CPU time of a whole client process for each call, at 300 calls/s against three silos, in three alternating runs:
+
+| Call | 0.4.0 | Now | Target |
+|---|---|---|---|
+| A short question with an account | 1.34 to 1.40 ms | 1.26 to 1.32 ms | Half: **missed** |
+| A typed lookup | 0.84 to 0.90 ms | 0.53 to 0.65 ms | Half: **missed** |
+
+Parsing the short question takes 0.45 to 0.7 ms in about 850 function calls, and no rule has over a tenth of that. A cache by the question's shape would remove it, but many rules read the digits, so it was not tried.
+In a lookup's profile, the socket's `send` is the largest item.
+
+| Change | Its own gain |
+|---|---|
+| A typed query without a pattern skips the parser | Its preparation takes 26 µs, against 73 |
+| The word cache has 8,192 entries, not 65,536, since every account number took one | A full collection after 75,000 distinct words takes 27 to 38 ms, against 73 to 79 |
+| `async with` loads the parser on a thread, and the tables of rarer questions too | Of three stalls over 15 ms in 685 questions, one remains: 27 ms to load LLVM |
+| Evidence's signatures are verified once in a process; an idle client wakes every 5 s, not every second; valid investigator names are cached | Not measured alone |
 
 ## What was lost
 

@@ -26,7 +26,7 @@ class Harness:
         self.states, self.flags = dict.fromkeys(aggregators, State.READY), {}
         self.verified, self.paused_links = set(aggregators), set()
         self.table = RouteTable(["first", "second"], self.verified, Random(0))
-        self.admitted, self.ended = deque(), deque()
+        self.admitted, self.ended, self.answered_link = deque(), deque(), None
         self.scheduler = CallScheduler(
             self.table, self.admitted.append, self.record_attempt, self.record_refusal
         )
@@ -82,9 +82,11 @@ class Harness:
             self.run_callers()
 
     def answer_attempts(self, count):
-        """Answer the oldest attempts, and return their number."""
+        """Answer the oldest attempts of each link in turn, and return their number."""
         for _ in range(count := min(count, len(self.attempts))):
-            attempt = self.attempts.popleft()
+            others = (each for each in self.attempts if each.link is not self.answered_link)
+            self.attempts.remove(attempt := next(others, self.attempts[0]))
+            self.answered_link = attempt.link
             self.table.record_response(attempt.link, attempt.sent_at_s, self.now_s)
             self.scheduler.remove_call(attempt.call, True, self.now_s)
             self.run_callers()

@@ -16,6 +16,7 @@ def test_requirements_hold(scenario, seed):
 @pytest.mark.parametrize(
     ("scenario", "seed"),
     [
+        ("starved", 1001),
         ("burst", 5),
         ("burst", 6),
         ("costly", 17),

@@ -9,7 +9,7 @@ from fedanswer.common.protocol.relay import AggregatorState, HealthReport, is_fa
 
 PING_INTERVAL_S = 0.25  # Of a quiet coordinator on which a call waits.
 KEEPALIVE_INTERVAL_S = 10.0
-SILENCE_S = 0.3
+SILENCE_S, MAX_BACKLOG_S = 0.3, 0.6
 CALLS_PER_VERIFICATION = 8  # So a client that seldom asks verifies only one aggregator.
 
 
@@ -51,6 +51,10 @@ class RouteTable:
     def record_response(self, link: Link, sent_at_s: float, now_s: float) -> None:
         link.heard_at_s, link.acknowledged_s = now_s, max(link.acknowledged_s, sent_at_s)
         link.is_silent = False
+        # A starved coordinator's report of its own lag queues behind its responses too.
+        is_backlogged = now_s - link.acknowledged_s > MAX_BACKLOG_S + link.round_trip_s
+        if is_backlogged and link is self.links[0] and not link.report.is_busy:
+            self.demote_link(link)
 
     def record_pong(self, link: Link, report: HealthReport, now_s: float) -> None:
         self.record_response(link, link.pinged_at_s, now_s)
