@@ -55,9 +55,11 @@ The first guess was the ledger's requests, but the queue already bounds those. A
 And 675 handshakes ran back to back, for up to 176 ms. Both fixes apply to aggregators too. What remains is the disk, a snapshot's 20 ms every 64 MiB, and a full garbage collection of 40 ms.
 
 With three stores, before those two fixes, p99 was 38 ms at rest, 142 during the restart, 69 with a store down, and 280 when it returned with the 675. It was ready after 10 s.
+Two runs after them, at a load average of 38 to 73, had 30 and 19 ms at rest, 79 and 22 with a store down, and **1,250 and 509 at its return**. The second had 82 during the restart, and 925 in a wave of 50 KB from every silo.
+Other work shared the stores' cores, and those tails were not traced. No save failed.
 A fence read returns only the heads that changed, so it needed no change.
 
-**Cold start.** All 2,700 ledgers were open after 6 to 12 s, also with heads of 350 KB. One run with three stores took 53 s, in which the stores were half idle. Each generator process then played 900 silos, and with 450 it took 10 s, so the generator is the likely cause.
+**Cold start.** All 2,700 ledgers were open after 6 to 17 s, also with heads of 350 KB. One run with three stores took 53 s, in which the stores were half idle. Each generator process then played 900 silos, and with 450 it took 10 s, so the generator is the likely cause.
 
 A store verifies its whole log before it votes. Leaving the hash links, whose breaks are only counted, to the periodic scrub took 1.5 GB from 3.6 s to 2.3, 2.7 and 3.1. The checksum alone would take 0.35 s, and the rest is Python for each record.
 Archives keep the log under 4 GiB. **Without them, 60 s are reached after about half an hour at 1,000 answers/s** (extrapolated). Voting before the answers are verified would remove that, but the design forbids it.
