@@ -20,6 +20,8 @@ class ShapedLink:
         self, addresses: Collection[str], mbit_s: float, round_trip_s: float, jitter_s: float
     ) -> None:
         self.listener = socket.create_server(("127.0.0.1", 0))
+        # Accepted sockets inherit it. asyncio sets it only on those with an explicit protocol.
+        self.listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
         self.byte_counts = multiprocessing.RawArray("q", 2)
         self._addresses = addresses

@@ -68,6 +68,22 @@ These changes followed. Only the first was measured apart, in the table of costs
 A silo's wake-up costs about 0.8 ms whatever its batch holds. At 400 queries/s, silos took 0.79 of release 0.4.0's CPU time with ticks of 25 ms, and 0.54 with 50 ms.
 The longer tick adds 12 ms to the median by calculation, so rosters of up to 256 members keep 25 ms.
 
+Six real silos at 150 queries/s, with release 0.4.0 running at the same time on the same 4 CPUs of a busy machine. Cells are the first answer's p50 in ms, for each run or 5 s of one.
+
+| Round trip, ms | 0.4.0 | Leaves |
+|---|---|---|
+| 0 | 44, 48 | 46, 50 |
+| 40, through a proxy that had Nagle's algorithm on | 79, 73, 71 | 114, 97, 93 |
+| 40 | 74, 72, 73, 73 | 79, 74, 76, 76 |
+
+The second row looked like a slow leaf. It was the benchmark's proxy, which one link's steady stream of small frames exposed.
+The remaining 2 to 5 ms are probably the second hop, and the [padding](batch-latency.md#the-release-tick) of a root's smaller batches. Six silos gain nothing from dividing the frames; 120 were not compared here.
+
+## A partition's end
+
+In `benchmarks.faults fail_replicas` with 9 silos, first answers held only 99.3% of the healthy silos while replicas were partitioned in turn. The likely cause: a leaf's links to roots resumed before its links to silos, which
+were still in TCP's backoff. A leaf that was silent for 1 s is now avoided for 10 s more. Two further runs had 100%, and no answer took over 0.6 s.
+
 ## What remains
 
 - Roots decide alone which leaves to avoid. In saturation they disagreed, 19 times at once among 12 roots, and a silo then gets a batch from two leaves.
