@@ -19,7 +19,12 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_pointer,
     prefetch_line,
 )
-from fedanswer.member.index.kernels.layout import SENTENCE_FIELD_COUNT, Array, Struct
+from fedanswer.member.index.kernels.layout import (
+    MAX_PASSAGE_SENTENCES,
+    SENTENCE_FIELD_COUNT,
+    Array,
+    Struct,
+)
 
 FORWARD_PADDING_BYTES = 64  # `decode_passage` reads this far ahead.
 _MAX_SHORT_TERM_SLOTS = 1 << 29  # With more, a term index can have over 28 bits.
@@ -123,7 +128,9 @@ def decode_passage(passage: Struct, segment: Struct, index: int) -> None:
     """Read passage `index` of `segment` into `passage`. Its negations need `complete_negations`."""
     columns = get_columns(segment)
     passage.text_offset, start = _read_varint(columns.forward, columns.forward_offsets[index])
-    passage.sentence_count, start = _read_varint(columns.forward, start)
+    count, start = _read_varint(columns.forward, start)
+    # A paged block can be corrupt until the search ends, and `header` must stay in the workspace.
+    passage.sentence_count = min(count, MAX_PASSAGE_SENTENCES)
     header = get_pointer(passage.tokens, -SENTENCE_FIELD_COUNT * passage.sentence_count)
     count = has_long_integer = 0
     for offset in range(start, columns.forward_offsets[index + 1], VARINT_GROUP_BYTES):
