@@ -138,6 +138,13 @@ groups:
         annotations:
           summary: The registration lapses within 30 days. Run `fedanswer silo renew`.
 
+      - alert: FedanswerStandbyBehind
+        expr: fedanswer_silo_standby_behind == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby of {{ $labels.instance }} cannot take over. Run `fedanswer silo doctor`."
+
       - alert: FedanswerReleaseCopyBehind
         expr: fedanswer_silo_release_copy_behind == 1
         for: 2m

@@ -48,6 +48,7 @@ def start_cluster(
     word_vectors: Annotated[bool | None, Option(help="Match related words. Default: yes.")] = None,
     word_vector_directory: Annotated[Path | None, Option(help="Default: download them.")] = None,
     gateway: Annotated[bool | None, Option(help="Run the web console. Default: yes.")] = None,
+    standby: Annotated[bool, Option("--standby", help="Add SILO-standby to each silo.")] = False,
     archives: Annotated[
         list[str] | None, Option("--archive", help="A directory or an S3 URL. Give two or none.")
     ] = None,
@@ -73,6 +74,7 @@ def start_cluster(
         "word_vectors": word_vectors,
         "word_vector_directory": word_vector_directory and str(word_vector_directory.resolve()),
         "gateway": gateway,
+        "standby": standby or None,
         "archives": archives and normalize_locations(archives),
         "archive_after_s": archive_after_s,
     }

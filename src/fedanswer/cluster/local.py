@@ -22,6 +22,7 @@ from fedanswer.cluster.provisioning import (
     initialize_new_archives,
     provision_cluster,
     rotate_exposed_key,
+    write_standby_config,
 )
 from fedanswer.cluster.settings import ClusterSettings, Layout, Node, Role, Topology
 from fedanswer.cluster.slots import find_idle_replicas
@@ -43,7 +44,7 @@ LOG_TAIL_BYTES = 1500
 
 # Silos stop before the stores, to which they append their exact release counts.
 _STOP_ORDER: tuple[tuple[Role, ...], ...] = (
-    ("gateway", "silo"),
+    ("gateway", "silo", "standby"),
     ("coordinator", "replica", "platform"),
 )
 
@@ -173,6 +174,8 @@ class LocalCluster:
                     provision_cluster(self.layout, self.topology, measurement, self.topology)
             if self._supervisor.get_state(node.platform) != "running":
                 self._start_nodes([node.platform])
+        elif node.role == "standby":
+            write_standby_config(self.layout, node)
         self._start_nodes([node])
         self._wait_until_settled()
 
@@ -259,6 +262,9 @@ class LocalCluster:
         shutil.rmtree(self.layout.image_directory, ignore_errors=True)
 
     def _stop_all_nodes(self) -> None:
+        if self.topology.settings.standby:  # A passive process would take over.
+            names = {node.name for node in self.get_status().nodes if node.role == "standby"}
+            self._supervisor.stop_nodes(list(map(self._find_node, names)))
         for roles in _STOP_ORDER:
             self._supervisor.stop_nodes(self._list_nodes(*roles))
 
@@ -274,6 +280,10 @@ class LocalCluster:
         operator_nodes = replicas + self._list_nodes("coordinator")
         self._start_nodes(operator_nodes, lambda status: status.state != "starting")
         _retry_while_unavailable(lambda: create_storage_key(self.layout, self.topology))
+        standbys = [node for node in self._list_nodes("standby") if node.member in roster]
+        if standbys:  # Either process of a pair may be the one that can take over.
+            self._start_nodes(silos, lambda node: node.state != "starting", fork_server)
+            self._start_nodes(standbys)
         self._start_nodes(self._list_nodes("gateway") + silos, fork_server=fork_server)
         self._start_nodes(operator_nodes)
         if has_exposed_key(self.layout):

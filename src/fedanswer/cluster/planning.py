@@ -9,7 +9,7 @@ from re import fullmatch
 import msgspec
 
 from fedanswer.cluster.ports import reserve_addresses
-from fedanswer.cluster.settings import ClusterSettings, Topology
+from fedanswer.cluster.settings import STANDBY_SUFFIX, ClusterSettings, Topology
 from fedanswer.common.config import parse_address
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.policy import MAX_MEMBERS
@@ -41,6 +41,11 @@ def check_settings(
         raise UsageError("invalid_argument", message)
     if not previous and (unknown_names := sorted(settings.document_counts.keys() - silo_names)):
         raise UsageError("unknown_silo", f"document_counts has unknown silos={unknown_names}")
+    names = set(previous.silo_names if previous else silo_names)
+    if settings.standby and (reserved := names & {name + STANDBY_SUFFIX for name in names}):
+        raise UsageError("invalid_silo_name", f"silo={min(reserved)!r} is a standby's name")
+    if previous and previous.settings.standby and not settings.standby:
+        raise UsageError("invalid_argument", "The standbys of a cluster cannot be removed")
     silo_count = len(previous.silo_names if previous else silo_names)
     if silo_count > MAX_MEMBERS:
         message = f"silo_count={silo_count} exceeds {MAX_MEMBERS}; group files in subdirectories"
@@ -69,7 +74,11 @@ def plan_topology(
     )
     count = settings.coordinator_count + 1 + machine_count * (1 + aggregator_count)
     desk_names = silo_names[:MAX_DESK_COUNT] if settings.gateway else []
-    with reserve_addresses(count + len(desk_names), first_port) as reserved_addresses:
+    suffixes = ("", STANDBY_SUFFIX) if settings.standby else ()
+    pair_names = [name + suffix for name in silo_names for suffix in suffixes]
+    with reserve_addresses(
+        count + len(desk_names) + len(pair_names), first_port
+    ) as reserved_addresses:
         addresses = iter(reserved_addresses)
         yield Topology(
             settings=settings,
@@ -81,4 +90,5 @@ def plan_topology(
                 list(islice(addresses, aggregator_count)) for _ in range(machine_count)
             ],
             desk_addresses=dict(zip(desk_names, addresses, strict=False)),
+            replication_addresses=dict(zip(pair_names, addresses, strict=False)),
         )

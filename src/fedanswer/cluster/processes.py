@@ -109,7 +109,8 @@ class Supervisor:
 
     def _build_command(self, node: Node) -> list[str]:
         config_file = str(self._layout.get_config_file(node))
-        arguments = [node.role, "run", "--config", config_file]
+        arguments = ["silo" if node.role == "standby" else node.role, "run"]
+        arguments += ["--config", config_file]
         if node.role == "gateway":
             arguments.remove("run")
         elif node.role == "replica":

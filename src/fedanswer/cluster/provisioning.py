@@ -14,8 +14,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
-from fedanswer.cluster.settings import Layout, Node, Topology
+from fedanswer.cluster.settings import STANDBY_SUFFIX, Layout, Node, Topology
 from fedanswer.common.config import (
+    PRIVATE_MODE,
     parse_address,
     read_config,
     read_json,
@@ -100,6 +101,8 @@ def provision_cluster(
                 config_file = layout.get_config_file(node)
                 membership.join_service(config_file, chain, topology.coordinator_urls)
             _configure_member(layout, topology, previous, node, chain)
+        elif node.role == "standby":
+            _configure_pair(layout, topology, node)
         else:
             _configure_node(layout, topology, previous, node)
 
@@ -298,6 +301,28 @@ def _configure_member(
         )
     elif not address and previous and node.name in previous.desk_addresses:
         _set_config_field(config_file, "desk_address", None)
+
+
+def _configure_pair(layout: Layout, topology: Topology, standby: Node) -> None:
+    """The two share the trust directory and the socket, so silo.toml reaches the active one."""
+    silo_file = layout.get_config_file(Node(standby.member, "silo"))
+    own, peer = (topology.replication_addresses[standby.member + s] for s in ("", STANDBY_SUFFIX))
+    _set_config_field(silo_file, "replication_address", own)
+    _set_config_field(silo_file, "peer_address", peer)
+    write_standby_config(layout, standby)
+
+
+def write_standby_config(layout: Layout, standby: Node) -> None:
+    """Derive it from silo.toml, which the member may have edited."""
+    silo_file = layout.get_config_file(Node(standby.member, "silo"))
+    fields = msgspec.toml.decode(silo_file.read_text("utf-8-sig"))
+    fields.pop("monitoring_address", None)
+    fields |= {
+        "replication_address": fields["peer_address"],
+        "peer_address": fields["replication_address"],
+        "data_directory": os.path.relpath(layout.get_data_directory(standby), silo_file.parent),
+    }
+    write_file(layout.get_config_file(standby), msgspec.toml.encode(fields), PRIVATE_MODE)
 
 
 def _set_config_field(config_file: Path, name: str, value: object) -> None:

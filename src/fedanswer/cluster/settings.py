@@ -16,7 +16,8 @@ from fedanswer.platform.config import (
     QuoteLatency,
 )
 
-Role = Literal["platform", "replica", "coordinator", "silo", "gateway"]
+Role = Literal["platform", "replica", "coordinator", "silo", "standby", "gateway"]
+STANDBY_SUFFIX = "-standby"
 
 
 class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,6 +38,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     word_vectors: bool = True  # If their model can be read.
     word_vector_directory: str | None = None
     gateway: bool = True
+    standby: bool = False  # A second process for each silo.
     archives: list[str] = []
     archive_after_s: ArchiveDelay = DEFAULT_ARCHIVE_AFTER_S
 
@@ -55,6 +57,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
     coordinator_addresses: list[str]
     gateway_address: str | None = None
     desk_addresses: dict[str, str] = {}  # By silo.
+    replication_addresses: dict[str, str] = {}  # By silo or standby.
     word_vector_digest: str | None = None
 
     @property
@@ -73,6 +76,11 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
             *(Node(f"replica-{slot}", "replica", (store, *rest)) for slot, (store, rest) in slots),
             *(Node(f"coordinator-{index}", "coordinator", (each,)) for index, each in coordinators),
             *(Node(name, "silo") for name in self.silo_names),
+            *(
+                Node(n + STANDBY_SUFFIX, "standby")
+                for n in self.silo_names
+                if self.settings.standby
+            ),
             *(
                 [Node("gateway", "gateway", (self.gateway_address,))]
                 if self.gateway_address
@@ -94,6 +102,11 @@ class Node:
         """The platform that runs this replica."""
         return Node(self.name.replace("replica", "platform"), "platform")
 
+    @property
+    def member(self) -> str:
+        """The member of this silo or standby."""
+        return self.name.removesuffix(STANDBY_SUFFIX) if self.role == "standby" else self.name
+
 
 class Layout:
     """The paths in a cluster's directory. Configuration files refer to them relatively."""
@@ -109,8 +122,8 @@ class Layout:
         self.volume_directory = directory / "data"
 
     def get_config_file(self, node: Node) -> Path:
-        group = "members" if node.role == "silo" else "nodes"
-        return self.directory / group / node.name / f"{node.role}.toml"
+        group = "members" if node.role in ("silo", "standby") else "nodes"
+        return self.directory / group / node.member / f"{node.role}.toml"
 
     def get_profile_file(self, silo: str) -> Path:
         return self.directory / "members" / silo / "profile.toml"

@@ -6,6 +6,7 @@ from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, field
+from itertools import permutations
 from typing import Literal
 
 import msgspec
@@ -13,11 +14,15 @@ import msgspec
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Layout, Node, Role, Topology
 from fedanswer.cluster.slots import find_idle_replicas
+from fedanswer.common.config import read_config
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.common.replication.messages import CONSENT_CAUSE
 from fedanswer.member.client.directory import CoordinatorApi
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.standby.client import fetch_pair_status
+from fedanswer.member.silo.standby.messages import Role as PairRole
 from fedanswer.platform.connection import is_platform_listening
 
 PROBE_TIMEOUT_S = 5
@@ -58,6 +63,9 @@ class _Report:
     enclave_addresses: set[str] = field(default_factory=set)
     unconnected_silos: set[str] = field(default_factory=set)
     lacks_ledger: bool = False  # Such a silo releases no key share, like a stopped one.
+    pid: int = 0  # Of the silo that responded.
+    pair_role: PairRole | None = None
+    is_stale: bool = False  # It cannot take over.
 
 
 def fetch_cluster_status(
@@ -74,6 +82,8 @@ def fetch_cluster_status(
         if node.name in skipped_silos:
             return _Report("starting")
         try:
+            if address := topology.replication_addresses.get(node.name):
+                return _probe_pair_node(layout, node, address, supervisor.get_pids(node))
             return _probe_node(layout, node)
         except (FedanswerError, OSError, http.client.HTTPException):
             return _Report("starting")
@@ -81,12 +91,23 @@ def fetch_cluster_status(
     nodes = topology.list_nodes()
     with ThreadPoolExecutor(16) as executor:
         reports = dict(zip(nodes, executor.map(fetch_report, nodes), strict=True))
-    _mark_connecting_nodes(reports)
-    _mark_blocked_nodes({node: reports[node] for node in nodes if node not in idle_roles}, topology)
+    standbys = _find_standbys(reports)
+    serving = {
+        Node(node.member, "silo") if node.role == "standby" else node: report
+        for node, report in reports.items()
+        if node not in standbys
+    }
+    _mark_connecting_nodes(serving)
+    _mark_blocked_nodes({n: each for n, each in serving.items() if n not in idle_roles}, topology)
+    for node in standbys:  # The stopped peers that block a silo block its standby too.
+        is_waiting = reports[node].state == "recovering"
+        reports[node].is_blocked |= is_waiting and serving[Node(node.member, "silo")].is_blocked
+    roles = {node: "silo" for node in nodes if node.role == "standby"}
+    roles |= dict.fromkeys(standbys, "standby") | idle_roles
     statuses = [
         NodeStatus(
             name=node.name,
-            role=idle_roles.get(node, node.role),
+            role=roles.get(node, node.role),  # type: ignore[arg-type]
             state=report.state,
             pids=supervisor.get_pids(node),
             data_directory=str(layout.get_data_directory(node)),
@@ -101,6 +122,37 @@ def fetch_cluster_status(
     return ClusterStatus(is_ready, statuses)
 
 
+def _probe_pair_node(layout: Layout, node: Node, address: str, pids: list[int]) -> _Report:
+    status = fetch_pair_status(read_config(layout.get_config_file(node), SiloConfig), address)
+    if not status:
+        return _Report("starting")
+    if status.role != "passive":
+        report = _probe_node(layout, Node(node.member, "silo"))
+        report.pair_role = status.role
+        return report if report.pid in pids else _Report("starting")  # They share the socket.
+    if status.is_stale:
+        need = "its peer, which has later writes, or `fedanswer silo switch-over --force`"
+        return _Report("recovering", need, pair_role="passive", is_stale=True)
+    if status.problem:
+        return _Report("recovering", "catch-up from its peer", pair_role="passive")
+    return _Report("ready", pair_role="passive")
+
+
+def _find_standbys(reports: dict[Node, _Report]) -> set[Node]:
+    """Return the node of each pair that does not serve. It is blocked if its peer cannot send."""
+
+    standbys = set()
+    for standby in (node for node in reports if node.role == "standby"):
+        silo = Node(standby.member, "silo")
+        if reports[standby].pair_role in ("starting", "active"):
+            silo, standby = standby, silo
+        standbys.add(standby)
+        for own, peer in permutations((reports[silo], reports[standby])):
+            is_peer_idle = peer.state in ("stopped", "paused") and not peer.pair_role
+            own.is_blocked |= own.is_stale and (is_peer_idle or peer.is_stale)
+    return standbys
+
+
 def _probe_node(layout: Layout, node: Node) -> _Report:
     if node.role == "replica":
         return _probe_replica(node)
@@ -112,7 +164,12 @@ def _probe_node(layout: Layout, node: Node) -> _Report:
             silo.missing_imports or silo.ledger_error or silo.is_disk_full
         )
         return _Report(
-            state, silo.waiting_for, is_blocked, addresses, lacks_ledger=bool(silo.ledger_error)
+            state,
+            silo.waiting_for,
+            is_blocked,
+            addresses,
+            lacks_ledger=bool(silo.ledger_error),
+            pid=silo.pid,
         )
     if node.role == "coordinator":
         coordinator = CoordinatorApi([f"http://{node.addresses[0]}"])

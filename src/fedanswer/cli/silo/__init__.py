@@ -22,6 +22,8 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "renew": lifecycle.renew_registration,
     "rotate-key": lifecycle.rotate_key,
     "run": lifecycle.run_in_foreground,
+    "standby-status": lifecycle.print_standby_status,
+    "switch-over": lifecycle.switch_to_standby,
     "status": diagnostics.print_status,
     "doctor": diagnostics.diagnose_silo,
     "metrics": diagnostics.print_metrics,

@@ -10,7 +10,7 @@ import typer
 
 from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.common.config import read_config, read_json
-from fedanswer.common.errors import UsageError
+from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.document import Disclosure
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.member.governance.files import write_public_file
@@ -155,10 +155,37 @@ def run_in_foreground(
         Path | None, typer.Option(help="Replaces the configured one, for a standby.")
     ] = None,
 ) -> None:
-    """Run the silo until SIGTERM. It exits with 3 if a later start takes over."""
+    """Run the silo until SIGTERM. Without a peer, it exits with 3 if a later start fences it."""
     settings = read_config(config, SiloConfig)
     if data_directory:
         settings = msgspec.structs.replace(settings, data_directory=data_directory.absolute())
     from fedanswer.member.silo.process import run_silo
 
     run_silo(settings)
+
+
+def print_standby_status(config: ConfigPath) -> None:
+    """Show the roles of this silo and its peer. Fails unless the standby is in sync."""
+    from fedanswer.member.silo.standby.client import fetch_pair_status, get_pair_addresses
+
+    settings, is_in_sync = read_config(config, SiloConfig), False
+    for address in get_pair_addresses(settings):
+        if status := fetch_pair_status(settings, address):
+            print(f"{address}: {status.role}. The standby {status.problem or 'is in sync'}.")
+            is_in_sync |= status.role == "active" and not status.problem
+        else:
+            print(f"{address}: no response.")
+    if not is_in_sync:
+        raise FedanswerError("out_of_sync", "No standby can take over")
+
+
+def switch_to_standby(
+    config: ConfigPath,
+    is_forced: Annotated[
+        bool, typer.Option("--force", help="If none is active, start this one, even out of sync.")
+    ] = False,
+) -> None:
+    """Make the standby active, and the active silo the standby."""
+    from fedanswer.member.silo.standby.client import switch_over
+
+    print(f"The silo at {switch_over(read_config(config, SiloConfig), is_forced)} is active.")

@@ -1,6 +1,7 @@
 """Append an ImportTracker's entries to the ledger, in order."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.ledger.durable import DurableLedger
@@ -15,6 +16,8 @@ class ImportJournal:
     def __init__(self, tracker: ImportTracker, ledger: DurableLedger) -> None:
         self._tracker = tracker
         self._ledger = ledger
+        # A standby must have a batch before the ledger does, or its takeover would wait for that.
+        self.wait_for_standby: Callable[[], Awaitable[None]] | None = None
         self._confirmed_count = 0
         self._append: asyncio.Task[None] | None = None
 
@@ -29,6 +32,8 @@ class ImportJournal:
     async def _append_group(self) -> None:
         pending = self._tracker.pending_entries
         group = tuple(pending[index] for index in range(min(len(pending), MAX_APPENDED_ENTRIES)))
+        if self.wait_for_standby:
+            await self.wait_for_standby()
         await self._ledger.append_entries([Bundle(group)])
         for _ in group:
             pending.popleft()

@@ -93,6 +93,9 @@ class SiloConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     admin_socket: Path
     monitoring_address: str | None = None  # HOST:PORT of /healthz and /metrics.
     desk_address: Address | None = None  # HOST:PORT at which the member's staff reach the desk.
+    # With a standby, each machine names its own HOST:PORT and the other's.
+    replication_address: Address | None = None
+    peer_address: Address | None = None
 
     daily_limit: Limit = DEFAULT_DAILY_LIMIT  # Passages per investigator per UTC day.
     member_daily_limit: Limit | None = None  # Default: MEMBER_LIMIT_FACTOR * daily_limit.

@@ -14,7 +14,7 @@ import threading
 import time
 import zlib
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -82,11 +82,11 @@ def render_records(records: Sequence[LocatedRecord]) -> bytes:
     size = max((offset + HEADER.size + len(payload) for offset, payload in records), default=0)
     content = bytearray(size)
     for offset, payload in reversed(records):
-        content[offset : offset + HEADER.size + len(payload)] = _encode_record(payload)
+        content[offset : offset + HEADER.size + len(payload)] = encode_record(payload)
     return bytes(content)
 
 
-def _encode_record(payload: bytes) -> bytes:
+def encode_record(payload: bytes) -> bytes:
     return HEADER.pack(MAGIC, len(payload), zlib.crc32(payload)) + payload
 
 
@@ -121,6 +121,9 @@ class RecordLog:
         create_directory(directory, 0o700)
         self.write_error: OSError | None = None  # Of the latest write.
         self.directory = directory
+        # It follows each write. An error that it returns fails the append, whose records stay.
+        self.replicate_records: Callable[[Path, list[LocatedRecord]], OSError | None] | None = None
+        self._replication_error: OSError | None = None
         self._lock = threading.Lock()
         self._pending: deque[tuple[Iterable[bytes], list[OSError | None]]] = deque()
         self._buffer = mmap.mmap(-1, EXTENSION_BYTES)  # Page-aligned, as direct I/O requires.
@@ -160,7 +163,7 @@ class RecordLog:
             results.append(result)
         try:
             self._write_payloads(group)
-            self.write_error = None
+            self.write_error = self._replication_error
         except OSError as error:
             self.write_error, self._file_size = error, 0  # The next write must extend the file.
         for result in results:
@@ -172,14 +175,17 @@ class RecordLog:
         records = self._write_records(payloads)
         if not os.fstat(self._descriptor).st_nlink:  # It was deleted, or moved to another volume.
             self._open_file()
-            return self._write_records(payloads)
+            records = self._write_records(payloads)
+        if self.replicate_records:
+            path = self.directory / self.file_name
+            self._replication_error = self.replicate_records(path, records) if records else None
         return records
 
     def _write_records(self, payloads: list[bytes]) -> list[LocatedRecord]:
         content, records = bytearray(self._tail), []
         for payload in payloads:
             records.append((self._tail_offset + len(content), payload))
-            content += _encode_record(payload)
+            content += encode_record(payload)
         size = len(content) + -len(content) % BLOCK_BYTES
         if self._tail_offset + size <= self._file_size and size <= EXTENSION_BYTES:
             buffer = self._buffer

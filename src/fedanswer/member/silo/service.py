@@ -41,6 +41,7 @@ from fedanswer.member.silo.release.inline_budget import InlineBudget
 from fedanswer.member.silo.release.releasing import Releaser
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory
+from fedanswer.member.silo.standby.replicator import Replicator
 from fedanswer.member.silo.standby.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.storage.collection import Collection
@@ -90,7 +91,7 @@ class Silo:
             collection,
             self.release_log,
             self.gate,
-            InlineBudget(is_enabled=True),
+            InlineBudget(is_enabled=not config.peer_address),  # A release may wait for the loop.
             config.max_queued_batches,
             self.bookkeeper.review_budgets,
         )
@@ -113,6 +114,12 @@ class Silo:
             config, self._network, {"store": self.store, "aggregator": self.aggregators}
         )
         chain.listeners.append(self._handle_policy_change)
+        self.replicator: Replicator | None = None
+        if config.peer_address:
+            store, log = collection.store, self.release_log
+            self.replicator = Replicator(config, store, chain, self.ledger, log)
+            self._import_journal.wait_for_standby = self.replicator.wait_for_documents
+            self._desk.log.handle_writer = self.replicator.add_log
 
     async def serve_until(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Raises FencedError if a standby takes over."""
@@ -143,6 +150,11 @@ class Silo:
             self._tick_gate(),
         )
         tasks: list[asyncio.Task[object]] = [asyncio.create_task(item) for item in coroutines]
+        if self.replicator:
+            replication = self.replicator.replicate_forever(
+                lambda: self.recovered.is_set() and self.imports.is_complete
+            )
+            tasks.append(asyncio.create_task(replication))
         try:
             finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             await self._end_releases()

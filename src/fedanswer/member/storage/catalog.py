@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from fedanswer.common.config import PRIVATE_MODE, sync_directory
+from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
 from fedanswer.common.errors import FedanswerError, ProtocolError, UsageError
 from fedanswer.common.logs import log_event
 from fedanswer.member.index.kernels.layout import Array
@@ -83,6 +83,12 @@ def read_key_check(directory: Path) -> bytes:
     uri = f"{(directory / CATALOG_NAME).absolute().as_uri()}?immutable=1"
     with closing(sqlite3.connect(uri, uri=True)) as connection:
         return bytes(connection.execute("SELECT key_check FROM header").fetchone()[0])
+
+
+def replace_catalog(directory: Path, content: bytes) -> None:
+    """Replace the catalog of a closed collection by a result of `Catalog.serialize_file`."""
+    (directory / f"{CATALOG_NAME}-wal").unlink(missing_ok=True)
+    write_file(directory / CATALOG_NAME, content, PRIVATE_MODE)
 
 
 def _encode_runs(values: Array) -> bytes:
@@ -245,6 +251,13 @@ class Catalog:
         (output_directory / CATALOG_NAME).touch(PRIVATE_MODE)
         with closing(sqlite3.connect(output_directory / CATALOG_NAME)) as target:
             self._memory.backup(target)
+
+    @property
+    def change_count(self) -> int:
+        return self._memory.total_changes
+
+    def serialize_file(self) -> bytes:
+        return self._memory.serialize()
 
     def _read_inodes(self) -> list[int | None]:
         return [p.stat().st_ino if p.exists() else None for p in (self._path, self._log_path)]

@@ -30,6 +30,8 @@ MAX_COMMIT_MERGE_BYTES = 2**20  # A larger merge would delay the commit, and wai
 MIN_SYNCED_RUN_BYTES = 256 * 1024  # If a power loss takes a smaller run, the ledger replaces it.
 NOT_RETRACTED, NEVER_STORED, WAS_STORED = range(3)
 
+RETRACTION_DIRECTORY_NAME = "retractions"
+
 _FIELD_BYTES = 4
 _ROW_PREFIX = b"row-"
 _COLUMN_TYPES = ("<u8", "<u4", "<u4", "<u4", "<u2", "u1", "u1")
@@ -171,6 +173,14 @@ class _Run:
             self.is_damaged = True
             message = f"{self.path} is damaged. The silo now rebuilds it from the ledger."
             raise ProtocolError("corrupt_retractions", message)
+
+
+def read_run_checksum(path: Path) -> bytes:
+    """Return the last field of a run's file, or no bytes if that is damaged."""
+    try:
+        return bytes(_Run(path).content[-_FIELD_BYTES:])
+    except (ProtocolError, ValueError):
+        return b""
 
 
 def _remove_files(runs: list[_Run]) -> None:
@@ -355,6 +365,12 @@ class RetractionSet:
         """Raise `corrupt_retractions` for a damaged run. A partial pass reads modified files."""
         for run in self._runs:
             run.verify_checksum() if is_full_pass else run.check_mapping()
+
+    def list_files(self) -> list[tuple[Path, bytes, memoryview]]:
+        """Return the path, the `read_run_checksum` and the content of each run."""
+        for run in (runs := self._runs):
+            run.check_mapping()
+        return [(run.path, bytes(run.content[-_FIELD_BYTES:]), run.content) for run in runs]
 
     def write_backup(self, output_directory: Path) -> None:
         for run in self._runs:

@@ -53,6 +53,7 @@ from fedanswer.member.storage.references import create_reference_function
 from fedanswer.member.storage.retractions import (
     NEVER_STORED,
     NOT_RETRACTED,
+    RETRACTION_DIRECTORY_NAME,
     WAS_STORED,
     RetractionSet,
 )
@@ -86,6 +87,14 @@ class Versions(NamedTuple):
     source_keys: Array
 
 
+class StoreState(NamedTuple):
+    """One commit. Each of `files` is a path, a version that identifies its content, and that."""
+
+    version: object
+    catalog: bytes
+    files: list[tuple[Path, bytes, memoryview]]
+
+
 @contextmanager
 def report_storage_errors() -> Iterator[None]:
     """Give disk and database failures a stable code."""
@@ -113,7 +122,7 @@ class DocumentStore:
         self._catalog = Catalog(directory, self.get_reference(""), has_segments)
         try:
             builder.directory.mkdir(exist_ok=True)
-            self.retractions = RetractionSet(directory / "retractions")
+            self.retractions = RetractionSet(directory / RETRACTION_DIRECTORY_NAME)
             sync_directory(directory)
             views = [
                 self._delete_from_view(SegmentView(self._open_segment(name)), documents, deleted_at)
@@ -432,6 +441,17 @@ class DocumentStore:
             segment_count=len(views),
             disk_bytes=sum(len(view.segment.content) for view in views),
         )
+
+    def export_state(self, known_version: object) -> StoreState | None:
+        """Return the current state for a standby, unless it has `known_version`."""
+        with self._lock:
+            version = self._catalog.change_count, self.retraction_version
+            if version == known_version:
+                return None
+            self.check_mappings(self.snapshot)
+            files = [(v.segment.path, b"", v.segment.content) for v in self.snapshot.views]
+            files += self.retractions.list_files()
+            return StoreState(version, self._catalog.serialize_file(), files)
 
     def write_backup(self, output_directory: Path) -> None:
         """Copy one commit's state. `output_directory` appears only when the copy is complete."""

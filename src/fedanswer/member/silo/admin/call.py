@@ -64,6 +64,11 @@ def open_call(config: SiloConfig, command: Any, timeout_s: float | None) -> Iter
                     connection.connect(address)
             except (FileNotFoundError, ConnectionRefusedError):
                 message = f"No silo of member={config.member!r} runs; start `fedanswer silo run`"
+                if config.peer_address:
+                    message = (
+                        f"No silo of member={config.member!r} is active on this machine; "
+                        "`fedanswer silo standby-status` shows which one is"
+                    )
                 raise FedanswerError("silo_not_running", message) from None
             authenticate_to_silo(connection, PrivateKeys.read(config.key_file))
         call = Call(connection)

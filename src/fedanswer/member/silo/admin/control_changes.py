@@ -77,6 +77,12 @@ def notify_silo(config: SiloConfig, timeout_s: float) -> int:
             )
             raise FedanswerError("unavailable", message)
         time.sleep(RECONNECT_INTERVAL_S)
+    if config.peer_address:
+        message = (
+            "The change is stored here, but no silo is active on this machine, and the other one "
+            "does not know it. Repeat the command where the silo is active"
+        )
+        raise FedanswerError("fenced", message)
     if TrustDirectory(config.trust_directory).is_superseded:
         message = (
             "The change is stored here, but the silo of another machine has taken over and does "

@@ -121,6 +121,9 @@ def _check_process(config: SiloConfig) -> Problems:
         yield f"Plans expire: clock_difference_s={status.clock_difference_s:.0f}", "Enable NTP"
     if status.batch_error:
         yield f"The latest batch failed: {status.batch_error}", "See `batch_failed` in the log"
+    if status.standby_problem:
+        remedy = f"Start it, and check peer_address={config.peer_address}. It catches up by itself"
+        yield f"The standby cannot take over: it {status.standby_problem}", remedy
     if status.release_copy_problem:
         yield (
             f"The release log has no current second copy: its copy {status.release_copy_problem}",

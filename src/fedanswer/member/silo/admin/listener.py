@@ -34,14 +34,19 @@ def _identify_file(path: Path) -> tuple[int, int] | None:
 
 
 class SocketOwner:
-    """Calls `listen` to take `path`: at the start, at the takeover, and if nobody listens there."""
+    """Calls `listen` to take `path`: at the start, at the takeover, and if nobody listens there.
+
+    If `is_conditional`, the takeover may fail, so the start alone takes no path from a listener.
+    """
 
     def __init__(
         self,
         path: Path,
         listen: Callable[[], Awaitable[None]],
         has_taken_over: Callable[[], bool],
+        is_conditional: bool = False,
     ) -> None:
+        self._is_conditional = is_conditional
         self._path = path
         self._listen = listen
         self._has_taken_over = has_taken_over
@@ -53,7 +58,8 @@ class SocketOwner:
         self._is_owner = bool(self._own_file) and _identify_file(self._path) == self._own_file
         if not self._is_owner:
             is_takeover = has_taken_over and not self._has_held_since_takeover
-            if self._own_file is None or is_takeover or not _has_listener(self._path):
+            is_start = self._own_file is None and not self._is_conditional
+            if is_start or is_takeover or not _has_listener(self._path):
                 await self._listen()
                 self._own_file = _identify_file(self._path)
         self._has_held_since_takeover = has_taken_over

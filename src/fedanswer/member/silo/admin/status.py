@@ -194,6 +194,7 @@ async def get_status(silo: Silo) -> SiloStatus:
         awaits_import=cause == "first_import",
         ledger_error=silo.ledger.incomplete_cause,
         has_store_loss=silo.trust.has_store_loss,
+        standby_problem=silo.replicator.problem if silo.replicator else "",
         release_copy_problem=silo.release_log.describe_copy_problem(),
         is_disk_full=_is_disk_full(silo),
         boot_counter=boot.counter if boot else None,

@@ -1,6 +1,6 @@
 """The durable events from which threads are rebuilt. Each is encrypted, and stored twice."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, cast
@@ -52,6 +52,7 @@ class EventLog:
     def __init__(self, directories: Sequence[Path], key: bytes) -> None:
         self._directories = directories
         self._key = key
+        self.handle_writer: Callable[[RecordLog], None] | None = None  # Of the first directory.
         self._writers: dict[Path, RecordLog] = {}
 
     def read_events(self) -> list[Event]:
@@ -86,5 +87,7 @@ class EventLog:
     def _write_events(self, directory: Path, events: list[Event]) -> None:
         if directory not in self._writers:
             self._writers[directory] = RecordLog(directory)
+            if self.handle_writer and directory == self._directories[0]:
+                self.handle_writer(self._writers[directory])
         records = (encrypt_record(self._key, _CONTEXT, encode_message(each)) for each in events)
         self._writers[directory].append_records(records)

@@ -35,8 +35,8 @@ class DeskService:
         self._address, self._identity = config.desk_address, identity
         name = config.thread_directory.name
         directories = config.thread_directory, config.get_release_copy_directory() / name
-        log = EventLog(directories, identity.keys.derive_data_key("ledger"))
-        self._mailbox = Mailbox(config.member, log)
+        self.log = EventLog(directories, identity.keys.derive_data_key("ledger"))
+        self._mailbox = Mailbox(config.member, self.log)
         self.exchange = EnvelopeExchange(identity, self._mailbox, get_blocked_members)
         self._handler = CommandHandler(
             identity,

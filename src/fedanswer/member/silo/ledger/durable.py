@@ -119,6 +119,10 @@ class DurableLedger:
         if (fence := max(writer.fences.values())) > writer.boot:
             raise FencedError(fence)
 
+    async def revoke_ticket(self) -> None:
+        """Return once no standby can take over with `session.ticket`."""
+        await self._run_steps(self.session.revoke_ticket())
+
     async def maintain_copies(self) -> None:
         """Repair the stores or write a checkpoint, if either is due."""
         session = self.session

@@ -24,6 +24,7 @@ from fedanswer.common.replication.streams import (
     get_ledger_boot,
 )
 from fedanswer.common.replication.writer import Writer
+from fedanswer.member.silo.ledger import tickets
 from fedanswer.member.silo.ledger.entries import (
     TARGET_ENTRY_BYTES,
     Bundle,
@@ -130,7 +131,10 @@ class LedgerSession:
         self.repair_count = 0
         self.is_loss_accepted = False
         self.was_disk_current = False  # At the boot, it had every record that the stores had.
-        self._writer = self._segment_writer = writer
+        # In a pair: the disk's ticket, without which the takeover is unconditional, and its writer.
+        self.condition: RecordKey | None = None
+        self.write_ticket: Callable[[RecordKey], None] | None = None
+        self._writer = self._segment_writer = self._ticket_writer = writer
         self._confirmed_index = FIRST_HEAD_INDEX  # A majority holds this boot's head up to here.
         self._key = key
         self._codec = codec
@@ -148,10 +152,16 @@ class LedgerSession:
     def state(self) -> LedgerState:
         return self._replay.state
 
+    @property
+    def ticket(self) -> RecordKey:
+        """The ticket that the next `revoke_ticket` revokes."""
+        return RecordKey(self._writer.stream, self._ticket_writer.next_index)
+
     def recover_ledger(self, unix_time_s: float) -> Steps[None]:
         """Fence earlier boots, and make both copies hold their union.
 
         Raises IncompleteLedgerError unless `is_loss_accepted`, and can then be repeated.
+        Raises OutOfSyncError, and writes no record, unless `condition` holds after the fence.
         """
         mark = yield DiskCall(self._disk.read_mark)
         for key, payload in (yield DiskCall(self._disk.read_log)):
@@ -164,6 +174,10 @@ class LedgerSession:
                 stored = yield from self._start_boot(mark, unix_time_s)
             except FencedError:  # A dead predecessor's fence may have reached only a minority.
                 stored = yield from self._start_boot(mark, unix_time_s)
+        yield from self._check_condition()
+        if self.write_ticket:
+            self.condition = tickets.create_owner_ticket(self._writer.stream)
+            yield DiskCall(partial(self.write_ticket, self.condition))
         self.was_disk_current = is_first_attempt and local_ends == self._replay.end_indexes
         if not self._replay.has_reached(mark):
             self._report_loss("the stores and data_directory are older than the high-water mark")
@@ -193,6 +207,22 @@ class LedgerSession:
         yield from self._wait_for_confirmation(end_index)
         mark = RecordKey(self._writer.stream, self._confirmed_index)
         yield DiskCall(partial(self._disk.write_mark, mark))
+
+    def revoke_ticket(self) -> Steps[None]:
+        """End once no takeover on the condition of `ticket` can succeed."""
+        for append in self._ticket_writer.create_appends([self._codec.encode_entry(Bundle(()))]):
+            yield from self._run_operation(append)
+        yield from self._confirm_revocation()
+
+    def _confirm_revocation(self) -> Steps[None]:
+        """A takeover that had fenced by now may have listed the stores before their append."""
+        yield from self._run_operation(self._writer.create_fence_read())
+        if (fence := max(self._writer.fences.values())) > self._writer.boot:
+            raise FencedError(fence)
+
+    def _check_condition(self) -> Steps[None]:
+        if self.condition is not None:
+            tickets.check_ticket(self.condition, (yield from self._list_records()))
 
     def maintain_ledger(self, vector: Vector = ()) -> Steps[None]:
         """Refill stores that lost records, and replace a head that has doubled.
@@ -244,12 +274,15 @@ class LedgerSession:
             raise IncompleteLedgerError(cause)
 
     def _start_boot(self, mark: RecordKey | None, unix_time_s: float) -> Steps[Replay]:
+        yield from self._check_condition()  # This only spares the active silo a fence.
         yield from self._run_operation(self._writer.create_fence_read())
         marked_boot = get_ledger_boot(mark.stream) if mark else NO_BOOT
         self._writer.start_boot(self._key, unix_time_s, marked_boot)
         self._threshold_factor = 1 + Random(self._writer.boot.key).uniform(0, CHECKPOINT_JITTER)
         self._writer.next_index = 0
         self._segment_writer = copy(self._writer)
+        self._writer.next_index = tickets.FIRST_TICKET_INDEX
+        self._ticket_writer = copy(self._writer)
         self._writer.next_index = FIRST_HEAD_INDEX
         return (yield from self._read_head())
 

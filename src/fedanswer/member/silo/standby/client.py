@@ -1,0 +1,67 @@
+"""Ask the processes of a pair for their roles, and change those."""
+
+import time
+from contextlib import closing
+from typing import Any
+
+from fedanswer.common.errors import FedanswerError, UsageError
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.standby import messages
+from fedanswer.member.silo.standby.channel import Channel
+
+PROBE_TIMEOUT_S = 1.0
+SWITCH_TIMEOUT_S = 300.0
+POLL_INTERVAL_S = 0.05
+
+
+def _call_process(config: SiloConfig, address: str, request: object, result_type: Any) -> Any:
+    try:
+        with closing(Channel.connect(address, config, PROBE_TIMEOUT_S)) as channel:
+            return channel.call_peer(request, result_type)
+    except OSError as error:
+        raise FedanswerError("unavailable", f"No silo responds at {address}: {error}") from None
+
+
+def fetch_pair_status(config: SiloConfig, address: str) -> messages.PairStatus | None:
+    """Return None unless a process of this member responds at `address`."""
+    try:
+        status = _call_process(config, address, messages.GetPairStatus(), messages.PairStatus)
+    except FedanswerError:
+        return None
+    return status  # type: ignore[no-any-return]
+
+
+def get_pair_addresses(config: SiloConfig) -> tuple[str, str]:
+    """Return this machine's address, and then its peer's."""
+    if not (config.replication_address and config.peer_address):
+        message = "A standby needs both replication_address and peer_address in silo.toml"
+        raise UsageError("invalid_config", message)
+    return config.replication_address, config.peer_address
+
+
+def switch_over(config: SiloConfig, is_forced: bool = False) -> str:
+    """Return the address of the process that has become active.
+
+    If `is_forced`, this machine's process takes over even if it is out of sync.
+    """
+    target, source = get_pair_addresses(config)
+    if is_forced:
+        refusal = _call_process(config, target, messages.ForceTakeover(), str)
+    else:
+        if _is_active(config, target):
+            source, target = target, source
+        refusal = _call_process(config, source, messages.SwitchOver(), str)
+    if refusal:
+        raise FedanswerError("out_of_sync", refusal)
+    deadline_s = time.monotonic() + SWITCH_TIMEOUT_S
+    while not _is_active(config, target):
+        if time.monotonic() > deadline_s:
+            message = f"The silo at {target} is not active after {SWITCH_TIMEOUT_S=}; see its log"
+            raise FedanswerError("unavailable", message)
+        time.sleep(POLL_INTERVAL_S)
+    return target
+
+
+def _is_active(config: SiloConfig, address: str) -> bool:
+    status = fetch_pair_status(config, address)
+    return bool(status and status.role == "active")

@@ -1,0 +1,231 @@
+"""The role of one process of a pair: it answers its peer, and decides when to take over."""
+
+import math
+import socket
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from fedanswer.common.config import parse_address
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.logs import log_error, log_event
+from fedanswer.common.replication.streams import RecordKey
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.ledger.tickets import (
+    EMPTY_DISK_TICKET,
+    create_void_ticket,
+    is_owner_ticket,
+    is_void_ticket,
+)
+from fedanswer.member.silo.standby import messages
+from fedanswer.member.silo.standby.channel import Channel
+from fedanswer.member.silo.standby.client import fetch_pair_status, get_pair_addresses
+from fedanswer.member.silo.standby.replica import Replica, read_ticket, write_ticket
+
+# Well above the primary's REPLY_TIMEOUT_S, so that in a partition it revokes the ticket first.
+SILENCE_TIMEOUT_S = 3.0
+MAX_PEER_START_S = 60.0
+REVIEW_INTERVAL_S = 0.2
+MAX_CONNECTIONS = 32
+
+
+class ActiveBoot(NamedTuple):
+    """Thread-safe functions of a silo. `get_problem` returns `Replicator.problem`."""
+
+    is_recovered: Callable[[], bool]
+    get_problem: Callable[[], str]
+    end_boot: Callable[[], object]
+
+
+@dataclass
+class _Session:
+    id: bytes
+    channels: list[Channel]
+    is_in_sync: bool = False
+    has_ended: bool = False
+    transfer_lock: threading.Lock = field(default_factory=threading.Lock)
+
+    def close(self) -> None:
+        self.has_ended = True
+        for channel in self.channels:
+            channel.disconnect()
+
+
+class Pair:
+    """The main thread alternates `wait_for_takeover` with a boot, and holds the data directory."""
+
+    def __init__(self, config: SiloConfig) -> None:
+        self.is_stopping = False
+        self.boot: ActiveBoot | None = None
+        self._config = config
+        address, self._peer_address = get_pair_addresses(config)
+        self._lock = threading.Lock()
+        self._wakeup = threading.Event()
+        self._session: _Session | None = None
+        self._is_passive = True  # No boot has the disk open.
+        self._is_serving = self._is_forced = False
+        self._stale_ticket: RecordKey | None = None
+        self._ticket = read_ticket(config)
+        # When both start, the one that was active goes first.
+        is_first = is_owner_ticket(self._ticket) or self._ticket == EMPTY_DISK_TICKET
+        delay_s = 0 if is_first else SILENCE_TIMEOUT_S
+        self._attempt_at_s = time.monotonic() + delay_s
+        family, *_, endpoint = socket.getaddrinfo(*parse_address(address))[0]
+        try:
+            self._listener = socket.create_server(endpoint, family=family)
+        except OSError as error:
+            message = f"Cannot listen on replication_address={address}: {error.strerror}"
+            raise FedanswerError("invalid_config", message) from None
+        threading.Thread(target=self._accept_forever, name="pair", daemon=True).start()
+
+    def wait_for_takeover(self) -> tuple[bool, RecordKey | None]:
+        """Return whether to boot, and the boot's condition. No session writes after this."""
+        peer_started_at_s = math.inf
+        while not self.is_stopping:
+            self._wakeup.clear()
+            is_due = self._is_forced
+            if not (self._session or self._is_stale) and time.monotonic() >= self._attempt_at_s:
+                peer = fetch_pair_status(self._config, self._peer_address)
+                role, now_s = peer.role if peer else "passive", time.monotonic()
+                peer_started_at_s = (
+                    min(peer_started_at_s, now_s) if role == "starting" else math.inf
+                )
+                is_due |= role == "passive" or now_s - peer_started_at_s > MAX_PEER_START_S
+            with self._lock:
+                if is_due and not self._session:
+                    is_forced, self._is_passive, self._is_forced = self._is_forced, False, False
+                    self._is_serving = True
+                    log_event("takeover_started", is_forced=is_forced)
+                    return True, None if is_forced else self._ticket
+            self._wakeup.wait(REVIEW_INTERVAL_S)
+        return False, None
+
+    def become_passive(self, is_stale: bool) -> None:
+        """Call this once a boot has closed the disk. `is_stale` means that its ticket failed."""
+        with self._lock:
+            self._stale_ticket = self._ticket if is_stale else None
+            self._ticket = read_ticket(self._config)
+            self._is_passive = True
+            self.yield_to_peer()
+            self._attempt_at_s = time.monotonic() + SILENCE_TIMEOUT_S
+        log_event("silo_passive", is_stale=is_stale)
+
+    def yield_to_peer(self) -> None:
+        """Call this before the boot's session ends, so that the peer takes over at once."""
+        self._is_serving, self.boot = False, None
+
+    @property
+    def _is_stale(self) -> bool:
+        return self._ticket == self._stale_ticket or is_void_ticket(self._ticket)
+
+    def _get_status(self) -> messages.PairStatus:
+        session, boot = self._session, self.boot
+        if boot and boot.is_recovered():
+            return messages.PairStatus("active", boot.get_problem())
+        if self._is_serving:
+            return messages.PairStatus("starting", "waits for this silo's recovery")
+        if session:
+            return messages.PairStatus("passive", "" if session.is_in_sync else "is catching up")
+        return messages.PairStatus("passive", "waits for the active silo", self._is_stale)
+
+    def _accept_forever(self) -> None:
+        free_slots = threading.Semaphore(MAX_CONNECTIONS)
+
+        def serve_connection(connection: socket.socket) -> None:
+            try:
+                with connection, suppress(ConnectionError, TimeoutError):
+                    connection.settimeout(SILENCE_TIMEOUT_S)
+                    self._serve_channel(Channel(connection, self._config, is_dialer=False))
+            except (OSError, FedanswerError) as error:
+                log_error("replication_failed", error)
+            finally:
+                free_slots.release()
+
+        while free_slots.acquire():
+            try:
+                connection, _ = self._listener.accept()
+            except OSError as error:
+                log_error("accept_failed", error)
+                free_slots.release()
+                time.sleep(REVIEW_INTERVAL_S)
+            else:
+                threading.Thread(target=serve_connection, args=[connection], daemon=True).start()
+
+    def _serve_channel(self, channel: Channel) -> None:
+        match opening := channel.receive_message(messages.Opening):
+            case messages.GetPairStatus():
+                channel.send_message(self._get_status())
+            case messages.SwitchOver():
+                channel.send_message(self._switch_over())
+            case messages.ForceTakeover():
+                channel.send_message(self._force_takeover())
+            case messages.OpenSession():
+                self._serve_session(channel, opening)
+            case messages.OpenTransfer():
+                self._serve_transfers(channel, opening.session_id)
+
+    def _switch_over(self) -> str:
+        boot, status = self.boot, self._get_status()
+        if not boot or status.role != "active":
+            return "Neither silo is active"
+        if status.problem:
+            return f"The standby {status.problem}"
+        boot.end_boot()
+        return ""
+
+    def _force_takeover(self) -> str:
+        with self._lock:
+            if self._session or not self._is_passive:
+                return "One silo is already active or starting. Switch over without --force"
+            self._is_forced = True
+        self._wakeup.set()
+        return ""
+
+    def _serve_session(self, channel: Channel, opening: messages.OpenSession) -> None:
+        session = _Session(opening.session_id, [channel])
+        with self._lock:
+            is_free = self._is_passive and not (self._session or self._is_forced)
+            if is_accepted := is_free and opening.stream >= self._ticket.stream:
+                self._session = session
+        if not is_accepted:
+            return channel.send_message(False)
+        try:
+            self._store_ticket(create_void_ticket(opening.stream))
+            channel.send_message(True)
+            replica = Replica(self._config)
+            while True:
+                if transfer := channel.receive_message(messages.WriteRecords | None):
+                    replica.apply_transfer(transfer)
+                channel.send_message(None)
+        finally:
+            session.close()
+            with session.transfer_lock, self._lock:
+                self._session, self._attempt_at_s = None, 0
+            self._wakeup.set()
+
+    def _serve_transfers(self, channel: Channel, session_id: bytes) -> None:
+        if not (session := self._session) or session.id != session_id:
+            return
+        channel.connection.settimeout(None)  # The other channel detects silence, and ends this.
+        session.channels.append(channel)
+        with session.transfer_lock, closing(session):
+            if session.has_ended:
+                return
+            replica = Replica(self._config)
+            channel.send_message(replica.list_inventory())
+            while True:
+                transfer = channel.receive_message(messages.Transfer)
+                result = replica.apply_transfer(transfer)
+                if isinstance(transfer, messages.Commit):
+                    replica.check_files()
+                    if transfer.ticket:
+                        self._store_ticket(transfer.ticket)
+                        session.is_in_sync = True
+                channel.send_message(result)
+
+    def _store_ticket(self, ticket: RecordKey) -> None:
+        write_ticket(self._config, ticket)
+        self._ticket = ticket

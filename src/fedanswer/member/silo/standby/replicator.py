@@ -1,0 +1,196 @@
+"""Keeps the standby of one boot in sync, or else revokes its ticket (journal/standby.md).
+
+While a ticket is granted, a release or an import is acknowledged only once the standby has it.
+"""
+
+import asyncio
+import errno
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.logs import log_event
+from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.replication.operations import FencedError
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.ledger.durable import DurableLedger
+from fedanswer.member.silo.record_log import LocatedRecord, RecordLog
+from fedanswer.member.silo.release_chain import ChainedLog
+from fedanswer.member.silo.standby.sender import Sender
+from fedanswer.member.storage.store import DocumentStore
+
+HEARTBEAT_INTERVAL_S = 0.25
+COPY_INTERVAL_S = 1.0
+MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.2, 5.0
+REVOCATION_TIMEOUT_S = 5.0
+READINESS_POLL_INTERVAL_S = 0.1
+
+_UNRECORDED_MESSAGE = "The standby lacks the change, and no majority of stores has recorded that"
+
+
+class Replicator:
+    """`problem` says why the standby is not in sync, and is otherwise empty."""
+
+    def __init__(
+        self,
+        config: SiloConfig,
+        store: DocumentStore,
+        chain: PolicyChain,
+        ledger: DurableLedger,
+        release_log: ChainedLog,
+    ) -> None:
+        self.problem = "waits for this silo's recovery"
+        self._create_sender = partial(Sender, config, store, chain)
+        self._ledger, self._release_log = ledger, release_log
+        self._logs: list[RecordLog] = []
+        self._changed = threading.Condition()
+        self._sender: Sender | None = None
+        self._is_granted = self._is_closed = False
+        self._requested_count = self._started_count = self._copied_count = 0  # Of `copy_state`.
+        self.add_log(release_log)
+
+    def add_log(self, log: RecordLog) -> None:
+        """Call this before the first append to `log`, and never append on the event loop."""
+        log.replicate_records = self._replicate_records
+        self._logs.append(log)
+
+    async def wait_for_documents(self) -> None:
+        """Return once the standby has every commit so far, or cannot take over."""
+        if self._is_granted and not await asyncio.to_thread(self._wait_for_copy):
+            raise RefusalError("unavailable", f"{_UNRECORDED_MESSAGE}; repeat the command")
+
+    async def replicate_forever(self, is_complete: Callable[[], bool]) -> None:
+        """An incomplete silo sends nothing, because its standby may have what it lacks."""
+        while not is_complete():
+            await asyncio.sleep(READINESS_POLL_INTERVAL_S)
+        delay_s = MIN_REDIAL_DELAY_S
+        while True:
+            has_connected = await asyncio.to_thread(self._run_session)
+            if was_granted := self._is_granted:
+                try:
+                    await self._ledger.revoke_ticket()
+                except FencedError:
+                    self.close()
+                    raise
+                with self._changed:
+                    self._is_granted = False
+                    self._changed.notify_all()
+                log_event("standby_out_of_sync", cause=self.problem)
+            is_failing = has_connected and not was_granted  # Each session starts new log files.
+            delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S) if is_failing else MIN_REDIAL_DELAY_S
+            await asyncio.sleep(delay_s)
+
+    def close(self) -> None:
+        """A granted ticket stays valid, so every later release and import fails."""
+        with self._changed:
+            self._is_closed = True
+            if self._sender:
+                self._sender.disconnect()
+            self._changed.notify_all()
+
+    def _run_session(self) -> bool:
+        """Return whether the standby accepted the session, once that has ended."""
+        sender = None
+        try:
+            with closing(sender := self._create_sender(self._ledger.session.ticket.stream)):
+                self._copy_forever(sender)
+        except (OSError, FedanswerError) as error:
+            self._end_session(sender, error)
+        return sender is not None
+
+    def _copy_forever(self, sender: Sender) -> None:
+        with self._changed:
+            if self._is_closed:
+                return
+            self._sender, self.problem = sender, "is catching up"
+        threading.Thread(target=self._send_heartbeats, args=[sender], daemon=True).start()
+        sender.copy_inventory()
+        for log in list(self._logs):
+            log.start_new_file()
+        sender.copy_logs(self._handle_restored_file)
+        sender.copy_ledger_segments()
+        sender.copy_state(None)  # No import waits for the bulk of the catch-up.
+        ticket, ledger_copied_at_s = self._ledger.session.ticket, time.monotonic()
+        while True:
+            with self._changed:
+                if self._sender is not sender or self._is_closed:
+                    return
+                # Before the snapshot, so that every commit is in that or waits for a later one.
+                self._is_granted = True
+                self._started_count += 1
+            sender.copy_state(ticket)
+            with self._changed:
+                if self.problem and self._sender is sender:
+                    self.problem = ""
+                    log_event("standby_in_sync")
+                self._copied_count = self._started_count
+                self._changed.notify_all()
+                self._changed.wait_for(partial(self._is_copy_due, sender), COPY_INTERVAL_S)
+            if time.monotonic() - ledger_copied_at_s >= COPY_INTERVAL_S:
+                sender.copy_ledger_segments()
+                ledger_copied_at_s = time.monotonic()
+
+    def _is_copy_due(self, sender: Sender) -> bool:
+        has_ended = self._is_closed or self._sender is not sender
+        return has_ended or self._requested_count > self._copied_count
+
+    def _handle_restored_file(self, path: Path) -> None:
+        if path.parent == self._release_log.directory:
+            self._release_log.add_earlier_file(path)
+
+    def _send_heartbeats(self, sender: Sender) -> None:
+        try:
+            while True:
+                sender.send_heartbeat()
+                time.sleep(HEARTBEAT_INTERVAL_S)
+        except (OSError, FedanswerError) as error:
+            self._end_session(sender, error)
+
+    def _end_session(self, sender: Sender | None, error: Exception) -> None:
+        with self._changed:
+            if sender is self._sender:
+                cause = getattr(error, "strerror", None) or error
+                self._sender, self.problem = None, f"does not respond ({cause})"
+                self._changed.notify_all()
+        if sender:
+            sender.disconnect()
+
+    def _wait_for_copy(self) -> bool:
+        with self._changed:
+            self._requested_count = count = self._started_count + 1
+            self._changed.notify_all()
+            sender = self._sender
+            self._changed.wait_for(
+                lambda: (
+                    self._copied_count >= count
+                    or self._is_closed
+                    or not sender
+                    or self._sender is not sender
+                )
+            )
+            return self._copied_count >= count or self._wait_for_revocation(sender)
+
+    def _replicate_records(self, path: Path, records: list[LocatedRecord]) -> OSError | None:
+        if sender := self._sender:
+            try:
+                sender.send_records(path, records)
+                return None
+            except (OSError, FedanswerError) as error:
+                self._end_session(sender, error)
+        with self._changed:
+            if self._wait_for_revocation(sender):
+                return None
+        return OSError(errno.EHOSTUNREACH, _UNRECORDED_MESSAGE)
+
+    def _wait_for_revocation(self, failed_sender: Sender | None) -> bool:
+        """A later session has followed the revocation, and copies everything before its grant."""
+
+        def is_revoked() -> bool:
+            return not self._is_granted or self._sender not in (None, failed_sender)
+
+        self._changed.wait_for(lambda: is_revoked() or self._is_closed, REVOCATION_TIMEOUT_S)
+        return is_revoked()
