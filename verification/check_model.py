@@ -1,18 +1,17 @@
-"""Model-check store.pml exhaustively with Spin. Arguments are definitions, such as FAULTS=2."""
+"""Check a model exhaustively with Spin. Arguments: [MODEL.pml] and definitions like FAULTS=2."""
 
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-MODEL_PATH = Path(__file__).absolute().with_name("store.pml")
 
-
-def check_model(definitions):
+def check_model(definitions, model_name="store.pml"):
     """Return the verifier's report."""
+    model_path = Path(__file__).absolute().with_name(model_name)
     with tempfile.TemporaryDirectory() as directory:
         for command in (
-            ["spin", *(f"-D{definition}" for definition in definitions), "-a", MODEL_PATH],
+            ["spin", *(f"-D{definition}" for definition in definitions), "-a", model_path],
             ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=16000", "-o", "pan", "pan.c"],
             ["./pan", "-m100000", "-n"],
         ):
@@ -26,5 +25,6 @@ def is_verified(report):
 
 
 if __name__ == "__main__":
-    print(model_report := check_model(sys.argv[1:]))
+    names = [each for each in sys.argv[1:] if each.endswith(".pml")]
+    print(model_report := check_model([each for each in sys.argv[1:] if each not in names], *names))
     sys.exit(not is_verified(model_report))

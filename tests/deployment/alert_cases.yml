@@ -74,6 +74,18 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: a has one copy of its release log. Run `fedanswer silo doctor`.}
 
+  - name: A standby alerts after a minute out of sync
+    interval: 1m
+    input_series:
+      - {series: 'fedanswer_silo_standby_behind{instance="a"}', values: 1+0x5}
+    alert_rule_test:
+      - {alertname: FedanswerStandbyBehind, eval_time: 0m, exp_alerts: []}
+      - alertname: FedanswerStandbyBehind
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: The standby of a cannot take over. Run `fedanswer silo doctor`.}
+
   - name: A registration alerts from 30 days before its end
     interval: 1m
     input_series:

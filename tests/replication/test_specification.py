@@ -26,3 +26,10 @@ def test_majority_of_new_disks_loses_nothing_only_because_it_needs_consent():
     report = check_model(definitions)
     assert is_verified(report), report
     assert "assertion violated" in check_model([*definitions, "NEED_CONSENT=0"])
+
+
+@pytest.mark.parametrize("safeguard", ["CHECK_TICKET", "CONFIRM_REVOCATION"])
+def test_takeover_loses_no_write_only_because_of_its_safeguards(safeguard):
+    report = check_model([f"{safeguard}=1"], "takeover.pml")
+    assert is_verified(report), report
+    assert "assertion violated" in check_model([f"{safeguard}=0"], "takeover.pml")

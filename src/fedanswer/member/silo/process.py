@@ -169,8 +169,11 @@ async def _serve_silo(
             silo.ledger.session.condition = takeover.ticket
             silo.ledger.session.write_ticket = partial(write_ticket, config)
             end_boot = partial(asyncio.get_running_loop().call_soon_threadsafe, boot_ended.set)
-            boot = ActiveBoot(silo.recovered.is_set, lambda: replicator.problem, end_boot)
-            takeover.pair.boot = boot
+            takeover.pair.boot = ActiveBoot(
+                lambda: silo.recovered.is_set() and socket_owner.is_taken_over,
+                lambda: replicator.problem,
+                end_boot,
+            )
             resources.callback(replicator.close)
             resources.callback(takeover.pair.yield_to_peer)
             if takeover.pair.is_stopping:  # The signal arrived while the collection was opened.

@@ -33,6 +33,12 @@ def _require_serving_silo(config: SiloConfig, timeout_s: float) -> None:
     """A standby on this machine takes the socket before it takes over from the serving silo."""
     with open_call(config, messages.GetStatus(), timeout_s) as call:
         status = call.receive_result(messages.SiloStatus)
+    if status.boot_counter is None and config.peer_address:
+        message = (
+            "The change is stored here, but this silo is still starting, and the other one may be "
+            "active. Repeat the command where the silo is active"
+        )
+        raise FedanswerError("unavailable", message)
     if status.boot_counter is None and is_silo_running(config, ignored_pid=status.pid):
         message = (
             f"The change is stored, but only the starting silo with pid={status.pid} has confirmed "

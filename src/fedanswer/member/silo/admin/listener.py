@@ -3,6 +3,7 @@
 import asyncio
 import os
 import socket
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +14,7 @@ from fedanswer.common.tasks import sleep_until_tick
 
 TAKEOVER_REVIEW_INTERVAL_S, REVIEW_INTERVAL_S = 0.1, 1.0
 RETRY_DELAY_S = 5.0
+CONDITION_TIMEOUT_S = 2.0
 
 
 def _has_listener(path: Path) -> bool:
@@ -36,7 +38,8 @@ def _identify_file(path: Path) -> tuple[int, int] | None:
 class SocketOwner:
     """Calls `listen` to take `path`: at the start, at the takeover, and if nobody listens there.
 
-    If `is_conditional`, the takeover may fail, so the start alone takes no path from a listener.
+    If `is_conditional`, the takeover may fail, so the start alone takes no path from a listener,
+    and a free one only after CONDITION_TIMEOUT_S, to report what the takeover waits for.
     """
 
     def __init__(
@@ -47,16 +50,21 @@ class SocketOwner:
         is_conditional: bool = False,
     ) -> None:
         self._is_conditional = is_conditional
+        self._listen_at_s = time.monotonic() + is_conditional * CONDITION_TIMEOUT_S
         self._path = path
         self._listen = listen
         self._has_taken_over = has_taken_over
         self._own_file: tuple[int, int] | None = None
         self._has_held_since_takeover = self._is_owner = False
 
+    @property
+    def is_taken_over(self) -> bool:
+        return self._has_held_since_takeover
+
     async def review_path(self) -> None:
         has_taken_over = self._has_taken_over()
         self._is_owner = bool(self._own_file) and _identify_file(self._path) == self._own_file
-        if not self._is_owner:
+        if not self._is_owner and (has_taken_over or time.monotonic() >= self._listen_at_s):
             is_takeover = has_taken_over and not self._has_held_since_takeover
             is_start = self._own_file is None and not self._is_conditional
             if is_start or is_takeover or not _has_listener(self._path):

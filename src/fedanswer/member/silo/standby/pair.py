@@ -98,6 +98,7 @@ class Pair:
                 if is_due and not self._session:
                     is_forced, self._is_passive, self._is_forced = self._is_forced, False, False
                     self._is_serving = True
+                    self._ticket = read_ticket(self._config)  # The disk may have been emptied.
                     log_event("takeover_started", is_forced=is_forced)
                     return True, None if is_forced else self._ticket
             self._wakeup.wait(REVIEW_INTERVAL_S)
