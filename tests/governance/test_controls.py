@@ -103,13 +103,18 @@ def list_aggregators(cluster, addresses):
     """Have the coordinator relay only to `addresses`. The silos keep their open links."""
     node = Node("coordinator-0", "coordinator")
     config = read_config(config_file := cluster.layout.get_config_file(node), CoordinatorConfig)
-    with stop_nodes(cluster, node.name):
-        write_config(config_file, replace(config, aggregator_addresses=addresses))
+
+    def restart_coordinator(new_config):
+        cluster.stop_node(node.name)
+        write_config(config_file, new_config)
+        Supervisor(cluster.layout).start_node(node)  # The cluster would wait for a vetoed link.
+        wait_until(lambda: get_refusal_code(cluster.get_profile_path("bank-a")) is None)
+
+    restart_coordinator(replace(config, aggregator_addresses=addresses))
     try:
         yield
     finally:
-        with stop_nodes(cluster, node.name):
-            write_config(config_file, config)
+        restart_coordinator(config)
 
 
 def test_policies_in_the_same_write_as_a_key_request_cannot_orphan_answers(cluster, tmp_path):
