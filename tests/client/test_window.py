@@ -65,6 +65,17 @@ def test_growing_backlog_is_shed_in_time_unless_it_is_bulk(harness, is_bulk):
     assert not harness.refused if is_bulk else len(harness.refused) > 0.8 * 200 * 32
 
 
+def test_restarted_deadline_ends_if_the_backlog_grows_again(harness):
+    harness.set_flags(is_busy=True)
+    harness.add_calls(MAX_WINDOW_SIZE + 1, cost=3)
+    harness.advance_time(1.5)
+    harness.answer_attempts(MAX_WINDOW_SIZE)
+    assert harness.attempts[0].call.deadline_s > 4
+    harness.add_calls(1000, "bob")
+    harness.advance_time(1.45)
+    assert ("alice", "overloaded") in [each[:2] for each in harness.refused]
+
+
 def test_bulk_call_outlasts_an_overload_for_a_bounded_time(harness):
     harness.add_calls(1, is_bulk=True)
     assert len(harness.fail_until_refused(OVERLOADED)) <= 21 * MAX_BULK_STALL_S

@@ -209,10 +209,16 @@ class CallScheduler:
     def _is_expired(self, call: Call, pending: list[Attempt], now_s: float) -> bool:
         """A call that may wait does not expire while its response may queue on a slow link."""
         if now_s < call.deadline_s:
-            return False
+            return self._has_lost_extension(call, now_s)
         links = [attempt.link for attempt in pending if not attempt.link.is_silent]
         is_queued = any(link.acknowledged_s < call.deadline_s for link in links)
         return not (is_queued and (not call.cost or self.window.can_wait(call, now_s)))
+
+    def _has_lost_extension(self, call: Call, now_s: float) -> bool:
+        """An undeclared call keeps a restarted deadline only while its backlog does not grow."""
+        first_deadline_s = call.called_at_s + DEADLINE_S + WAIT_EXTENSION_S * call.waits_for_all
+        is_extended = bool(call.cost) and not call.is_bulk and now_s >= first_deadline_s
+        return is_extended and self.window.is_outgrown(call)
 
     def _get_failed_state(self, call: Call, now_s: float) -> AggregatorState:
         """A false suspicion must not repeat every call that waits for a paused silo."""
@@ -295,7 +301,10 @@ class CallScheduler:
         del self._started[call]
         refusal, link = call.refusal, self._table.links[0]
         # A follow-up waits in no queue, and its caller repeats it only after `unavailable`.
-        is_queued = link.report.is_busy and call.cause <= Cause.LOST and not call.is_follow_up
+        is_queued = link.report.is_busy or (
+            now_s < call.deadline_s and self._has_lost_extension(call, now_s)
+        )
+        is_queued = is_queued and call.cause <= Cause.LOST and not call.is_follow_up
         if call.cause is Cause.OVERLOADED or is_queued:
             call.cause = Cause.OVERLOADED
             can_repeat = call.cost and call.attempts and call.search_count < MAX_SEARCH_COUNT

@@ -109,11 +109,14 @@ class CallWindow(Generic[E]):
         self._size = max(min(self._size, self._used_slots) * 0.75, MIN_WINDOW_SIZE)
         self._refused_at_s = now_s
 
+    def is_outgrown(self, entry: E) -> bool:
+        return self._excess_count > entry.max_excess_count
+
     def can_wait(self, entry: E, now_s: float) -> bool:
         """Whether `entry` may outlast its deadline: it is bulk, or in a backlog that drains."""
         stall_s = now_s - max(self._answered_at_s, entry.called_at_s)
         if not entry.is_bulk:
-            return stall_s < DEADLINE_S and self._excess_count <= entry.max_excess_count
+            return stall_s < DEADLINE_S and not self.is_outgrown(entry)
         is_overloaded = now_s < self._refused_at_s + DEADLINE_S
         return stall_s < (MAX_BULK_STALL_S if is_overloaded else DEADLINE_S)
 
