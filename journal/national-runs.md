@@ -6,3 +6,26 @@ On one 32-core machine, 400 real silos and 2,700 replayed links each fill the CP
 So that machine cannot say: **with 2,700 real silos, 40 ms round trips and 96 cores for the operator, do leaves and roots carry 1,000 queries/s within 500 ms, and if not, what limits them first?**
 
 The smallest set of machines that answers this has the operator's 96 cores, 24 for the clients, and 288 for the silos, at 75 to a machine. With fewer silos, neither a root's work for each answer nor a machine's bytes would be the target's.
+
+## The first run
+
+Commit `dbc78113`, one run of each. 55 virtual machines: 15 replicas of 6 cores with two aggregators each, three coordinators, and 36 silo machines. The silos held 6.7M documents, a two-hundredth of the target's, and at least 500 each.
+They were 40 ms from the operator, and the clients were beside it. The load was the national mix with its bursts, 13 offline and 22 pausing silos, and cold clients. The machines' tunnels use their cores, and their speeds differ by up to a factor of two.
+
+| Queries/s between bursts | 1,000, for 40 s | 500, for 35 s |
+|---|---|---|
+| First answer's p50, and p99, ms | 2,451; infinite | 741; 2,020 |
+| Refused | 7.9% | 0 |
+| Right and complete within 3 s | 6.6% | 86.7% |
+| Busy cores: 30 aggregators; 15 stores; silos | 27.9; 9.4; 164 | 25.4; 9.4; 127 |
+| Batches that were sent again | 4,362 of 7,470 | 811 of 9,813 |
+| Violations of P2 to P5 | 0 | 0 |
+
+**The target was missed, and the limit is the fixed cost of a tick.** Halving the load saved the aggregators 9% of their CPU time, and the stores none. About 40% of a replica machine's busy time was the kernel's.
+By count, and not by a profile, an aggregator handled 12,000 frames a second: 3,600 with its silos, 2,400 with other aggregators, 2,400 with the stores, and 1,800 heartbeats. Only the first falls with more aggregators.
+
+- The guess that bytes would bind first was wrong. It had chosen 15 replicas, and so 15 stores for every save and fence read.
+- In saturation, roots took slow leaves for silent ones, and their repeats added load.
+- A cold start after killing every process took 38.6 s, of which the stores' verification of their disks took 30. Page caches were warm.
+- The provider's outage, the widely held account and an aggregator's death were not run, since the load alone missed the target.
+- The checker marked six answers of the first run and four of the second as wrong: four lacked a holder, and six had an irrelevant excerpt. They were not examined, and their histories are lost.
