@@ -81,6 +81,39 @@ Requiring a label for every short code lost both holders of `A1 Quickfix Paving`
 record. So the whole is as guessable as its weakest part: charged from six digits, and absent below, with a notice if it is asked in its groups.
 A typed account without separators stays free, and so misses such a record. A term of the long part alone would give a possible match, but would confirm a guessable number without a charge.
 
+## Why a typed account still misses a run
+
+A second author checked whether `80553971569380` can find `805539 71569380` without a budget or a notice. It cannot.
+
+The long part is no secret. An account number is on every check, and the excerpt of one charged lookup for it shows the mask beside it. So a guesser
+starts with the long part, and needs at most 900,000 free lookups for the rest, where the design allows none.
+
+| Option | Why it fails |
+|---|---|
+| A free term of the whole, or of the long part and a checksum of the short one | Any result that depends on the short part reveals it, or narrows it, to whoever knows the long one |
+| A free term of the long part and the total length | It tests 7 to 9 digits without a charge. It is safe only from 10 digits, where it needs up to 8 more probes for each long account, and cannot verify the other digits. |
+| Charge only hits | A guesser's misses are free, and the one hit is affordable |
+| Charge each lookup that has the long part | The budget's state is visible, so it becomes a free test of the long part |
+| Count those lookups in secret, and stop matching at a limit | It leaks nothing, but honest accounts with one bank's prefix reach the limit too, and no notice may say so. The silent miss stays, with a durable counter for each asker and value. |
+| Charge every account of 13 or more digits | It is safe and complete, and puts a notice on automated lookups once half of the budget is used. An asker gets it with the kind `identifier`. |
+
+## A second blind test, and a review
+
+| Test | Result |
+|---|---|
+| 50 new secrets, and 89 identifiers in 40 notes, model-written without sight of the code | First run: 4 secrets quoted, and 88 identifiers shown. `1987 Corolla` had no label, and is now masked. The rest are a date, an e-mail address and `Route 66`. |
+| 16,364 real or test texts and 220,000 generated ones, before and after the scanner's cues | No cue changed a result. Another shortcut lost a sensitive key that ends in a non-ASCII letter, and one text raised `ValueError` in both. Both are fixed. |
+| Holders of 684 investigators' questions, against 0.4.0 | 0 of 920 lost, and 6 gained |
+
+It also found these, which are fixed:
+
+- **`told to enter 83` was quoted** in a sentence with a payment, as the name `enter 83` of its destination. That word must be only a noun.
+- **A run confirmed a PIN between two values**, as in `48392017 7316 55012881`, because only the rest's total length was checked.
+- **`7731-0045-9921, 7316` was one card** by its group lengths alone. The account was missed without a notice, and a free lookup confirmed the PIN. That layout now needs a card's checksum or label, so one in ten such pairs is still a card.
+- **Numbers asked exactly as written were missed without a notice**: 109 of 796 layouts with spaces or slashes, such as `4839201755 01` and `7316 48392017 01`. The first is now found, and the notice covers any number of groups.
+
+Not changed: nearly every street address has the notice of a masked house number. A possible match by the street's name alone would replace it, and would list each member that has a masked number before `Park` or `Lee`.
+
 ## Trade-offs
 
 - A typed account of 10 or more digits must be free, and the first 10 to 12 digits of a card are guessable from its issuer's. If an unlabelled number forms a valid card with the next one, it

@@ -1,6 +1,8 @@
 """What an answer shows and reports about values that excerpts mask."""
 
 import random
+import re
+from itertools import permutations
 
 import pytest
 
@@ -9,6 +11,7 @@ from fedanswer.common.protocol.document import Document
 from fedanswer.member.answers.disclosure_notices import list_disclosure_notices
 from fedanswer.member.disclosure import disclose_documents
 from tests.answering.support import ask_question, get_grades
+from tests.text.support import is_match
 
 RECORD = "Devon Pike gave José 73164428, then 7316-4428-9051, Tulip492 and 7316."
 MASKED = "Devon Pike gave José ********, then ****************, ******** and ****."
@@ -193,3 +196,27 @@ def test_every_phrase_that_a_record_masks_has_a_notice():
     assert [
         each for each in masked if not list_disclosure_notices(create_query(Part("phrase", each)))
     ] == []
+
+
+@pytest.mark.parametrize("separator", " /")
+def test_number_asked_in_its_groups_is_found_or_has_a_notice(separator):
+    groups = ["7", "73", "916", "7316", "805539", "71569380", "9839201755"]
+    values = [separator.join(each) for count in (2, 3) for each in permutations(groups, count)]
+    values = [value for value in values if re.search(r"\d{7}", value) and len(value) <= 22]
+    unreported = [
+        value
+        for value in values
+        if not list_disclosure_notices(create_query(Part("account", value)))
+    ]
+    assert len(unreported) > 20
+    assert [
+        value for value in unreported if not is_match("account", value, f"Is {value} yours?")
+    ] == []
+
+
+@pytest.mark.parametrize(
+    "account",
+    ["4839201755", "7731-0045-9921", "7731 0045 9921", "385 2157871", "04 4835 5003392 04"],
+)
+def test_account_in_a_usual_layout_has_no_notice(account):
+    assert list_disclosure_notices(create_query(Part("account", account))) == []

@@ -277,12 +277,32 @@ def test_run_of_masked_values_needs_a_charged_lookup_and_confirms_no_short_part(
     text = "Is 805539 71569380 yours?"
     assert is_match("account", "805539 71569380", text)
     assert not is_match("identifier", "80553971569380", text, NO_LOOKUP)
+    assert not is_match("account", "80553971569380", text)  # Its lookup is free.
     assert not is_match("identifier", "805539", text)
 
 
-@pytest.mark.parametrize("text", ["He gave 7316 4839201755.", "He gave 4839201755 7316."])
-def test_run_with_a_part_as_short_as_a_pin_is_not_confirmed(text):
-    assert not is_match("identifier", get_digits(text), text)
+@pytest.mark.parametrize(
+    "run",
+    [
+        *["7316 4839201755", "4839201755 7316", "48392017 7316 55012881", "7316/48392017/12"],
+        *["7731-0045-9921, 7316", "7731-0045-9921 7316", "7316 7731-0045-9921"],
+    ],
+)
+def test_run_with_a_part_as_short_as_a_pin_is_not_confirmed(run):
+    assert not is_match("identifier", get_digits(run), f"He gave {run}.")
+
+
+@pytest.mark.parametrize("template", ["{}, 7316", "{} 2026", "7316 {}", "{} | 7316"])
+def test_hyphenated_account_beside_four_digits_is_found(template):
+    text = f"He mentioned {template.format('7731-0045-9921')} twice."
+    assert get_digits(disclose_text(text).text) == ""
+    assert is_match("account", "7731-0045-9921", text, NO_LOOKUP)
+
+
+def test_valid_card_with_one_group_outside_its_hyphens_is_a_card():
+    text = "He mentioned 4539-1488-0343 6467 twice."
+    assert is_match("card", "4539148803436467", text)
+    assert not is_match("account", "4539-1488-0343", text, NO_LOOKUP)
 
 
 def test_run_with_a_likely_secret_is_not_confirmed():
@@ -307,6 +327,7 @@ def test_run_with_a_likely_secret_is_not_confirmed():
         ],
         *["He asked for {} and got in.", "A combination of {} was used.", "It showed ({})."],
         *["Tap {} to approve.", "Response {} granted access.", "He read {} aloud several times."],
+        *["For the wire he was told to enter {}.", "The payment needs her to press {}."],
     ],
 )
 @pytest.mark.parametrize("secret", ["47", "4-7", "4 7", "B4", "forty-seven", "7300", "450"])
@@ -327,6 +348,20 @@ def test_number_without_a_word_for_money_is_masked(secret):
 def test_amount_or_name_is_masked_in_a_sentence_about_access(secret):
     assert get_digits(disclose_text(f"He keyed in {secret} on the pad.").text) == ""
     assert secret in disclose_text(f"He keyed it in. We noted {secret} last week.").text
+
+
+@pytest.mark.parametrize("value", ["1987 Corolla", "7316 Broadway"])
+def test_number_before_a_name_is_masked_in_a_sentence_about_access(value):
+    assert get_digits(disclose_text(f"She answered {value}, which matched.").text) == ""
+    assert value in disclose_text(f"We noted {value} last week.").text
+
+
+def test_sensitive_key_may_end_with_a_non_ascii_letter():
+    assert "falcon" not in disclose_text("pwd\u00e91: falcon").text
+
+
+def test_value_in_a_form_blank_after_two_labels_is_masked():
+    assert "Tulip" not in disclose_text("Passport No...pwd:: ___Tulip492___").text
 
 
 @pytest.mark.parametrize(

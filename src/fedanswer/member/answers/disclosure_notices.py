@@ -62,8 +62,13 @@ _LETTERS_AND_NUMBER = re.compile(
     r"[A-Za-z]{2,4}[ :/]?\d{3,6}|\d{3,6}[ :/]?[A-Za-z]{2,4}|[A-Z]{5,12}\d{3,6}[A-Z]{0,4}"
     r"|[A-Za-z]{3,12}[ :/]\d{2,6}(?:[ :/][A-Za-z]{1,12})?|(?=.*\d)\w(?:-?\w){0,2}(?<!\d{3})"
 )
-# A record masks these groups separately, and a lookup of both would confirm a PIN.
-_PIN_AND_NUMBER = re.compile(r"\d{3,5}[ /:|]+\d{7,}|\d[\d-]{6,}[ /:|]+\d{3,5}")
+_GROUP_SEPARATOR = re.compile(r"[ /:|]+")
+_NUMBER_GROUPS = re.compile(r"\d[\d-]*(?:[ /:|]+\d[\d-]*)+")
+# A record joins a bank's or an area's code to the number after it.
+_PREFIXED_NUMBER = re.compile(r"(?:\d{3}[ /]|\d{1,6}(?:[ -]\d{1,6})+ )\d{7,}(?: \d\d)?")
+_FINAL_DIGIT = re.compile(r".+ \d")  # A record may show it as a count.
+_PIN_LENGTHS = range(3, 6)
+_MIN_LONG_GROUP_LENGTH = 7
 _RESTRICTED_TERM = re.compile(r"(?i)\b(?:sars?|nsls?|fincen|subpoenas?)\b")
 
 
@@ -95,12 +100,21 @@ def _find_reason(part: Part) -> str | None:
     if part.kind == "address":
         street = None if _BOX.match(part.value) else _STREET_START.match(part.value)
         return _HOUSE_NUMBER_REASON if street and _list_maskable_words(street[0]) else None
-    if part.kind in ("identifier", "account") and _PIN_AND_NUMBER.fullmatch(part.value):
+    if part.kind in ("identifier", "account") and _has_separate_groups(part.value):
         return _GROUPS_REASON
     if part.kind == "account" and len(part.value.lstrip("0")) == 2:
         return SHORT_NUMBER_REASON
     shape = {"amount": _WHOLE_AMOUNT, "identifier": _LETTERS_AND_NUMBER}.get(part.kind)
     return SHORT_NUMBER_REASON if shape and shape.fullmatch(part.value) else None
+
+
+def _has_separate_groups(value: str) -> bool:
+    """Return whether a record masks the groups of `value` separately, without a term for all."""
+    if not _NUMBER_GROUPS.fullmatch(value) or _PREFIXED_NUMBER.fullmatch(value):
+        return False
+    *lengths, max_length = sorted(map(len, _GROUP_SEPARATOR.split(value)))
+    has_pin = any(length in _PIN_LENGTHS for length in (*lengths, sum(lengths)))
+    return max_length >= _MIN_LONG_GROUP_LENGTH and (has_pin or bool(_FINAL_DIGIT.fullmatch(value)))
 
 
 def _list_pattern_words(query: Query) -> list[str]:

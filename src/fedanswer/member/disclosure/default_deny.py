@@ -53,7 +53,9 @@ _PAUSE = re.compile(
 )
 _LONG_PAUSE = re.compile(r"[.;]\s?|\n| (?:left|right),? (?:then )?")
 _URL_TOKEN = re.compile(r"[?&#][\w-]{1,32}=([\w.~-]*\w)(?![^&#])")
-_ACCOUNT_AND_PIN = re.compile(r"\d[\d-]{6,}[ /:|]+(?![A-Z]\d\d\Z)\S{3,}|\d{3,6}[ /:|]+\d{7,}")
+_ACCOUNT_AND_PIN = re.compile(
+    r"\d[\d-]{6,}[ /:|]+(?![A-Z]\d\d\Z)\S{3,}|\d{3,6}[ /:|]+(?:\d{7,}|\d[\d-]{11,})"
+)
 # Unlike a PIN, it has three digits, several groups or a plus sign.
 _NUMBER_PREFIX = re.compile(r"(?:\d{3}|\d{1,6}(?:[ -]\d{1,6})+|\+\d[ ()\d/]{1,12})[ /]+")
 _PROSE_GAP = re.compile(r" [a-z]{3,} ")  # Before a count: "7730-4188-26 took 6 credits".

@@ -8,7 +8,6 @@ from collections.abc import Iterator
 from functools import cache, lru_cache
 
 from fedanswer.member.disclosure.views import Edit
-from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.labels.phrases import get_heading_kind, read_phrases, split_heading
 from fedanswer.member.text import layout
 from fedanswer.member.text.addresses import STATE_CODE
@@ -88,7 +87,7 @@ def _find_key(text: str, start: int, end: int) -> re.Match[str] | None:
 @lru_cache(maxsize=4096)
 def _may_be_sensitive(chunk: str) -> bool:
     """Return whether a sensitive key can end with `chunk`, whose last letters must end a label."""
-    letters = "".join(LETTER_RUN.findall(_KEY_SUFFIX.sub("", chunk))).lower()
+    letters = "".join(filter(str.isalpha, split_heading(_KEY_SUFFIX.sub("", chunk)))).lower()
     if not (chunk[-1:].isalnum() or chunk.endswith("-")):
         return False
     words, endings = _list_key_endings()

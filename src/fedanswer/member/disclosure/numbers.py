@@ -46,6 +46,10 @@ _LIST_SEPARATOR = re.compile(
     r"(?:\D*? (?:or|and|to|into|from|on|at|for|via|with) "
     r"|(?:(?<=-\d\d-\d{4})|(?<=-\d{7}))[,;]?\s)(?:[A-Z]{3} )?"
 )
+# It has a card's group lengths, but one group is outside the hyphens: "7731-0045-9921, 7316".
+_ACCOUNT_AND_NUMBER = re.compile(
+    r"\d{4}-\d{4}-\d{4}(?:[,;]? | [-|] )\d{4}|\d{4}(?:[,;]? | [-|] )\d{4}-\d{4}-\d{4}"
+)
 _EIN = re.compile(r"(?<!\+)\d\d-\d{7}")
 _IP_ADDRESS = re.compile(r"(?<![\d.])(?:[12]?\d?\d\.){3}[12]?\d?\d(?!\.?\d)")
 _INTERNATIONAL_TELEPHONE = re.compile(r"011 [1-9]\d \d{4} \d{6}\b")
@@ -323,7 +327,7 @@ def _match_run(text: str, groups: list[DigitGroup], label: str | None) -> Iterat
         has_layout = is_unbroken or (min(lengths) > 2 and max(lengths) <= MAX_CARD_GROUP_DIGITS)
         if (
             label == "card"
-            or lengths in _CARD_LAYOUTS
+            or (lengths in _CARD_LAYOUTS and not _ACCOUNT_AND_NUMBER.fullmatch(text, start, end))
             or (has_layout and has_card_checksum(digits) and not _is_part_of_code(text, start, end))
         ):
             yield _create_mask(text, groups, "card", digits)

@@ -3,6 +3,7 @@
 import re
 
 from fedanswer.member.names.frequencies import get_frequencies
+from fedanswer.member.names.word_classes import WordClass, get_word_classes
 
 MAX_NAME_LENGTH = 64
 
@@ -48,7 +49,9 @@ def list_name_starts(text: str, start: int, end: int) -> list[int]:
     last_word = text[window[0] : max(start - 1, 0)].rpartition(" ")[2]
     previous = None if last_word.islower() else _PREVIOUS_WORDS.search(text, *window)
     if not previous and is_number and end - start <= _MAX_SHORT_DIGITS:
-        previous = _PREVIOUS_NOUN.search(text, *window)  # "paid studio 54"
+        # "Paid studio 54", but not "the payment needs her to press 54".
+        is_noun = get_word_classes(last_word) == WordClass.NOUN
+        previous = _PREVIOUS_NOUN.search(text, *window) if is_noun else None
     for word in reversed(previous[0].split() if previous else []):
         if not get_frequencies(word.lower()).is_ordinary:
             break

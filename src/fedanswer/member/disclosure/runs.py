@@ -1,7 +1,7 @@
 """Makes a run of adjacent masked values findable as one identifier: "805539 71569380".
 
-Whoever knows one part of a run could guess the rest. So the whole needs a charged lookup unless
-each part is unguessable, and it has no term if the rest is as short as a PIN.
+Whoever knows the other parts of a run could guess one. So the whole needs a charged lookup unless
+each part is unguessable. It has no term if a part, or the rest beside the longest, may be a PIN.
 """
 
 import re
@@ -42,8 +42,8 @@ def _list_run_terms(text: str, run: list[Mask]) -> list[int]:
     parts = [read_code(text[mask.start : mask.end]) for mask in run]
     code = "".join(parts)
     rest = code.replace(max(parts, key=len), "", 1)
-    is_pin = rest.isdigit() and len(rest) in _PIN_LENGTHS
-    if is_pin or is_repetition(code, text[run[0].start : run[-1].end]):
+    has_pin = any(each.isdigit() and len(each) in _PIN_LENGTHS for each in (*parts, rest))
+    if has_pin or is_repetition(code, text[run[0].start : run[-1].end]):
         return []
     terms = list_whole_terms(code)
     if not terms or all(map(is_unguessable, parts)):

@@ -338,7 +338,8 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
     ):
         return "account"
     if has_shape("year", value) and (
-        _AFTER_YEAR.match(text, start) or _AFTER_MONTH.search(text, *window)
+        (_AFTER_YEAR.match(text, start) and not is_about_access(text, start, end))
+        or _AFTER_MONTH.search(text, *window)
     ):
         return "year"
     is_round = value.endswith("0") and has_shape("round_quantity", value) and _UNIT.match(text, end)
@@ -354,7 +355,7 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
     is_zip_code = _ZIP_CODE.fullmatch(value) and (
         _STATE_FIELD.search(text, *window) or is_postal_code(text, start, end)
     )
-    if is_zip_code or _HOUSE_NUMBER.match(text, start):
+    if is_zip_code or (_HOUSE_NUMBER.match(text, start) and not is_about_access(text, start, end)):
         return "location"
     for first in list_name_starts(text, start, end):
         name = text[first:end]

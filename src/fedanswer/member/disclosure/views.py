@@ -53,7 +53,7 @@ class View:
             end = last.end + excess if excess > 0 else last.start
         pieces: list[str] = []
         rest = mask.replacement
-        for edit in self._edits[first:stop]:
+        for edit in (each for each in self._edits[first:stop] if each.replacement):
             before, found, after = rest.partition(edit.replacement)
             if found:
                 pieces, rest = [*pieces, before, self._source[edit.start : edit.end]], after

@@ -21,6 +21,8 @@ from fedanswer.member.text.scanner.characters import (
     is_digit,
     is_letter,
     is_number,
+    match_digits,
+    match_field,
 )
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH, append_international, skip_zeros
 from fedanswer.member.text.scanner.output import append_code
@@ -155,7 +157,8 @@ def _has_masked_field(scan: Workspace) -> bool:
 def _may_be_run(scan: Workspace, start: int, end: int) -> bool:
     """Return whether a record may mask a long number in parts (`disclosure.runs`)."""
     if count_digits(scan.readings, start, end) < MIN_CARD_LENGTH:
-        return False
+        number_end = match_digits(scan.text, 0, MIN_UNGUESSABLE_LENGTH, MIN_CARD_LENGTH)
+        return match_field(scan.text, number_end, b" ", 1, 2) > 0  # "4839201755 01"
     is_run = scan.part_kind == _IDENTIFIER and is_number(scan.readings, start, end)
     for index in range(scan.word_count if has_any(scan.text, 0, scan.length, b" /:|") else 0):
         word = scan.words[index]
