@@ -51,6 +51,16 @@ Real processes found more. These are single runs on a machine with a load averag
 | `wait_for_paused_silo`, 20 silos without narratives | No refusal |
 | The same, 120 silos with narratives | 15% refused, and 3% once a wait for all silos took half a slot. The client process used 2.2 ms a call, or 89% of a core, with its grading. **It still fails.** |
 
+`overload_service` **failed all three runs**, with the whole service on one CPU and its clients on two. It was not run with 0.4.0 there, nor on the 26 CPUs where 0.4.0 passes.
+
+| Silos | Answers a second, and required | Longest call | The light member | The clients' send lag, p99 |
+|---|---|---|---|---|
+| 6 | 987, 484 | 4.2 s | Answered | Not kept |
+| 6 | 712, 678; 1,405 refusals had another code | 7.6 s | Answered | 3.4 s |
+| 20 | 209, 346 | 3.6 s | Refused at times | 0.8 s |
+
+The first run's 4.2 s equals a hold and a restarted deadline, so such a deadline now ends when the backlog grows again. The other two runs have that change. The last one's throughput is unexplained.
+
 A unit test also found a busy loop: during a stall, a bulk call without time for an attempt was held and admitted again at once.
 
 ## CPU time and pauses
