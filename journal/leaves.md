@@ -42,7 +42,7 @@ The frames cost more. With 2,700 replayed links, 3 aggregators and 120 queries/s
 | Reports on a timer; receiving reports | 7%; 5% |
 | Reviewing links; the status for coordinators | 3%; 3% |
 
-A batch to a silo and its reply take about 45 µs with all of that, against 25 to 30 for the sockets and the cipher alone. That is 2.4 cores for 2,700 members, whatever the load.
+By an estimate from the process's CPU time, a batch to a silo and its reply take about 45 µs, of which the sockets and the cipher are over half. That is 2.4 cores for 2,700 members, whatever the load.
 A reply's bytes are read or written about 17 times between the two sockets and the root's table. Gathering a report directly into its frame would save four of those, and was not built.
 
 ## The first run with 2,700 links
@@ -82,10 +82,11 @@ The remaining 2 to 5 ms are probably the second hop, and the [padding](batch-lat
 ## A partition's end
 
 In `benchmarks.faults fail_replicas` with 9 silos, first answers held only 99.3% of the healthy silos while replicas were partitioned in turn. The likely cause: a leaf's links to roots resumed before its links to silos, which
-were still in TCP's backoff. A leaf that was silent for 1 s is now avoided for 10 s more. Two further runs had 100%, and no answer took over 0.6 s.
+were still in TCP's backoff. A leaf that was silent for 1 s is now avoided for 10 s more. The same scenario then had 99.99% and 99.95%, and its slowest answer took 0.63 s.
 
 ## What remains
 
 - Roots decide alone which leaves to avoid. In saturation they disagreed, 19 times at once among 12 roots, and a silo then gets a batch from two leaves.
 - A full garbage collection blocks an aggregator with 2,700 links for 20 to 26 ms, every 3 to 10 s.
+- With a starved replica and 4 silos, p99 was 1.0 to 1.5 s in three runs, whichever replica it was. The calls to its root are the likely cause; that was not traced.
 - A second answer composes its whole batch again.
