@@ -32,6 +32,7 @@ from fedanswer.member.silo.links.connections import Connections, create_tunnel_o
 from fedanswer.member.silo.links.roots import Roots
 from fedanswer.member.silo.links.saved_ranges import RangeKeeper
 from fedanswer.member.silo.release.bookkeeping import (
+    LEASE_INTERVAL_COUNT,
     UPKEEP_INTERVAL_S,
     Bookkeeper,
     stretch_interval,
@@ -46,7 +47,6 @@ from fedanswer.member.silo.standby.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.storage.collection import Collection
 
-LEASE_INTERVAL_COUNT = 4  # A lease lasts this many maintenance intervals.
 LEASE_RETRY_DELAY_S = 0.1
 CONTROLS_POLL_INTERVAL_S = 1.0
 SCRUB_INTERVAL_S = 6 * 3600.0

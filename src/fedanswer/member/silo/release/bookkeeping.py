@@ -30,7 +30,8 @@ UPKEEP_INTERVAL_S = 3.0
 MAX_UNSTRETCHED_MEMBERS = 600
 # Of all silos together, in a day and boot. Further names stay in each silo's AccountLog.
 MAX_REPLICATED_ACCOUNTS = 1_500_000
-MAX_NAME_DELAY_S = 30.0  # Beyond the interval.
+LEASE_INTERVAL_COUNT = 4  # A lease lasts this many intervals.
+MAX_NAME_DELAY_S = 30.0  # Beyond the lease, during which unreachable stores stall the upkeep.
 TOP_UP_RETRY_DELAY_S = 1.0
 
 
@@ -57,6 +58,7 @@ class Bookkeeper:
         self._account_log = AccountLog(config.ledger_directory / "accounts", ledger.codec)
         self._local_write: asyncio.Future[None] | None = None
         self._replicated_counts = Counter[int]()  # Of names, by day.
+        self._recovered_names: list[Reservation] = []  # Until the first upkeep.
         self._stored_anchors: set[LogAnchor] = set()
         self._wakeup = asyncio.Event()
 
@@ -80,11 +82,15 @@ class Bookkeeper:
         )
         # A crash can precede the append of new names, but never their release records.
         askers_by_day = defaultdict[int, set[str]](set)
-        lag_s = MAX_NAME_DELAY_S + stretch_interval(self._chain, UPKEEP_INTERVAL_S)
-        for record in read_last_records(self._config.release_log_directory, lag_s):
+        lease_s = LEASE_INTERVAL_COUNT * stretch_interval(self._chain, UPKEEP_INTERVAL_S)
+        directory = self._config.release_log_directory
+        for record in read_last_records(directory, lease_s + MAX_NAME_DELAY_S):
             askers_by_day[get_day(record.timestamp_s)].update(record.askers)
         for day, askers in askers_by_day.items():
             budgets.add_askers(day * SECONDS_PER_DAY, askers)
+        # After another crash, those records may no longer be the last ones.
+        self._recovered_names = budgets.pop_new_accounts()
+        self._account_log.append_entries(self._recovered_names)
         self.budgets = budgets
         return budgets
 
@@ -150,7 +156,8 @@ class Bookkeeper:
     async def _run_upkeep(self, interval_s: float) -> None:
         entries: list[Entry] = []
         local_entries: list[Reservation] = []
-        for entry in self.budgets.pop_new_accounts():
+        recovered_names, self._recovered_names = self._recovered_names, []
+        for entry in (*recovered_names, *self.budgets.pop_new_accounts()):
             self._replicated_counts[entry.day] += len(entry.accounts)
             is_replicated = self._replicated_counts[entry.day] <= self._get_account_limit()
             (entries if is_replicated else local_entries).append(entry)

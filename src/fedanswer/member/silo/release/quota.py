@@ -67,6 +67,7 @@ class _Day(AccountTable):
         self.due_share = due_share
         self.history: list[Reservation] = []  # Of earlier boots.
         self.overstated_rows: set[int] = set()  # The ledger may hold a refunded charge.
+        self.first_new_row = self.row_count  # The accounts before it are from `history`.
         self.unnamed_row = self.row_count  # The ledger has the names of all before it.
         self.is_requested = False  # This boot's opening block may be in the ledger.
         self.is_open = False  # It is in the ledger.
@@ -88,19 +89,22 @@ class _Day(AccountTable):
         self._inherit_records(row, [entry.get_default_record(name) for entry in self.history])
 
     def restore_accounts(self) -> None:
-        """Create the accounts that differ from their templates in `history`."""
+        """Create the accounts that `history` has a top-up or a final count of, even one of 0.
+
+        The rows decide which names are appended later, so they must not depend on a charge.
+        """
         names = sorted(
             {
                 name if "/" in name else name.removesuffix(BULK_SUFFIX)
                 for entry in self.history
                 for name, record in entry.accounts.items()
-                if record[1:] != entry.get_default_record(name)[1:]
+                if record != entry.get_default_record(name)
             }
         )
         self.find_rows(encode_message(names), len(names), NO_COUNTS)
         for row, name in self.list_accounts():
             self._inherit_records(row, [entry.get_record(name) for entry in self.history])
-        self.unnamed_row = self.row_count
+        self.first_new_row = self.unnamed_row = self.row_count
 
     def _inherit_records(self, row: int, records: list[AccountRecord]) -> None:
         account = self.counts[row]
@@ -110,11 +114,14 @@ class _Day(AccountTable):
         account["inherited_count"] = min(inherited_count, _MAX_LIMIT)
 
     def count_charges(self) -> dict[str, int]:
-        """Omit the members' accounts that no query has used."""
+        """Omit the accounts that no query has used, unless this boot may have named them."""
         counts = (self.counts["allowance"] - self.counts["remaining_count"]).tolist()
         planned_counts = self.counts["planned_count"].tolist()
-        accounts = self.list_accounts()
-        return {name: counts[row] for row, name in accounts if planned_counts[row] or "/" in name}
+        return {
+            name: counts[row]
+            for row, name in self.list_accounts()
+            if planned_counts[row] or (row >= self.first_new_row and "/" in name)
+        }
 
     def list_upcoming_rows(self) -> list[int]:
         """Return the accounts that pass half of their block by the next review, at their rate."""
