@@ -20,3 +20,13 @@ A message's ID is derived from the caller's `request_id` under a member's key, s
 ## Checks
 
 `tests/follow_up/test_envelopes.py` runs the production router, outbox and mailbox with 30% loss and random restarts. `test_desk.py` kills both silos and every replica, and deletes one copy of the threads at each member.
+
+## An independent test
+
+- **A full or missing copy made every thread unreadable**, because a read first repaired the copies. Reads now need no write. The failure was visible only in the log.
+- **A message could be confirmed without the standby.** After a failed replication, the repeat found it on the local disk and was acknowledged. A failed event is now written again to every copy first.
+- A text that was pending when its recipient was blocked still left. Another text under a stored ID was acknowledged and dropped. A slow name lookup for `desk_address` blocked the event loop, and an invalid name ended the silo.
+- A frame was created when it was due, so a long list of pending messages delayed it. It is now created 0.1 s earlier. That delay was found by reading, and not measured.
+
+`tests/promises/test_follow_up_privacy.py` captures a request, its reply and their acknowledgments among four silos. It scans packets, files and memory, compares both parties' frame sizes with the bystanders', and checks that no envelope
+leaves ahead of the schedule or arrives unpolled. It does not resolve microseconds, such as an aggregator's time to queue an envelope.

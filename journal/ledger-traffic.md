@@ -42,6 +42,17 @@ An account's search of masked values needs over half of the member's lookups to 
 
 The quota takes 20 to 40 µs for a batch of 10, and 45 to 90 for one of 64, with 30,000 investigators. That is 1 to 2% of a small silo's time for a query, so it was left alone.
 
+## An independent test
+
+**A restart made the appends depend on hits.** To start faster, a boot created only the accounts with a charge. Every other investigator's next query then appended a name, so a store's host could tell at which silos
+that investigator had had a hit. A boot now creates every account with a top-up or a final count, which takes 0.16 s of CPU time for 30,000, and 0.44 s after ten such boots. The old schedule tests compared single boots;
+`test_bookkeeping.py` now compares the sizes of all appends of six boots on two disks, with and without hits.
+
+A second crash before the first upkeep lost the names that the first boot had recovered from the release log, in a roster too large to ask the aggregators. They now go to the local log at once.
+
+The two weaker promises were kept. A clean stop that counts as a crash on another disk only lowers what is released, by under 43% a day, and replicating 30,000 final counts from every silo would be gigabytes at each store.
+Fewer retained days matter only if the silo's and the aggregators' clocks all go back by two days, and the same clocks could get a new limit by going forward.
+
 ## The stores
 
 `benchmarks.store_roster` now has 24 roots that save 2,000 answers/s of 12.5 KB, 2,700 links with their upkeep, and ledgers of 50 KB. The machine's load average was 15 to 40, and its disk was shared. Cells list single runs with one store.

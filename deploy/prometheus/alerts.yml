@@ -145,6 +145,13 @@ groups:
         annotations:
           summary: "The standby of {{ $labels.instance }} cannot take over. Run `fedanswer silo doctor`."
 
+      - alert: FedanswerDeskFailed
+        expr: fedanswer_silo_desk_failed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The desk of {{ $labels.instance }} cannot listen or store. Run `fedanswer silo doctor`."
+
       - alert: FedanswerReleaseCopyBehind
         expr: fedanswer_silo_release_copy_behind == 1
         for: 2m

@@ -62,6 +62,18 @@ tests:
           - exp_labels: {severity: warning, address: a}
             exp_annotations: {summary: "The disk of a is 80% used, or fills within a week. Enlarge it."}
 
+  - name: A failed desk alerts after 2 minutes
+    interval: 1m
+    input_series:
+      - {series: 'fedanswer_silo_desk_failed{instance="a"}', values: 1+0x5}
+    alert_rule_test:
+      - {alertname: FedanswerDeskFailed, eval_time: 1m, exp_alerts: []}
+      - alertname: FedanswerDeskFailed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: The desk of a cannot listen or store. Run `fedanswer silo doctor`.}
+
   - name: A release log without a current copy alerts after 2 minutes
     interval: 1m
     input_series:

@@ -2,15 +2,18 @@
 
 import json
 import shutil
+import socket
 
 import pytest
 from msgspec.structs import replace
 
 from fedanswer import Client, Desk, RefusalError, SiloAdmin
 from fedanswer.cluster.settings import Node
-from fedanswer.common.config import read_config
+from fedanswer.common.config import parse_address, read_config
 from fedanswer.member.client.profile import Profile
-from tests.governance.commands import invoke_command
+from fedanswer.member.silo.admin.doctor import run_checks
+from fedanswer.member.silo.key_rotation import get_next_key_file
+from tests.governance.commands import apply_proposal, invoke_command
 from tests.support import expect_error, wait_until
 
 ACCOUNT = "7731-0045-9921"
@@ -219,3 +222,57 @@ def test_request_arrives_once_although_every_process_on_its_path_is_killed(clust
     for side in (alice, desk):
         texts = [each.text for thread in side.list_threads() for each in thread.messages]
         assert texts.count("Once only.") == 1
+
+
+def test_status_and_doctor_report_a_desk_that_cannot_listen_or_store(cluster, answer, capsys):
+    config_file = cluster.get_silo_config_path("cedar")
+    admin, desk = SiloAdmin.from_config(config_file), open_desk(cluster, "cedar")
+    cluster.kill_node("cedar")
+    with socket.create_server(parse_address(admin.config.desk_address)):
+        cluster.start_node("cedar")
+        assert "cannot listen" in wait_until(lambda: admin.get_status().desk_problem)
+        invoke_command("silo", "status", config=config_file)
+        assert "cannot listen on desk_address" in capsys.readouterr().out
+    wait_until(lambda: not admin.get_status().desk_problem)
+
+    copy_directory = admin.config.get_release_copy_directory() / "threads"
+    shutil.rmtree(copy_directory, ignore_errors=True)
+    copy_directory.touch()
+    options = {"kind": "hold", "request_id": "r-2"}
+    with expect_error("io_error"):
+        send_request(desk, answer, "birch", "Stored late.", **options)
+    assert list(desk.list_threads())
+    assert "fedanswer_silo_desk_failed 1" in admin.get_metrics()
+    assert any("desk cannot store" in each.problem for each in run_checks(admin.config))
+    copy_directory.unlink()
+    wait_until(lambda: not admin.get_status().desk_problem)
+    sent = send_request(desk, answer, "birch", "Stored late.", **options)
+    assert len(wait_for_thread(open_desk(cluster, "birch"), sent.id).messages) == 1
+
+
+def test_suspension_refuses_messages_and_a_new_key_keeps_threads(cluster, answer, alice, tmp_path):
+    def change_policy(name, **options):
+        path = tmp_path / name / "proposal"
+        path.parent.mkdir()
+        invoke_command("policy", "propose", path, chain=cluster.layout.policy_file, **options)
+        apply_proposal(cluster, path)
+
+    desk, config_file = open_desk(cluster, "cedar"), cluster.get_silo_config_path("cedar")
+    earlier = wait_for_thread(desk, send_request(alice, answer, "cedar").id)
+    change_policy("suspension", suspend_member="cedar")
+    with expect_error("member_inactive"):
+        send_request(alice, answer, "cedar")
+    with expect_error("member_inactive"):
+        desk.send_reply(earlier.id, "Ours.")
+    change_policy("reinstatement", reinstate_member="cedar")
+    sent = send_request(alice, answer, "cedar", "Across the rotation.")
+    invoke_command("silo", "rotate-key", config=config_file, output=tmp_path / "request")
+    url = cluster.topology.coordinator_urls[0]
+    change_policy("rotation", update_member=tmp_path / "request", coordinator=url)
+    wait_until(lambda: not get_next_key_file(SiloAdmin.from_config(config_file).config).exists())
+    with expect_error("unavailable"):
+        desk.get_thread(earlier.id)
+    desk = Desk.from_profile(issue_profile(cluster, tmp_path / "dana.toml", "cedar", "--desk"))
+    assert desk.get_thread(earlier.id).messages == earlier.messages
+    desk.send_reply(wait_for_thread(desk, sent.id).id, "With the new key.")
+    wait_for_thread(alice, sent.id, lambda thread: len(thread.messages) == 2)

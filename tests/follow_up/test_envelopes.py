@@ -1,11 +1,16 @@
 """The production router, exchange and mailbox of four members, one interval at a time."""
 
 import asyncio
+import errno
 import random
 import time
+from contextlib import suppress
 
 import pytest
 
+from fedanswer.common.crypto.keys import encrypt_to_key
+from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.encoding import add_padding, encode_message
 from fedanswer.common.protocol.envelopes import (
     ENVELOPE_FRAME,
     MAX_HELD_INTERVALS,
@@ -17,9 +22,10 @@ from fedanswer.member.follow_up import threads
 from fedanswer.member.follow_up.commands import ListThreads
 from fedanswer.member.follow_up.threads import DAILY_MESSAGE_LIMIT, Message
 from fedanswer.member.silo.desk.events import EventLog
-from fedanswer.member.silo.desk.exchange import EnvelopeExchange
+from fedanswer.member.silo.desk.exchange import CONTENT_CAPACITY, EnvelopeExchange
 from fedanswer.member.silo.desk.mailbox import Mailbox
 from fedanswer.member.silo.desk.outbox import Outbox
+from fedanswer.member.silo.record_log import RecordLog
 from tests.consortium import MemoryConsortium
 from tests.support import expect_error
 
@@ -31,16 +37,19 @@ class Network:
         self.names = self.policy.member_names
         self.random, self.router, self.now_s = random.Random(seed), EnvelopeRouter(), 0
         self.mailboxes, self.exchanges, self.frames = {}, {}, []
+        self.blocked_members = {name: set() for name in self.names}
         for name in self.names:
             self.restart_silo(name)
 
     def restart_silo(self, name):
         if name in self.mailboxes:
             self.mailboxes[name].close()
-        self.mailboxes[name] = mailbox = Mailbox(name, EventLog([self.directory / name], bytes(32)))
-        mailbox.load_threads()
+        log = EventLog([self.directory / name / each for each in ("data", "copy")], bytes(32))
+        self.mailboxes[name] = mailbox = Mailbox(name, log)
+        with suppress(OSError):
+            mailbox.load_threads()
         identity = self.consortium.create_member_identity(name)
-        self.exchanges[name] = EnvelopeExchange(identity, mailbox, set)
+        self.exchanges[name] = EnvelopeExchange(identity, mailbox, self.blocked_members[name].copy)
         self.exchanges[name]._outbox = Outbox(random.Random(name).random)
 
     def send_message(self, sender, recipient, **fields):
@@ -63,7 +72,8 @@ class Network:
             response = self.exchange_frame(name, frame)
             self.frames += [(name, frame), (name, response)]
             if not response.startswith(NO_ADDRESS) and self.random.random() >= loss_rate:
-                await exchange._receive_envelope(*ENVELOPE_FRAME.unpack(response))
+                with suppress(OSError):
+                    await exchange._receive_envelope(*ENVELOPE_FRAME.unpack(response))
 
     def exchange_frame(self, name, frame):
         return self.router.exchange_envelope(name, frame, self.policy, self.now_s, time.time())
@@ -183,3 +193,113 @@ def test_both_members_enforce_the_daily_limit_and_a_threads_parties(network):
     reply = Message(id="1" * 32, kind="close", author="a", text="b", thread_id=thread.id)
     assert mailbox.receive_message(other, reply, ()) == "invalid"
     assert mailbox.receive_message(other, request, ()) is None
+
+
+def list_deliveries(network, name):
+    return [each.delivery for thread in network.list_threads(name) for each in thread.messages]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("full_directory", ["data", "copy"])
+def test_full_disk_confirms_nothing_and_leaves_threads_readable(
+    network, monkeypatch, full_directory, restarts
+):
+    sender, recipient, *_ = network.names
+    network.send_message(sender, recipient)
+    network.run_intervals(20)
+    write_records = RecordLog._write_records
+
+    def write_unless_full(log, payloads):
+        if log.directory == network.directory / recipient / full_directory:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return write_records(log, payloads)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(RecordLog, "_write_records", write_unless_full)
+        network.send_message(sender, recipient, text="Second")
+        network.run_intervals(5)
+        if restarts:
+            network.restart_silo(recipient)
+        network.run_intervals(40)
+        assert list_deliveries(network, sender) == ["delivered", "pending"]
+        assert network.list_threads(recipient)[0].messages[0].text == "Hello"
+        with pytest.raises(OSError, match="No space"):
+            network.mailboxes[recipient].load_threads()
+        assert network.mailboxes[recipient].disk_error
+    network.run_intervals(100)
+    assert list_deliveries(network, sender) == list_deliveries(network, recipient)
+    assert list_deliveries(network, sender) == ["delivered"] * 2
+    assert not network.mailboxes[recipient].disk_error
+    for name in ("data", "copy"):
+        assert len(EventLog([network.directory / recipient / name], bytes(32)).read_events()) == 2
+
+
+def test_message_that_missed_the_standby_is_confirmed_only_once_it_is_there(tmp_path):
+    log, replicated, errors = EventLog([tmp_path], bytes(32)), [], [OSError(errno.EHOSTUNREACH, "")]
+
+    def replicate_records(_, records):
+        return errors[0] if errors else replicated.extend(records)
+
+    log.handle_writer = lambda writer: setattr(writer, "replicate_records", replicate_records)
+    mailbox = Mailbox("birch", log)
+    request = Message(id="0" * 32, kind="hold", author="a", text="b", references=("ab",))
+    for _ in range(2):
+        with pytest.raises(OSError, match=str(errno.EHOSTUNREACH)):
+            mailbox.receive_message("alder", request, ())
+    errors.clear()
+    assert mailbox.receive_message("alder", request, ()) is None and len(replicated) == 1
+
+
+def test_other_text_under_a_stored_id_is_not_confirmed(network):
+    sender, recipient, *_ = network.names
+    for text, expected_refusal in (("First", None), ("Second", "invalid"), ("First", None)):
+        request = Message(id="0" * 32, kind="hold", author="a", text=text, references=("ab",))
+        assert network.mailboxes[recipient].receive_message(sender, request, ()) == expected_refusal
+
+
+def test_pending_text_waits_while_its_recipient_is_blocked(network):
+    sender, recipient, *_ = network.names
+    network.send_message(sender, recipient)
+    network.blocked_members[sender].add(recipient)
+    network.run_intervals(30)
+    assert not network.list_threads(recipient)
+    network.blocked_members[sender].clear()
+    network.run_intervals(20)
+    assert list_deliveries(network, sender) == ["delivered"]
+
+
+def test_dishonest_senders_envelopes_change_no_other_thread(network):
+    sender, recipient, dishonest, _ = network.names
+    thread = network.send_message(sender, recipient, kind="hold")
+    network.run_intervals(3)
+    identity, message_id = (
+        network.consortium.create_member_identity(dishonest),
+        thread.messages[0].id,
+    )
+    message = {"id": message_id, "kind": "close", "author": "a", "text": "", "thread_id": thread.id}
+    contents = [
+        {"message": message | changes, "acknowledgments": [(message_id, "blocked")]}
+        for changes in (
+            {},
+            {"kind": "reply", "hold_status": "held"},
+            {"kind": "hold", "references": ["ab"]},
+            {"thread_id": None},
+            {"author": "a\nb"},
+            {"text": "a" * (threads.MAX_TEXT_BYTES + 1)},
+            {"kind": "hold", "thread_id": None, "references": ["../ab"]},
+        )
+    ]
+    for name in (sender, recipient):
+        exchange, expected_threads = network.exchanges[name], network.list_threads(name)
+        context, key = (
+            exchange._get_context(name),
+            network.policy.members_by_name[name].encryption_key,
+        )
+        bodies = [*map(encode_message, contents), b"", b"\x91" * 3000, network.random.randbytes(99)]
+        for body in bodies:
+            signed = encode_message(identity.keys.sign_bytes(context, body))
+            envelope = encrypt_to_key(key, context, add_padding(signed, CONTENT_CAPACITY))
+            with suppress(FedanswerError):
+                asyncio.run(exchange._receive_envelope(compute_address(dishonest), 0, envelope))
+        assert network.list_threads(name) == expected_threads != []
+        assert [item[1] for _, item in exchange._outbox._acknowledgments].count("invalid") == 1

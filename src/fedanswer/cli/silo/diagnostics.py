@@ -45,6 +45,7 @@ def print_status(config: ConfigPath, as_json: JsonFlag = False) -> None:
         {
             "waiting for": status.waiting_for,
             "last batch failed": status.batch_error,
+            "desk": status.desk_problem,
             "documents": f"{status.document_count:,} ({status.disk_bytes / 2**20:,.1f} MiB)",
             **{f"source {item.name}": _describe_source(item) for item in status.sources},
             "retracted": f"{status.retracted_count:,}",

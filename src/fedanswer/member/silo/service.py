@@ -98,7 +98,7 @@ class Silo:
         self._range_keeper = RangeKeeper(self.trust, lambda: len(chain.current.members))
         self.bookkeeper.handle_top_up = self.releaser.resume_reserved_jobs
         roots = Roots(self._stretch_interval)
-        self._desk = DeskService(
+        self.desk = DeskService(
             config, identity, collection, self.release_log, lambda: self.gate.blocked_members
         )
         self.aggregators = AggregatorLinks(
@@ -107,7 +107,7 @@ class Silo:
             roots,
             self._range_keeper,
             self._trust_changed.set,
-            self._desk.exchange.handle_frame,
+            self.desk.exchange.handle_frame,
         )
         self._network = Network(identity, create_tunnel_opener(config))
         self.connections = Connections(
@@ -119,7 +119,7 @@ class Silo:
             store, log = collection.store, self.release_log
             self.replicator = Replicator(config, store, chain, self.ledger, log)
             self._import_journal.wait_for_standby = self.replicator.wait_for_documents
-            self._desk.log.handle_writer = self.replicator.add_log
+            self.desk.log.handle_writer = self.replicator.add_log
 
     async def serve_until(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Raises FencedError if a standby takes over."""
@@ -138,7 +138,7 @@ class Silo:
             self._recover_and_top_up(),
             self._store_trust_changes(),
             self._range_keeper.store_forever(),
-            self._desk.serve_forever(
+            self.desk.serve_forever(
                 self.recovered, self.aggregators.roots.by_link, self.aggregators.revocations
             ),
             # A superseded silo gets no batches, so no append would tell it to exit.

@@ -124,6 +124,9 @@ def _check_process(config: SiloConfig) -> Problems:
     if status.standby_problem:
         remedy = f"Start it, and check peer_address={config.peer_address}. It catches up by itself"
         yield f"The standby cannot take over: it {status.standby_problem}", remedy
+    if status.desk_problem:
+        remedy = "Free or correct desk_address, or repair the disk. The silo keeps trying"
+        yield f"The desk {status.desk_problem}", remedy
     if status.release_copy_problem:
         yield (
             f"The release log has no current second copy: its copy {status.release_copy_problem}",

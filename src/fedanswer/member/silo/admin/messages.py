@@ -253,6 +253,7 @@ class SiloStatus(msgspec.Struct, frozen=True, kw_only=True):
     has_store_loss: bool  # The stores lost confirmed records, even if the silo has restored them.
     is_disk_full: bool
     standby_problem: str = ""  # Why a configured standby cannot take over, if so.
+    desk_problem: str = ""  # What the desk cannot do, if anything.
     release_copy_problem: str = ""  # Why the release log has no current second copy, if so.
     boot_counter: int | None  # None until the silo has fenced its predecessors.
     policy_version: int

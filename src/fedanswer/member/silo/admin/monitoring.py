@@ -57,6 +57,7 @@ class _SiloCollector:
             "missing_imports": ("Sources that must be imported again", len(status.missing_imports)),
             "store_loss": ("1 if the stores lost confirmed records", has_store_loss),
             "standby_behind": ("1 if the standby cannot take over", bool(status.standby_problem)),
+            "desk_failed": ("1 if the desk cannot listen or store", bool(status.desk_problem)),
             "release_copy_behind": (
                 "1 if the release log has no current second copy",
                 bool(status.release_copy_problem),

@@ -195,6 +195,7 @@ async def get_status(silo: Silo) -> SiloStatus:
         ledger_error=silo.ledger.incomplete_cause,
         has_store_loss=silo.trust.has_store_loss,
         standby_problem=silo.replicator.problem if silo.replicator else "",
+        desk_problem=silo.desk.describe_problem(),
         release_copy_problem=silo.release_log.describe_copy_problem(),
         is_disk_full=_is_disk_full(silo),
         boot_counter=boot.counter if boot else None,

@@ -54,22 +54,34 @@ class EventLog:
         self._key = key
         self.handle_writer: Callable[[RecordLog], None] | None = None  # Of the first directory.
         self._writers: dict[Path, RecordLog] = {}
+        self._missing_events: dict[Path, set[Event]] = {}  # Of the directories to repair.
+        self._failed_event: Event | None = None
 
     def read_events(self) -> list[Event]:
-        """Return them in order, after restoring those that a directory lacks."""
+        """Return them in order. Call `repair_copies` before confirming any of them."""
         copies = {
             directory: set(self._read_directory(directory)) for directory in self._directories
         }
         events = set[Event]().union(*copies.values())
         for directory, stored in copies.items():
-            if missing := events - stored:
-                self._write_events(directory, list(missing))
+            # A failed append can be on this disk, and yet not at the standby.
+            if (missing := events - (stored - {self._failed_event})) or self._failed_event:
+                self._missing_events[directory] = missing
         return sorted(events, key=lambda event: event.sequence)
+
+    def repair_copies(self) -> None:
+        """Return once every directory has the events of `read_events`, and accepts writes again."""
+        for directory in list(self._missing_events):
+            self._write_events(directory, list(self._missing_events[directory]))
+            del self._missing_events[directory]
+        self._failed_event = None
 
     def append_event(self, event: Event) -> None:
         """After an OSError, the next `read_events` may or may not return `event`."""
+        self._failed_event = event
         for directory in self._directories:
             self._write_events(directory, [event])
+        self._failed_event = None
 
     def close(self) -> None:
         for writer in self._writers.values():

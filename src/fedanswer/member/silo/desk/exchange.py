@@ -31,6 +31,7 @@ CONTENT_CAPACITY = envelopes.ENVELOPE_BYTES - HPKE_OVERHEAD_BYTES - LENGTH_BYTES
 # still meet in a later period.
 RANKING_PERIOD_S = 600
 MAX_UNANSWERED_FRAMES = 2
+PREPARATION_S = 0.1  # A frame is created this early, so that it leaves no later for its content.
 MAX_QUEUED_FRAMES = 16
 
 
@@ -63,10 +64,13 @@ class EnvelopeExchange:
             while True:
                 interval_s = envelopes.get_exchange_interval_s(self._identity.chain.current)
                 elapsed_s = (time.monotonic() + phase_s + interval_s / 10) % interval_s
-                await asyncio.sleep(1.1 * interval_s - elapsed_s)
-                if link := self._select_link(links):
+                send_at_s = time.monotonic() + 1.1 * interval_s - elapsed_s
+                await asyncio.sleep(send_at_s - PREPARATION_S - time.monotonic())
+                frame = self._create_frame() if (link := self._select_link(links)) else b""
+                await asyncio.sleep(send_at_s - time.monotonic())
+                if link:
                     self._unanswered_counts[link] += 1
-                    link.send(envelopes.ENVELOPE_KIND, self._create_frame())
+                    link.send(envelopes.ENVELOPE_KIND, frame)
 
     def _select_link(self, links: Collection[Link]) -> Link | None:
         counts = self._unanswered_counts
@@ -84,9 +88,14 @@ class EnvelopeExchange:
         return f"envelope {self._identity.chain.service_id} {compute_address(recipient).hex()}"
 
     def _create_frame(self) -> bytes:
-        """An empty envelope is signed and encrypted too, so that it leaves no earlier."""
+        """An empty envelope is signed and encrypted too. A text to a blocked member waits."""
         identity, members = self._identity, self._identity.chain.current.members_by_name
-        sendable = [each for each in self._mailbox.list_sendable() if each[0] in members]
+        blocked = self._get_blocked_members()
+        sendable = [
+            (name, message)
+            for name, message in self._mailbox.list_sendable()
+            if name in members and not (name in blocked and (message.text or message.hold_status))
+        ]
         name, content = self._outbox.pop_content(sendable) or ("", Content())
         member, context = members.get(name), self._get_context(name)
         signed = encode_message(identity.keys.sign_message(context, content))

@@ -28,12 +28,13 @@ class Mailbox:
         self._log = log
         self._state = ThreadState(member)
         self._is_loaded = False
+        self.disk_error: OSError | None = None  # Until all copies are complete and writable.
         self._disk_lock, self._state_lock = threading.Lock(), threading.Lock()
 
     def load_threads(self) -> None:
-        """Read the log, at first and after a failed write, which may have been stored in part."""
-        with self._disk_lock:
-            self._reload_state()
+        """Read and repair the log: at first, and after a write that may be stored in part."""
+        with self._edit_state():
+            pass
 
     def list_sendable(self) -> list[tuple[str, Message]]:
         with self._state_lock:
@@ -60,8 +61,9 @@ class Mailbox:
     ) -> Refusal | None:
         """Return once the message is stored, now or earlier, or else return why it is not."""
         with self._edit_state() as state:
-            if (sender, message.id) in state.messages:
-                return None
+            if stored := state.messages.get((sender, message.id)):
+                # A sender that lost its threads can reuse a request_id for another text.
+                return None if stored.message == message else "invalid"
             if sender in blocked_members:
                 return "blocked"
             if not (refusal := state.find_refusal(sender, state.member, message, time.time())):
@@ -82,7 +84,7 @@ class Mailbox:
             self._commit_event(events.Assigned(sequence, thread_id, owner, author))
 
     def find_thread(self, thread_id: str) -> Thread | None:
-        with self._edit_state() as state:
+        with self._read_state() as state:
             return deepcopy(state.threads.get(thread_id))
 
     def list_threads(
@@ -99,7 +101,7 @@ class Mailbox:
                 and is_visible(thread)
             )
 
-        with self._edit_state() as state:
+        with self._read_state() as state:
             threads = state.threads.values()
             ordered = reversed(threads) if query.after is None else threads
             return deepcopy(list(islice(filter(is_selected, ordered), query.limit)))
@@ -108,10 +110,22 @@ class Mailbox:
         self._log.close()
 
     @contextmanager
-    def _edit_state(self) -> Iterator[ThreadState]:
+    def _read_state(self) -> Iterator[ThreadState]:
+        """It needs no writable disk."""
         with self._disk_lock:
-            self._reload_state()
-            yield self._state
+            try:
+                self._reload_state()
+                yield self._state
+            except OSError as error:
+                self.disk_error = error
+                raise
+
+    @contextmanager
+    def _edit_state(self) -> Iterator[ThreadState]:
+        with self._read_state() as state:
+            self._log.repair_copies()
+            self.disk_error = None
+            yield state
 
     def _reload_state(self) -> None:
         if not self._is_loaded:

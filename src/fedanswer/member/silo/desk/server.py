@@ -49,6 +49,7 @@ class DeskServer:
         self._identity = identity
         self._revocations = revocations
         self._handler = handler
+        self.listen_error: Exception | None = None
         self._used_keys: dict[bytes, float] = {}  # Response keys, with the time of their use.
         self._lock = threading.Lock()
 
@@ -56,12 +57,15 @@ class DeskServer:
         """A predecessor may still hold the port, which must not stop the silo's replies."""
         while True:
             try:
-                family, *_, endpoint = socket.getaddrinfo(*parse_address(address))[0]
+                endpoints = await asyncio.to_thread(socket.getaddrinfo, *parse_address(address))
+                family, *_, endpoint = endpoints[0]
                 listener = socket.create_server(endpoint, family=family)
-            except OSError as error:
+            except (OSError, UnicodeError) as error:  # The latter is for an invalid host name.
+                self.listen_error = error
                 log_error("desk_unavailable", error)
                 await asyncio.sleep(LISTEN_RETRY_DELAY_S)
             else:
+                self.listen_error = None
                 async with serve_connections(listener, _receive_request, self._handle_request):
                     await asyncio.Future()
 
@@ -79,7 +83,11 @@ class DeskServer:
                 b"", error.code, error.message, isinstance(error, RefusalError)
             )
         except OSError as error:
-            response = commands.Response(b"", "io_error", f"The silo's disk failed: {error}")
+            message = (
+                f"The silo's disk failed: {error}. A message may still be sent after its repair, "
+                "so repeat it only with the same request_id, or check the thread first"
+            )
+            response = commands.Response(b"", "io_error", message)
         key, context = request.response_key, commands.RESPONSE_CONTEXT
         payload = encrypt_record(key, context, encode_message(response))
         connection.sendall(len(payload).to_bytes(LENGTH_BYTES) + payload)

@@ -38,6 +38,7 @@ class DeskService:
         self.log = EventLog(directories, identity.keys.derive_data_key("ledger"))
         self._mailbox = Mailbox(config.member, self.log)
         self.exchange = EnvelopeExchange(identity, self._mailbox, get_blocked_members)
+        self._server: DeskServer | None = None
         self._handler = CommandHandler(
             identity,
             self._mailbox,
@@ -45,6 +46,14 @@ class DeskService:
             get_blocked_members,
             partial(open_records, documents, release_log),
         )
+
+    def describe_problem(self) -> str:
+        """Return what the desk cannot do, or an empty string."""
+        errors = {
+            "store threads": self._mailbox.disk_error,
+            f"listen on desk_address={self._address}": self._server and self._server.listen_error,
+        }
+        return "; ".join(f"cannot {action}: {error}" for action, error in errors.items() if error)
 
     async def serve_forever(
         self, recovered: asyncio.Event, links: Collection[Link], revocations: RevocationSet
@@ -56,15 +65,18 @@ class DeskService:
                 group.create_task(self._load_threads())
                 group.create_task(self.exchange.exchange_forever(links))
                 if self._address:
-                    server = DeskServer(self._identity, revocations, self._handler)
-                    group.create_task(server.serve_forever(self._address))
+                    self._server = DeskServer(self._identity, revocations, self._handler)
+                    group.create_task(self._server.serve_forever(self._address))
         finally:
             self._mailbox.close()
 
     async def _load_threads(self) -> None:
+        """Do so again after each failure, until the disks work."""
         while True:
             try:
-                return await asyncio.to_thread(self._mailbox.load_threads)
+                await asyncio.to_thread(self._mailbox.load_threads)
             except OSError as error:
-                log_error("threads_unreadable", error)
+                log_error("threads_unavailable", error)
+            await asyncio.sleep(LOAD_RETRY_DELAY_S)
+            while not self._mailbox.disk_error:
                 await asyncio.sleep(LOAD_RETRY_DELAY_S)
