@@ -42,6 +42,7 @@ class Network:
 
     def __init__(self):
         self.cut_links = set()
+        self.pair_traffic = bytearray()
         self._loop = asyncio.new_event_loop()
         self._servers = []
         self._thread = threading.Thread(target=self._loop.run_forever)
@@ -96,6 +97,7 @@ class Network:
             while data:
                 data = await reader.read(2**18)
                 await self._wait_for_link(name)
+                self.pair_traffic += data if name == "pair" else b""
                 writer.write(data)
                 await writer.drain()
 

@@ -1,5 +1,6 @@
 """Failures of a silo and its standby, each with its own trust directory, under load."""
 
+import math
 import shutil
 import signal
 from contextlib import closing
@@ -7,6 +8,7 @@ from contextlib import closing
 import pytest
 
 from fedanswer import Client, Desk, SiloAdmin
+from fedanswer.member.silo.admin.release_report import report_releases
 from tests.cluster.pairs import CORPUS, MEMBER, NODES, Load, Network, SeparatePair, format_account
 from tests.governance.commands import invoke_command
 from tests.support import expect_error, wait_until
@@ -130,3 +132,28 @@ def test_controls_and_threads_survive_the_primarys_machine(pair):
     ]
     pair.start_process(active)
     assert pair.wait_for_sync() == 1 - active
+
+
+def test_release_that_a_forced_takeover_lacks_returns_with_the_old_primary(pair):
+    def count_releases(index):
+        return len(list(report_releases(pair.configs[index], 0, math.inf)))
+
+    active = pair.wait_for_sync()
+    pair.cluster.stop_node(NODES[standby := 1 - active].name)
+    wait_until(lambda: MEMBER in ask_question(pair.cluster).contributed)
+    expected_count = count_releases(active)
+    pair.cluster.stop_node(NODES[active].name)
+    pair.start_process(standby)
+    wait_until(lambda: getattr(pair.get_status(standby), "is_stale", False))
+    invoke_command("silo", "switch-over", "--force", config=pair.config_files[standby])
+    with expect_error("corrupt_release_log"):
+        count_releases(standby)
+    pair.start_process(active)
+    assert pair.wait_for_sync() == standby
+    assert count_releases(standby) == expected_count
+
+
+def test_link_carries_no_plaintext(network, active):
+    assert len(network.pair_traffic) > 10_000
+    for text in (b"got a wire", b"alder/alice", b"SQLite format"):
+        assert text not in network.pair_traffic

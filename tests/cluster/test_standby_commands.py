@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from fedanswer import Client, RefusalError, SiloAdmin
 from fedanswer.member.silo.admin.release_report import report_releases
@@ -97,3 +98,13 @@ def test_stale_standby_takes_over_only_by_force_and_then_names_what_it_lacks(clu
     silo.import_documents([create_document(1)])
     wait_until(lambda: get_roles(cluster) == [("standby", "ready"), ("silo", "ready")])
     assert sorted(silo.list_documents()) == ["D-0", "D-1"]
+
+
+def test_standby_joins_a_silo_that_has_served_alone(start_cluster, image_file):
+    cluster = start_cluster(CORPUS, word_vectors=False)
+    cluster.up(settings=replace(cluster.topology.settings, standby=True), image_file=image_file)
+    assert get_roles(cluster) == [("silo", "ready"), ("standby", "ready")]
+    cluster.kill_node(PRIMARY)
+    wait_for_takeover(cluster, STANDBY)
+    with Client.from_profile(cluster.get_profile_path("alder")) as client:
+        assert count_citations(client, 0) == 1

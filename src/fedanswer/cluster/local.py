@@ -262,7 +262,7 @@ class LocalCluster:
         shutil.rmtree(self.layout.image_directory, ignore_errors=True)
 
     def _stop_all_nodes(self) -> None:
-        if self.topology.settings.standby:  # A passive process would take over.
+        if self.topology.settings.standby and self._is_running():  # A passive one would take over.
             names = {node.name for node in self.get_status().nodes if node.role == "standby"}
             self._supervisor.stop_nodes(list(map(self._find_node, names)))
         for roles in _STOP_ORDER:

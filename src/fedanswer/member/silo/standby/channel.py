@@ -1,5 +1,6 @@
 """A blocking TCP connection between two holders of the member's keys, with encrypted frames."""
 
+import errno
 import hmac
 import secrets
 import socket
@@ -34,7 +35,7 @@ class Channel:
         connection.sendall(derive_key(key, f"{own_side} proof"))
         proof = receive_bytes(connection, KEY_BYTES)
         if not hmac.compare_digest(proof, derive_key(key, f"{other_side} proof")):
-            raise ConnectionRefusedError("The peer has another key_file")
+            raise ConnectionRefusedError(errno.EACCES, "The peer has another key_file")
         self._sender, self._receiver = FrameCipher(key, own_side), FrameCipher(key, other_side)
 
     @classmethod

@@ -1,7 +1,6 @@
 """The passive process's disk. It holds one commit of the active process's document store."""
 
 import os
-import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -79,14 +78,19 @@ class Replica:
 
     def list_inventory(self) -> messages.Inventory:
         """Call this first. It verifies every segment, so that a damaged one is sent again."""
-        shutil.rmtree(self._staging_directory, ignore_errors=True)
+        for path in list(self._staging_directory.glob("*")):  # An interrupted catch-up resumes.
+            destination = self._segment_directory / path.name.rpartition("+")[2]
+            if path == self._get_staged_path(destination) and _is_segment_intact(path):
+                self._staged[destination] = path
+            else:
+                path.unlink()
         config, trust = self._config, self._trust
         paths = dict.fromkeys(filter(_is_segment_intact, self._segment_directory.glob("*")), b"")
         paths |= {path: read_run_checksum(path) for path in self._run_directory.glob("*.run")}
         self._files = {self._get_name(path): version for path, version in paths.items()}
         digests = LedgerReader(config.ledger_directory, trust).list_segments()
         names = (config.ledger_directory / f"{each.hex()}{SEGMENT_SUFFIX}" for each in digests)
-        files = self._files | dict.fromkeys(map(self._get_name, names), b"")
+        files = self._files | dict.fromkeys(map(self._get_name, [*names, *self._staged]), b"")
         return messages.Inventory(files, list_log_sizes(config))
 
     def apply_transfer(self, transfer: messages.Transfer) -> object:
@@ -113,10 +117,13 @@ class Replica:
     def _get_name(self, path: Path) -> str:
         return str(path.relative_to(self._config.data_directory))
 
+    def _get_staged_path(self, destination: Path) -> Path:
+        return self._staging_directory / self._get_name(destination).replace("/", "+")
+
     def _write_chunk(self, chunk: messages.WriteChunk) -> None:
         create_directory(self._staging_directory, 0o700)
         destination = self._config.data_directory / chunk.path
-        path = self._staging_directory / chunk.path.replace("/", "+")
+        path = self._get_staged_path(destination)
         flags = os.O_WRONLY | os.O_CREAT | (0 if chunk.offset else os.O_TRUNC)
         with os.fdopen(os.open(path, flags, PRIVATE_MODE), "wb") as file:
             file.seek(chunk.offset)

@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from fedanswer.common.errors import FedanswerError, RefusalError
-from fedanswer.common.logs import log_event
+from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.replication.operations import FencedError
 from fedanswer.member.silo.config import SiloConfig
@@ -25,7 +25,7 @@ from fedanswer.member.storage.store import DocumentStore
 
 HEARTBEAT_INTERVAL_S = 0.25
 COPY_INTERVAL_S = 1.0
-MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.2, 5.0
+MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.2, 60.0
 REVOCATION_TIMEOUT_S = 5.0
 READINESS_POLL_INTERVAL_S = 0.1
 
@@ -69,8 +69,11 @@ class Replicator:
             await asyncio.sleep(READINESS_POLL_INTERVAL_S)
         delay_s = MIN_REDIAL_DELAY_S
         while True:
+            started_at_s = time.monotonic()
             has_connected = await asyncio.to_thread(self._run_session)
-            if was_granted := self._is_granted:
+            # Each session of a standby with a slow or full disk can delay a release again.
+            is_failing = has_connected and time.monotonic() - started_at_s < MAX_REDIAL_DELAY_S
+            if self._is_granted:
                 try:
                     await self._ledger.revoke_ticket()
                 except FencedError:
@@ -80,7 +83,6 @@ class Replicator:
                     self._is_granted = False
                     self._changed.notify_all()
                 log_event("standby_out_of_sync", cause=self.problem)
-            is_failing = has_connected and not was_granted  # Each session starts new log files.
             delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S) if is_failing else MIN_REDIAL_DELAY_S
             await asyncio.sleep(delay_s)
 
@@ -98,7 +100,9 @@ class Replicator:
         try:
             with closing(sender := self._create_sender(self._ledger.session.ticket.stream)):
                 self._copy_forever(sender)
-        except (OSError, FedanswerError) as error:
+        except Exception as error:  # No failure of replication may stop the silo.
+            if not isinstance(error, ConnectionError | TimeoutError) and sender:
+                log_error("replication_failed", error)
             self._end_session(sender, error)
         return sender is not None
 
@@ -153,8 +157,8 @@ class Replicator:
     def _end_session(self, sender: Sender | None, error: Exception) -> None:
         with self._changed:
             if sender is self._sender:
-                cause = getattr(error, "strerror", None) or error
-                self._sender, self.problem = None, f"does not respond ({cause})"
+                cause = getattr(error, "strerror", None) or type(error).__name__
+                self._sender, self.problem = None, f"is not connected ({cause})"
                 self._changed.notify_all()
         if sender:
             sender.disconnect()

@@ -1,5 +1,6 @@
 """The active process's side of one session: it sends what the passive one lacks."""
 
+import errno
 import secrets
 import threading
 from collections.abc import Callable
@@ -51,7 +52,9 @@ class Sender:
                 stack.enter_context(closing(self._connect())) for _ in range(2)
             )
             if not self._log.call_peer(messages.OpenSession(stream, self._session_id), bool):
-                raise ConnectionRefusedError("The peer is not passive, or knows a later boot")
+                raise ConnectionRefusedError(
+                    errno.EBUSY, "It is not passive, or knows a later boot"
+                )
             self._channels = stack.pop_all()
 
     def disconnect(self) -> None:

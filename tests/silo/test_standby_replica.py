@@ -1,0 +1,70 @@
+"""The passive process's disk and channel, without a cluster."""
+
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from fedanswer.common.config import read_config
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.member.silo.config import Disclosures, SiloConfig
+from fedanswer.member.silo.membership import create_member_files
+from fedanswer.member.silo.standby import messages
+from fedanswer.member.silo.standby.channel import Channel
+from fedanswer.member.silo.standby.replica import Replica
+from tests.index.support import open_collection
+from tests.support import expect_error
+
+
+def create_config(directory):
+    fields = {"name": "alder", "contact": "a@alder.example", "registered_until_s": 2**32}
+    create_member_files(directory, disclosure=Disclosures(sar="exclude"), **fields)
+    return read_config(directory / "silo.toml", SiloConfig)
+
+
+@pytest.fixture
+def config(tmp_path):
+    return create_config(tmp_path / "standby")
+
+
+@pytest.fixture
+def chunk(tmp_path):
+    with open_collection(tmp_path / "documents") as collection:
+        collection.add_documents([Document("1", "Account 7731-0045-9921 got a wire.")])
+        [(path, _, content)] = collection.store.export_state(None).files
+        return messages.WriteChunk(str(Path(path).relative_to(tmp_path)), 0, bytes(content), True)
+
+
+@pytest.mark.parametrize("is_complete", [True, False])
+def test_next_session_keeps_only_a_complete_segment(config, chunk, is_complete):
+    partial_chunk = msgspec.structs.replace(chunk, content=chunk.content[:100], is_last=False)
+    Replica(config).apply_transfer(chunk if is_complete else partial_chunk)
+    replica = Replica(config)
+    assert (chunk.path in replica.list_inventory().files) == is_complete
+    replica.apply_transfer(messages.Commit())
+    assert (config.data_directory / chunk.path).exists() == is_complete
+
+
+def test_damaged_segment_is_refused(config, chunk):
+    with expect_error("corrupt_segment"):
+        Replica(config).apply_transfer(msgspec.structs.replace(chunk, content=chunk.content[1:]))
+
+
+@pytest.mark.parametrize("path", ["ledger/../ticket.json", "ledger/..", "/ledger/a", "ticket.json"])
+def test_path_outside_the_replicated_directories_is_refused(path):
+    with expect_error("malformed_message"):
+        decode_message(encode_message(messages.WriteChunk(path, 0, b"", True)), messages.Transfer)
+
+
+def test_channel_refuses_another_members_key(config, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        dial = executor.submit(Channel.connect, address, create_config(tmp_path / "other"), 60)
+        with listener.accept()[0] as connection:
+            with pytest.raises(OSError, match="another key_file"):
+                Channel(connection, config, is_dialer=False)
+            with pytest.raises(OSError, match="another key_file"):
+                dial.result()
