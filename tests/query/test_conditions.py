@@ -120,6 +120,11 @@ def test_label_predicate_and_applied_words_are_not_reported(question):
     assert not list_notices(question)
 
 
+def test_name_that_reads_as_a_place_in_a_signature_is_reported():
+    question = "Mule accounts received checks.\n\nthanks, 10000000. in Kestrel Marchetti"
+    assert "Kestrel Marchetti" in list_notices(question)
+
+
 @pytest.mark.parametrize(
     ("text", "expected_words"),
     [

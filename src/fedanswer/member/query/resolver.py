@@ -253,6 +253,9 @@ def _report_omissions(
         is_party = span.is_name and is_ranking_only and span.tokens[1:] and not span.value.islower()
         is_party = is_party or (span.kind == "identifier" and _is_personal_code(span))
         is_omitted = span.kind == "amount" and span.tokens[0].is_consumed
+        if span.is_name and span.tokens[0].is_signature:  # Its words are not even pattern terms.
+            is_omitted = any(token.word.word_class == "name" for token in span.tokens)
+            is_omitted &= not question.has_notice(span.start, span.end)
         if (is_party and terms_of_span) or is_omitted or not set(terms_of_span).issubset(terms):
             _add_notice(question, span, Reason.SETTING)
     for token in question.request if question.is_narrative else question.tokens:
