@@ -84,6 +84,10 @@ What went wrong:
 - **Rings' names were graded as exact.** `Mosibibev Trading LLC` got a full match for another ring's `Mosizibev Trading LLC`, marked as a variant spelling: 3 in 4,000 identifier questions at 400 members, and more as the rings get denser.
   The same answer to a `person` question only lowered precision. The national load now grades both alike and counts them as `answers_with_namesakes`. **This loosens the check**; the other loads keep it.
 - **The worst 10 s were consecutive windows,** so a fault on a boundary was halved. They now slide by a second.
+- **The first 10 s were blamed on the ledgers.** With 400 silos, p99 was 2 s about 6 s into a run, on tmpfs too. The silos' histograms had one search of 0.5 to 1 s each: the first accented name made all of them import a library at once.
+- **One disk is not 400.** The silos' release logs wrote 60 to 100 MB/s to it. Between bursts, p50 was about 100 ms on tmpfs and 200 to 290 on the disk.
+- **Two runs each had an `identifier/missing_member`, and neither was examined,** because their histories were not kept. A repeat of 12,000 such questions found one cause: a planted sentence that follows `15 U.S.C 1681 c.` is withheld with it,
+  the only one of 83,861. That predicts 0.4 such answers in all runs, so a second cause is possible.
 - **Staggered pauses double the work.** With 22 pausing silos, five are paused at any time, so every question gets a second answer. With one in 120, a quarter did.
 
 ## Mistakes

@@ -84,6 +84,7 @@ def run_machine(
             wide_account_offsets_s=[at_s for kind, at_s in plan.events if kind == "wide-account"],
         ),
     )
+    print(f"stream_seed={options.stream_seed}", flush=True)
     meters = []
 
     def prepare_start() -> None:
