@@ -111,6 +111,8 @@ It also found these, which are fixed:
 - **A run confirmed a PIN between two values**, as in `48392017 7316 55012881`, because only the rest's total length was checked.
 - **`7731-0045-9921, 7316` was one card** by its group lengths alone. The account was missed without a notice, and a free lookup confirmed the PIN. That layout now needs a card's checksum or label, so one in ten such pairs is still a card.
 - **Numbers asked exactly as written were missed without a notice**: 109 of 796 layouts with spaces or slashes, such as `4839201755 01` and `7316 48392017 01`. The first is now found, and the notice covers any number of groups.
+- **A sentence that ended with a lower-case abbreviation was withheld with the next one**: `at 9 a.m. We filed a SAR`. The national load found it, after `1681 c.` An opening word now ends the sentence there too,
+  unless it may be a surname (`Ms. Her`) or follows an item's letter. That changed 1 of the 236,364 texts. `9 a.m. SAR filed` stays one sentence, since splitting before any capital would quote the end of `SAR filed at 9 a.m. Monday on Ann Lee`.
 
 Not changed: nearly every street address has the notice of a masked house number. A possible match by the street's name alone would replace it, and would list each member that has a masked number before `Park` or `Lee`.
 

@@ -58,6 +58,28 @@ def test_sentences_end_at_punctuation_and_newlines_but_not_at_abbreviations():
     assert [text[start:end] for start, end in split_sentences(text)] == expected
 
 
+@pytest.mark.parametrize(
+    "ending",
+    ["at 9 a.m.", "from 418 Elm St.", "on this acct.", "with the cust.", "under 15 U.S.C 1681 c."],
+)
+def test_sentence_that_ends_with_an_abbreviation_is_not_withheld_with_the_next(ending):
+    sentence = f"Devon Pike sent a wire {ending}"
+    assert disclose_text(f"{sentence} We filed a SAR on Monday.").text == sentence
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *["We filed a SAR on Ms. Her for structuring.", "The subpoena names Dr. An as a payee."],
+        "The SAR says a. The owner split deposits, and b. The owner lied.",
+        "The SAR has quotes, e.g. The owner lied.",
+        "The subpoena is in Roe v. The county treasurer.",
+    ],
+)
+def test_title_or_item_letter_ends_no_sentence(text):
+    assert split_sentences(text) == [(0, len(text))]
+
+
 @settings(deadline=None, max_examples=500)
 @given(st.lists(st.sampled_from(FRAGMENTS) | st.text(max_size=3), max_size=40).map("".join))
 def test_any_text_is_disclosed_with_consistent_offsets(text):

@@ -7,6 +7,7 @@ from fedanswer.member.disclosure.classifier.words import get_properties
 from fedanswer.member.labels.boundaries import SENTENCE_MARKS
 from fedanswer.member.text.layout import IDEOGRAPHIC_PERIOD
 from fedanswer.member.text.scanner.characters import (
+    has_literal,
     is_blank,
     is_digit,
     is_letter,
@@ -18,6 +19,29 @@ from fedanswer.member.text.scanner.characters import (
 )
 
 _TERMINATORS = f"{SENTENCE_MARKS}\n".encode() + bytes([IDEOGRAPHIC_PERIOD])
+_MAX_ITEM_LENGTH = 400
+
+
+def _is_surname(scan: Workspace, start: int) -> bool:
+    """Return whether the opener at `start` may be a name after a title: "Ms. Her paid"."""
+    text = scan.text
+    return (
+        has_literal(text, start, b"an ")
+        or has_literal(text, start, b"her ")
+        or has_literal(text, start, b"she ")
+    )
+
+
+def _is_leading_letter(scan: Workspace, index: int) -> bool:
+    """Return whether the lower-case letter at `index` ends "e.g.", or is "v." or an item's."""
+    text, letter = scan.text, scan.text[index]
+    if text[index - 1] in b".":
+        return letter in b"eg"
+    for offset in range(max(index - _MAX_ITEM_LENGTH, 0), index):
+        is_previous = text[offset] == letter - 1 and not is_word_character(text[offset - 1])
+        if is_previous and has_literal(text, offset + 1, b". "):
+            return True
+    return letter in b"aiv"
 
 
 def _is_final_period(scan: Workspace, index: int) -> bool:
@@ -34,12 +58,11 @@ def _is_final_period(scan: Workspace, index: int) -> bool:
         is_opener = (
             is_upper(text[index + 2]) and get_properties(scan, index + 2, end) & layout.OPENER != 0
         )
-        return (
-            is_upper(text[index - 1])
-            and is_opener
-            and text[end] in b" "
-            and is_lower(text[end + 1])
-        )
+        if not (is_opener and text[end] in b" " and is_lower(text[end + 1])):
+            return False
+        if is_upper(text[index - 1]):
+            return True
+        return not (_is_leading_letter(scan, start) if is_initial else _is_surname(scan, index + 2))
     return is_upper(text[index + 2]) or not (
         text[index - 1] in b"." or properties & layout.FINAL_ABBREVIATION != 0
     )
