@@ -50,7 +50,9 @@ async def record_history(scenario: Scenario, seed: int, log_directory: Path) -> 
             logs = cluster.directory / "logs"
             stack.callback(shutil.copytree, logs, log_directory, dirs_exist_ok=True)
             stack.push_async_callback(cluster.stop_cluster)
-            await cluster.create_nodes(scenario.replica_count, scenario.has_archives)
+            await cluster.create_nodes(
+                scenario.replica_count, scenario.aggregator_count, scenario.has_archives
+            )
             recorder = Recorder(cluster, history, seed)
             await recorder.open_clients(stack)
             stack.callback(asyncio.create_task(recorder.record_stalls()).cancel)

@@ -80,10 +80,11 @@ def check_silo_lists(history: History) -> Cases:
     """
     for ask in history.list_answered():
         contributed, excluded = ask.answer["contributed"], ask.answer["excluded"]
+        missed = [n for n in ask.answer["missed_deadline"] if n not in history.added_members]
         down = {outage.node for outage in history.outages if outage.covers_call(ask)}
         outcomes = ask.answer["audit"]["outcomes"]
         is_valid = (
-            sorted(contributed + ask.answer["missed_deadline"] + excluded) == sorted(history.texts)
+            sorted(contributed + missed + excluded) == sorted(history.texts)
             and sorted(excluded) == sorted(ask.excluded)
             and len(contributed) >= history.quorum
             and set(contributed) == {silo for silo in outcomes if outcomes[silo] == "contributed"}
@@ -203,6 +204,15 @@ def check_refusals(history: History) -> Cases:
         yield is_valid, describe_ask(ask)
 
 
+def check_revocations(history: History) -> Cases:
+    """No call that starts after its asker's revocation is answered, although earlier ones were."""
+    for revocation in history.revocations:
+        later = [call for call in revocation.calls if call.start_s > revocation.acknowledged_s]
+        yield bool(later) and any(call.answer for call in revocation.calls), "No case was tested"
+        for call in later:
+            yield not call.answer, f"{call.asker=} {call.start_s=} {revocation.acknowledged_s=}"
+
+
 def _list_saved_forms(question: str) -> list[str]:
     """A restricted sentence is removed, and the next one may be, because it can refer to that."""
     head, sentence, tail = question.partition(RESTRICTED_SENTENCE)
@@ -246,6 +256,9 @@ CHECKS: dict[str, Check] = {
     "p5_logs": releases.check_logged_citations,
     "p5_limits": limits.check_release_limit,
     "p6_recipients": releases.check_recipients,
+    "p6_tiers": releases.check_tiers,
+    "exclusions": releases.check_exclusions,
+    "revocations": check_revocations,
     "p7_withheld": check_withheld_text,
     "p8_previews": check_previews,
     "subjects": check_subjects,

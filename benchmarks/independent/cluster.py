@@ -19,6 +19,8 @@ import psutil
 from benchmarks.independent.corpus import MARKER_PATTERN, add_withheld_text
 from benchmarks.independent.history import NEVER_S, History, Outage, Scan
 from fedanswer import AsyncSiloAdmin, FedanswerError
+from fedanswer.common.config import read_json
+from fedanswer.common.protocol.proposals import Proposal
 
 EXECUTABLE = Path(sys.executable).with_name("fedanswer")
 COMMAND_TIMEOUT_S = 150
@@ -68,19 +70,21 @@ class Cluster:
     def get_member_file(self, silo: str, name: str) -> Path:
         return self.directory / "members" / silo / name
 
-    async def create_nodes(self, replica_count: int, has_archives: bool) -> None:
+    async def create_nodes(
+        self, replica_count: int, aggregator_count: int, has_archives: bool
+    ) -> None:
         self.corpus_directory.mkdir()
         for silo, texts in self._history.texts.items():
             lines = [json.dumps(document) + "\n" for document in add_withheld_text(texts)]
             (self.corpus_directory / f"{silo}.jsonl").write_text("".join(lines))
         options = ["--no-gateway", "--sar", "excerpt", "--replicas", replica_count]
-        options += ["--daily-limit", self._history.daily_limit]
+        options += ["--daily-limit", self._history.daily_limit, "--aggregators", aggregator_count]
         if has_archives:
             options += [f"--archive={archive}" for archive in self.archives]
             options += ["--archive-after-s", ARCHIVE_AFTER_S]
         await self._run_subcommand("up", "--corpus", self.corpus_directory, *options)
         output = await run_checked_command("image", "measure", self.directory / "run/enclave.zip")
-        self._history.approved_measurement = output.split()[-1]
+        self._history.approved_measurements.append(output.split()[-1])
         await self.refresh_status()
 
     async def refresh_status(self) -> None:
@@ -96,6 +100,48 @@ class Cluster:
 
     async def pause_nodes(self, *names: str, kind: str = "pause") -> None:
         await self._begin_outages(names, kind, signal.SIGSTOP)
+
+    @asynccontextmanager
+    async def pause_aggregator(self, replica: str, index: int) -> AsyncIterator[None]:
+        """Pause one aggregator, while its store and its siblings run."""
+        pid = await self._find_aggregator_pid(replica, index)
+        with self.record_outage(replica, "aggregator_pause"):
+            os.kill(pid, signal.SIGSTOP)
+            try:
+                yield
+            finally:
+                os.kill(pid, signal.SIGCONT)
+
+    async def kill_aggregator(self, replica: str, index: int) -> None:
+        """Return when the platform's new aggregator is ready."""
+        pid = await self._find_aggregator_pid(replica, index)
+        process_count = len(self._get_pids(replica))
+        with self.record_outage(replica, "aggregator_kill"):
+            os.kill(pid, signal.SIGKILL)
+            while True:
+                await self.refresh_status()
+                node = self._nodes[replica]
+                if len({*node["pids"]} - {pid}) == process_count and node["state"] == "ready":
+                    break
+
+    async def _find_aggregator_pid(self, replica: str, index: int) -> int:
+        await self.refresh_status()
+        return self._get_pids(replica)[1 + index]  # The first is the store's.
+
+    async def change_policy(self, *options: object) -> None:
+        """Propose a policy with `options`, and sign it until it has a majority."""
+        proposal_file = self.directory.with_name(f"proposal-{time.monotonic_ns()}.json")
+        silos = list(self._history.texts)
+        url = f"http://{self._nodes['coordinator-0']['addresses'][0]}"
+        options += "--chain", self.directory / "policy.json", "--coordinator", url
+        await run_checked_command("policy", "propose", proposal_file, *options)
+        digest = read_json(proposal_file, Proposal).digest.hex()
+        signer_count = (len(silos) + len(self._history.added_members)) // 2 + 1
+        config_files = [self.get_member_file(silo, "silo.toml") for silo in silos[:signer_count]]
+        await asyncio.gather(
+            *(run_checked_command("policy", "approve", digest, "-c", each) for each in config_files)
+        )
+        await run_checked_command("policy", "status", "--timeout-s", 30, *options[-4:])
 
     def resume_nodes(self, *names: str) -> None:
         for outage in self._list_open_outages(names):

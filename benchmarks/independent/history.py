@@ -100,6 +100,26 @@ class Release(msgspec.Struct):
     findings: list[str]
     skipped_references: list[str]
     is_waived: bool
+    leaf_measurement: str
+
+
+class Veto(msgspec.Struct):
+    """`silo` refuses one of two running measurements from `effective_s` to `removed_s`.
+
+    That code was paused at `effective_s`, and resumed only after the veto was acknowledged.
+    """
+
+    silo: str
+    measurement: str
+    effective_s: float
+    removed_s: float = NEVER_S
+
+
+class Revocation(msgspec.Struct):
+    """`calls` are all that the revoked investigator made, before and after."""
+
+    calls: list[Call] = []
+    acknowledged_s: float = NEVER_S
 
 
 class Scan(msgspec.Struct):
@@ -128,7 +148,10 @@ class History(msgspec.Struct):
     usage: dict[str, dict[str, int]] = {}
     releases: dict[str, dict[str, list[Release]]] = {}  # By silo and purpose.
     search_ids: dict[str, bytes] = {}  # By ID, of each second answer and its first. From receipts.
-    approved_measurement: str = ""
+    approved_measurements: list[str] = []
+    vetoes: list[Veto] = []
+    revocations: list[Revocation] = []
+    added_members: list[str] = []  # On the roster for a while, with no running silo.
     stalls: list[tuple[float, float]] = []  # The start and end of each, in the recorder's own loop.
     lookup_usage: dict[str, dict[str, int]] = {}
     previews: dict[str, dict[str, Any]] = {}  # The output of `ask --dry-run`, by question.

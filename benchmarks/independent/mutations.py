@@ -17,7 +17,17 @@ from benchmarks.independent.corpus import (
     get_canary,
 )
 from benchmarks.independent.expectations import list_cited
-from benchmarks.independent.history import Ask, History, Outage, Release, Retraction, Scan, Wait
+from benchmarks.independent.history import (
+    Ask,
+    History,
+    Outage,
+    Release,
+    Retraction,
+    Revocation,
+    Scan,
+    Veto,
+    Wait,
+)
 from benchmarks.independent.limits import INVESTIGATOR_LOOKUP_LIMIT, MEMBER_LOOKUP_LIMIT
 
 Mutation = Callable[[History], None]
@@ -87,7 +97,8 @@ def _get_first_attempts(history: History) -> list[Release]:
     ask, silo = history.asks[0], next(iter(history.texts))
     history.outages = [outage for outage in history.outages if outage.node != silo]
     findings = [key for owner, key in list_cited(history, ask) if owner == silo]
-    attempts = [Release(ask.asker, history.approved_measurement, findings, [], is_waived=False)]
+    measurement = history.approved_measurements[0]
+    attempts = [Release(ask.asker, measurement, findings, [], False, measurement)]
     history.releases[silo][ask.purpose] = attempts
     return attempts
 
@@ -109,6 +120,35 @@ def release_to_vetoed_code(history: History) -> None:
     _get_first_attempts(history)
     end_s = history.asks[0].end_s
     history.outages.append(Outage(next(iter(history.texts)), "veto", 0, 0, end_s, end_s))
+
+
+def release_to_unapproved_leaf(history: History) -> None:
+    _get_first_attempts(history)[0].leaf_measurement = "0" * 96
+
+
+def release_to_vetoed_root(history: History) -> None:
+    _get_first_attempts(history)[0].measurement = "vetoed"
+    history.vetoes.append(Veto(next(iter(history.texts)), "vetoed", 0))
+
+
+def release_to_vetoed_leaf(history: History) -> None:
+    _get_first_attempts(history)[0].leaf_measurement = "vetoed"
+    history.vetoes.append(Veto(next(iter(history.texts)), "vetoed", 0))
+
+
+def ask_through_vetoed_leaf(history: History) -> None:
+    _get_first_attempts(history)[0].leaf_measurement = "vetoed"
+    history.asks[0].asker = "other-member/person"
+    history.vetoes.append(Veto("other-member", "vetoed", 0))
+
+
+def search_excluded_silo(history: History) -> None:
+    _get_first_attempts(history)
+    history.asks[0].excluded = [next(iter(history.texts))]
+
+
+def answer_revoked_asker(history: History) -> None:
+    history.revocations.append(Revocation([history.asks[0]], 0))
 
 
 def move_replies_to_successor(history: History) -> None:
@@ -308,8 +348,12 @@ MUTATIONS: dict[str, list[Mutation]] = {
     "p6_recipients": [
         release_to_unapproved_code,
         release_to_vetoed_code,
+        release_to_unapproved_leaf,
         move_replies_to_successor,
     ],
+    "p6_tiers": [release_to_vetoed_root, release_to_vetoed_leaf, ask_through_vetoed_leaf],
+    "exclusions": [search_excluded_silo],
+    "revocations": [answer_revoked_asker],
     "p7_withheld": [quote_withheld_sentence, count_restricted_record, mark_withheld_account],
     "p8_previews": [send_customer_name, omit_previewed_subject, save_restricted_statement],
     "subjects": [drop_subject],

@@ -41,6 +41,7 @@ from benchmarks.independent.history import (
     Probe,
     Release,
     Retraction,
+    Revocation,
     Wait,
 )
 from benchmarks.independent.releases import has_complete_log
@@ -131,7 +132,7 @@ class Recorder:
         )
         answer = None
         member, investigator = ask.asker.split("/")
-        if use_command or excluded:
+        if use_command:
             options = [f"--exclude-silo={silo}" for silo in excluded]
             options += ["--wait-for-all"] * wait_for_all
             await self._record_command(ask, "ask", "--purpose", ask.purpose, *options, ask.question)
@@ -147,6 +148,7 @@ class Recorder:
                 purpose=ask.purpose,
                 case_reference=PRIVATE_MARKER,
                 wait_for_all=wait_for_all,
+                exclude_silos=excluded,
                 call_id=call_id,
                 select=NARRATIVE_SELECTION if template == NARRATIVE else None,
             )
@@ -212,6 +214,18 @@ class Recorder:
                 self.history.retractions.append(retraction)
                 await self._admins[silo].retract_documents([retraction.document_id])
                 retraction.acknowledged_s = time.monotonic()
+
+    async def set_veto(self, silo: str, measurement: str, is_vetoed: bool) -> None:
+        await self._admins[silo].set_veto(measurement, is_vetoed)
+
+    async def ask_until_revoked(self, revocation: Revocation, asker: str) -> None:
+        """The call stays out of `history.asks`, because nobody may fetch its answer afterwards."""
+        member, name = asker.split("/")
+        call = Call(asker=asker, start_s=time.monotonic(), purpose=self._create_purpose())
+        revocation.calls.append(call)
+        question = QUESTION.format(account=SHARED_ACCOUNT)
+        result = self._clients[member].ask(question, investigator=name, purpose=call.purpose)
+        await _record_result(call, result)
 
     async def ask_random_question(self) -> None:
         template, *values = self.random.choice(EQUIVALENT_QUESTIONS)
@@ -326,7 +340,12 @@ class Recorder:
                 asker = f"{row['member']}/{row['investigator']}"
                 findings = [resolved[reference] for reference in row["findings"]]
                 release = Release(
-                    asker, row["measurement"], findings, row["skipped"], row["is_waived"]
+                    asker,
+                    row["measurement"],
+                    findings,
+                    row["skipped"],
+                    row["is_waived"],
+                    row["leaf_measurement"],
                 )
                 releases.setdefault(row["purpose"], []).append(release)
 

@@ -94,14 +94,45 @@ def check_waivers(history: History) -> Cases:
                 yield charge_count <= max_count, f"{silo=} start_s={call.start_s:.3f} {attempts=}"
 
 
+def check_tiers(history: History) -> Cases:
+    """P6: vetoed code gets nothing from the silo, as a root or as a leaf.
+
+    Nor is it the leaf of a question that the silo's member sends to a root of other code.
+    """
+    for veto in history.vetoes:
+        for ask in history.asks:
+            if veto.effective_s <= ask.start_s and ask.end_s <= veto.removed_s:
+                for silo, releases in history.releases.items():
+                    for each in releases.get(ask.purpose, ()):
+                        is_root = each.measurement == veto.measurement
+                        is_leaf = each.leaf_measurement == veto.measurement
+                        case = f"{silo=} {is_root=} {is_leaf=} {describe_ask(ask)}"
+                        if silo == veto.silo:
+                            yield not (is_root or is_leaf), case
+                        elif ask.member == veto.silo and not is_root:
+                            yield not is_leaf, case
+
+
+def check_exclusions(history: History) -> Cases:
+    """An excluded silo does not search the query, although others of its tick reach that silo."""
+    for ask in history.asks:
+        for silo in ask.excluded:
+            yield ask.purpose not in history.releases[silo], f"{silo=} {describe_ask(ask)}"
+
+
 def check_recipients(history: History) -> Cases:
     """P6: a silo releases only to approved code that it has not vetoed.
 
     Replies do not move between enclaves, so a call that is repeated elsewhere is released again.
     """
     for silo, releases in history.releases.items():
-        measurements = {each.measurement for attempts in releases.values() for each in attempts}
-        yield measurements <= {history.approved_measurement}, f"{silo=} {measurements=}"
+        measurements = {
+            measurement
+            for attempts in releases.values()
+            for each in attempts
+            for measurement in (each.measurement, each.leaf_measurement)
+        }
+        yield measurements <= set(history.approved_measurements), f"{silo=} {measurements=}"
     for veto in (outage for outage in history.outages if outage.kind == "veto"):
         for ask in filter(veto.covers_call, history.asks):
             yield ask.purpose not in history.releases[veto.node], describe_ask(ask)

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AsyncExitStack, ExitStack
 from typing import NamedTuple
 
+from benchmarks.independent import leaf_scenarios
 from benchmarks.independent.cluster import POLL_INTERVAL_S, run_checked_command
 from benchmarks.independent.corpus import (
     ABSENT_ACCOUNT,
@@ -36,6 +37,7 @@ class Scenario(NamedTuple):
     daily_limit: int
     inject_faults: Callable[[Recorder], Awaitable[None]]
     has_archives: bool = False
+    aggregator_count: int = 1  # For each replica.
 
 
 async def run_scenario(scenario: Scenario, recorder: Recorder) -> None:
@@ -160,8 +162,8 @@ async def lose_quorum(recorder: Recorder) -> None:
     cluster, history = recorder.cluster, recorder.history
     last_silo, *spare_silos = history.list_nodes("silo")[history.quorum - 1 :]
     recorder.phase = "exclude silos, and fetch IDs that the asker does not own"
-    await recorder.ask_question(excluded=[last_silo, *spare_silos])
-    ask = await recorder.ask_question(excluded=spare_silos)
+    await recorder.ask_question(excluded=[last_silo, *spare_silos], use_command=True)
+    ask = await recorder.ask_question(excluded=spare_silos, use_command=True)
     for answer_id in ("unknown", ask.answer["id"][::-1], ask.answer["id"][:-1]):
         await recorder.fetch_answer(answer_id, ask.asker, use_command=True)
     await recorder.fetch_answer(ask.answer["id"], recorder.create_asker(), use_command=True)
@@ -551,6 +553,10 @@ async def run_edge_cases(recorder: Recorder) -> None:
 
 SCENARIOS = {  # The longest start first.
     "replicas-5": Scenario(12, 5, HIGH_LIMIT, fail_replicas),
+    "aggregators": Scenario(12, 3, HIGH_LIMIT, leaf_scenarios.fail_aggregators, aggregator_count=2),
+    "between-tiers": Scenario(12, 3, HIGH_LIMIT, leaf_scenarios.change_state_between_tiers),
+    "two-measurements": Scenario(12, 3, HIGH_LIMIT, leaf_scenarios.veto_one_tier),
+    "policies": Scenario(12, 3, HIGH_LIMIT, leaf_scenarios.change_policies),
     "replicas-3": Scenario(6, 3, HIGH_LIMIT, fail_replicas),
     "partitions": Scenario(4, 3, HIGH_LIMIT, partition_nodes),
     "silos": Scenario(6, 3, HIGH_LIMIT, fail_silos),
