@@ -24,6 +24,7 @@ from fedanswer.enclave.aggregator.peer_messages import PeerKind
 from fedanswer.enclave.aggregator.roster import Roster
 from fedanswer.enclave.aggregator.silo_states import BROKEN_LINK_DELAY_S, PROBE_DELAY_S
 from fedanswer.enclave.answering.compose import compose_findings
+from fedanswer.member.silo.release.gate import Gate
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import generate_questions
 from tests.aggregator.harness import Harness, create_query, list_outcomes
@@ -392,3 +393,27 @@ async def test_leaf_is_not_used_again_at_once_after_a_long_silence(harness, tick
     node.is_paused = False
     harness.run_ticks(2)
     assert bool(list_served_silos(harness, harness.send_batch(), node)) is is_used
+
+
+async def test_resumed_silo_has_the_roots_deadline_for_a_section_that_was_resent(
+    harness, monkeypatch
+):
+    """The silo pauses at 0 s, its leaf dies at 1 s, and the silo resumes at 1.75 s."""
+
+    def set_time(elapsed_s):
+        monkeypatch.setattr(time, "monotonic", lambda: start_s + elapsed_s)
+        monkeypatch.setattr(time, "time", lambda: 1000 + elapsed_s)
+
+    start_s = time.monotonic()
+    set_time(0)
+    gate, batch = Gate(MemoryConsortium().chain, 100, start_s), harness.send_batch(timeout_s=2.5)
+    silo = list_served_silos(harness, batch, harness.nodes[1])[0]
+    set_time(1)
+    harness.peer_links[harness.nodes[0], harness.nodes[1]].close()
+    harness.flush_leaves()
+    set_time(1.75)
+    deadlines_s = [
+        gate.get_deadline(received, time.time(), time.monotonic()) - start_s
+        for _, received in harness.list_deliveries(batch, silo)
+    ]
+    assert deadlines_s == pytest.approx([2.5, 2.5])

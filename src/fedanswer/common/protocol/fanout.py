@@ -103,6 +103,12 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sections: list[Section]
     padding: bytes  # Hides the lengths of the strings.
     bulk_flags: bytes = b""  # `Ask.is_bulk`, one byte for each query. Empty means all false.
+    forwarded_at_s: float = 0.0  # The leaf's wall clock when it computed `timeout_s`, if known.
+
+    @property
+    def sent_at_s(self) -> float:
+        """The wall-clock time of the last hop. A resent section's `timestamp_s` is much older."""
+        return self.forwarded_at_s or self.timestamp_s
 
 
 def create_batch_key(timestamp_s: float) -> bytes:

@@ -160,7 +160,7 @@ class Leaf:
 
     def _send_batch(self, roster: Roster, silos: int, requests: list[Request]) -> None:
         batch = MergedBatch(next(self._batch_ids), roster, requests, time.monotonic())
-        self._batches[batch.id], frame = batch, batch.encode_frame()
+        self._batches[batch.id], frame = batch, batch.encode_frame(time.time())
         names, connected, awaited = roster.policy.member_names, self._sessions.connected, 0
         for silo in roster.list_indexes(silos):
             session = connected[names[silo]]

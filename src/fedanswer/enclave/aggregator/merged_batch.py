@@ -27,7 +27,7 @@ MAX_TIME_DIFFERENCE_S = 1.0  # A silo checks one timestamp, and a wrong clock mu
 REPORT_DELAY_S, SILENCE_S, MAX_DELAY_S = 0.025, 0.06, 0.1
 MAX_REPORT_BYTES = 4 * 2**20
 # A SearchBatch's other fields, and so much padding that its own length prefix has a constant size.
-ENVELOPE_BYTES = 64 + 256
+ENVELOPE_BYTES = 80 + 256
 
 
 @dataclass(slots=True, eq=False)
@@ -94,7 +94,7 @@ class MergedBatch:
         self._sent_at_s = now_s
         self._is_reported = False
 
-    def encode_frame(self) -> bytes:
+    def encode_frame(self, wall_time_s: float) -> bytes:
         """Return a SearchBatch whose size depends only on the sections' public capacities."""
         batches = [request.batch for request in self.requests]
         search = SearchBatch(
@@ -111,6 +111,7 @@ class MergedBatch:
             sections=[each.section for each in batches],
             padding=b"",
             bulk_flags=b"".join([each.bulk_flags for each in batches]),
+            forwarded_at_s=wall_time_s,
         )
         size = ENVELOPE_BYTES + sum([each.capacity for each in batches])
         padding = bytes(size - len(encode_message(search)))

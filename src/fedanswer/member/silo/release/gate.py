@@ -57,7 +57,7 @@ class Gate:
         A batch's apparent age may be clock skew, so it counts only up to the length of a pause.
         """
         stall_s = max(self._last_stall_s, self._measure_stall(monotonic_s))
-        return monotonic_s + batch.timeout_s - min(max(now_s - batch.timestamp_s, 0), stall_s)
+        return monotonic_s + batch.timeout_s - min(max(now_s - batch.sent_at_s, 0), stall_s)
 
     def has_full_excerpts(self, batch: ReceivedBatch) -> bool:
         """Return whether the policy of `batch`, or else the newest, gives this member them."""
