@@ -23,5 +23,6 @@ and [the silos detect that loss](lost-answers.md). A local cluster without spare
 
 - The model (`LOSE_MAJORITY=1`) and the simulation (`_replace_majority`) start a majority on new disks. Both lose an acknowledged record without the rule, and neither with it.
 - The new rule hid the `single-pass-cold-start` mutation in its scripted test, since that schedule also counts three new disks. That test runs with consent, so each safeguard is checked alone.
+- An independent test paused a replica, replaced it and resumed it. It had not booted, so it skipped the check above, and the two stores took the slot from each other 7 times in 25 s. A superseded store now makes that check before every rejoin.
 - `test_replica_fails_as_a_unit` asserted the old behavior, and now asserts that only the store's exit ends a replica.
 - The reproduction of the outage has no spare. `tests/cluster/test_lost_replica.py` keeps its faults and its expected answer, and adds the one command.

@@ -1,5 +1,6 @@
 """The loss of an aggregator or of whole replicas, on a cluster with spares."""
 
+import asyncio
 import json
 import os
 import signal
@@ -11,6 +12,7 @@ import pytest
 from fedanswer import Client, RefusalError, SiloAdmin
 from fedanswer.cluster.processes import Supervisor
 from fedanswer.cluster.settings import Node
+from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.client.directory import CoordinatorApi
 from tests.governance.commands import apply_proposal, invoke_command
@@ -108,6 +110,26 @@ def test_replacement_and_the_return_of_the_lost_machine_refuse_no_question(clust
     stores = CoordinatorApi(cluster.topology.coordinator_urls).fetch_directory().stores
     expected_addresses = [cluster.topology.store_addresses[index] for index in (1, 2, 4)]
     assert [store.address for store in stores] == expected_addresses
+
+
+def test_replica_that_resumes_without_a_restart_leaves_its_slot_to_the_spare(cluster, client):
+    paused_pids = cluster.get_node("replica-0").pids
+    cluster.signal_node("replica-0", signal.SIGSTOP)
+    try:
+        replace_replica(cluster, 0, "replica-3")
+    finally:
+        for pid in paused_pids:
+            os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: "store_replaced" in list_events(cluster, "replica-0"), timeout_s=60)
+    cluster.kill_node("replica-1")
+    cluster.start_node("replica-1")  # It needs a store of slot 0 that stays ready.
+    saved = wait_until(lambda: try_question(client))
+    address = cluster.topology.store_addresses[0]
+    status = asyncio.run(fetch_enclave_status(address))
+    assert (status.state, status.metrics["incarnations_total"]) == ("recovering", 1)
+    cluster.kill_node("replica-3")
+    wait_until(lambda: asyncio.run(fetch_enclave_status(address)).state == "ready")
+    assert client.fetch(saved.id, investigator="alice") == saved
 
 
 def test_majority_of_spares_votes_only_with_the_members_consent(cluster, client, tmp_path, capsys):

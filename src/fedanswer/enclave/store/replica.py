@@ -72,6 +72,7 @@ class Replica:
         self.slot = slot
         self.storage = storage
         self.is_operational = self.is_verified = self.is_repairing = False
+        self.may_rejoin = True  # Whether it may take its slot back, once `is_superseded`.
         self.disk_error: OSError | None = None
         self.counters = Counter[str]()
         self.synchronizer = Synchronizer(slot, storage)
@@ -182,7 +183,7 @@ class Replica:
             self._rejoin_at_s = now_s + self._rejoin_delay_s
             doubled_delay_s = max(2 * self._rejoin_delay_s, MIN_REJOIN_DELAY_S)
             self._rejoin_delay_s = min(doubled_delay_s, MAX_REJOIN_DELAY_S)
-        if now_s >= self._rejoin_at_s:
+        if now_s >= self._rejoin_at_s and self.may_rejoin:
             self._start_incarnation()
 
     def _apply_message(

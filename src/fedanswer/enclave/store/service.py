@@ -37,6 +37,7 @@ RESERVED_DISK_BYTES = 64 * 2**20
 LOW_DISK_SHARE = 0.2
 MAX_ARCHIVE_READS = 1024
 PROBE_TIMEOUT_S = 1.0
+REJOIN_POLL_INTERVAL_S = 4 * TICK_INTERVAL_S
 SCRUB_STEP_S = 0.002
 SCRUB_DUTY_CYCLE = 0.03
 SCRUB_PASS_INTERVAL_S = 600.0
@@ -273,6 +274,16 @@ async def _wait_while_replaced(enclave: Enclave, storage: Storage) -> None:
         await asyncio.sleep(PROBE_TIMEOUT_S)
 
 
+async def _control_rejoins(enclave: Enclave, replica: Replica) -> None:
+    """A replaced machine can also return without a boot, after a pause or a partition."""
+    while True:
+        replica.may_rejoin = False
+        if replica.is_superseded:
+            await _wait_while_replaced(enclave, replica.storage)
+            replica.may_rejoin = True
+        await asyncio.sleep(REJOIN_POLL_INTERVAL_S)
+
+
 async def serve_store(enclave: Enclave) -> None:
     config = enclave.config
     data_directory = Path(config.data_directory)
@@ -285,7 +296,7 @@ async def serve_store(enclave: Enclave) -> None:
         storage.bind_service(enclave.chain.service_id)
         with suppress(OSError):  # This reserves the space, unless the disk is full already.
             storage.write_reserved_vector()
-        if len(config.store_addresses) > slot_count:
+        if has_spares := len(config.store_addresses) > slot_count:
             await _wait_while_replaced(enclave, storage)
         if enclave.stop.is_set():
             return
@@ -303,6 +314,8 @@ async def serve_store(enclave: Enclave) -> None:
             if address != config.listen_address:
                 enclave.network.dial(address, "store", service)
         tasks = list(map(start_supervised_task, archiver.list_loops() if archiver else ()))
+        if has_spares:
+            tasks.append(start_supervised_task(lambda: _control_rejoins(enclave, replica)))
         try:
             await service.process_batches(enclave.stop)
         finally:
