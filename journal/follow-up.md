@@ -25,6 +25,7 @@ A message's ID is derived from the caller's `request_id` under a member's key, s
 
 - **A full or missing copy made every thread unreadable**, because a read first repaired the copies. Reads now need no write. The failure was visible only in the log.
 - **A message could be confirmed without the standby.** After a failed replication, the repeat found it on the local disk and was acknowledged. A failed event is now written again to every copy first.
+- **A case's export omitted a request** that was sent before its answer joined the case, because a thread keeps the reference of its time. A case now also selects threads by its answers.
 - A text that was pending when its recipient was blocked still left. Another text under a stored ID was acknowledged and dropped. A slow name lookup for `desk_address` blocked the event loop, and an invalid name ended the silo.
 - A frame was created when it was due, so a long list of pending messages delayed it. It is now created 0.1 s earlier. That delay was found by reading, and not measured.
 

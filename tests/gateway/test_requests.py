@@ -2,8 +2,10 @@
 
 import base64
 import hmac
+import io
 import json
 import threading
+import zipfile
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -130,3 +132,21 @@ def test_watch_hit_is_announced(start_gateway, receiver, cluster):
         assert (event["watch_id"], event["investigator"]) == (watch_id, "alice")
         matches = send("alice", f"answers/{event['answer_id']}").json()["matches"]
         assert [match["silo"] for match in matches] == ["bank-c"]
+
+
+def test_case_has_the_requests_that_preceded_it(start_gateway):
+    with start_gateway("bank-a") as (send, _):
+        answers, thread_ids = [ask_question(send) for _ in range(2)], []
+        for answer in answers:
+            [citation] = [each for each in answer["citations"] if each["silo"] == "bank-b"]
+            body = {"answer_id": answer["id"], "citations": [citation["number"]], "text": "Who?"}
+            thread_ids.insert(0, send("alice", "requests", body).json()["id"])
+            path = f"answers/{answer['id']}/case"
+            send("alice", path, {"case_reference": "FR-8"}).raise_for_status()
+        archive = zipfile.ZipFile(io.BytesIO(send("alice", f"{path}/export").content))
+        assert [each["id"] for each in json.loads(archive.read("requests.json"))] == thread_ids
+        path = f"requests?answer_id={answer['id']}&limit=1"
+        [first] = send("alice", path).json()
+        [second] = send("alice", f"{path}&before={first['sequence']}").json()
+        assert [first["id"], second["id"]] == thread_ids
+        assert send("alice", f"{path}&state=closed").json() == []

@@ -7,6 +7,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
+from msgspec.structs import replace
+
 from fedanswer.common.config import parse_address, read_config
 from fedanswer.common.crypto.keys import PrivateKeys, encrypt_to_key
 from fedanswer.common.crypto.symmetric import KEY_BYTES, decrypt_record
@@ -120,10 +122,12 @@ class Desk:
         self, direction: Direction | None = None, state: Literal["open", "closed"] | None = None
     ) -> Iterator[Thread]:
         """Yield by their last change, oldest first. One that changes meanwhile is yielded again."""
+        return self.select_threads(commands.ListThreads(direction=direction, state=state))
+
+    def select_threads(self, query: commands.ListThreads) -> Iterator[Thread]:
+        """Yield all pages of `query`, as `list_threads` does."""
         after = 0
-        while threads := self.run_command(
-            commands.ListThreads(direction=direction, state=state, after=after), list[Thread]
-        ):
+        while threads := self.run_command(replace(query, after=after), list[Thread]):
             yield from threads
             after = threads[-1].sequence
 

@@ -25,8 +25,10 @@ REQUEST_CONTEXT, RESPONSE_CONTEXT = "desk request", "desk response"
 MAX_REQUEST_BYTES = 2**16
 MAX_RESPONSE_BYTES = 2**27
 MAX_LISTED_THREADS = 100
+MAX_ANSWER_IDS = 200
 
 Label = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+ThreadLimit = Annotated[int, msgspec.Meta(ge=1, le=MAX_LISTED_THREADS)]
 
 
 class _Command(msgspec.Struct, frozen=True, kw_only=True, tag=True, forbid_unknown_fields=True):
@@ -79,15 +81,18 @@ class GetThread(_Command, frozen=True, kw_only=True):
 
 
 class ListThreads(_Command, frozen=True, kw_only=True):
-    """list[Thread], by `sequence`: the oldest after `after`, or else the newest, newest first."""
+    """list[Thread], by `sequence`: the oldest after `after`, or else the newest, newest first.
+
+    If either is given, a thread needs `case_reference` or one of `answer_ids`.
+    """
 
     direction: Direction | None = None
     state: Literal["open", "closed"] | None = None
     case_reference: Label | None = None
-    answer_id: Label | None = None
+    answer_ids: Annotated[frozenset[Label], msgspec.Meta(max_length=MAX_ANSWER_IDS)] = frozenset()
     after: int | None = None
     before: int | None = None
-    limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_LISTED_THREADS)] = MAX_LISTED_THREADS
+    limit: ThreadLimit = MAX_LISTED_THREADS
 
 
 class OpenRecords(_Command, frozen=True, kw_only=True):

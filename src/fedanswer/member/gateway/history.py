@@ -166,8 +166,14 @@ class History:
     async def fetch_case(self, person: Person, answer_id: str) -> list[Answer]:
         """List the readable answers that have this answer's asker and case, newest first."""
         answer = await self.fetch_answer(person, answer_id)
+        answer_ids = await self.list_related_ids(person, answer)
+        answers = [answer, *await self.fetch_answers(person, answer_ids)]
+        return sorted(answers, key=lambda each: each.audit.asked_at, reverse=True)
+
+    async def list_related_ids(self, person: Person, answer: Answer) -> list[str]:
+        """Return the IDs of the other answers that `fetch_case` lists."""
         await self.index_cases(person, answer.audit.investigator)
-        answer_ids = await self._database.select_column(
+        return await self._database.select_column(
             "SELECT answer_id FROM history WHERE investigator = ?1 AND case_digest = ?2 "
             "AND ?2 != '' AND answer_id != ?4 AND (?1 = ?3 OR answer_id IN "
             "(SELECT answer_id FROM shared_answers WHERE reader = ?3)) ORDER BY sequence DESC",
@@ -176,8 +182,6 @@ class History:
             person.investigator,
             answer.id,
         )
-        answers = [answer, *await self.fetch_answers(person, answer_ids)]
-        return sorted(answers, key=lambda each: each.audit.asked_at, reverse=True)
 
     async def set_case(
         self, person: Person, assignment: CaseAssignment, answer_id: str

@@ -57,7 +57,7 @@ class ThreadQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     state: Literal["open", "closed"] | None = None
     answer_id: str | None = None
     before: int | None = None
-    limit: int = commands.MAX_LISTED_THREADS
+    limit: commands.ThreadLimit = commands.MAX_LISTED_THREADS
 
 
 class Assignment(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -114,26 +114,35 @@ class Requests:
     async def list_threads(self, person: Person, query: ThreadQuery) -> list[Thread]:
         """List the threads that you may read, the last changed first."""
         fields = msgspec.structs.asdict(query)
-        if answer_id := fields.pop("answer_id"):
-            answer = await self._history.fetch_answer(person, answer_id)
-            case_reference = await self._history.read_case_reference(answer)
-            fields |= (
-                {"case_reference": case_reference} if case_reference else {"answer_id": answer.id}
-            )
-        command = commands.ListThreads(**fields)
-        return await asyncio.to_thread(self._open_desk(person).run_command, command, list[Thread])
+        answer_id, desk = fields.pop("answer_id"), self._open_desk(person)
+        if not answer_id:
+            command = commands.ListThreads(**fields)
+            return await asyncio.to_thread(desk.run_command, command, list[Thread])
+        return [
+            thread
+            for thread in await self.list_case_threads(person, answer_id)
+            if query.direction in (None, thread.direction)
+            and query.state in (None, thread.state)
+            and (not query.before or thread.sequence < query.before)
+        ][: query.limit]
 
     async def list_case_threads(self, person: Person, answer_id: str) -> list[Thread]:
-        """Return all of them. If the desk is down, this fails, and does not omit them."""
-        threads: list[Thread] = []
-        while (await self.get_desk_access(person)).can_send:
-            query = ThreadQuery(
-                answer_id=answer_id, before=threads[-1].sequence if threads else None
-            )
-            threads += (page := await self.list_threads(person, query))
-            if len(page) < query.limit:
-                break
-        return threads
+        """Return all of them, the last changed first. If the desk is down, this fails.
+
+        A thread lacks the case's reference if its answer joined the case later.
+        """
+        if not (await self.get_desk_access(person)).can_send:
+            return []
+        answer = await self._history.fetch_answer(person, answer_id)
+        case_reference = await self._history.read_case_reference(answer) or None
+        answer_ids = [answer.id, *await self._history.list_related_ids(person, answer)]
+        threads: dict[str, Thread] = {}
+        for start in range(0, len(answer_ids), commands.MAX_ANSWER_IDS):
+            group = frozenset(answer_ids[start : start + commands.MAX_ANSWER_IDS])
+            query = commands.ListThreads(case_reference=case_reference, answer_ids=group)
+            selected = self._open_desk(person).select_threads(query)
+            threads |= {thread.id: thread for thread in await asyncio.to_thread(list, selected)}
+        return sorted(threads.values(), key=lambda thread: thread.sequence, reverse=True)
 
     async def get_thread(self, person: Person, thread_id: str) -> Thread:
         """Return a thread, with the delivery of each message."""

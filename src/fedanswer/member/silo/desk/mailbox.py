@@ -90,14 +90,16 @@ class Mailbox:
     def list_threads(
         self, query: ListThreads, is_visible: Callable[[Thread], bool]
     ) -> list[Thread]:
+        case = (query.case_reference or "").casefold()
+        is_case_query = bool(case or query.answer_ids)
+
         def is_selected(thread: Thread) -> bool:
-            case = (thread.case_reference or "").casefold()
+            has_case = bool(case) and (thread.case_reference or "").casefold() == case
             return (
                 (query.after or 0) < thread.sequence < (query.before or thread.sequence + 1)
                 and query.direction in (None, thread.direction)
-                and query.answer_id in (None, thread.answer_id)
                 and query.state in (None, thread.state)
-                and (query.case_reference or case).casefold() == case
+                and (has_case or thread.answer_id in query.answer_ids or not is_case_query)
                 and is_visible(thread)
             )
 
