@@ -219,7 +219,8 @@ def test_list_is_shown_before_it_is_sent_and_its_hits_join_the_case(
         page.get_by_role("row", name=re.compile("Lena Marchetti (Possible m|M)atch bank-b"))
     ).to_be_visible()
     page.get_by_role("navigation", name="History").get_by_role("link", name="Case FR-6").click()
-    expect(page.get_by_role("row", name="Lena Marchetti")).to_contain_text("bank-b 1 record")
+    overview = page.get_by_role("region", name="Case overview")
+    expect(overview.get_by_role("row", name="Lena Marchetti")).to_contain_text("bank-b 1 record")
 
 
 def test_unreadable_list_is_explained_at_its_field(page, tmp_path):

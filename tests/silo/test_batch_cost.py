@@ -51,6 +51,7 @@ async def test_calls_do_not_grow_with_segments_candidates_or_queries(harness, mo
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
     monkeypatch.setattr(releasing, "MAX_DURATION_S", math.inf)
     harness.releaser._inline_budget.admit_work = lambda *_: True
+    harness.releaser._inline_budget.estimate_write_s = lambda elapsed_s: elapsed_s
     harness.send, random = lambda *_: None, Random(0)
 
     def add_segment(document_count):
