@@ -204,7 +204,7 @@ async def test_silent_silo_is_asked_again_only_if_it_responds_on_its_direct_link
     batch = harness.send_batch()
     silo = list_served_silos(harness, batch, harness.nodes[1])[0]
     harness.send_replies(batch, *(set(SILOS) - {silo}))
-    for delay_s in (PROBE_DELAY_S, BROKEN_LINK_DELAY_S):
+    for delay_s in (PROBE_DELAY_S, 3 * BROKEN_LINK_DELAY_S):
         await asyncio.sleep(delay_s + 0.01)
         harness.run_ticks(FAILOVER_TICKS)
         if not is_paused:

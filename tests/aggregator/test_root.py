@@ -5,6 +5,7 @@ import itertools
 import math
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -209,3 +210,24 @@ async def test_unknown_message_kind_leaves_the_link_usable(harness):
     harness.links[0].receive(max(FanoutKind) + 1, b"added kind")
     harness.send_replies(batch := harness.send_batch(), 0, 1, 2)
     assert (batch.collector.get_outcomes() == Outcome.CONTRIBUTED).all()
+
+
+@pytest.mark.parametrize(("age_s", "is_shared"), [(0, True), (100, False)])
+async def test_late_answer_shares_only_a_recent_fence_read(harness, age_s, is_shared):
+    harness.send_replies(batch := harness.send_batch(), 0, 1)
+    batch.fence_read, fences = asyncio.create_task(asyncio.sleep(0)), {}
+    batch.sent_at_s -= 200
+
+    async def read_fences():
+        fences["bank-1"] = Boot(2, bytes(32))
+
+    later = harness.send_batch()
+    later.sent_at_s -= age_s
+    later.fence_read = asyncio.create_task(read_fences() if is_shared else asyncio.sleep(0))
+    start_fence_read = mock.Mock(side_effect=read_fences)
+    store = SimpleNamespace(
+        writer=SimpleNamespace(fences=fences), start_fence_read=start_fence_read
+    )
+    completer = Completer(harness, store, None, Metrics(), None, harness.root.find_fence_read)
+    result = await completer.complete_query(batch, Completion(batch.queries[0], "maximum"))
+    assert (result.code, start_fence_read.called) == ("quorum_not_met", not is_shared)

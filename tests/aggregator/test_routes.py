@@ -35,3 +35,29 @@ async def test_leaf_that_alone_is_slow_is_avoided_for_a_while(round_trips_s, exp
     assert [leaves.index(each) for each in router.avoided] == expected_indexes
     router.review_leaves(5 + AVOIDANCE_S)
     assert not router.avoided
+
+
+@pytest.mark.parametrize(("peak_s", "is_silent"), [(0.01, True), (0.3, False)])
+async def test_leaf_timeout_follows_the_recent_peak_of_most_round_trips(peak_s, is_silent):
+    router = Harness(measurements=["code"] * 3).root.router
+    for now_s, round_trip_s in enumerate((peak_s, 0.001)):
+        for leaf in router.pop_due_pings(now_s):
+            router.record_ping_response(leaf, now_s + round_trip_s)
+    *others, last = router.pop_due_pings(2)
+    for leaf in others:
+        router.record_ping_response(leaf, 2.001)
+    for _ in range(8):
+        router.review_leaves(2.4)
+    assert (last in router.silent) is is_silent
+
+
+async def test_leaf_that_keeps_reporting_is_pinged_less_often():
+    router = Harness(measurements=["code"] * 20).root.router
+    busy, counts = list(router.leaves.values())[1], Counter()
+    for step in range(60):
+        busy.heard_at_s = now_s = step / 16
+        for leaf in router.pop_due_pings(now_s):
+            router.record_ping_response(leaf, now_s)
+            leaf.heard_at_s = now_s
+            counts[leaf] += 1
+    assert (counts.pop(busy), set(counts.values())) == (6, {30})

@@ -8,7 +8,8 @@ from fedanswer.enclave.aggregator.scheduler import TickPacer, choose_tick_s
     ("durations_s", "silo_count", "expected_s"),
     [
         pytest.param([0.045], 120, 0.0125, id="distant"),
-        pytest.param([0.06], 2700, 0.05, id="many_silos"),
+        pytest.param([0.06], 400, 0.05, id="many_silos"),
+        pytest.param([0.11], 2700, 0.1, id="national"),
         pytest.param([], 120, 0.025, id="no_sample"),
         pytest.param([0.01, 0.045], 120, 0.025, id="near_silos"),
         pytest.param([0.045, 0.1], 120, 0.025, id="slow"),

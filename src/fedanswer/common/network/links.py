@@ -20,6 +20,8 @@ TICK_INTERVAL_S = 1.0
 # Timeouts count ticks and not seconds, so a pause of this process times out no peer.
 HEARTBEAT_TICKS = 3
 IDLE_TIMEOUT_TICKS = 10
+# A large roster has thousands of idle links to each enclave, so both grow for a silo's links.
+MEMBERS_PER_IDLE_FACTOR, MAX_IDLE_FACTOR = 800, 3
 LINKS_PER_TICK_STEP = 128  # About 2 ms. A large roster's tick would stall the loop for 40 ms.
 CONNECT_TIMEOUT_S = 3.0
 MIN_REDIAL_DELAY_S = 0.05
@@ -116,10 +118,14 @@ class Link(FrameConnection):
         self._ticks_since_send += 1
         self._ticks_since_receive += 1
         self.review_session()
-        if self._ticks_since_receive > IDLE_TIMEOUT_TICKS:
+        factor, identity = 1, self._network.identity
+        if self._is_established and (identity.member or self.peer.role == "member"):
+            member_count = len(identity.chain.current.members)
+            factor = min(max(member_count // MEMBERS_PER_IDLE_FACTOR, 1), MAX_IDLE_FACTOR)
+        if self._ticks_since_receive > factor * IDLE_TIMEOUT_TICKS:
             error = ProtocolError("idle_timeout", "The peer sent nothing for IDLE_TIMEOUT_TICKS")
             self.close(error if self._is_established or self.dialed_role else None)
-        elif self._is_established and self._ticks_since_send >= HEARTBEAT_TICKS:
+        elif self._is_established and self._ticks_since_send >= factor * HEARTBEAT_TICKS:
             self.send(SessionKind.HEARTBEAT)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import compress
 
@@ -156,6 +157,7 @@ class Completer:
         key_manager: KeyManager,
         metrics: Metrics,
         witnesses: Witnesses,
+        find_fence_read: Callable[[float], asyncio.Task[None] | None] = lambda since_s: None,
     ) -> None:
         self._save_times_s: list[float] = []  # When each unfinished save started, oldest first.
         self._enclave = enclave
@@ -163,6 +165,7 @@ class Completer:
         self._key_manager = key_manager
         self._metrics = metrics
         self._witnesses = witnesses
+        self._find_fence_read = find_fence_read
         self._groups: dict[Batch, tuple[list[Completion], asyncio.Task[None]]] = {}
 
     def get_delay_s(self) -> float:
@@ -183,9 +186,12 @@ class Completer:
         self._save_times_s.append(started_at_s := time.monotonic())
         try:
             await batch.fence_read
-            is_late = batch.replied_at_s > batch.sent_at_s + batch.policy.grace_period_ms / 1000
+            grace_s = batch.policy.grace_period_ms / 1000
+            is_late = batch.replied_at_s > batch.sent_at_s + grace_s
             if is_late or any(each.previous for each in group):  # A standby may have taken over.
-                await self._store.start_fence_read()
+                # A busy root's latest read is as recent as a timely first answer's own.
+                since_s = max(started_at_s - grace_s, batch.sent_at_s)
+                await (self._find_fence_read(since_s) or self._store.start_fence_read())
             await self._save_answers(batch, {batch.queries.index(c.query): c for c in group})
         except Exception as error:
             log_error("batch_failed", error)

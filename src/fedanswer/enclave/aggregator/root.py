@@ -1,5 +1,6 @@
 """The root: sends batches through the leaves, and collects their reports (journal/leaves.md)."""
 
+import asyncio
 import math
 import time
 from collections.abc import Callable
@@ -69,6 +70,11 @@ class Root:
         self._update_batch(batch)
         return batch
 
+    def find_fence_read(self, since_s: float) -> asyncio.Task[None] | None:
+        """Return the newest open batch's read of the fences, if that started after `since_s`."""
+        newest = next(reversed(self.batches.values()), None)
+        return newest.fence_read if newest and newest.sent_at_s > since_s else None
+
     def is_stalled(self, since_s: float) -> bool:
         """Whether a quorum is connected, and has owed an acknowledgment since `since_s`."""
         quorum = self._chain.current.quorum
@@ -90,7 +96,7 @@ class Root:
             self._abandon_leaf(leaf)
         for leaf in router.pop_due_pings(now_s) if self.batches else ():
             leaf.link.send(PeerKind.PING)
-        for member, probed_at_s in self.silos.review_silent_silos(now_s):
+        for member, probed_at_s in self.silos.review_silent_silos(now_s, router.usual_round_trip_s):
             for batch in self.batches.values():
                 silo = batch.policy.member_indexes.get(member)
                 if silo is not None and batch.is_silent(silo, probed_at_s):
@@ -115,7 +121,7 @@ class Root:
     def handle_message(self, link: PeerLink, kind: int, payload: bytes) -> None:
         if (leaf := self.router.leaves.get(link)) is None:
             return
-        leaf.silent_review_count = 0
+        leaf.silent_review_count, leaf.heard_at_s = 0, time.monotonic()
         if kind == PeerKind.REPORT:
             report = decode_message(payload, LeafReport)
             if batch := self.batches.get(report.batch_id):

@@ -15,7 +15,10 @@ from fedanswer.enclave.aggregator.roster import Roster, pack_bitmap, unpack_bitm
 
 REVIEW_INTERVAL_S = 0.05
 MIN_SILOS_PER_LEAF = 40  # Every leaf in use costs each root's batch a report.
-PING_INTERVAL_PER_LEAF_S = 0.005
+# A leaf is pinged after so long without a message, and otherwise SAMPLE_FACTOR times less often.
+PING_INTERVAL_PER_LEAF_S, SAMPLE_FACTOR = 0.005, 6
+# The usual round trip is the median of the leaves' recent peaks, so all timeouts grow with load.
+PEAK_DECAY, MAX_PEAK_S = 0.8, 0.5  # The first is for each ping.
 LEAF_TIMEOUT_S = 0.2  # Beyond twice the usual round trip.
 # A ping is late after twice the usual round trip and LATE_PING_S. It adds 1 to the leaf's score,
 # and any other subtracts TIMELY_PING_CREDIT.
@@ -36,7 +39,8 @@ class LeafState:
     pinged_at_s: float = -math.inf
     has_ping: bool = False
     silent_review_count: int = 0  # Not a time, so a pause of this process times out no leaf.
-    round_trip_s: float = 0.0
+    heard_at_s: float = -math.inf
+    peak_round_trip_s: float = 0.0
     slow_score: float = 0.0
     slow_until_s: float = -math.inf
 
@@ -62,7 +66,7 @@ class Router:
         self.silent: set[LeafState] = set()  # Some of `avoided`.
         self._own_key = own.signing_key
         self._numbers = count()
-        self._usual_round_trip_s = 0.0
+        self.usual_round_trip_s = 0.0
         self._broken_links: dict[tuple[int, str], float] = {}  # Until when, by leaf and member.
         self._routes: dict[tuple[Roster, tuple[LeafState, ...]], Routes] = {}
 
@@ -83,8 +87,11 @@ class Router:
         self._routes.clear()
 
     def record_ping_response(self, leaf: LeafState, now_s: float) -> None:
-        leaf.has_ping, leaf.round_trip_s = False, now_s - leaf.pinged_at_s
-        is_late = leaf.round_trip_s > 2 * self._usual_round_trip_s + LATE_PING_S
+        leaf.has_ping, round_trip_s = False, now_s - leaf.pinged_at_s
+        leaf.peak_round_trip_s = max(
+            min(round_trip_s, MAX_PEAK_S), PEAK_DECAY * leaf.peak_round_trip_s
+        )
+        is_late = round_trip_s > 2 * self.usual_round_trip_s + LATE_PING_S
         score = leaf.slow_score + (1 if is_late else -TIMELY_PING_CREDIT)
         leaf.slow_score = min(max(score, 0), SLOW_SCORE)
         if score >= SLOW_SCORE:
@@ -92,9 +99,14 @@ class Router:
 
     def pop_due_pings(self, now_s: float) -> list[LeafState]:
         """Return the leaves that the caller must ping."""
-        since_s = now_s - PING_INTERVAL_PER_LEAF_S * len(self.leaves)
-        due = [each for each in self.leaves.values() if not each.has_ping]
-        due = [each for each in due if each.pinged_at_s <= since_s]
+        interval_s = PING_INTERVAL_PER_LEAF_S * len(self.leaves)
+        due = [
+            leaf
+            for leaf in self.leaves.values()
+            if not leaf.has_ping
+            and now_s
+            >= min(leaf.heard_at_s + interval_s, leaf.pinged_at_s + SAMPLE_FACTOR * interval_s)
+        ]
         for leaf in due:
             leaf.has_ping, leaf.pinged_at_s, leaf.silent_review_count = True, now_s, 0
         return due
@@ -105,8 +117,8 @@ class Router:
         At most half are avoided: if most are late, moving their silos would only add load.
         """
         leaves = list(self.leaves.values())
-        self._usual_round_trip_s = median_low([each.round_trip_s for each in leaves] or [0.0])
-        max_count = (LEAF_TIMEOUT_S + 2 * self._usual_round_trip_s) / REVIEW_INTERVAL_S
+        self.usual_round_trip_s = median_low([each.peak_round_trip_s for each in leaves] or [0.0])
+        max_count = (LEAF_TIMEOUT_S + 2 * self.usual_round_trip_s) / REVIEW_INTERVAL_S
         silent, slow = [], []
         for leaf in leaves:
             leaf.silent_review_count += leaf.has_ping

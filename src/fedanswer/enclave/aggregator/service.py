@@ -105,7 +105,12 @@ class Aggregator:
         connect_own_leaf(own, self._root, self._leaf)
         self._loss_detector = LossDetector(self._store, self._key_manager, witnesses)
         self._completer = Completer(
-            enclave, self._store, self._key_manager, self._metrics, witnesses
+            enclave,
+            self._store,
+            self._key_manager,
+            self._metrics,
+            witnesses,
+            self._root.find_fence_read,
         )
         self._late_replies = LateReplies(self._completer)
         self._scheduler = BatchScheduler(

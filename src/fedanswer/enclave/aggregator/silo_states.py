@@ -10,13 +10,13 @@ import numpy as np
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.enclave.aggregator.deadline import SiloMonitor
-from fedanswer.enclave.aggregator.roster import Mask, Roster
+from fedanswer.enclave.aggregator.roster import Mask, Roster, get_tick_s
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
 
 RECONNECTION_TIMEOUT_S = 1.0
 # A silo that is silent for PROBE_DELAY_S is challenged on its direct link. If it confirms, and its
-# leaf still has not heard it BROKEN_LINK_DELAY_S later, the fault is that link and not a pause.
-PROBE_DELAY_S, BROKEN_LINK_DELAY_S = 0.3, 0.15
+# leaf still has not heard it some time later, the fault is that link and not a pause.
+PROBE_DELAY_S, BROKEN_LINK_DELAY_S = 0.3, 0.1
 MAX_PROBES = 32  # For each review.
 
 
@@ -54,11 +54,20 @@ class SiloStates:
             if member in self._probed_at_s:
                 self._confirmed_at_s.setdefault(member, now_s)
 
-    def review_silent_silos(self, now_s: float) -> list[tuple[str, float]]:
-        """Return the members that respond only on their direct link, and when each was probed."""
+    def review_silent_silos(
+        self, now_s: float, leaf_round_trip_s: float
+    ) -> list[tuple[str, float]]:
+        """Return the members that respond only on their direct link, and when each was probed.
+
+        A silo that resumes confirms at once, but first reads a backlog of batches that grows with
+        the tick, and its leaf may be busy. Taking that for a broken link would resend them all.
+        """
+        delay_s = BROKEN_LINK_DELAY_S + 4 * (
+            get_tick_s(len(self.absences), True) + leaf_round_trip_s
+        )
         policy, silent_since_s, results = self._chain.current, self.monitor.silent_since_s, []
         for member, confirmed_at_s in list(self._confirmed_at_s.items()):
-            if now_s > confirmed_at_s + BROKEN_LINK_DELAY_S:
+            if now_s > confirmed_at_s + delay_s:
                 del self._confirmed_at_s[member]
                 probed_at_s = self._probed_at_s.pop(member, -math.inf)
                 if silent_since_s[silo := policy.member_indexes[member]] < probed_at_s:
