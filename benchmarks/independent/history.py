@@ -106,7 +106,7 @@ class Release(msgspec.Struct):
 class Veto(msgspec.Struct):
     """`silo` refuses one of two running measurements from `effective_s` to `removed_s`.
 
-    That code was paused at `effective_s`, and resumed only after the veto was acknowledged.
+    At `effective_s` the veto was acknowledged, or else that code was paused until it was.
     """
 
     silo: str

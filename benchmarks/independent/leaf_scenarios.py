@@ -86,7 +86,7 @@ async def _revoke_investigator(recorder: Recorder, paused_replica: str) -> None:
 
 
 async def veto_one_tier(recorder: Recorder) -> None:
-    """Each replica in turn is the only one with its code, which an asking member's silo vetoes."""
+    """Each replica in turn is the only one with its code. One of the two vetoes hits the leaf."""
     cluster, history = recorder.cluster, recorder.history
     image_file = cluster.directory / "run/enclave.zip"
     package = cluster.directory.with_name("next") / "fedanswer"
@@ -104,6 +104,11 @@ async def veto_one_tier(recorder: Recorder) -> None:
         shutil.copy(image_files[image_index], image_file)
         await cluster.start_nodes(replica)
 
+    async def remove_veto(veto: Veto) -> None:
+        veto.removed_s = time.monotonic()
+        await recorder.set_veto(veto.silo, veto.measurement, False)
+
+    [old_measurement], last_silo = history.approved_measurements, list(history.texts)[-1]
     history.approved_measurements.append(measurement := await asyncio.to_thread(build_images))
     options = "--approve-measurement", measurement, "--retire-old-code", "2999-01-01"
     await cluster.change_policy(*options)
@@ -115,13 +120,18 @@ async def veto_one_tier(recorder: Recorder) -> None:
         with cluster.record_outage(silo, "partial_veto"):
             async with cluster.pause_aggregator(replica, 0):
                 await asyncio.sleep(SHORT_PAUSE_S / 2)
-                history.vetoes.append(veto := Veto(silo, measurement, time.monotonic()))
+                history.vetoes.append(Veto(silo, measurement, time.monotonic()))
                 await recorder.set_veto(silo, measurement, True)
                 await asyncio.sleep(SHORT_PAUSE_S / 2)
-            await asyncio.sleep(4)
-            veto.removed_s = time.monotonic()
-            await recorder.set_veto(silo, measurement, False)
-            await restart_replica(replica, 0)
+            await asyncio.sleep(2)
+            # Clients avoid a root that lacks a silo, unless every root does.
+            recorder.phase = f"{last_silo} also vetoes all code but that of {replica}"
+            with cluster.record_outage(last_silo, "partial_veto"):
+                await recorder.set_veto(last_silo, old_measurement, True)
+                history.vetoes.append(Veto(last_silo, old_measurement, time.monotonic()))
+                await asyncio.sleep(4)
+                await asyncio.gather(*map(remove_veto, history.vetoes[-2:]))
+                await restart_replica(replica, 0)
         await recorder.ask_question(HOT_ACCOUNT, wait_for_all=True)
 
 

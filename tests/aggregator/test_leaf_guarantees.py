@@ -1,0 +1,102 @@
+"""What must survive both tiers when askers, policies, boots or links differ within one tick."""
+
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.credentials import Revocation
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
+from fedanswer.enclave.aggregator import merged_batch
+from fedanswer.enclave.aggregator.peer_messages import BOOT_STAMP_DTYPE
+from tests.aggregator.harness import Harness, create_query, encode_reply, list_outcomes
+from tests.aggregator.test_leaves import (  # noqa: F401
+    FAILOVER_TICKS,
+    SILO_COUNT,
+    SILOS,
+    list_served_silos,
+    use_every_leaf,
+)
+from tests.consortium import MemoryConsortium
+
+
+def add_policy(harness, **fields):
+    current = harness.chain.current
+    harness.chain.policies.append(replace(current, version=current.version + 1, **fields))
+    for listener in harness.chain.listeners:
+        listener()
+
+
+async def test_one_askers_veto_keeps_the_whole_batch_from_that_leaf():
+    harness = Harness(SILO_COUNT, ["code", "other code", "code"])
+    harness.verify_roots(harness.links[0], harness.nodes[::2])
+    batch = harness.send_batch(create_query(member="bank-1"), create_query(member="bank-0"))
+    harness.send_replies(batch, *SILOS)
+    sent = harness.peer_links[harness.nodes[0], harness.nodes[1]].sent
+    assert not any(b"alice" in payload for _, payload in sent)
+    assert set(list_outcomes(batch)) == {"CONTRIBUTED"}
+
+
+@pytest.mark.parametrize("event", ["new_link", "new_policy"])
+async def test_leaf_repeats_a_revocation_that_a_root_lacks(event):
+    consortium = MemoryConsortium(SILO_COUNT)
+    harness = Harness(measurements=["code"] * 2, policy=consortium.chain.current)
+    (root, leaf), member = harness.nodes, consortium.chain.current.member_names[0]
+    revocation = Revocation(member=member, investigator="alice", revoked_at_s=time.time())
+    signed = consortium.keys[member].sign_message("revocation", revocation)
+    leaf.silo_links[0].receive(FanoutKind.REVOCATIONS, encode_message([signed]))
+    root.inbox.clear()
+    if event == "new_link":
+        harness.peer_links[root, leaf].close()
+        harness.connect_nodes(root, leaf)
+    else:
+        add_policy(harness)
+    harness.deliver_messages()
+    assert root.revocations.signed_revocations == {signed}
+
+
+async def test_sections_of_two_rosters_reach_their_own_silos_and_rows():
+    """The new roster lacks bank-0, so every other silo's index changes."""
+    harness = Harness(SILO_COUNT, ["code"] * 3)
+    old = harness.root.send_batch([create_query(["bank-4"])], False)
+    harness.deliver_messages()
+    add_policy(harness, members=harness.chain.current.members[1:])
+    harness.deliver_messages()
+    new = harness.send_batch(create_query(["bank-4"]))
+    for batch, absent_silos in ((old, [4]), (new, [0, 4])):
+        assert [silo for silo in SILOS if not harness.list_deliveries(batch, silo)] == absent_silos
+        harness.send_replies(batch, 7, outcomes=Outcome.FAILED)
+        harness.send_replies(batch, *SILOS)
+        expected = dict.fromkeys(batch.policy.member_names, "CONTRIBUTED")
+        expected |= {"bank-4": "EXCLUDED", "bank-7": "FAILED"}
+        assert list_outcomes(batch) == list(expected.values())
+
+
+@pytest.mark.parametrize("max_report_bytes", [1, merged_batch.MAX_REPORT_BYTES])
+async def test_each_reply_keeps_its_own_boot_in_split_and_partly_repeated_reports(
+    monkeypatch, max_report_bytes
+):
+    """P4: the root checks that boot against the silo's fence."""
+    monkeypatch.setattr(merged_batch, "MAX_REPORT_BYTES", max_report_bytes)
+    harness = Harness(SILO_COUNT, ["code"] * 3)
+    for node in harness.nodes:
+        node.silo_links = [harness.open_link(f"bank-{n}", 2 + n, node) for n in SILOS]
+    harness.run_ticks()
+    batch, paused = harness.send_batch(), harness.nodes[1]
+    first_silo, *other_silos = list_served_silos(harness, batch, paused)
+    assert other_silos
+    paused.is_paused = True
+    harness.run_ticks(FAILOVER_TICKS)
+    harness.send_replies(batch, first_silo)
+    paused.is_paused = False
+    for link, received in (each for n in SILOS for each in harness.list_deliveries(batch, n)):
+        if link.node is paused or int(link.peer.name[5:]) not in other_silos:
+            reply = encode_reply(received, Outcome.CONTRIBUTED)
+            link.receive(FanoutKind.REPLY, REPLY_HEADER.pack(received.batch_id) + reply)
+    harness.flush_leaves()
+    sessions = map(paused.sessions.connected.get, batch.policy.member_names)
+    expected = np.array([session.boot_stamp for session in sessions], BOOT_STAMP_DTYPE).tolist()
+    assert (batch.boot_stamps.tolist(), len(set(expected))) == (expected, SILO_COUNT)
