@@ -4,7 +4,7 @@
 
 Exits with 1 after a broken promise, or if a check accepts a falsified history. Exits with 3 if
 every result was right, but one was late, incomplete or unavailable, as on a busy machine.
-The `partitions` scenario needs root, iproute2 and nftables, and a private network namespace.
+The `*partitions` scenarios need root, iproute2 and nftables, and a private network namespace.
 """
 
 import argparse
@@ -122,7 +122,7 @@ def main() -> int:
     if unknown := set(arguments.scenarios) - set(SCENARIOS):
         parser.error(f"scenarios={sorted(unknown)} are unknown")
     names = arguments.scenarios or SCENARIOS
-    if "partitions" in names:
+    if any(name.endswith("partitions") for name in names):
         enter_private_namespaces()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     start_s = time.monotonic()

@@ -8,7 +8,7 @@ import asyncio
 import itertools
 import shutil
 import time
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, ExitStack
 from functools import partial
 
 from benchmarks.independent.cluster import run_checked_command
@@ -46,6 +46,22 @@ async def fail_aggregators(recorder: Recorder) -> None:
             recorder.phase = f"kill aggregator {index} of {replica}"
             await cluster.kill_aggregator(replica, index)
             await recorder.ask_question(HOT_ACCOUNT, wait_for_all=True)
+
+
+async def partition_leaves(recorder: Recorder) -> None:
+    """Each aggregator in turn hears fewer silos than a quorum, while their links stay open."""
+    cluster, history = recorder.cluster, recorder.history
+    silos = history.list_nodes("silo")[history.quorum - 1 :]
+    for silo in silos:
+        await cluster.restart_in_own_group(silo)
+    for replica in history.list_nodes("replica"):
+        recorder.phase = f"partition {silos} from the aggregator of {replica}"
+        with cluster.record_outage(replica, "partition"), ExitStack() as outages:
+            for silo in silos:  # Their replies are late, which justifies no refusal.
+                outages.enter_context(cluster.record_outage(silo, "short_pause"))
+            with cluster.drop_packets(*silos, ports=cluster.list_ports(replica)[1:]):
+                await asyncio.sleep(4)
+            await asyncio.sleep(5)
 
 
 async def change_state_between_tiers(recorder: Recorder) -> None:

@@ -554,6 +554,7 @@ async def run_edge_cases(recorder: Recorder) -> None:
 SCENARIOS = {  # The longest start first.
     "replicas-5": Scenario(12, 5, HIGH_LIMIT, fail_replicas),
     "aggregators": Scenario(12, 3, HIGH_LIMIT, leaf_scenarios.fail_aggregators, aggregator_count=2),
+    "leaf-partitions": Scenario(4, 3, HIGH_LIMIT, leaf_scenarios.partition_leaves),
     "between-tiers": Scenario(12, 3, HIGH_LIMIT, leaf_scenarios.change_state_between_tiers),
     "two-measurements": Scenario(12, 3, HIGH_LIMIT, leaf_scenarios.veto_one_tier),
     "policies": Scenario(12, 3, HIGH_LIMIT, leaf_scenarios.change_policies),

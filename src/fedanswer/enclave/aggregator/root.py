@@ -97,11 +97,7 @@ class Root:
         for leaf in router.pop_due_pings(now_s) if self.batches else ():
             leaf.link.send(PeerKind.PING)
         for member, probed_at_s in self.silos.review_silent_silos(now_s, router.usual_round_trip_s):
-            for batch in self.batches.values():
-                silo = batch.policy.member_indexes.get(member)
-                if silo is not None and batch.is_silent(silo, probed_at_s):
-                    router.record_broken_link(int(batch.leaf_numbers[silo]), member, now_s)
-                    batch.is_lost[silo] = True
+            self._abandon_broken_links(member, probed_at_s, now_s)
         self._resend_batches()
 
     def handle_open(self, link: PeerLink) -> None:
@@ -166,6 +162,19 @@ class Root:
     def _abandon_leaf(self, leaf: LeafState) -> None:
         for batch in self.batches.values():
             batch.is_lost |= batch.leaf_numbers == leaf.number
+
+    def _abandon_broken_links(self, member: str, probed_at_s: float, now_s: float) -> None:
+        """Give up every batch on a link that was silent before the probe, even a later batch."""
+        routed = [
+            (batch, silo, int(batch.leaf_numbers[silo]))
+            for batch in self.batches.values()
+            if (silo := batch.policy.member_indexes.get(member)) is not None
+        ]
+        broken = {number for batch, silo, number in routed if batch.is_silent(silo, probed_at_s)}
+        for number in broken:
+            self.router.record_broken_link(number, member, now_s)
+        for batch, silo, number in routed:
+            batch.is_lost[silo] |= number in broken
 
     def _resend_batches(self) -> None:
         """Ask through another leaf the silos whose link or leaf has failed.
