@@ -13,6 +13,7 @@ from fedanswer.member.text.words import stem_word
 MIN_DESCRIPTION_WORDS = 3
 MAX_DESCRIPTION_WORDS = 16  # A longer pattern is a narrative, and leaves too little room for cues.
 MAX_TYPOLOGIES = 3
+MIN_NARRATIVE_WORDS = 6  # Of one typology. A long text has fewer by chance.
 MIN_DESCRIPTION_WEIGHT = 12  # Of the cues among a pattern's words: about three ordinary words.
 MIN_EXPLAINED_SHARE = 0.5  # Of a pattern's weight. Otherwise it is mostly about something else.
 MIN_WORD_FREQUENCY = 1e-7
@@ -90,6 +91,18 @@ def _list_candidates(stems: frozenset[str]) -> list[Typology]:
 def _compute_weight(word: str) -> float:
     """Return about the IDF of `word` among short passages of general English."""
     return -math.log(30 * max(get_frequencies(word).word, MIN_WORD_FREQUENCY))
+
+
+def list_typology_words(words: Sequence[str]) -> list[str]:
+    """Return those of a narrative's `words` that belong to the typology with the most of them."""
+    bitmaps, groups = _index_typologies()[0], defaultdict[int, list[str]](list)
+    for word in words:
+        bitmap = 0 if (stem := stem_word(word)) in GENERIC_STEMS else bitmaps.get(stem, 0)
+        while bitmap:
+            groups[bitmap & -bitmap].append(word)
+            bitmap &= bitmap - 1
+    best = max(groups.values(), key=len, default=[])
+    return best if len(best) >= MIN_NARRATIVE_WORDS else []
 
 
 def find_typologies(words: Sequence[str]) -> list[Typology]:

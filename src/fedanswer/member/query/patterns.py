@@ -6,8 +6,13 @@ from collections import Counter
 from itertools import pairwise
 
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS
-from fedanswer.member.glossary.typologies import load_typology_names
+from fedanswer.member.glossary.typologies import (
+    MAX_DESCRIPTION_WORDS,
+    list_typology_words,
+    load_typology_names,
+)
 from fedanswer.member.query.lexicon import get_word, is_misspelling
+from fedanswer.member.query.reporting import find_reporting_tokens
 from fedanswer.member.query.tokens import Question, Token
 from fedanswer.member.query.vocabulary import WORDS
 from fedanswer.member.text.lexicon import CLAUSE_OPENERS
@@ -107,21 +112,35 @@ def _is_scheme_noun(token: Token) -> bool:
     return token.key.endswith("ing") and {token.word.stem} in load_typology_names()
 
 
+def _remove_tokens(question: Question, terms: list[str], removed: set[Token]) -> list[str]:
+    """Return `terms` without those that occur only as the `removed` tokens."""
+    kept = list_terms([token for token in question.tokens if token not in removed])
+    removed_terms = set(list_terms(list(removed))).difference(kept)
+    return [term for term in terms if term not in removed_terms]
+
+
 def select_terms(question: Question, terms: list[str]) -> list[str]:
     """Return the distinct `terms` in order, or past the limit those with the highest weights.
 
-    A term weighs more if it is rare or repeated, or if its sentence says what an offender did.
+    A narrative loses the words that only report it. A term weighs more if it is rare or repeated,
+    if it is a word of the narrative's typology, or if its sentence says what an offender did.
     """
+    reporting: set[Token] = set()
+    if len(set(terms)) > MAX_DESCRIPTION_WORDS:
+        reporting = reporting.union(*map(find_reporting_tokens, question.sentences))
+        terms = _remove_tokens(question, terms, reporting)
     if len(distinct := list(dict.fromkeys(terms))) <= MAX_PATTERN_TERMS:
         return distinct
     weights = {t: (1 + math.log(n) / 2) * get_word(t).rarity for t, n in Counter(terms).items()}
     for term in weights.keys() & list_terms(list(filter(is_typing_error, question.tokens))):
         weights[term] *= _MISSPELLING_FACTOR  # It is rare, but no other record repeats it.
     cues = [token for token in question.tokens if token.word.is_conduct]
-    cues = [cue for cue in cues if not _is_scheme_noun(cue)]
+    cues = [cue for cue in cues if not (_is_scheme_noun(cue) or cue in reporting)]
     indexes = {cue.sentence_index for cue in cues if cue.key.endswith(("ed", "ing"))}  # "posing"
     conduct = [token for index in indexes for token in question.sentences[index]]
     for term in weights.keys() & list_terms(conduct):
+        weights[term] += _CONDUCT_WEIGHT
+    for term in list_typology_words(distinct):
         weights[term] += _CONDUCT_WEIGHT
     selected = set(sorted(weights, key=weights.__getitem__, reverse=True)[:MAX_PATTERN_TERMS])
     return [term for term in distinct if term in selected]
