@@ -8,6 +8,7 @@ if TYPE_CHECKING:
     from fedanswer.common.protocol.answer import Answer
     from fedanswer.common.protocol.query import NotSearched, Part, Query, Subject
     from fedanswer.common.selection import Candidate, SelectionRequiredError
+    from fedanswer.member.answers.party_filter import PartyFilter
     from fedanswer.member.client.asynchronous import AsyncClient
     from fedanswer.member.client.blocking import Client
     from fedanswer.member.follow_up.client import Desk
@@ -24,6 +25,7 @@ __all__ = [
     "FedanswerError",
     "NotSearched",
     "Part",
+    "PartyFilter",
     "Query",
     "RefusalError",
     "SelectionRequiredError",
@@ -43,6 +45,7 @@ _MODULE_BY_NAME = {
     "FedanswerError": "common.errors",
     "NotSearched": "common.protocol.query",
     "Part": "common.protocol.query",
+    "PartyFilter": "member.answers.party_filter",
     "Query": "common.protocol.query",
     "RefusalError": "common.errors",
     "SelectionRequiredError": "common.selection",

@@ -7,6 +7,7 @@ import sys
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import get_args
 
 from fedanswer.cli.request import check_output_path, create_asker_parser, create_client
 from fedanswer.cli.selection import (
@@ -18,7 +19,9 @@ from fedanswer.cli.selection import (
 from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
 from fedanswer.common.errors import RefusalError, UsageError
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.grades import Disposition, Role
 from fedanswer.member.answers.coverage import EXCLUDED, MISSED
+from fedanswer.member.answers.party_filter import PartyFilter
 from fedanswer.member.screening.results import NOT_ASKED, ScreeningRow, format_table
 from fedanswer.member.screening.screening import Screening, list_rows
 from fedanswer.member.screening.subject_list import ListPreview, SubjectList, create_subject_list
@@ -123,6 +126,9 @@ def _parse_options(arguments: list[str], prog_name: str) -> argparse.Namespace:
     add("--date-order", choices=("mdy", "dmy"), help="For dates like 03/04/1984.")
     add("--search-masked-values", action="store_true", help="Spend lookups on masked numbers.")
     add("--repeat-missed", action="store_true", help="Add to --output what members missed.")
+    for name, values in (("role", Role), ("disposition", Disposition)):
+        text = f"Omit holders whose records all declare another {name}."
+        add(f"--{name}", action="append", default=[], choices=get_args(values), help=text)
     add_select_option(parser, "The cells to send although they may be notes or passwords.")
     options = parser.parse_args(arguments)
     if not (options.output or options.dry_run):
@@ -163,6 +169,7 @@ def _write_hits(options: argparse.Namespace, subject_list: SubjectList) -> None:
         exclude_silos=options.exclude_silo,
         searches_masked_values=options.search_masked_values,
         repeats_missed=options.repeat_missed,
+        party_filter=PartyFilter(options.role, options.disposition),
         answer_ids=answer_ids,
         report_progress=_print_progress,
         report_answer=record_time,

@@ -10,8 +10,10 @@ import msgspec
 
 from fedanswer.common.protocol.answer import Answer, Match, SubjectMatch
 from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.grades import Disposition, Role
 from fedanswer.common.protocol.query import Subject
 from fedanswer.member.answers.coverage import EXCLUDED, MISSED, Gap, list_gaps
+from fedanswer.member.answers.party_filter import PartyFilter, list_own_citations
 from fedanswer.member.spreadsheets import create_csv_writer
 
 # The reason of a "not_searched" row whose subject has no answer, because the screening stopped.
@@ -41,6 +43,8 @@ class ScreeningRow(msgspec.Struct, frozen=True, kw_only=True):
     not_searched: Sequence[str] = ()
     answer_id: str = ""
     sheet: int | None = None
+    role: Role | None = None
+    disposition: Disposition | None = None
 
 
 @dataclass(slots=True)
@@ -91,13 +95,16 @@ class SubjectResult:
         ]
 
 
-def record_answer(results: dict[bytes, SubjectResult], answer: Answer) -> None:
+def record_answer(
+    results: dict[bytes, SubjectResult], answer: Answer, party_filter: PartyFilter | None = None
+) -> None:
     """Add `answer` to the results of those of its subjects that are in `results`."""
     subjects = answer.query.subjects if answer.query else ()
     group = [results.get(encode_message(subject)) for subject in subjects]
     for match in answer.matches:
         for held in match.subjects or ():
-            if result := group[held.subject]:
+            is_accepted = not party_filter or party_filter.accepts_holder(answer, held)
+            if (result := group[held.subject]) and is_accepted:
                 result.add_hit(_create_hit(answer, match, held))
     for result, gaps in zip(group, list_gaps(answer), strict=True):
         if result:
@@ -106,6 +113,8 @@ def record_answer(results: dict[bytes, SubjectResult], answer: Answer) -> None:
 
 def _create_hit(answer: Answer, match: Match, held: SubjectMatch) -> ScreeningRow:
     citation = answer.citations[held.citations[0] - 1] if held.citations else None
+    # A row describes the first record that declares anything about the subject.
+    party = next((c for c in list_own_citations(answer, held) if c.role or c.disposition), None)
     return ScreeningRow(
         subject=held.label,
         silo=match.silo,
@@ -117,6 +126,8 @@ def _create_hit(answer: Answer, match: Match, held: SubjectMatch) -> ScreeningRo
         reasons=held.reasons,
         contact=match.contact,
         answer_id=answer.id,
+        role=(party and party.role) or None,
+        disposition=(party and party.disposition) or None,
     )
 
 

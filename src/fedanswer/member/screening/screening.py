@@ -18,6 +18,7 @@ from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.query import MAX_SUBJECTS, QUALIFIER_KINDS, Query, Subject
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.member.answers.coverage import EXCLUDED, MISSED
+from fedanswer.member.answers.party_filter import PartyFilter
 from fedanswer.member.client.arguments import validate_argument
 from fedanswer.member.query import check_purpose
 from fedanswer.member.screening.pacing import Pacer
@@ -58,7 +59,8 @@ class Screening:
     `answer_ids` receives the ID of each answer. To resume, pass it again with the same list and
     options: saved answers are fetched and not charged again. Those of another `progress_id`, which
     is by default a digest of both, are not used. With `repeats_missed`, the subjects that a member
-    missed are asked again. `report_progress` receives the numbers of finished subjects and of all
+    missed are asked again. `party_filter` removes hits after they arrive.
+    `report_progress` receives the numbers of finished subjects and of all
     subjects, and `report_answer` each answer.
     """
 
@@ -69,6 +71,7 @@ class Screening:
     exclude_silos: Iterable[str] = ()
     searches_masked_values: bool = False
     repeats_missed: bool = False
+    party_filter: PartyFilter | None = None
     answer_ids: MutableMapping[str, str] = field(default_factory=dict)
     progress_id: str = ""
     report_progress: Callable[[int, int], object] = lambda finished_count, total_count: None
@@ -152,7 +155,7 @@ class Screening:
             await self._add_answer(results, saved.pop(answer_id))
 
     async def _add_answer(self, results: dict[bytes, SubjectResult], answer: Answer) -> None:
-        record_answer(results, answer)
+        record_answer(results, answer, self.party_filter)
         if self.report_answer:
             await self.report_answer(answer)
 

@@ -9,17 +9,23 @@ import { renderButton, renderField } from "./components.js";
 const { div, input, option, p, select } = tags;
 
 const MIN_FILTERED_MEMBERS = 17;
-const hasCitation = (name, value) => (member) =>
-  member.citations.some((citation) => citation[name] === value);
+// A record that declares nothing, or that is not cited, may have the value, so its holder stays.
+const mayHaveValue =
+  (name, value) =>
+  ({ match, citations }) =>
+    match &&
+    (citations.length < (match.record_count || 1) ||
+      match.subjects?.some((held) => !held.citations.length) ||
+      citations.some((citation) => (citation[name] ?? value) === value));
 const FILTERS = {
   all: ["All members", () => true],
   matched: ["Matches", ({ match }) => match && !match.is_partial],
   partial: ["Possible matches", ({ match }) => match?.is_partial],
   quoted: ["With an excerpt", ({ citations }) => citations.some(({ excerpt }) => excerpt)],
-  suspect: ["Role: suspect", hasCitation("role", "suspect")],
-  victim: ["Role: victim", hasCitation("role", "victim")],
-  confirmed: ["Disposition: confirmed", hasCitation("disposition", "confirmed")],
-  cleared: ["Disposition: cleared", hasCitation("disposition", "cleared")],
+  suspect: ["Role: suspect or not stated", mayHaveValue("role", "suspect")],
+  victim: ["Role: victim or not stated", mayHaveValue("role", "victim")],
+  confirmed: ["Disposition: confirmed or not stated", mayHaveValue("disposition", "confirmed")],
+  cleared: ["Disposition: cleared or not stated", mayHaveValue("disposition", "cleared")],
   absent: ["Not searched", ({ outcome }) => outcome !== "contributed"],
 };
 

@@ -57,7 +57,12 @@ export function renderUnreadCells(rows) {
 
 function renderResultRow(values) {
   const { sheet, row, subject, status, silo, month, reasons, not_searched, reference } = values;
-  const notes = [month && formatMonth(month), ...reasons.map(describeScreeningReason)];
+  const notes = [
+    values.role && `Role: ${values.role}`,
+    values.disposition && `Disposition: ${values.disposition}`,
+    month && formatMonth(month),
+    ...reasons.map(describeScreeningReason),
+  ];
   return tr(
     td(formatRow(sheet, row)),
     td(bdi(renderText(subject))),

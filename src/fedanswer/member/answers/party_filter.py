@@ -1,0 +1,56 @@
+"""Narrows an answer by what members declared about the matching party. No silo learns of it."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from typing import get_args
+
+from fedanswer.common.errors import UsageError
+from fedanswer.common.protocol.answer import Answer, Citation, Match, SubjectMatch
+from fedanswer.common.protocol.grades import Disposition, Role
+
+
+def list_own_citations(answer: Answer, held: SubjectMatch) -> list[Citation]:
+    """Return the citations whose role and disposition can only be those of `held`'s subject."""
+    citations = [answer.citations[number - 1] for number in held.citations]
+    return [citation for citation in citations if citation.subjects == [held.subject]]
+
+
+@dataclass(frozen=True)
+class PartyFilter:
+    """The accepted values, or all if empty. A record without a value, or uncited, is accepted."""
+
+    roles: Collection[Role] = ()
+    dispositions: Collection[Disposition] = ()
+
+    def __post_init__(self) -> None:
+        for name, values in (("roles", get_args(Role)), ("dispositions", get_args(Disposition))):
+            accepted = getattr(self, name)
+            if not isinstance(accepted, Collection) or any(each not in values for each in accepted):
+                message = f"{name}={accepted!r} must be a list of some of {', '.join(values)}"
+                raise UsageError("invalid_argument", message)
+
+    def accepts_citation(self, citation: Citation) -> bool:
+        has_role = not (self.roles and citation.role) or citation.role in self.roles
+        is_open = not (self.dispositions and citation.disposition)
+        return has_role and (is_open or citation.disposition in self.dispositions)
+
+    def accepts_holder(self, answer: Answer, held: SubjectMatch) -> bool:
+        """Return False only if every record of the subject at that member is cited and rejected."""
+        citations = list_own_citations(answer, held)
+        count = max(held.record_count or 0, len(held.citations))
+        is_complete = bool(held.record_count) and len(citations) == count
+        return not is_complete or any(map(self.accepts_citation, citations))
+
+    def select_matches(self, answer: Answer) -> list[Match]:
+        """Return the matches of `answer` that may have an accepted record."""
+        return [match for match in answer.matches if self._accepts_match(answer, match)]
+
+    def _accepts_match(self, answer: Answer, match: Match) -> bool:
+        subjects: Sequence[SubjectMatch] = match.subjects or ()
+        citations = [answer.citations[number - 1] for number in match.citations]
+        return (
+            (match.record_count or 0) > len(citations)
+            or any(map(self.accepts_citation, citations))
+            or any(self.accepts_holder(answer, held) for held in subjects)
+            or not citations
+        )
