@@ -44,7 +44,8 @@ In each area, entries about replaced designs come last.
 | | [search-cost](search-cost.md) | The term limit, and why a search costs more than in 0.1.0 (partly replaced) |
 | | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents (replaced) |
 | | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain and cost (replaced) |
-| Answers | [pattern-refit](pattern-refit.md) | Cues and the consortium's size as inputs of the model, and the wrong answers at 403M documents |
+| Answers | [typology-tags](typology-tags.md) | Learned typology tags and their lists, a benchmark of one style, and an excerpt for each listed member |
+| | [pattern-refit](pattern-refit.md) | Cues and the consortium's size as inputs of the model, and the wrong answers at 403M documents |
 | | [cue-weight](cue-weight.md) | The asker adds a typology's cues, and the enclave sums their IDF (partly replaced) |
 | | [rescoring](rescoring.md) | One score scale for all silos, and the size of a record |
 | | [pattern-decision](pattern-decision.md) | One fitted model for patterns, word vectors, and names of typologies (partly replaced) |

@@ -14,7 +14,7 @@ BATCH_SIZE = 1024
 RESAMPLING_STEP_COUNT = 1000
 MIN_SAMPLED_ERROR = 0.005
 LEARNING_RATE = 0.03
-WEIGHT_DECAY = 6e-5
+WEIGHT_DECAYS = {False: 6e-5, True: 7e-5}  # By `has_cues`.
 OUTPUT_WEIGHTS = (4, 1)  # The outputs share the hidden units, and a match matters more.
 
 _DECREASING = "missing_term missing_share missing_run missing_part length negated_weight silo_count"
@@ -77,7 +77,7 @@ def _compute_gradients(model: Model, examples: Examples) -> Model:
 def train_model(examples: Examples, seed: int = 0) -> Model:
     """Return a model whose parameters have FEATURE_SIGNS."""
     generator, weights = np.random.default_rng(seed), examples.weights * OUTPUT_WEIGHTS
-    totals = weights.sum(axis=1)
+    totals, decay = weights.sum(axis=1), WEIGHT_DECAYS[bool(examples.has_cues[0])]
     sample = examples.inputs[generator.choice(len(totals), 100_000, p=totals / totals.sum()), 0, 1:]
     standardization = np.diag([1, *(1 / (sample.std(axis=0) + 0.01))]).astype(np.float32)
     standardization[1:, 0] = -sample.mean(axis=0) * standardization.diagonal()[1:]
@@ -94,7 +94,7 @@ def train_model(examples: Examples, seed: int = 0) -> Model:
     for step, batch in enumerate(_sample_batches(model, examples, generator)):
         gradients = _compute_gradients(model, batch)
         for matrix, gradient, sign, moment in zip(model, gradients, signs, moments, strict=True):
-            gradient[:, 1:] += WEIGHT_DECAY * matrix[:, 1:]
+            gradient[:, 1:] += decay * matrix[:, 1:]
             moment[0] += 0.1 * (gradient - moment[0])
             moment[1] += 0.01 * (gradient**2 - moment[1])
             matrix -= (

@@ -47,9 +47,10 @@ TUNING_SETS = [
             (60, 5000, 0.5),
         ],
         **{
-            f"patterns/{name}": [(*size, 0.5 if name in "abc" else 1.5) for size in SIZES]
+            f"patterns/{name}": [(*size, 1 if name == "b" else 2) for size in SIZES]
             for name in TUNING_PATTERN_SETS
         },
+        **{f"patterns/{name}/notes": [(120, 0, 0.5)] for name in TUNING_PATTERN_SETS},
         **{f"investigator_questions_{number}": [(12, 500, 0.7)] for number in range(1, 6)},
     }.items()
     for size in sizes
@@ -86,6 +87,12 @@ SET_COSTS = {
     "large-workload": {"pattern": ((5, 10), (10, 0.02)), "unanswerable": ((0, 0), (10, 0.03))},
     "few-typologies": {"typology": ((5, 6), (4, 0.3))},
     **{name: {"unanswerable": ((0, 0), (3, 0.4))} for name in ("schemes", "few-schemes")},
-    **{f"patterns/{name}": {"typology": ((0.8, 1.2), (1.1, 0.08))} for name in TUNING_PATTERN_SETS},
+    **{
+        each.name: {"typology": ((0.8, 3), (1.1, 0.08))}
+        for each in TUNING_SETS
+        if each.name.startswith("patterns/")
+    },
     "workload": dict.fromkeys(("pattern", "narrative"), ((1, 10), (1, 0.5))),
 }
+# In the model with cues, tags would otherwise blur the schemes of one typology.
+CUE_WEIGHTS = {"composites": 3, "variants": 3, "reworded": 3, "complaints": 1.7, "robocalls": 2}

@@ -18,10 +18,13 @@ from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, MAX_SUBJECTS
 TERM_CAPACITIES = (8, MAX_PATTERN_TERMS)
 SUBJECT_CAPACITIES = (0, 1, 4, 16, MAX_SUBJECTS)
 MAX_EXCERPT_BYTES = 704
-SUBJECT_EXCERPT_BYTES = 512  # The share of each passage in the full text of a plan with subjects.
+SUBJECT_EXCERPT_BYTES = 512  # The least share of each passage in the full text.
 COMPACT_EXCERPT_BYTES = 160  # In the code of `excerpt_code`, which holds about 250 characters.
 SPELLING_BYTES = 48
 RARITY_SCALE = 16
+# A tag score is TAG_SCORE_SCALE * (log odds - MIN_TAG_LOG_ODDS), or 0 for lower log odds.
+MIN_TAG_LOG_ODDS, TAG_SCORE_SCALE = -4, 20
+CLEARED_TAG_SCORE = 1  # Instead: it has the topic, but as routine business or a cleared alert.
 MAX_PHRASE_DISTANCE = 2  # Between the `term_positions` of two words of one phrase.
 
 HEAD_DTYPE = np.dtype(
@@ -88,8 +91,14 @@ def get_size_class(plan: Plan) -> int:
     return index * len(SUBJECT_CAPACITIES) + bisect_left(SUBJECT_CAPACITIES, len(plan.subjects))
 
 
-def get_full_text_size(subject_capacity: int, top_k: int) -> int:
-    """Return the bytes of all excerpts in a cell of a member with full excerpts."""
+def get_full_text_size(size_class: int, top_k: int) -> int:
+    """Return the bytes of all excerpts in a cell of a member with full excerpts.
+
+    The enclave may list any passage of a pattern, so each has room for an excerpt.
+    """
+    terms, subject_capacity = SIZE_CLASSES[size_class]
+    if terms.is_graded and not subject_capacity:
+        return MAX_EXCERPT_BYTES + max(top_k - 1, 0) * SUBJECT_EXCERPT_BYTES
     return max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES * (subject_capacity > 0))
 
 
@@ -135,6 +144,7 @@ def get_features_dtype(terms: TermClass, top_k: int) -> np.dtype[Any]:
         bitmap = f"<u{terms.term_count // 8}"
         slot += [
             ("sentence_coverages", "u1"),  # 255 * the sentence's share that the pattern covers.
+            ("tag_scores", "u1"),  # That it reports the typology of the cues.
             ("term_positions", "u1", (terms.word_count,)),  # Of those words, modulo 256.
             ("negated_terms", bitmap),  # Bit i: the word closest to term i is negated.
             ("denied_terms", bitmap),  # The most terms that any one sentence negates.
@@ -159,6 +169,8 @@ def list_cell_layouts(top_k: int) -> tuple[CellLayout, ...]:
         area_offset = features_offset + get_features_dtype(terms, top_k).itemsize
         text_size = get_compact_text_size(size_class)
         size = area_offset + top_k * SLOT_DTYPE.itemsize + text_size
-        extension_size = get_full_text_size(capacity, top_k) + SPELLING_BYTES * capacity - text_size
+        extension_size = (
+            get_full_text_size(size_class, top_k) + SPELLING_BYTES * capacity - text_size
+        )
         layouts.append(CellLayout(features_offset, area_offset, size, extension_size))
     return tuple(layouts)

@@ -114,8 +114,9 @@ def select_excerpts(
     Set the `excerpt` of their citations, and the rank of each text's first citation to -1.
     """
     is_quotable = citations.rows["flags"] & KIND_MASK == _EXCERPT
-    # Within a tier, each member's first excerpt precedes any second one.
-    tiers, ranks = ~citations.tiers, citations.ranks.copy()
+    # Within a tier, each member's first excerpt precedes any second. A pattern's second is last.
+    is_leading = (citations.ranks == 0) | (citations.rows["flags"] & HAS_SUBJECT_FLAG > 0)
+    tiers, ranks = ~(citations.tiers * is_leading), citations.ranks.copy()
     for query, requested_silos in excerpt_silos.items():
         is_own = citations.queries == query
         is_quotable[is_own] &= np.isin(citations.silos[is_own], requested_silos)

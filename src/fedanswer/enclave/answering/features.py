@@ -11,7 +11,7 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE
+from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE, TAG_SCORE_SCALE
 from fedanswer.common.protocol.replies import Records
 from fedanswer.enclave.answering.statistics import (
     MAX_FITTED_PASSAGE_COUNT,
@@ -35,6 +35,7 @@ CONCENTRATION_BOUNDS = (1.5, 12)  # A lower one is noise.
 KNOWN_TERM_FREQUENCY = 3  # A missing term counts half if this many passages hold it.
 FULL_SUPPORT_WEIGHT = 2  # Of the other terms with which a passage fully corroborates a term.
 BM25_K1, BM25_B = 1.2, 0.75
+MIN_TAGGED_LENGTH = 14  # A shorter passage has a topic, but does not say what happened.
 MIN_CUE_IDF = 2  # A word that over one passage in seven holds is no evidence.
 
 
@@ -55,6 +56,7 @@ class Features(NamedTuple, Generic[Value]):
     exclusivity: Value  # High if only a few passages hold one of its terms.
     cue_count: Value  # The cues of the pattern's typology that it holds (journal/cue-weight.md).
     cue_surprisal: Value  # Their IDF, over the logarithm of the consortium's passages.
+    tag_surprisal: Value  # Its score for that typology, over the same (journal/typology-tags.md).
     negated_weight: Value  # The IDF of the words and cues that it negates, if there are cues.
     missing_term: Value  # The weight of the heaviest term that it lacks, and other passages hold.
     missing_share: Value  # The share of the squared weights in all such terms.
@@ -129,6 +131,14 @@ class PassageGroup:
     def _positions(self) -> NDArray[np.int8]:
         return self._read_terms("term_positions", self.weights.shape[1]).view(np.int8)
 
+    @cached_property
+    def tag_scores(self) -> Floats:
+        """The log odds that each passage reports the cues' typology, less MIN_TAG_LOG_ODDS."""
+        if not self.has_cues:
+            return np.zeros((1, 1), np.float32)
+        scores: Floats = self.read_slots("tag_scores") / np.float32(TAG_SCORE_SCALE)
+        return scores * (self.is_released & (self._lengths >= MIN_TAGGED_LENGTH))
+
     def compute_features(self) -> Features[Floats]:
         statistics, weights, similarities = self.statistics, self.weights, self.term_similarities
         total_weights = weights.sum(axis=1, keepdims=True)
@@ -171,6 +181,7 @@ class PassageGroup:
             exclusivity=np.tanh(sum_terms((2 - 2 * known_shares) * self._is_term, is_held)),
             cue_count=cue_counts,
             cue_surprisal=cue_weights / log_counts,
+            tag_surprisal=self.tag_scores / log_counts,
             negated_weight=negated_weights / log_counts,
             missing_term=np.sqrt(missing_squares.max(axis=1)),
             missing_share=missing_squares.sum(axis=1) / (known_squares.sum(axis=1) + 0.1),

@@ -7,7 +7,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.cells import SIZE_CLASSES, TermClass, get_size_class
+from fedanswer.common.protocol.cells import (
+    CLEARED_TAG_SCORE,
+    MIN_TAG_LOG_ODDS,
+    SIZE_CLASSES,
+    TermClass,
+    get_size_class,
+)
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.query import MAX_PATTERN_TERMS, Query
@@ -39,6 +45,7 @@ MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 4
 MIN_PHRASE_RARITY = 8  # A word as frequent in English as "structure" has other senses.
 # A typology's name that is a smaller share of its sentence may be incidental, so the model decides.
 MIN_TYPOLOGY_SENTENCE_COVERAGE = 0.2
+TAG_CUE_COUNT = 2  # For the rules, a probable tag counts as this many cues.
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
 LABEL_HEADS = frozenset(["fraud", "frauds", "scam", "scams", "abuse", "theft", "thefts"])
 MAX_LABEL_TERMS = 4
@@ -166,12 +173,13 @@ def _grade_group(
     is_complete = equal_terms == all_terms
     is_phrase = is_complete & (features.phrase_weight >= group.max_phrase_weights - 1e-4)
     # A longer pattern matches by two words, or three words and cues. With cues, a lead needs two.
-    word_counts, has_cue = np.bitwise_count(held_terms), features.cue_count > 0
-    is_match &= (
-        (word_counts > 1) | is_complete | (features.cue_count > np.uint8(2) - (equal_terms > 0))
-    )
+    # A tag counts only beside a word or a cue, so that the excerpt can show why it is listed.
+    is_tagged = (group.tag_scores >= -MIN_TAG_LOG_ODDS) & (features.cue_count + equal_terms > 0)
+    cue_counts = features.cue_count + np.uint8(TAG_CUE_COUNT) * is_tagged
+    word_counts, has_cue = np.bitwise_count(held_terms), cue_counts > 0
+    is_match &= (word_counts > 1) | is_complete | (cue_counts > np.uint8(2) - (equal_terms > 0))
     is_match &= has_cue | (missing_terms & head_terms[:, None] == 0)
-    is_listed &= word_counts + features.cue_count > group.has_cues
+    is_listed &= word_counts + cue_counts > group.has_cues
     is_rare = is_distinctive & (rarities.sum(axis=1, keepdims=True) >= MIN_PHRASE_RARITY)
     is_topic = features.sentence_coverage >= MIN_TYPOLOGY_SENTENCE_COVERAGE * group.has_cues
     is_match |= is_phrase & is_rare & is_topic
@@ -198,6 +206,8 @@ def _grade_group(
         group.read_slots("negated_terms")[cells],
         group.read_slots("denied_terms")[cells],
     )
+    if group.has_cues:
+        is_contradicted |= group.read_slots("tag_scores")[cells] == CLEARED_TAG_SCORE
     grades[cells] = np.where(is_contradicted, _POSSIBLE, _MATCH)
     scores = np.where(is_phrase, PHRASE_LOG_ODDS * (1 + _score_literally(group)), log_odds[0])
     scores = np.maximum(np.rint((scores - MIN_LOG_ODDS) * LOG_ODDS_SCALE), 0)

@@ -30,6 +30,7 @@ from fedanswer.member.index.kernels.pairs import (
     write_pairs,
 )
 from fedanswer.member.index.snapshot import LENGTH_CLASS_LIMITS, Snapshot
+from fedanswer.member.index.tag_columns import build_tag_columns
 
 MIN_BITMAP_PASSAGES = 128  # In a small segment, a bitmap is added as fast as these postings.
 _MAX_VARINT_BYTES = 5
@@ -76,6 +77,7 @@ def build_index(
     order = rows[np.argsort(classes, kind="stable")]
     days = np.pad(passages.days[order], (0, -len(order) % TILE_PASSAGES))
     columns = _invert_passages(vocabulary, passages, order, word_count=len(days) // 64)
+    columns |= build_tag_columns(columns["term_hashes"], passages, order)
 
     token_count, sentence_count = lengths.sum(), np.diff(passages.sentence_offsets)[rows].sum()
     value_count = token_count + 3 * sentence_count + 2 * len(order)

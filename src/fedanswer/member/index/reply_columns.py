@@ -14,6 +14,7 @@ from fedanswer.common.protocol.cells import (
     SPELLING_BYTES,
     TERM_CAPACITIES,
     get_full_text_size,
+    get_size_class,
     get_subject_capacity,
 )
 from fedanswer.common.protocol.grades import REFERENCE_BYTES
@@ -55,6 +56,7 @@ REPLY_COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("term_rarities", "u1", ("term",)),
     ("similarities", "u1", ("query", "slot")),
     ("sentence_coverages", "u1", ("query", "slot")),
+    ("tag_scores", "u1", ("query", "slot")),
     ("term_frequencies", "u1", ("slot", "term")),
     ("term_similarities", "u1", ("slot", "term")),
     ("term_positions", "u1", ("slot", "term")),
@@ -96,7 +98,7 @@ class PlanColumns(PlanBatch):
             term_count = len(plan.terms) + len(plan.cues)
             terms.append(terms[-1] + TERM_CAPACITIES[bisect_left(TERM_CAPACITIES, term_count)])
             subjects.append(subjects[-1] + get_subject_capacity(len(plan.subjects)))
-            texts.append(texts[-1] + get_full_text_size(len(plan.subjects), top_k))
+            texts.append(texts[-1] + get_full_text_size(get_size_class(plan), top_k))
         super().__init__(plans, top_k)
         self.term_offsets, self.subject_offsets, self.text_offsets = terms, subjects, texts
         self.shape = BatchShape(len(plans), terms[-1], subjects[-1], texts[-1], top_k)

@@ -19,6 +19,7 @@ from fedanswer.member.index.record_flags import mark_edited_records, mark_party_
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.vectors.table import load_word_table
+from fedanswer.member.vectors.tags import load_tag_table
 
 # Queries times passages: about 5 ms. A batch waits for every thread that it uses, and a hypervisor
 # may stop any of them (journal/silo-latency.md).
@@ -74,7 +75,7 @@ class Searcher:
 
     def _run_stages(self, search: Search, stages: int) -> None:
         snapshot = search.snapshot
-        tables = snapshot.table, snapshot.saturations, self.word_table
+        tables = snapshot.table, snapshot.saturations, self.word_table, load_tag_table()
         result = search_batch(search.batch, *tables, get_workspace(), stages)
         if result == CORRUPT_SEGMENT:
             raise ProtocolError("corrupt_segment", "A record or its index is corrupt.")

@@ -78,6 +78,7 @@ class SegmentView:
             len(columns.bitmap_offsets) - 1,
             len(columns.name_buckets) - 1,
             len(columns.pair_bitmaps) // max(len(self._live_passages), 1),
+            len(columns.tag_postings),
             segment.is_compressed,
             len(columns.block_offsets) - 1,
             columns.passage_days[: len(documents)].max(initial=MIN_DAY),

@@ -32,6 +32,7 @@ from fedanswer.member.index.search import Search
 from fedanswer.member.index.snapshot import SegmentView, Snapshot
 from fedanswer.member.storage.building import SegmentBuilder
 from fedanswer.member.vectors.table import load_word_table
+from fedanswer.member.vectors.tags import load_tag_table
 
 _REFERENCES = pack_references([bytes(REFERENCE_BYTES)])
 
@@ -57,7 +58,8 @@ def load_indexing_kernels() -> None:
 
 def _load_search_kernel() -> None:
     snapshot, batch = Snapshot([]), np.empty(0, np.uint8)
-    search_batch(batch, snapshot.table, snapshot.saturations, load_word_table(), get_workspace(), 0)
+    tables = snapshot.table, snapshot.saturations, load_word_table(), load_tag_table()
+    search_batch(batch, *tables, get_workspace(), 0)
 
 
 def _load_lookup_kernels() -> None:

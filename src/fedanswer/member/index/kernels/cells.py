@@ -109,6 +109,7 @@ def _write_features(cell: Array, batch: Array, query_index: int, slot_count: int
         offset = _write_bytes(cell, offset, fields.term_similarities, first, word_count)
         if _TERM_CLASSES[size_class, 2]:
             offset = _write_integer(cell, offset, fields.sentence_coverages[row], 1)
+            offset = _write_integer(cell, offset, fields.tag_scores[row], 1)
             offset = _write_bytes(cell, offset, fields.term_positions, first, word_count)
             offset = _write_integer(cell, offset, fields.negated_terms[row], term_count // 8)
             offset = _write_integer(cell, offset, fields.denied_terms[row], term_count // 8)

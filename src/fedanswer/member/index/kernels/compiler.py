@@ -29,7 +29,7 @@ from fedanswer.member.index import reply_columns
 from fedanswer.member.index import types as index_types
 from fedanswer.member.names import flags
 from fedanswer.member.text import checks, chunks, layout, lexicon, words
-from fedanswer.member.vectors import table
+from fedanswer.member.vectors import table, tags
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -44,7 +44,7 @@ def _find_cache_directory() -> Path:
         for module in (checks, chunks, layout, grades, flags, query, cells, table)
     ]
     paths += [Path(str(module.__file__)) for module in (fanout, index_types, lexicon, plans, words)]
-    paths += [Path(str(module.__file__)) for module in (excerpt_code, reply_columns)]
+    paths += [Path(str(module.__file__)) for module in (excerpt_code, reply_columns, tags)]
     identity = (
         [(path.name, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),

@@ -19,6 +19,7 @@ from fedanswer.member.index.kernels.subjects.layout import (
     SUBJECT_DTYPE,
 )
 from fedanswer.member.vectors.table import DIMENSION_COUNT
+from fedanswer.member.vectors.tags import TAG_COLUMN_COUNT
 
 MAX_SEGMENT_PASSAGES = 1 << 20
 MAX_PASSAGE_TOKENS = 1 << 13
@@ -26,6 +27,7 @@ MAX_PASSAGE_SENTENCES = 63
 SENTENCE_FIELD_COUNT = 4  # In the forward index.
 MAX_TOP_K = 64
 MAX_TERM_WORDS = 1 << 18
+TAGS_PER_PASSAGE = 2
 # A pattern is ranked by its rarest terms. Each block of that ranking is then ordered by all terms.
 MAX_RANKING_TERMS = 16
 RESCORING_BLOCK = 16
@@ -92,6 +94,8 @@ class Columns(NamedTuple):
     postings: Array  # passage << FREQUENCY_BITS | frequency, if above the term's bitmap count.
     next_passages: Array  # Of the same document. Its last passage points to its first.
     pair_bitmaps: Array  # See `pairs`.
+    passage_tags: Array  # See `tagging`.
+    tag_postings: Array  # See `tag_lists`.
     # The name dictionary. See `names.dictionary`.
     mention_offsets: Array  # For each term.
     mention_texts: Array
@@ -105,10 +109,11 @@ COLUMN_DTYPES = {name: np.dtype("<i4") for name in Columns._fields} | {
     name: np.dtype(dtype)
     for dtype, names in {
         "u1": ("document_types", "records", "forward", "mention_texts"),
+        "<u2": ("passage_tags",),
         "<u4": ("references",),
         "<i8": (
             *("record_offsets", "block_offsets", "class_offsets", "bitmaps"),
-            *("pair_bitmaps", "name_codes", "name_entries"),
+            *("pair_bitmaps", "name_codes", "name_entries", "tag_postings"),
         ),
         "<u8": ("digests", "term_hashes"),
     }.items()
@@ -127,6 +132,7 @@ SEGMENT_DTYPE = define_struct(
     frequent_term_count="i8",
     name_bucket_count="i8",
     pair_row_count="i8",
+    tag_posting_count="i8",
     is_compressed="i8",
     block_count="i8",
     last_day="i8",
@@ -159,6 +165,8 @@ WORKSPACE_DTYPE = define_struct(
         rare_terms=("i4", MAX_PATTERN_TERMS),  # The same, from the rarest on. See `promotion`.
         frequencies=("i4", MAX_PATTERN_TERMS),  # In the passage that `score_passage` read.
         powers=("f8", MAX_PATTERN_TERMS),  # Of the IDFs.
+        tag="i8",  # Of the cues' typology, or 0.
+        tag_sums=("i4", TAG_COLUMN_COUNT),
     ),
     passage=define_struct(
         text_offset="i8",  # From the start of its document's record.

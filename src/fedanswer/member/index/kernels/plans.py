@@ -129,10 +129,13 @@ def _round_up(count: int, capacities: tuple[int, ...]) -> int:
 def _measure_slots(content: bytes, start: int, top_k: int) -> tuple[int, int, int]:
     """Return a plan's cells on the term, subject and text axes, as `PlanColumns` counts them."""
     subject_count = content[start + _SUBJECTS]
+    text_size = max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES if subject_count else 0)
+    if content[start + _TERMS] and not (subject_count or content[start + _IS_RANKING_ONLY]):
+        text_size += (top_k - 1) * SUBJECT_EXCERPT_BYTES
     return (
         _round_up(content[start + _TERMS] + content[start + _CUES], TERM_CAPACITIES),
         _round_up(subject_count, SUBJECT_CAPACITIES),
-        max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES if subject_count else 0),
+        text_size,
     )
 
 

@@ -1,6 +1,10 @@
 """Fills the references, months and excerpts of a reply's selected passages."""
 
-from fedanswer.common.protocol.cells import COMPACT_EXCERPT_BYTES, MAX_EXCERPT_BYTES
+from fedanswer.common.protocol.cells import (
+    COMPACT_EXCERPT_BYTES,
+    MAX_EXCERPT_BYTES,
+    SUBJECT_EXCERPT_BYTES,
+)
 from fedanswer.common.protocol.grades import REFERENCE_BYTES, PassageKind
 from fedanswer.member.index.kernels.cells import measure_text_capacity
 from fedanswer.member.index.kernels.compaction import compact_excerpt
@@ -85,10 +89,14 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
         fields.months[row] = _get_month(columns.passage_days[index])
         fields.kinds[row] = max(fields.kinds[row], _EXCERPT) if fields.is_quoting else _MATCH_ONLY
         if fields.kinds[row] == _EXCERPT and excerpt_count:
-            # Subjects' records share the slot equally. A pattern's record takes what is left.
-            share_count = excerpt_count if is_compact else max(subject_count, 1)
-            share = min((capacity - text_size) // share_count, MAX_EXCERPT_BYTES)
-            budget = max_size = share
+            # Subjects' records share the text equally. A pattern's leaves room for the later ones.
+            share = (capacity - text_size) // (
+                excerpt_count if is_compact else max(subject_count, 1)
+            )
+            if subject_count <= 0 and not is_compact:
+                later_count = rows.start + slot_count - 1 - row
+                share = max(share - later_count * SUBJECT_EXCERPT_BYTES, share // (later_count + 1))
+            budget = max_size = share = min(share, MAX_EXCERPT_BYTES)
             if is_compact:
                 max_size = min(full_capacity - text_size, MAX_EXCERPT_BYTES)
                 budget = min(int(share * EXPECTED_CODE_RATIO), max_size)

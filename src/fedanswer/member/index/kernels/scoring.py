@@ -25,6 +25,7 @@ from fedanswer.member.index.kernels.layout import (
 from fedanswer.member.index.kernels.query import bind_query
 from fedanswer.member.index.kernels.scanning import search_segment, start_scan
 from fedanswer.member.index.kernels.sentences import match_query
+from fedanswer.member.index.kernels.tag_lists import add_tagged_results
 
 
 @subroutine
@@ -90,5 +91,7 @@ def rank_passages(batch: Array, segments: Array, saturations: Array, workspace: 
             if segment.last_arrival_time >= workspace.query.imported_since:
                 search_segment(workspace, segment, saturations)
         rescore_results(workspace, segments, saturations)
-        is_searching = start_cue_search(workspace, batch)
+        is_searching = start_cue_search(workspace, batch) and add_tagged_results(
+            workspace, segments
+        )
     return True

@@ -12,6 +12,11 @@ from fedanswer.member.index.kernels.reply import fill_passages, prefetch_passage
 from fedanswer.member.index.kernels.scoring import rank_passages
 from fedanswer.member.index.kernels.subjects.prefetching import prefetch_lookups
 from fedanswer.member.index.kernels.subjects.search import search_subjects
+from fedanswer.member.index.kernels.tag_lists import (
+    fill_tag_scores,
+    lead_with_tagged_result,
+    load_tag,
+)
 
 # Stages. Several threads can share SEARCH. Those that also pass FROM_COSTLIEST shorten the batch,
 # and the one that does not keeps a costly query from taking the others past their deadline.
@@ -34,9 +39,15 @@ def _describe_passages(
 
 @kernel
 def search_batch(
-    batch: Array, segments: Array, saturations: Array, tables: Array, workspaces: Array, stages: int
+    batch: Array,
+    segments: Array,
+    saturations: Array,
+    tables: Array,
+    tag_tables: Array,
+    workspaces: Array,
+    stages: int,
 ) -> int:
-    """Run the `stages` of a batch. `tables` holds the word table.
+    """Run the `stages` of a batch. `tables` holds the word table, and `tag_tables` the tag table.
 
     A query's passages are described after the next query's search, which hides their cache misses.
     """
@@ -50,13 +61,16 @@ def search_batch(
         if query_index == ABSENT:
             break
         start_query(workspace, batch, query_index)
+        load_tag(workspace.query, batch, query_index, tag_tables[0])
         if not rank_passages(batch, segments, saturations, workspace):
             break
         promote_complete_passages(batch, segments, saturations, workspace)
+        lead_with_tagged_result(workspace, segments, get_fields(batch).top_k)
         write_page(workspace.collector, batch)
         has_subjects = get_fields(batch).subject_counts[query_index] > 0
         if has_subjects and not search_subjects(batch, query_index, segments, workspace):
             return CORRUPT_SEGMENT
+        fill_tag_scores(batch, query_index, segments, workspace.query.tag)
         prefetch_passages(batch, query_index, segments, 0)
         if not _describe_passages(batch, previous_index, segments, tables[0], workspace):
             return CORRUPT_SEGMENT

@@ -1,0 +1,147 @@
+"""Tags each passage with its two most probable typologies. It reads only indexed terms (P7).
+
+A passage is scored in overlapping windows of whole sentences, and a tag gets its best window's
+score. An entry of `passage_tags` is `tag << 8 | score`, or 0.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fedanswer.common.protocol.cells import CLEARED_TAG_SCORE, MIN_TAG_LOG_ODDS, TAG_SCORE_SCALE
+from fedanswer.member.index.kernels.compiler import kernel, subroutine
+from fedanswer.member.index.kernels.dictionary import find_term_slot
+from fedanswer.member.index.kernels.forward import Passages
+from fedanswer.member.index.kernels.intrinsics import get_pointer
+from fedanswer.member.index.kernels.layout import ABSENT, TAGS_PER_PASSAGE, Array, Struct
+from fedanswer.member.vectors.tags import (
+    AFFIRMED_COLUMN,
+    FIRST_TAG,
+    NEGATED_COLUMN,
+    PRIOR_TERM_COUNT,
+    TAG_COLUMN_COUNT,
+    TAG_SLOT_COUNT,
+    WEIGHT_SCALE,
+)
+
+WINDOW_STEP_TOKENS = 40  # A window has two steps, each of at least this many tokens.
+# A record often fits two typologies, such as mail theft and check washing. So the better one lowers
+# the other's log odds only by its lead beyond this margin.
+SECOND_TAG_MARGIN = 3.0
+MIN_CLEARED_TOPIC, MAX_CLEARED_INCIDENT = -3.0, -0.5  # Log odds.
+MIN_CLEARED_TERM_COUNT = 16  # The notes of the fit have more. In a shorter text, negations decide.
+MAX_TAG_SCORE = 255
+
+
+class Tagging(NamedTuple):
+    """The working memory of `tag_passages`. All arrays are int32."""
+
+    rows: Array  # The tag table's row of each term of the vocabulary, or ABSENT.
+    last_windows: Array  # For each row: 1 + the first sentence of the last window that held it.
+    sums: Array  # For each column.
+
+
+@subroutine
+def find_tag_row(table: Struct, term: int) -> int:
+    """Return the row of `term` in the tag table, or ABSENT."""
+    slots = get_pointer(table.slots, 0)
+    return int(slots[find_term_slot(slots, TAG_SLOT_COUNT, get_pointer(table.terms, 0), term)])
+
+
+@subroutine
+def add_weights(sums: Array, table: Struct, row: int) -> None:
+    """Add a row of the tag table to the pointer `sums`."""
+    weights = get_pointer(table.weights, row * TAG_COLUMN_COUNT)
+    for column in range(TAG_COLUMN_COUNT):
+        sums[column] += weights[column]
+
+
+@subroutine
+def find_best_tag(sums: Array) -> int:
+    """Return the tag with the greatest of `sums`, and of equal ones the last."""
+    best = np.int32(-(1 << 31))
+    for tag in range(FIRST_TAG, TAG_COLUMN_COUNT):
+        best = max(best, np.int32(sums[tag] * TAG_COLUMN_COUNT + tag))
+    return int(best) & TAG_COLUMN_COUNT - 1
+
+
+@subroutine
+def compute_scale(term_count: int) -> float:
+    """Return the log odds of one unit of weight in a text with `term_count` distinct terms."""
+    return 1 / (WEIGHT_SCALE * math.sqrt(term_count + PRIOR_TERM_COUNT))
+
+
+@subroutine
+def _offer_tag(entries: Array, tag: int, topic: float, incident: float) -> None:
+    """Keep `tag` in the pointer `entries` if it ranks. Both events' log odds must be high."""
+    log_odds = -math.log((1 + math.exp(-topic)) * (1 + math.exp(-incident)) - 1 + 1e-9)
+    score = min(int((log_odds - MIN_TAG_LOG_ODDS) * TAG_SCORE_SCALE), MAX_TAG_SCORE)
+    if topic > MIN_CLEARED_TOPIC and incident < MAX_CLEARED_INCIDENT:
+        score = CLEARED_TAG_SCORE
+    elif score <= CLEARED_TAG_SCORE:
+        return
+    rank = 0 if entries[0] >> 8 == tag else TAGS_PER_PASSAGE - 1
+    if score > entries[rank] & MAX_TAG_SCORE:
+        entries[rank] = tag << 8 | score
+        if score > entries[0] & MAX_TAG_SCORE:
+            entries[0], entries[rank] = entries[rank], entries[0]
+
+
+@subroutine
+def _tag_window(
+    entries: Array, table: Struct, passages: Passages, sentences: tuple[int, int], state: Tagging
+) -> None:
+    """Offer the best tags of a range of `sentences`, in which a repeated term counts once."""
+    sums, term_count, incident_sum = get_pointer(state.sums, 0), 0, 0
+    last_windows, window = get_pointer(state.last_windows, 0), sentences[0] + 1
+    state.sums[:] = 0
+    for sentence in range(sentences[0], sentences[1]):
+        first = passages.token_offsets[sentence]
+        for offset in range(passages.token_offsets[sentence + 1] - first):
+            row = state.rows[passages.tokens[first + offset]]
+            if row != ABSENT and last_windows[row] != window:
+                last_windows[row], term_count = window, term_count + 1
+                add_weights(sums, table, row)
+                is_negated = passages.sentence_negations[sentence] >> min(offset, 63) & 1
+                incident_sum += table.weights[
+                    row, NEGATED_COLUMN if is_negated else AFFIRMED_COLUMN
+                ]
+    scale, tag = compute_scale(term_count), find_best_tag(sums)
+    topic = table.topic_bias + scale * sums[tag]
+    incident = table.incident_bias + scale * incident_sum
+    if term_count < MIN_CLEARED_TERM_COUNT:
+        incident = max(incident, MAX_CLEARED_INCIDENT)
+    if topic > MIN_TAG_LOG_ODDS:
+        _offer_tag(entries, tag, topic, incident)
+        sums[tag] = -(1 << 23)
+        tag = find_best_tag(sums)
+        second_topic = table.topic_bias + scale * sums[tag]
+        _offer_tag(entries, tag, second_topic - max(topic - SECOND_TAG_MARGIN, 0), incident)
+
+
+@subroutine
+def _find_step_end(passages: Passages, start: int, stop: int) -> int:
+    """Return the sentence that ends the step from `start`. A short last step joins it."""
+    offsets, end = passages.token_offsets, start
+    while end < stop and offsets[end] - offsets[start] < WINDOW_STEP_TOKENS:
+        end += 1
+    return end if offsets[stop] - offsets[end] >= WINDOW_STEP_TOKENS // 2 else stop
+
+
+@kernel
+def tag_passages(
+    tables: Array, vocabulary: Array, passages: Passages, order: Array, tags: Array, state: Tagging
+) -> None:
+    """Fill the zeroed `tags` of the passages of `order`, whose tokens index `vocabulary`."""
+    table = tables[0]
+    for index in range(len(vocabulary)):
+        state.rows[index] = find_tag_row(table, vocabulary[index])
+    for index, source in enumerate(order):
+        start, stop = passages.sentence_offsets[source], passages.sentence_offsets[source + 1]
+        middle, end = _find_step_end(passages, start, stop), start
+        while end < stop:
+            end = _find_step_end(passages, middle, stop)
+            entries = get_pointer(tags, index * TAGS_PER_PASSAGE)
+            _tag_window(entries, table, passages, (start, end), state)
+            start, middle = middle, end

@@ -1,0 +1,122 @@
+"""Typology tags find a scheme in other words, and keep every promise of a search."""
+
+import hashlib
+from datetime import UTC, date, datetime
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedanswer import parse_question
+from fedanswer.common.protocol.cells import CLEARED_TAG_SCORE
+from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.member.glossary.typologies import load_typologies
+from fedanswer.member.index.analysis import ANALYZER_VERSION
+from fedanswer.member.text.terms import hash_word
+from fedanswer.member.vectors.tags import FIRST_TAG, TAG_TABLE_PATH, load_tag_table
+from tests.answering.support import ROUTINE_NOTE, ask_question, get_grades
+from tests.index.support import get_document_ids, get_text, open_collection, search_plans
+
+QUESTION = "grandparent scam"
+RECORD = (
+    "A sobbing young man phoned the widow, saying he was her grandson and had been arrested. "
+    "She gave a driver the cash for his bail. The boy was at home."
+)
+# BM25 ranks this first, since it is short and has more cues.
+CUE_LIST = "Attorney, courier, parents, nephew, niece, son and daughter verified the bond. No loss."
+DAY = datetime(2025, 6, 15, tzinfo=UTC)
+
+
+def search_question(collection, top_k=3, page=1, **options):
+    plan = create_plan(replace(parse_question(QUESTION), **options), page)
+    reply = search_plans(collection, [plan], top_k)
+    return reply, get_document_ids(collection, reply)
+
+
+def add_copies(collection, prefix, text, count, created_at=DAY):
+    documents = [Document(f"{prefix}-{i}", text, created_at=created_at) for i in range(count)]
+    collection.add_documents(documents)
+    return [document.id for document in documents]
+
+
+@pytest.fixture
+def collection(tmp_path):
+    with open_collection(tmp_path) as collection:
+        add_copies(collection, "routine", ROUTINE_NOTE, 300)
+        add_copies(collection, "cues", CUE_LIST, 5)
+        yield collection
+
+
+def test_new_table_has_a_new_analyzer_version():
+    digest = hashlib.sha256(TAG_TABLE_PATH.read_bytes()).hexdigest()[:16]
+    assert {"c096432df798e203": 15}[digest] <= ANALYZER_VERSION
+
+
+def test_cues_of_each_typology_select_its_tag():
+    table = load_tag_table()[0]
+    rows = {term: row for row, term in enumerate(table["terms"].tolist())}
+    for index, typology in enumerate(load_typologies()):
+        weights = table["weights"][[rows[hash_word(cue)] for cue in typology.cues[:24]]]
+        assert weights[:, FIRST_TAG:].sum(axis=0).argmax() == index, typology.names
+
+
+@pytest.mark.parametrize("padding", ["", "The branch reviewed routine paperwork that day. " * 18])
+def test_tagged_record_precedes_those_with_more_cues(collection, padding):
+    add_copies(collection, "record", f"{padding}{RECORD} {padding}", 1)
+    reply, document_ids = search_question(collection)
+    assert document_ids[0] == "record-0"
+    assert reply["tag_scores"][0, 0] > max(reply["tag_scores"][0, 1:])
+    assert "bail" in get_text(reply)
+
+
+def test_retractions_and_dates_never_exhaust_a_list(collection):
+    add_copies(collection, "kept", RECORD + " " + ROUTINE_NOTE, 1)
+    add_copies(collection, "old", RECORD, 200, DAY.replace(year=2020))
+    retracted_ids = add_copies(collection, "retracted", RECORD, 200)
+    collection.compact()
+    collection.retract_documents(retracted_ids)
+    _, document_ids = search_question(collection, since=date(2025, 1, 1))
+    assert [each.partition("-")[0] for each in document_ids] == ["kept", "cues", "cues"]
+
+
+def test_pages_have_each_tagged_record_once_before_and_after_a_merge(collection):
+    expected_ids = [add_copies(collection, f"record{i}", RECORD, 2) for i in range(4)]
+    for _ in range(2):
+        pages = [search_question(collection, page=page)[1] for page in (1, 2, 3)]
+        found_ids = [each for page in pages for each in page if each.startswith("record")]
+        assert sorted(found_ids) == sorted(np.ravel(expected_ids))
+        collection.compact()
+
+
+def test_withheld_text_changes_no_tag(tmp_path):
+    withheld = (
+        " We filed a SAR because her grandson was supposedly in jail and a lawyer needed bail."
+    )
+    replies = []
+    for index, suffix in enumerate(["", withheld]):
+        with open_collection(tmp_path / str(index)) as collection:
+            add_copies(collection, "record", "The grandson called about an accident." + suffix, 1)
+            replies.append(search_question(collection)[0])
+    assert replies[0]["kinds"].any()
+    assert replies[0].tobytes() == replies[1].tobytes()
+
+
+def test_cleared_alert_is_only_a_possible_match(collection):
+    cleared = (
+        "Grandparent scam review. We verified with the jail that the grandson is really there, "
+        "and the bail receipt is genuine. She confirmed it in person. Legitimate, no concerns."
+    )
+    add_copies(collection, "cleared", cleared, 1)
+    assert search_question(collection)[0]["tag_scores"][0, 0] == CLEARED_TAG_SCORE
+    silos = [[ROUTINE_NOTE] * 100 + texts for texts in ([RECORD], [cleared], [])]
+    assert get_grades(ask_question(silos, QUESTION, True)) == {0: "match", 1: "possible"}
+
+
+def test_each_listed_member_has_an_excerpt_although_earlier_passages_are_long():
+    decoy = "The lavozak lavozak office was painted again this spring. " * 12
+    record = "Staff sorted the mail. " * 30 + "The lavozak voucher was forged."
+    silos = [[ROUTINE_NOTE] * 50 + [decoy, decoy + "Voucher.", f"{record} {i}"] for i in "AB"]
+    answer = ask_question(silos, "lavozak voucher forged")
+    quoted = [each for each in answer.citations if "was forged" in (each.excerpt or "")]
+    assert len({each.silo for each in quoted}) == len(answer.matches) == 2
