@@ -1,4 +1,4 @@
-"""A filter on `role` or `disposition` removes a holder only if all its records declare otherwise."""
+"""A party filter removes a holder only if all its records declare another value."""
 
 import csv
 
