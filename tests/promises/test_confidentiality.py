@@ -44,13 +44,15 @@ def secrets(recomputed_search):
     ((queries, plans, replies, has_word_vectors),) = recomputed_search.batches
     grades = grade_patterns(queries, plans.plans, read_cells(plans, replies), has_word_vectors)
     scores = grades.scores.ravel()
+    # Equal pairs would be one needle with two labels.
+    pairs = {scores[i : i + 2].tobytes(): f"scores_{i}" for i in range(0, len(scores) - 1, 2)}
     return {
         "passage": CANARY,
         "index_size": replies[0]["passage_count"].astype("<u4").tobytes()
         + replies[0]["total_length"].tobytes(),
         "term_statistics": replies[0]["passage_frequencies"][:8].tobytes(),
         # A single score is so short that it would also occur by chance.
-        **{f"scores_{i}": scores[i : i + 2].tobytes() for i in range(0, len(scores) - 1, 2)},
+        **{label: pair for pair, label in pairs.items()},
     }
 
 
