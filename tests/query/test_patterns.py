@@ -78,9 +78,7 @@ def test_negation_that_only_ranks_is_reported():
 
 def test_long_pattern_keeps_repeated_and_rare_words_in_order():
     text = NARRATIVE + "The courier collected bullion, coins, jewelry and watches in a sealed and "
-    text += (
-        "padded envelope from a rented gray sedan with tinted windows, muddy chrome hubcaps. "
-    )
+    text += "padded envelope from a rented gray sedan with tinted windows, muddy chrome hubcaps. "
     text += "Another courier came the next day at a time "
     terms = parse_text(text + "that people said was good for work.", "none").pattern.split()
     assert len(terms) == MAX_PATTERN_TERMS
