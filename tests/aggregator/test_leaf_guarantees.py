@@ -1,6 +1,5 @@
 """What must survive both tiers when askers, policies, boots or links differ within one tick."""
 
-import asyncio
 import time
 
 import numpy as np
@@ -13,7 +12,7 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.enclave.aggregator import merged_batch
 from fedanswer.enclave.aggregator.peer_messages import BOOT_STAMP_DTYPE
-from fedanswer.enclave.aggregator.silo_states import BROKEN_LINK_DELAY_S, PROBE_DELAY_S
+from fedanswer.enclave.aggregator.silo_states import PROBE_DELAY_S
 from tests.aggregator.harness import Harness, create_query, encode_reply, list_outcomes
 from tests.aggregator.test_leaves import (  # noqa: F401
     FAILOVER_TICKS,
@@ -104,16 +103,18 @@ async def test_each_reply_keeps_its_own_boot_in_split_and_partly_repeated_report
     assert (batch.boot_stamps.tolist(), len(set(expected))) == (expected, SILO_COUNT)
 
 
-async def test_every_batch_that_awaits_a_broken_link_is_resent():
+async def test_every_batch_that_awaits_a_broken_link_is_resent(monkeypatch):
     """One was acknowledged before the link broke, one is silent, and one follows the probe."""
+    now_s = time.monotonic()
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
     harness = Harness(SILO_COUNT, ["code"] * 3)
     batches = [harness.send_batch(), harness.send_batch()]
     silo = list_served_silos(harness, batches[0], harness.nodes[1])[0]
     harness.send_acknowledgment(batches[0], silo)
-    await asyncio.sleep(PROBE_DELAY_S + 0.01)
+    now_s += 2 * PROBE_DELAY_S
     harness.run_ticks()
     batches.append(harness.send_batch())
     harness.confirm_challenges(harness.links[silo])
-    await asyncio.sleep(BROKEN_LINK_DELAY_S + 0.01)
+    now_s += 1
     harness.run_ticks()
     assert [len(harness.list_deliveries(batch, silo)) for batch in batches] == [2, 2, 2]

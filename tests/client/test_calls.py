@@ -275,3 +275,17 @@ def test_stale_request_key_drops_every_key_once(is_renewed, expected_count):
     error = FedanswerError("invalid_ciphertext", "")
     Transport._handle_response(transport, mock.Mock(aggregator="a"), used_key, None, error)
     assert len(transport._verified) == expected_count
+
+
+@pytest.mark.parametrize("fields", [FOLLOW_UP, {"cost": 0}])
+@pytest.mark.parametrize("quiet_s", [0, 0.05, 0.1, 0.15, 0.2])
+def test_read_without_a_response_ends_in_time_between_two_pings(harness, fields, quiet_s):
+    harness.set_flags(is_busy=True)
+    harness.advance_time(0.25)
+    harness.now_s -= quiet_s
+    harness.send_reports()
+    harness.now_s += quiet_s
+    harness.add_calls(1, **fields)
+    harness.advance_time(4)
+    [(_, _, duration_s)] = harness.refused
+    assert duration_s < 3

@@ -7,7 +7,7 @@ from enum import IntEnum, auto
 
 from fedanswer.common.protocol.relay import AggregatorState
 from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, SHORT_TIMEOUT_S, Refusal
-from fedanswer.member.client.routes import PING_INTERVAL_S, Link, RouteTable
+from fedanswer.member.client.routes import MAX_BACKLOG_S, PING_INTERVAL_S, Link, RouteTable
 from fedanswer.member.client.window import DEADLINE_S, CallWindow, WindowEntry
 
 TICK_INTERVAL_S, MAX_TICK_GAP_S = 0.05, 0.15
@@ -211,7 +211,9 @@ class CallScheduler:
         if now_s < call.deadline_s:
             return self._has_lost_extension(call, now_s)
         links = [attempt.link for attempt in pending if not attempt.link.is_silent]
-        is_queued = any(link.acknowledged_s < call.deadline_s for link in links)
+        # A lag below MAX_BACKLOG_S is only the interval between two pings.
+        backlog_before_s = min(call.deadline_s, now_s - MAX_BACKLOG_S)
+        is_queued = any(link.acknowledged_s < backlog_before_s for link in links)
         return not (is_queued and (not call.cost or self.window.can_wait(call, now_s)))
 
     def _has_lost_extension(self, call: Call, now_s: float) -> bool:
