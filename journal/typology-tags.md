@@ -38,7 +38,17 @@ The neighbours' threshold (0.15 to 0.5), the weight decay and the number of comp
 | Tags and lists, from 690 notes | 51/93 | 75 | 84/64 | 72 | |
 | All notes, the cleared rule, one-style sets in the fit, and a higher cost for an unlisted holder | 60/83 | 85 | 70/89 | 84 | 78 |
 
-Lists and scores were not measured apart, nor were the four changes of the last row. [The manual](../docs/quality.md#unseen-questions) has the blind set.
+Lists and scores were not measured apart, nor were the four changes of the last row.
+
+The blind set was run once after the last fit, with the code from before the tags too:
+
+| Blind set | 120 x 1,000 | In the first ten | One style | Released at 12 x 120,000 |
+|---|---|---|---|---|
+| Before | 32/50 | 49 | 26/46 | 52 |
+| After | 53/68 | 74 | 55/81 | 74 |
+| Target | 50/78 | 75 | 1.3 times the recall | 80 |
+
+It misses three targets. Its errors were not read, so it can serve once more.
 
 ## What went wrong
 
@@ -52,5 +62,5 @@ Lists and scores were not measured apart, nor were the four changes of the last 
 
 ## Excerpts
 
-In long documents, 20% of the members listed for a pattern had no excerpt, because the first passage took all 704 bytes and the enclave listed a later one. Each passage now has 512 bytes.
+In long documents, 20% of the members listed for a pattern had no excerpt, because the first passage took all 704 bytes and the enclave listed a later one. Each passage now has 512 bytes, and 3% have none. Those were not examined.
 That adds 1,024 bytes to a pattern's cell at members with full excerpts. Compact cells are unchanged, and have one excerpt, so a tagged passage goes first unless the best for the pattern's own words has over half of them.
