@@ -54,11 +54,11 @@ def ask_question(cluster):
         return client.ask(f"account {format_account(0)}", investigator="alice", wait_for_all=True)
 
 
-@pytest.mark.parametrize("fault", ["kill", "stop", "pause", "isolation", "lost_disk"])
+@pytest.mark.parametrize("fault", ["kill", "stop", "pause", "isolation", "uplink", "lost_disk"])
 def test_standby_takes_over_and_the_primary_returns_passive(network, pair, load, active, fault):
     name = NODES[active].name
-    if fault == "isolation":
-        network.cut_links |= {"pair", name}
+    if fault in ("isolation", "uplink"):
+        network.cut_links |= {name} if fault == "uplink" else {"pair", name}
     elif fault == "lost_disk":
         erase_machine(pair, active)
     else:
@@ -157,3 +157,13 @@ def test_link_carries_no_plaintext(network, active):
     assert len(network.pair_traffic) > 10_000
     for text in (b"got a wire", b"alder/alice", b"SQLite format"):
         assert text not in network.pair_traffic
+
+
+def test_outage_of_the_stores_causes_no_takeover(network, pair):
+    silo = SiloAdmin(pair.configs[pair.wait_for_sync()])
+    expected_boot = silo.get_status().boot_counter
+    network.cut_links |= {node.name for node in NODES}
+    wait_until(lambda: silo.get_status().cause == "stores")
+    network.cut_links.clear()
+    wait_until(lambda: silo.get_status().state == "ready")
+    assert silo.get_status().boot_counter == expected_boot

@@ -18,6 +18,7 @@ from fedanswer.common.replication.messages import NO_BOOT
 from fedanswer.common.replication.operations import FencedError
 from fedanswer.common.replication.streams import RecordKey
 from fedanswer.common.tasks import sleep_until_tick, start_supervised_task
+from fedanswer.member.silo.admin.fence_check import can_reach_stores
 from fedanswer.member.silo.admin.listener import SocketOwner
 from fedanswer.member.silo.admin.server import serve_admin
 from fedanswer.member.silo.backup import remove_abandoned_copies
@@ -41,7 +42,7 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
 class _BootEndedError(Exception):
-    """A switch-over or damage. The next boot rebuilds the collection, or names the damage."""
+    """A switch-over, isolation or damage. The next boot repairs or names the damage."""
 
 
 class _Takeover(NamedTuple):
@@ -88,7 +89,10 @@ def _run_alone(config: SiloConfig) -> None:
 def _run_in_pair(config: SiloConfig) -> None:
     """Start passive, and become passive again after each boot."""
     prepare_kernels()
-    pair, trust = Pair(config), TrustDirectory(config.trust_directory)
+    pair, trust = (
+        Pair(config, partial(can_reach_stores, config)),
+        TrustDirectory(config.trust_directory),
+    )
     while True:
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, lambda *_: setattr(pair, "is_stopping", True))
@@ -197,5 +201,5 @@ async def _serve_until_ended(silo: Silo, stop: asyncio.Event, boot_ended: asynci
     finally:
         for waiter in waiters:
             waiter.cancel()
-    if boot_ended.is_set() and not stop.is_set():
+    if (boot_ended.is_set() or silo.replicator) and not stop.is_set():
         raise _BootEndedError

@@ -77,6 +77,7 @@ class Silo:
         self._controls_lock = asyncio.Lock()
         self._controls = Controls()  # Those in effect, which outlast the loss of their file.
         self._controls_changed = asyncio.Event()
+        self._fence_read_failed = asyncio.Event()
         self._start = start
         start.own_boot_keys.add(boot_key := os.urandom(KEY_BYTES))
         self.store = StoreClient(chain.current.store_slot_count, boot_key, config.member)
@@ -122,7 +123,7 @@ class Silo:
             self.desk.log.handle_writer = self.replicator.add_log
 
     async def serve_until(self, stop: asyncio.Event) -> None:
-        """Serve until `stop` is set. Raises FencedError if a standby takes over."""
+        """Serve until `stop` is set or only a standby reaches the stores, or raise FencedError."""
         self.release_log.start_copying()
         stamp = self.trust.get_controls_stamp()
         self._load_controls()
@@ -154,7 +155,10 @@ class Silo:
             replication = self.replicator.replicate_forever(
                 lambda: self.recovered.is_set() and self.imports.is_complete
             )
-            tasks.append(asyncio.create_task(replication))
+            isolation = asyncio.create_task(
+                self.replicator.wait_for_isolation(self._fence_read_failed)
+            )
+            tasks += asyncio.create_task(replication), isolation
         try:
             finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             await self._end_releases()
@@ -270,6 +274,7 @@ class Silo:
             try:
                 await self.ledger.confirm_fence(interval_s)
             except RefusalError:
+                self._fence_read_failed.set()
                 await asyncio.sleep(LEASE_RETRY_DELAY_S)
                 continue
             self._extend_lease(started_at_s)

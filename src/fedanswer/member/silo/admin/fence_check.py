@@ -6,6 +6,7 @@ import time
 
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import KEY_BYTES
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.network.links import Network
 from fedanswer.common.network.session import Identity
 from fedanswer.common.protocol.boot import Boot
@@ -20,7 +21,9 @@ from fedanswer.member.silo.trust import TrustDirectory
 FENCE_READ_TIMEOUT_S = 10.0
 
 
-async def _read_stores(config: SiloConfig, trust: TrustDirectory) -> tuple[Boot, RecordKey]:
+async def _read_stores(
+    config: SiloConfig, trust: TrustDirectory, timeout_s: float = FENCE_READ_TIMEOUT_S
+) -> tuple[Boot, RecordKey]:
     """Return the member's fence, and the key of the last record of its ledger."""
     chain = trust.read_chain(config.get_service_id())
     vetoes = trust.read_controls().vetoed_measurements
@@ -29,7 +32,7 @@ async def _read_stores(config: SiloConfig, trust: TrustDirectory) -> tuple[Boot,
     network = Network(identity, create_tunnel_opener(config))
     poller = asyncio.create_task(Connections(config, network, {"store": store}).poll_directories())
     try:
-        deadline_s = time.monotonic() + FENCE_READ_TIMEOUT_S
+        deadline_s = time.monotonic() + timeout_s
         await store.run_operation(store.writer.create_fence_read(), deadline_s)
         listing = LedgerListing(store.writer.create_request_id(), store.writer.slot_count)
         await store.run_operation(listing, deadline_s)
@@ -40,6 +43,14 @@ async def _read_stores(config: SiloConfig, trust: TrustDirectory) -> tuple[Boot,
         poller.cancel()
         store.close()
         network.close()
+
+
+def can_reach_stores(config: SiloConfig, timeout_s: float) -> bool:
+    try:
+        asyncio.run(_read_stores(config, TrustDirectory(config.trust_directory), timeout_s))
+    except FedanswerError:
+        return False
+    return True
 
 
 def is_latest_copy(config: SiloConfig) -> bool:

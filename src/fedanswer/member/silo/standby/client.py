@@ -10,13 +10,20 @@ from fedanswer.member.silo.standby import messages
 from fedanswer.member.silo.standby.channel import Channel
 
 PROBE_TIMEOUT_S = 1.0
+STORE_PROBE_TIMEOUT_S = 2.0
 SWITCH_TIMEOUT_S = 300.0
 POLL_INTERVAL_S = 0.05
 
 
-def _call_process(config: SiloConfig, address: str, request: object, result_type: Any) -> Any:
+def _call_process(
+    config: SiloConfig,
+    address: str,
+    request: object,
+    result_type: Any,
+    timeout_s: float = PROBE_TIMEOUT_S,
+) -> Any:
     try:
-        with closing(Channel.connect(address, config, PROBE_TIMEOUT_S)) as channel:
+        with closing(Channel.connect(address, config, timeout_s)) as channel:
             return channel.call_peer(request, result_type)
     except OSError as error:
         raise FedanswerError("unavailable", f"No silo responds at {address}: {error}") from None
@@ -29,6 +36,14 @@ def fetch_pair_status(config: SiloConfig, address: str) -> messages.PairStatus |
     except FedanswerError:
         return None
     return status  # type: ignore[no-any-return]
+
+
+def can_peer_reach_stores(config: SiloConfig) -> bool:
+    address, timeout_s = config.peer_address or "", STORE_PROBE_TIMEOUT_S + PROBE_TIMEOUT_S
+    try:
+        return bool(_call_process(config, address, messages.ProbeStores(), bool, timeout_s))
+    except FedanswerError:
+        return False
 
 
 def get_pair_addresses(config: SiloConfig) -> tuple[str, str]:

@@ -48,6 +48,10 @@ class ForceTakeover(_Message, frozen=True):
     """The reason for a refusal, or an empty string. The passive process ignores its ticket."""
 
 
+class ProbeStores(_Message, frozen=True):
+    """Whether the passive process reaches a majority of stores."""
+
+
 class OpenSession(_Message, frozen=True):
     """Whether the boot of `stream` is accepted. WriteRecords and heartbeats of None follow."""
 
@@ -109,5 +113,5 @@ class Commit(_Message, frozen=True):
     ticket: RecordKey | None = None
 
 
-Opening = GetPairStatus | SwitchOver | ForceTakeover | OpenSession | OpenTransfer
+Opening = GetPairStatus | SwitchOver | ForceTakeover | ProbeStores | OpenSession | OpenTransfer
 Transfer = WriteRecords | ReadRecords | WriteChunk | Commit

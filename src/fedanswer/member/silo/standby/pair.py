@@ -22,7 +22,11 @@ from fedanswer.member.silo.ledger.tickets import (
 )
 from fedanswer.member.silo.standby import messages
 from fedanswer.member.silo.standby.channel import Channel
-from fedanswer.member.silo.standby.client import fetch_pair_status, get_pair_addresses
+from fedanswer.member.silo.standby.client import (
+    STORE_PROBE_TIMEOUT_S,
+    fetch_pair_status,
+    get_pair_addresses,
+)
 from fedanswer.member.silo.standby.replica import Replica, read_ticket, write_ticket
 
 # Well above the primary's REPLY_TIMEOUT_S, so that in a partition it revokes the ticket first.
@@ -57,7 +61,8 @@ class _Session:
 class Pair:
     """The main thread alternates `wait_for_takeover` with a boot, and holds the data directory."""
 
-    def __init__(self, config: SiloConfig) -> None:
+    def __init__(self, config: SiloConfig, can_reach_stores: Callable[[float], bool]) -> None:
+        self._can_reach_stores = can_reach_stores  # Within a timeout.
         self.is_stopping = False
         self.boot: ActiveBoot | None = None
         self._config = config
@@ -163,6 +168,8 @@ class Pair:
                 channel.send_message(self._switch_over())
             case messages.ForceTakeover():
                 channel.send_message(self._force_takeover())
+            case messages.ProbeStores():
+                channel.send_message(self._can_reach_stores(STORE_PROBE_TIMEOUT_S))
             case messages.OpenSession():
                 self._serve_session(channel, opening)
             case messages.OpenTransfer():

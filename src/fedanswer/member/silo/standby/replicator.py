@@ -20,6 +20,7 @@ from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.ledger.durable import DurableLedger
 from fedanswer.member.silo.record_log import LocatedRecord, RecordLog
 from fedanswer.member.silo.release_chain import ChainedLog
+from fedanswer.member.silo.standby.client import can_peer_reach_stores
 from fedanswer.member.silo.standby.sender import Sender
 from fedanswer.member.storage.store import DocumentStore
 
@@ -27,6 +28,7 @@ HEARTBEAT_INTERVAL_S = 0.25
 COPY_INTERVAL_S = 1.0
 MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.2, 60.0
 REVOCATION_TIMEOUT_S = 5.0
+FENCE_READ_TIMEOUT_S = 1.0
 READINESS_POLL_INTERVAL_S = 0.1
 
 _UNRECORDED_MESSAGE = "The standby lacks the change, and no majority of stores has recorded that"
@@ -45,7 +47,7 @@ class Replicator:
     ) -> None:
         self.problem = "waits for this silo's recovery"
         self._create_sender = partial(Sender, config, store, chain)
-        self._ledger, self._release_log = ledger, release_log
+        self._config, self._ledger, self._release_log = config, ledger, release_log
         self._logs: list[RecordLog] = []
         self._changed = threading.Condition()
         self._sender: Sender | None = None
@@ -85,6 +87,18 @@ class Replicator:
                 log_event("standby_out_of_sync", cause=self.problem)
             delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S) if is_failing else MIN_REDIAL_DELAY_S
             await asyncio.sleep(delay_s)
+
+    async def wait_for_isolation(self, fence_read_failed: asyncio.Event) -> None:
+        """Return once a standby that is in sync reaches the stores, and this silo does not."""
+        while await fence_read_failed.wait():
+            fence_read_failed.clear()
+            if not self.problem and await asyncio.to_thread(can_peer_reach_stores, self._config):
+                try:
+                    await self._ledger.confirm_fence(FENCE_READ_TIMEOUT_S)
+                except RefusalError:
+                    if not self.problem:
+                        return log_event("silo_isolated")
+        return None
 
     def close(self) -> None:
         """A granted ticket stays valid, so every later release and import fails."""
