@@ -76,6 +76,7 @@ In each area, entries about replaced designs come last.
 | | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals (partly replaced) |
 | | [silo-fixed-cost](silo-fixed-cost.md) | A silo's cost outside its search: batches, pollers and start-up |
 | | [release-log-copy](release-log-copy.md) | A second copy of the release log, as the first part of a standby |
+| | [standby](standby.md) | The passive standby: tickets as the condition of a takeover, and what is replicated |
 | Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |
 | | [store-disk-format](store-disk-format.md) | A log whose index opens in constant time |
 | | [verified-disks](verified-disks.md) | Verifying a store before it votes, and a silo's files while it runs |

@@ -1,0 +1,62 @@
+# The passive standby
+
+## Problem
+
+When a silo's machine died, its member was missed until someone restored a backup and repeated the later imports. Two active processes would break the limits and the retractions,
+and a standby that takes over without an acknowledged import would either answer wrongly or wait for a human.
+
+## The condition of a takeover
+
+The stores must know whether the standby may take over. Only the last option was built; the others failed on paper.
+
+| Option | Result |
+|---|---|
+| A sync state in each store's ledger head, which `FenceAndRead` compares | It changes the wire and disk formats and the repair. A fence on a minority still spreads by repair and fences the primary, so the primary must be able to boot again anyway. |
+| The primary raises its own fence above the standby's | A new boot is a new stream, so every failure of the standby would interrupt the primary. |
+| **A ticket: the key of a ledger record that does not exist yet** | The stores are unchanged. `ListLedger` shows the record without reading it. |
+
+The primary revokes a ticket by appending that record. A takeover lists the ledger, fences, and lists again. The first listing only spares a healthy primary the fence.
+A takeover that fails after its fence has written no record, so the old primary's own ticket still holds, and it boots again.
+
+The first design was wrong. The second listing may reach another majority than the fence did: with stores X, Y and Z, the revocation can reach X, the fence X and Z, the listing Y and Z, and then the revocation Y.
+Both operations succeed. So the primary reads its fence after the revocation. `takeover.pml CONFIRM_REVOCATION=0` finds such a run. The model is separate from `store.pml`, and assumes the durability that that one checks.
+
+In a partition, the primary notices after 1 s and the standby after 3 s, so the revocation normally comes first and nothing is interrupted.
+
+## What is sent
+
+Files, and not documents: the standby analyzes nothing, and one mechanism serves the steady state, a new disk, an old one and a damaged one.
+
+| State | Unit | Waits for the standby |
+|---|---|---|
+| Segments and retraction runs | The immutable files that it lacks | An import or deletion, *before* its ledger entry. In the other order, a takeover would wait for an import that was never acknowledged. |
+| The catalog | The whole file, when it has changed | The same |
+| The release log and threads | Records with their offsets, on a connection of their own, so that no merge delays a reply | Every append, before its anchor can reach the ledger |
+| Retractions, charges and controls | The ledger has them | Nothing |
+| The mark, policies, controls and saved ranges | Their values, every second | Nothing |
+
+A silo that lacks imports sends nothing, because its peer may have the only copy.
+
+## Figures
+
+`benchmarks.standby`, with 2 silos, 20 questions a second and both processes on one disk of a shared 32-core VM at a load of 30 to 75. The page cache was warm, as it is on a standby that has just written the files.
+The figure is the longest time between two answers with the member.
+
+| | 5,000 documents, 120 takeovers in a row | 2M generated documents (2.4 GB), 3 runs each |
+|---|---|---|
+| Switch-over | 0.18 to 0.33 s | 0.98 to 1.43 s |
+| SIGTERM | 0.18 to 0.33 s | Not measured |
+| SIGKILL | 0.18 to 0.38 s | 1.03 to 1.18 s |
+| SIGSTOP | 3.96 to 4.24 s | 4.90 to 5.12 s |
+
+An empty standby caught up with the 2M documents in 10.6 s over loopback (one run). The passive process loads the kernels, but opens the collection only at the takeover, which takes time in proportion to its size.
+
+Cost at the active silo, in three alternating runs of 100 single questions: 1.2 to 1.5 CPU ms a batch with a standby, and 0.9 to 1.1 without. The median latency was 29 to 31 ms, against 28 to 29.
+A silo with a standby runs no batch on its event loop, because a release may have to wait for a revocation, which needs that loop.
+
+## What remains
+
+- The catalog grows with each import's token, and is sent whole. A silo with a million single imports needs its pages or its commits to be sent instead.
+- An import waits for the output of a merge that preceded it. On a slow link, send that before its commit.
+- Heartbeats come from a thread, so a process whose event loop alone hangs keeps its role.
+- A standby of a release with another analyzer rebuilds its index during the takeover.
