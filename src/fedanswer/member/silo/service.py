@@ -40,6 +40,7 @@ from fedanswer.member.silo.release.bookkeeping import (
 from fedanswer.member.silo.release.gate import TICK_INTERVAL_S, Gate
 from fedanswer.member.silo.release.inline_budget import InlineBudget
 from fedanswer.member.silo.release.releasing import Releaser
+from fedanswer.member.silo.standby.client import offer_takeover
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory
 from fedanswer.member.silo.standby.replicator import Replicator
@@ -300,6 +301,7 @@ class Silo:
         self.connections.review_vetoes()
 
     async def _recover_and_top_up(self) -> None:
+        is_conditional = self.ledger.session.condition is not None
         recovery = asyncio.create_task(self.ledger.recover_state(self._start.started_at_s))
         try:
             await self._replayer.follow_download(recovery)
@@ -311,6 +313,15 @@ class Silo:
         state = await self.ledger.read_history()
         self.release_log.skip_anchored_files(state.get_entries(LogAnchor))
         await asyncio.to_thread(self.imports.load_ledger, state, boot.counter)
+        # A rolled-back disk can have a valid ticket. A forced boot never returns the role.
+        listing = self.ledger.session.condition_listing if is_conditional else None
+        if (
+            listing
+            and not self.imports.is_complete
+            and await asyncio.to_thread(offer_takeover, self.config, listing)
+        ):
+            log_event("incomplete_silo_yielded")
+            return
         reservations = state.get_entries(Reservation)
         del state  # It holds every import.
         self.releaser.quota = await asyncio.to_thread(

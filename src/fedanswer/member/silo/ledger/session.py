@@ -134,6 +134,7 @@ class LedgerSession:
         # In a pair: the disk's ticket, without which the takeover is unconditional, and its writer.
         self.condition: RecordKey | None = None
         self.write_ticket: Callable[[RecordKey], None] | None = None
+        self.condition_listing: LedgerListing | None = None  # That `condition` last held in.
         self._writer = self._segment_writer = self._ticket_writer = writer
         self._confirmed_index = FIRST_HEAD_INDEX  # A majority holds this boot's head up to here.
         self._key = key
@@ -222,7 +223,8 @@ class LedgerSession:
 
     def _check_condition(self) -> Steps[None]:
         if self.condition is not None:
-            tickets.check_ticket(self.condition, (yield from self._list_records()))
+            tickets.check_ticket(self.condition, listing := (yield from self._list_records()))
+            self.condition_listing = listing
 
     def maintain_ledger(self, vector: Vector = ()) -> Steps[None]:
         """Refill stores that lost records, and replace a head that has doubled.

@@ -6,11 +6,14 @@ from typing import Any
 
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.ledger.reads import LedgerListing
+from fedanswer.member.silo.ledger.tickets import check_ticket
 from fedanswer.member.silo.standby import messages
 from fedanswer.member.silo.standby.channel import Channel
 
 PROBE_TIMEOUT_S = 1.0
 STORE_PROBE_TIMEOUT_S = 2.0
+PEER_START_TIMEOUT_S = 10.0
 SWITCH_TIMEOUT_S = 300.0
 POLL_INTERVAL_S = 0.05
 
@@ -42,6 +45,22 @@ def can_peer_reach_stores(config: SiloConfig) -> bool:
     address, timeout_s = config.peer_address or "", STORE_PROBE_TIMEOUT_S + PROBE_TIMEOUT_S
     try:
         return bool(_call_process(config, address, messages.ProbeStores(), bool, timeout_s))
+    except FedanswerError:
+        return False
+
+
+def offer_takeover(config: SiloConfig, listing: LedgerListing) -> bool:
+    """Return whether the peer takes over, which it does if its ticket holds in `listing`."""
+    address, deadline_s = config.peer_address or "", time.monotonic() + PEER_START_TIMEOUT_S
+    while not (status := fetch_pair_status(config, address)) or status.role == "starting":
+        if time.monotonic() > deadline_s:
+            return False
+        time.sleep(POLL_INTERVAL_S)
+    if not status.ticket:
+        return False
+    try:
+        check_ticket(status.ticket, listing)
+        return not _call_process(config, address, messages.ForceTakeover(), str)
     except FedanswerError:
         return False
 

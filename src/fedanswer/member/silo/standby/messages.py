@@ -34,6 +34,7 @@ class PairStatus(msgspec.Struct, frozen=True):
     role: Role
     problem: str
     is_stale: bool = False
+    ticket: RecordKey | None = None  # Of a passive process without a session.
 
 
 class GetPairStatus(_Message, frozen=True):

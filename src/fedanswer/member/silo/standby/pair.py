@@ -135,7 +135,8 @@ class Pair:
             return messages.PairStatus("starting", "waits for this silo's recovery")
         if session:
             return messages.PairStatus("passive", "" if session.is_in_sync else "is catching up")
-        return messages.PairStatus("passive", "waits for the active silo", self._is_stale)
+        problem = "waits for the active silo"
+        return messages.PairStatus("passive", problem, self._is_stale, self._ticket)
 
     def _accept_forever(self) -> None:
         free_slots = threading.Semaphore(MAX_CONNECTIONS)
