@@ -64,3 +64,15 @@ It misses three targets. Its errors were not read, so it can serve once more.
 
 In long documents, 20% of the members listed for a pattern had no excerpt, because the first passage took all 704 bytes and the enclave listed a later one. Each passage now has 512 bytes, and 3% have none. Those were not examined.
 That adds 1,024 bytes to a pattern's cell at members with full excerpts. Compact cells are unchanged, and have one excerpt, so a tagged passage goes first unless the best for the pattern's own words has over half of them.
+
+## Cost
+
+CPU time of the search kernel for `unseen`'s 40 patterns in one batch, in two alternating runs of three measurements each, on a busy machine.
+
+| Passages in the silo | Before, µs a pattern | With tags and three excerpts |
+|---|---|---|
+| 1,000 | 16 to 22 | 18 to 29 |
+| 120,000 | 92 to 133 | 42 to 61 (first run only) |
+
+A large silo's tag list fills the page, so it skips the scan of 32 cues. A small one still scans, and also finds the query's tag and writes two more excerpts; those were not timed apart.
+Tagging takes 0.8 µs a passage in a large import, which is 0.5% of its CPU time, and 8 µs in a process's first import of 1,000.
