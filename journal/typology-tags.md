@@ -72,7 +72,7 @@ CPU time of the search kernel for `unseen`'s 40 patterns in one batch, in two al
 | Passages in the silo | Before, µs a pattern | With tags and three excerpts |
 |---|---|---|
 | 1,000 | 16 to 22 | 18 to 29 |
-| 120,000 | 92 to 133 | 42 to 61 (first run only) |
+| 120,000 | 92 to 133 | 42 to 67 |
 
 A large silo's tag list fills the page, so it skips the scan of 32 cues. A small one still scans, and also finds the query's tag and writes two more excerpts; those were not timed apart.
 Tagging takes 0.8 µs a passage in a large import, which is 0.5% of its CPU time, and 8 µs in a process's first import of 1,000.
