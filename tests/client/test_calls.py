@@ -289,3 +289,13 @@ def test_read_without_a_response_ends_in_time_between_two_pings(harness, fields,
     harness.advance_time(4)
     [(_, _, duration_s)] = harness.refused
     assert duration_s < 3
+
+
+@pytest.mark.parametrize("fields", [FOLLOW_UP | {"aggregator": "c"}, {}])
+def test_first_report_of_a_restarted_coordinator_ends_no_call_on_another(harness, fields):
+    restarted = harness.table.links[1]
+    harness.table.record_report(restarted, HealthReport(dict.fromkeys("abc", State.DOWN)))
+    harness.add_calls(1, **fields)
+    if not fields:
+        harness.fail_attempt(BELOW_QUORUM)
+    assert (len(harness.attempts), harness.refused) == (1, [])
