@@ -109,12 +109,37 @@ It also found these, which are fixed:
 
 - **`told to enter 83` was quoted** in a sentence with a payment, as the name `enter 83` of its destination. That word must be only a noun.
 - **A run confirmed a PIN between two values**, as in `48392017 7316 55012881`, because only the rest's total length was checked.
-- **`7731-0045-9921, 7316` was one card** by its group lengths alone. The account was missed without a notice, and a free lookup confirmed the PIN. That layout now needs a card's checksum or label, so one in ten such pairs is still a card.
+- **`7731-0045-9921, 7316` was one card** by its group lengths alone. The account was missed without a notice, and a free lookup confirmed the PIN. That layout now needs a card's checksum or label, so one in ten such pairs was still a card ([since narrowed](#accounts-beside-a-short-group)).
 - **Numbers asked exactly as written were missed without a notice**: 109 of 796 layouts with spaces or slashes, such as `4839201755 01` and `7316 48392017 01`. The first is now found, and the notice covers any number of groups.
 - **A sentence that ended with a lower-case abbreviation was withheld with the next one**: `at 9 a.m. We filed a SAR`. The national load found it, after `1681 c.` An opening word now ends the sentence there too,
   unless it may be a surname (`Ms. Her`) or follows an item's letter. That changed 1 of the 236,364 texts. `9 a.m. SAR filed` stays one sentence, since splitting before any capital would quote the end of `SAR filed at 9 a.m. Monday on Ann Lee`.
 
 Not changed: nearly every street address has the notice of a masked house number. A possible match by the street's name alone would replace it, and would list each member that has a masked number before `Park` or `Lee`.
+
+## Accounts beside a short group
+
+| Record | Cause of the silent miss | Outcome |
+|---|---|---|
+| `7731-0045-9921/12`, `917/7731 0045 9921` | Only a space divided a masked value into searchable fields | Fixed. A slash does too, as it does in a labelled value. |
+| `7731-0045-9921/917` | The account passed for a bank's code, so the whole was free and confirmed `917` | Fixed. An unlabelled prefix has fewer than 10 digits. |
+| `7731-0045-9921, 7316` with a valid checksum; `7731 0045 9921, 7316` | A checksum or four groups of four made a card, although no network has that prefix | Fixed. Such a "card" was free as a whole, so dividing it exposes no card, and protects the PIN. |
+| `34-657117-2003833640` | Its last 16 digits are a valid Discover card by chance. The whole had a charged term, which no typed account of that length searched. | Fixed. An account with a card among its groups is an optional lookup. A free term would confirm the card in `12-<card>`. |
+| `47 48392017` | None: the account was already found | The manual was wrong. `47` stays guessable, because the same text may be an account of 10 digits, which must be free. |
+| `7731 0045 9921 7316`, asked as `7731 0045 9921` | Nothing in the text marks a boundary | No fix, see below |
+| `4539-1488-0343, 6467` | It is a valid card | No fix: see the first trade-off |
+
+A term for the leading groups is a prefix search, which the design excludes. It would cut the guesses for a 16-digit number from 10^16 to 10^12 + 10^4, and for a misheard card with a known issuer
+prefix of eight digits from 10^8 to 2 × 10^4, all free. It would also list the holder of every longer account that starts with the asked one. Charging it, or a notice, would affect every account of 10 or more digits,
+because the query cannot tell what follows the account in a record. The same holds for a card among the digits of an account that is asked without separators: several windows of each long account would be tested, and each that passes by chance would cost a lookup.
+
+**A review of "Why a typed account still misses a run" confirms it.** Fix the long part, and consider two records that differ only in the short one. A free query that matches one and not the other
+is an oracle for the short part, whatever the terms are. A query that matches both is a test of the long part alone, which must be charged at 7 to 9 digits. Only a charge or a notice that depends on the query alone remains.
+Two qualifications: the result follows from the rule that a typed account is free and has no notice, not from privacy alone, as the table's last row shows. And the charged term of the whole does confirm a six-digit group to someone who knows
+the rest, which the rule "never up to six digits" does not foresee. That takes up to 900,000 lookups, or 225 days of a member's default budget.
+
+**Finding the holder cannot replace the house-number notice.** A term of a masked number and the capitalized word after it is an oracle too: the excerpt `He gave **** Monday` shows the word,
+and at most 10,000 free queries for `NNNN Monday St` give the PIN. With a charge, every address is a lookup and a short number is still confirmed. A term without the number is safe, but is the possible match that was rejected above.
+None of them covers `418 larkspur` or `Ringweg 512`, so the notice would still be needed. This was reasoned, not built.
 
 ## Trade-offs
 

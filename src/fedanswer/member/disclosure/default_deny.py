@@ -278,10 +278,14 @@ class _Finder:
 
     def _has_prefix(self, row: _Row, end: int) -> bool:
         """Return whether `row` is only a bank's or an area's code up to offset `end`."""
-        if _NUMBER_PREFIX.fullmatch(self._text, row.start, end):
+        prefix = self._text[row.start : end]
+        is_prefix = _NUMBER_PREFIX.fullmatch(prefix) is not None
+        if is_prefix and not is_unguessable(read_code(prefix)):
             return True
-        is_short = _is_short_number(self._text[row.start : end].lstrip("0"))
-        return is_short and bool(shareable.find_labelled_kind(self._text, row.start, row.reading))
+        may_be_prefix = is_prefix or _is_short_number(prefix.lstrip("0"))
+        return may_be_prefix and bool(
+            shareable.find_labelled_kind(self._text, row.start, row.reading)
+        )
 
     def _find_edges(self, start: int, end: int, min_start: int) -> tuple[int, int]:
         """Return the span with the letter groups of "ZX 4471 KQ", but not of "GATE 4471"."""

@@ -46,9 +46,11 @@ _LIST_SEPARATOR = re.compile(
     r"(?:\D*? (?:or|and|to|into|from|on|at|for|via|with) "
     r"|(?:(?<=-\d\d-\d{4})|(?<=-\d{7}))[,;]?\s)(?:[A-Z]{3} )?"
 )
-# It has a card's group lengths, but one group is outside the hyphens: "7731-0045-9921, 7316".
+_ACCOUNT_GROUPS = r"(?:\d{4}-\d{4}-\d{4}|\d{4} \d{4} \d{4})"
+_ITEM_SEPARATOR = r"(?:[,;]? | [-|/] |[/|])"
 _ACCOUNT_AND_NUMBER = re.compile(
-    r"\d{4}-\d{4}-\d{4}(?:[,;]? | [-|] )\d{4}|\d{4}(?:[,;]? | [-|] )\d{4}-\d{4}-\d{4}"
+    rf"(?!\d{{4}}(?: \d{{4}}){{3}})"
+    rf"(?:{_ACCOUNT_GROUPS}{_ITEM_SEPARATOR}\d{{4}}|\d{{4}}{_ITEM_SEPARATOR}{_ACCOUNT_GROUPS})"
 )
 _EIN = re.compile(r"(?<!\+)\d\d-\d{7}")
 _IP_ADDRESS = re.compile(r"(?<![\d.])(?:[12]?\d?\d\.){3}[12]?\d?\d(?!\.?\d)")
@@ -325,16 +327,26 @@ def _match_run(text: str, groups: list[DigitGroup], label: str | None) -> Iterat
             yield _create_mask(text, groups, "tax_id", digits)
     elif len(digits) in CARD_LENGTHS:
         has_layout = is_unbroken or (min(lengths) > 2 and max(lengths) <= MAX_CARD_GROUP_DIGITS)
-        if (
-            label == "card"
-            or (lengths in _CARD_LAYOUTS and not _ACCOUNT_AND_NUMBER.fullmatch(text, start, end))
-            or (has_layout and has_card_checksum(digits) and not _is_part_of_code(text, start, end))
-        ):
+        is_card = lengths in _CARD_LAYOUTS or (
+            has_layout and has_card_checksum(digits) and not _is_part_of_code(text, start, end)
+        )
+        if label == "card" or (is_card and not _is_account_and_number(text[start:end], digits)):
             yield _create_mask(text, groups, "card", digits)
     elif len(digits) >= CARD_LENGTHS.stop and is_unbroken:  # An expiry date may follow.
         card = next(filter(is_issued_card, (digits[:16], digits[:15])), "")
         if (card and len(groups) == 1) or (label == "card" and not card):
             yield _create_mask(text, groups, "card", card)._replace(codes=() if card else (digits,))
+
+
+def _is_account_and_number(written: str, digits: str) -> bool:
+    """Return whether four groups of four are two values: "7731-0045-9921, 7316".
+
+    With a network's prefix, spaced groups may be a misheard card even if their checksum fails.
+    """
+    if not _ACCOUNT_AND_NUMBER.fullmatch(written) or is_issued_card(digits):
+        return False
+    has_network_prefix = any(is_issued_card(f"{digits[:-1]}{digit}") for digit in range(10))
+    return written.count("-") >= 2 or not has_network_prefix
 
 
 def _match_chain(text: str, chain: list[Number], stream: list[DigitGroup]) -> Iterator[Mask]:

@@ -154,16 +154,42 @@ def _has_masked_field(scan: Workspace) -> bool:
     return False
 
 
+def _has_card_groups(scan: Workspace, start: int, end: int) -> bool:
+    """Return whether consecutive groups of the number `readings[start:end]` are an issued card."""
+    if end - start <= MIN_CARD_LENGTH or not is_number(scan.readings, start, end):
+        return False
+    text = scan.text
+    for first in range(scan.length):
+        if not is_digit(text[first]):
+            continue
+        if first == 0 or not is_digit(text[first - 1]):
+            digit_count = 0
+            for last in range(first, scan.length):
+                if not is_digit(text[last]):
+                    continue
+                digit_count += 1
+                if digit_count > min(MAX_CARD_LENGTH, end - start):
+                    break
+                is_group_end = last + 1 == scan.length or not is_digit(text[last + 1])
+                if is_group_end and has_issued_form(scan.readings, start, start + digit_count):
+                    return True
+        start += 1
+    return False
+
+
 def _may_be_run(scan: Workspace, start: int, end: int) -> bool:
     """Return whether a record may mask a long number in parts (`disclosure.runs`)."""
     if count_digits(scan.readings, start, end) < MIN_CARD_LENGTH:
         number_end = match_digits(scan.text, 0, MIN_UNGUESSABLE_LENGTH, MIN_CARD_LENGTH)
         return match_field(scan.text, number_end, b" ", 1, 2) > 0  # "4839201755 01"
     is_run = scan.part_kind == _IDENTIFIER and is_number(scan.readings, start, end)
-    for index in range(scan.word_count if has_any(scan.text, 0, scan.length, b" /:|") else 0):
-        word = scan.words[index]
-        is_long = count_digits(scan.text, word.start, word.end) >= MIN_WHOLE_LENGTH
-        is_run |= is_long and scan.word_count > 1 and is_digit(scan.text[0])
+    digit_count = 0  # Of the current value, which may have hyphens.
+    for index in range(scan.length if has_any(scan.text, 0, scan.length, b" /:|") else 0):
+        if is_digit(scan.text[index]):
+            digit_count += 1
+        elif not (is_letter(scan.text[index]) or scan.text[index] in b"-"):
+            digit_count = 0
+        is_run |= digit_count >= MIN_WHOLE_LENGTH and is_digit(scan.text[0])
     return is_run
 
 
@@ -185,6 +211,7 @@ def classify_shape(scan: Workspace) -> int:
     is_masked = _may_be_masked_number(scan, start, end, has_plus) or _has_masked_field(scan)
     is_masked |= _has_shape(scan.readings, start, end, _ENCLOSING_SHAPES)
     is_masked |= _is_short_code(scan, start, end) or _may_be_run(scan, start, end)
+    is_masked |= _has_card_groups(scan, start, end)
     for index in range(scan.value_count):
         value = scan.values[index]
         if value.kind <= layout.PHONE:

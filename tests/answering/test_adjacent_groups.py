@@ -1,0 +1,101 @@
+"""Accounts beside a short group, and accounts whose groups pass a card's checks by chance."""
+
+import pytest
+from stdnum import luhn
+
+from fedanswer import Part, Query, Subject
+from fedanswer.member.disclosure import disclose_text
+from fedanswer.member.text.lookups import NO_LOOKUP
+from tests.answering.support import ask_question, get_grades
+from tests.text.support import is_match
+
+
+def ask_account(record, account, **options):
+    query = Query(subjects=[Subject(identifiers=[Part("account", account)])], **options)
+    return ask_question([[record]], query)
+
+
+def append_check_digit(digits):
+    return digits + luhn.calc_check_digit(digits)
+
+
+@pytest.mark.parametrize("account", ["7731-0045-9921", "7731 0045 9921", "4839-2017"])
+@pytest.mark.parametrize("group", ["12", "917", "7353", "882211"])
+@pytest.mark.parametrize("template", ["{account}/{group}", "{group}/{account}"])
+def test_account_is_found_beside_a_slash_and_a_short_group(account, group, template):
+    record = f"He mentioned {template.format(account=account, group=group)} twice."
+    assert get_grades(ask_account(record, account)) == {0: "match"}
+    assert not is_match("account", group, record)
+    assert not any(map(str.isdigit, disclose_text(record).text))
+
+
+@pytest.mark.parametrize("secret", ["917", "7353", "882211"])
+def test_free_lookup_confirms_no_secret_after_a_hyphenated_account_and_a_slash(secret):
+    record = f"He mentioned 7731-0045-9921/{secret} twice."
+    assert not is_match("account", f"773100459921{secret}", record, NO_LOOKUP)
+    answer = ask_account(record, f"7731-0045-9921/{secret}")
+    assert answer.matches or answer.not_searched
+
+
+@pytest.mark.parametrize("separator", " /")
+def test_hyphenated_account_and_six_digits_are_found_as_written(separator):
+    written = f"7731-0045-9921{separator}882211"
+    assert get_grades(ask_account(f"He mentioned {written} twice.", written)) == {0: "match"}
+
+
+def test_repeated_pin_before_a_slash_is_not_confirmed():
+    assert not is_match("account", "73167316", "He mentioned 7316 7316/12 twice.")
+
+
+def test_labelled_account_keeps_its_suffix():
+    assert is_match("account", "773100459921917", "Account 7731-0045-9921/917.", NO_LOOKUP)
+
+
+@pytest.mark.parametrize("account", ["7731-0045-9921", "9120-5583-0467", "7731 0045 9921"])
+@pytest.mark.parametrize("separator", [", ", "; ", " - "])
+def test_account_and_pin_with_a_checksum_but_no_network_prefix_are_two_values(account, separator):
+    digits = append_check_digit("".join(filter(str.isdigit, account)) + "731")
+    record = f"He mentioned {account}{separator}{digits[-4:]} twice."
+    assert is_match("account", account, record, NO_LOOKUP)
+    assert not is_match("account", digits, record, NO_LOOKUP)
+    assert not any(map(str.isdigit, disclose_text(record).text))
+
+
+@pytest.mark.parametrize(
+    "card",
+    [
+        *["4539-1488-0343, 6467", "4539-1488-0343/6467", "4539 1488 0343/6467"],
+        *["4539 1488 0343, 6468", "4539 1488 0343 6468"],  # The last digit is misheard.
+    ],
+)
+def test_free_lookup_confirms_no_leading_groups_of_a_card(card):
+    assert not is_match("account", "453914880343", f"He mentioned {card} twice.", NO_LOOKUP)
+
+
+@pytest.mark.parametrize(
+    "account", ["34-657117-2003833640", "453914-8803436467-12", "12-453914-880343-6467"]
+)
+def test_account_with_a_card_among_its_groups_is_an_optional_lookup(account):
+    record = f"He mentioned {account} twice."
+    assert get_grades(ask_account(record, account)) == {0: "match"}
+    unsearched = ask_account(record, account, searches_masked_values=False)
+    assert unsearched.matches == []
+    assert unsearched.not_searched
+
+
+def test_hyphenated_account_without_a_card_needs_no_lookup():
+    account = "34-657117-2003833641"
+    answer = ask_account(f"He mentioned {account} twice.", account, searches_masked_values=False)
+    assert (get_grades(answer), answer.not_searched) == ({0: "match"}, [])
+
+
+@pytest.mark.parametrize("written", ["47 48392017", "48392017 47"])
+def test_unbroken_account_is_found_beside_two_digits(written):
+    assert get_grades(ask_account(f"He mentioned {written} twice.", "48392017")) == {0: "match"}
+
+
+@pytest.mark.parametrize("group", ["917", "7316"])
+def test_evenly_spaced_groups_are_found_only_whole(group):
+    record = f"He mentioned 7731 0045 9921 {group} twice."
+    assert is_match("account", f"773100459921{group}", record, NO_LOOKUP)
+    assert not is_match("account", "773100459921", record)
