@@ -120,13 +120,17 @@ Not changed: nearly every street address has the notice of a masked house number
 
 | Record | Cause of the silent miss | Outcome |
 |---|---|---|
-| `7731-0045-9921/12`, `917/7731 0045 9921` | Only a space divided a masked value into searchable fields | Fixed. A slash does too, as it does in a labelled value. |
+| `7731-0045-9921/12`, `917/7731 0045 9921` | Only a space divided a masked value into searchable fields | Fixed. A slash or a spaced dash does too. |
+| `Account 7731 0045 9921/7353` | The scanner joined groups of equal length across any separator | Fixed. A slash or dash beside three spaced groups may be an end. |
+| `7731-0045-9921 882211`, asked as written | The test for a run's long part counted each hyphenated group alone | Fixed. It is an optional lookup. |
 | `7731-0045-9921/917` | The account passed for a bank's code, so the whole was free and confirmed `917` | Fixed. An unlabelled prefix has fewer than 10 digits. |
 | `7731-0045-9921, 7316` with a valid checksum; `7731 0045 9921, 7316` | A checksum or four groups of four made a card, although no network has that prefix | Fixed. Such a "card" was free as a whole, so dividing it exposes no card, and protects the PIN. |
 | `34-657117-2003833640` | Its last 16 digits are a valid Discover card by chance. The whole had a charged term, which no typed account of that length searched. | Fixed. An account with a card among its groups is an optional lookup. A free term would confirm the card in `12-<card>`. |
 | `47 48392017` | None: the account was already found | The manual was wrong. `47` stays guessable, because the same text may be an account of 10 digits, which must be free. |
 | `7731 0045 9921 7316`, asked as `7731 0045 9921` | Nothing in the text marks a boundary | No fix, see below |
 | `4539-1488-0343, 6467` | It is a valid card | No fix: see the first trade-off |
+
+On the grid that found these, 0 of 1,548 numbers that are asked as written now miss silently, and 10 of 672 accounts beside another number. All 10 are `7731 0045 9921` with only a space before or after the other group.
 
 A term for the leading groups is a prefix search, which the design excludes. It would cut the guesses for a 16-digit number from 10^16 to 10^12 + 10^4, and for a misheard card with a known issuer
 prefix of eight digits from 10^8 to 2 × 10^4, all free. It would also list the holder of every longer account that starts with the asked one. Charging it, or a notice, would affect every account of 10 or more digits,

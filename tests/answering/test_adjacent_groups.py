@@ -21,9 +21,11 @@ def append_check_digit(digits):
 
 @pytest.mark.parametrize("account", ["7731-0045-9921", "7731 0045 9921", "4839-2017"])
 @pytest.mark.parametrize("group", ["12", "917", "7353", "882211"])
-@pytest.mark.parametrize("template", ["{account}/{group}", "{group}/{account}"])
-def test_account_is_found_beside_a_slash_and_a_short_group(account, group, template):
-    record = f"He mentioned {template.format(account=account, group=group)} twice."
+@pytest.mark.parametrize("template", ["{0}/{1}", "{1}/{0}", "{1} - {0}", "{1} / {0}"])
+def test_account_is_found_beside_a_separator_and_a_short_group(account, group, template):
+    written = template.format(account, group)
+    assert is_match("account", account, f"Account {written}.")
+    record = f"He mentioned {written} twice."
     assert get_grades(ask_account(record, account)) == {0: "match"}
     assert not is_match("account", group, record)
     assert not any(map(str.isdigit, disclose_text(record).text))

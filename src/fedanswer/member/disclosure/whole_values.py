@@ -23,6 +23,7 @@ _SENSITIVE_LABELS = encode_label_kinds(
 _NON_ALPHANUMERIC = re.compile(rb"[^A-Za-z\d]+")
 _INNER_NUMBER = re.compile(r"(?<!\d)(?:0*[1-9]\d{7,}|\d{7}(?![\dA-Za-z]))")
 _WHOLE_NUMBER = re.compile(rf"\d(?:[ .-]?\d){{{MIN_WHOLE_LENGTH - 1},}}")
+_FIELD_SEPARATOR = re.compile(r" [/-] |/")
 _HASH = re.compile(r"(?:0x)?\d*[a-f][\da-f]{11,}")
 # A count or a year, which may only be beside a spaced number.
 _EDGE_GROUP = r"(?:\d\d?|20[23]\d)"
@@ -87,8 +88,8 @@ def create_denied_mask(text: str, start: int, end: int, value: str, readings: li
     if " " in value and (match := _EDGE_GROUPS.fullmatch(value)):
         others += [match[2], (match[1] or "") + match[2], match[2] + (match[3] or "")]
         others += [token for token in value.split() if len(token) >= MIN_WHOLE_LENGTH]
-    if "/" in value:  # The account of "7731-0045-9921/12".
-        numbers = filter(_WHOLE_NUMBER.fullmatch, value.split("/"))
+    if len(fields := _FIELD_SEPARATOR.split(value)) > 1:  # The account of "7731-0045-9921/12".
+        numbers = filter(_WHOLE_NUMBER.fullmatch, fields)
         others += [each for each in numbers if not is_repetition(read_code(each), each)]
     codes = sorted(set(map(read_code, set(others) - {value})) - {code, ""})
     terms = (*own_terms, *(term for each in codes for term in list_whole_terms(each)))

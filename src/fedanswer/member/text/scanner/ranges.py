@@ -84,6 +84,16 @@ def _is_year(code: Buffer, start: int, end: int) -> bool:
     return end - start == 4 and has_literal(code, start, b"20") and code[start + 2] in b"23"
 
 
+def _starts_spaced_number(scan: Workspace, index: int, count: int) -> bool:
+    """Return whether only spaces divide the three groups from group `index`."""
+    if not 0 <= index < count - 2:
+        return False
+    for left in range(index, index + 2):
+        if not equals_literal(scan.text, scan.blocks[left].end, scan.blocks[left + 1].start, b" "):
+            return False
+    return True
+
+
 def _continues_block(scan: Workspace, index: int, count: int, block_start: int) -> bool:
     """Return whether group `index` surely has one identifier with the block before it."""
     left, right, text = scan.blocks[index - 1], scan.blocks[index], scan.text
@@ -96,6 +106,10 @@ def _continues_block(scan: Workspace, index: int, count: int, block_start: int) 
         or equals_literal(text, left.end, right.start, b": ")
         or equals_literal(text, left.end, right.start, b" | ")
         or equals_literal(text, left.end, right.start, b"\n")
+    ):
+        return False
+    if has_any(text, left.end, right.start, b"/-") and (  # "7731 0045 9921/7353"
+        _starts_spaced_number(scan, index - 3, count) or _starts_spaced_number(scan, index, count)
     ):
         return False
     if index == count - 1:
