@@ -9,7 +9,7 @@ from cryptography import x509
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.common.attestation.nitro import MAX_DOCUMENT_BYTES, verify_document
+from fedanswer.common.attestation.nitro import MAX_DOCUMENT_BYTES, read_own_document, verify_document
 from fedanswer.common.errors import VerificationError
 from fedanswer.platform.attester import Attester
 
@@ -91,6 +91,25 @@ def test_altered_field_is_rejected(fields):
 @pytest.mark.parametrize("offset_s", [601, -301])
 def test_document_outside_its_validity_is_rejected(offset_s):
     assert get_error_code(DOCUMENT, now_s=NOW_S + offset_s) == "evidence_expired"
+
+
+def test_accepted_document_is_checked_again_for_its_root_time_and_bytes():
+    document = ATTESTER.sign_document(MEASUREMENT, b"key", b"data", NOW_S, lifetime_s=600)
+    expected = verify_document(document, [ATTESTER.root], NOW_S)
+    assert get_error_code(document, [Attester.generate().root]) == "untrusted_root"
+    for offset_s in (601, -301):
+        assert get_error_code(document, now_s=NOW_S + offset_s) == "evidence_expired"
+    other_root = Attester.generate().root
+    other_chain = replace_fields(document, cabundle=[other_root])
+    assert get_error_code(other_chain, [ATTESTER.root, other_root]) == "forged_evidence"
+    assert get_error_code(document[:-1] + bytes([document[-1] ^ 1])) == "forged_evidence"
+    assert verify_document(document, [ATTESTER.root], NOW_S) == expected
+
+
+def test_own_document_makes_no_root_trusted():
+    document = Attester.generate().sign_document(MEASUREMENT, b"key", b"data", NOW_S)
+    assert read_own_document(document).measurement == MEASUREMENT
+    assert get_error_code(document) == "untrusted_root"
 
 
 def test_verifier_with_a_slow_clock_accepts_a_new_document():

@@ -6,8 +6,13 @@ import pytest
 
 from fedanswer.common.protocol.relay import AggregatorState as State
 from fedanswer.common.protocol.requests import OVERLOADED
-from fedanswer.member.client.calls import Call
-from fedanswer.member.client.window import MAX_BULK_STALL_S, MAX_WINDOW_SIZE, MIN_WINDOW_SIZE
+from fedanswer.member.client.calls import TICK_INTERVAL_S, Call
+from fedanswer.member.client.window import (
+    MAX_BULK_DELAY_S,
+    MAX_BULK_STALL_S,
+    MAX_WINDOW_SIZE,
+    MIN_WINDOW_SIZE,
+)
 from tests.client.harness import BELOW_QUORUM, UNAVAILABLE, Harness
 
 
@@ -184,3 +189,53 @@ def test_long_questions_wait_for_the_parser_and_keep_half_of_their_time(harness,
         harness.answer_attempts(1)
     assert (len(parsed), harness.refused) == (count, [])
     assert min(parsed) > 1.39
+
+
+def refuse_investigator_and_answer_others(harness, investigator, duration_s):
+    for _ in range(round(duration_s / TICK_INTERVAL_S)):
+        for _ in range(len(harness.attempts)):
+            harness.attempts.rotate(-1)
+            if harness.attempts[-1].call.investigator == investigator:
+                harness.fail_attempt(OVERLOADED)
+        harness.answer_attempts(1)
+        harness.advance_time()
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+@pytest.mark.parametrize("fields", [{}, {"cost": 3}, {"cost": 16, "uses_thread": True}])
+def test_investigators_call_ends_within_3_s_beside_a_programs_backlog(harness, is_bulk, fields):
+    harness.set_flags(is_busy=True)
+    harness.add_calls(450, "program", is_bulk=is_bulk)
+    harness.add_calls(1, "alice", **fields)
+    harness.advance_time(1.1)
+    refuse_investigator_and_answer_others(harness, "alice", 1.9)
+    assert ("alice", "overloaded") in [each[:2] for each in harness.refused]
+
+
+def test_held_call_expires_behind_an_older_one_that_may_wait(harness):
+    harness.set_flags(is_busy=True)
+    harness.add_calls(400, "program", cost=3)
+    harness.advance_time(1.1)
+    refuse_all_attempts(harness)
+    harness.advance_time()
+    harness.add_calls(1, "alice", cost=3)
+    harness.advance_time(1.5)
+    assert [each[:2] for each in harness.refused] == [("alice", "overloaded")]
+
+
+def test_thousands_of_calls_in_different_names_wait_while_they_are_answered(harness):
+    for index in range(5000):
+        harness.add_calls(1, f"investigator-{index}")
+    assert (harness.answer_all(), harness.refused) == (5000, [])
+
+
+def test_bulk_backlog_stops_growing_and_other_programs_still_wait(harness):
+    pending_counts, tick_count = [0], round(MAX_BULK_DELAY_S / TICK_INTERVAL_S)
+    for tick in range(2 * tick_count):
+        harness.add_calls(10, "program", is_bulk=True)
+        harness.add_calls(100 * (tick == 1.8 * tick_count), "screening", is_bulk=True)
+        harness.advance_time()
+        pending_counts.append(pending_counts[-1] + 10 - harness.answer_attempts(2))
+    assert pending_counts[-1] - len(harness.refused) < 12 * tick_count
+    assert {each[:2] for each in harness.refused} == {("program", "overloaded")}
+    assert max(latency_s for *_, latency_s in harness.refused) < 3

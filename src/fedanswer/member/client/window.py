@@ -4,7 +4,7 @@ A call that is shed here has not been parsed, encrypted or sent (journal/simpler
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterator
 from dataclasses import KW_ONLY, dataclass
 from typing import Generic, TypeVar
@@ -18,6 +18,8 @@ SLOTS_PER_ANSWER = 0.25  # In overload, also the number of the service's refusal
 MAX_PREPARING_COST = 16  # Parsing competes with the calls in flight for the event loop.
 MAX_HOLD_S, OVERLOAD_HOLD_S = DEADLINE_S / 2, 0.5
 MAX_BULK_STALL_S = 60.0  # In an overload, without any answer.
+# While a held bulk call is this old, an investigator with this held cost can add no more.
+MAX_BULK_DELAY_S, MAX_DELAYED_BULK_COST = 60.0, 4096
 # A backlog is measured this long after a call, and the call waits only while it grows no further.
 BACKLOG_DELAY_S, MIN_BACKLOG_COUNT, MAX_BACKLOG_GROWTH = 1.0, 64, 1 / 16
 LIGHT_COST, LIGHT_COST_PER_S = 3, 2  # The leaky bucket that a light investigator does not fill.
@@ -35,6 +37,7 @@ class WindowEntry:
     is_light: bool = False
     called_at_s: float = 0.0
     held_until_s: float = 0.0
+    is_in_backlog: bool = False  # Of a program. Only such an entry outlasts an overload.
     max_excess_count: float = -math.inf
 
 
@@ -55,7 +58,9 @@ class CallWindow(Generic[E]):
         self._size: float = MAX_WINDOW_SIZE
         self._drained_at_s: dict[str, float] = {}  # Leaky buckets. That of all has the key "".
         self._excess_count = 0  # Of the undeclared calls that are pending or were shed.
+        self._pending_counts: Counter[str] = Counter()  # Of undeclared calls, by investigator.
         self._unmeasured: deque[E] = deque()
+        self._expiring: dict[E, None] = {}  # The held entries that were not in a backlog then.
         self._answered_at_s = self._refused_at_s = self._shed_at_s = -math.inf
 
     def add_entry(self, entry: E, now_s: float) -> bool:
@@ -63,8 +68,11 @@ class CallWindow(Generic[E]):
         is_shedding = now_s < self._shed_at_s + DEADLINE_S
         entry.called_at_s = now_s
         entry.held_until_s = now_s + (OVERLOAD_HOLD_S if is_shedding else MAX_HOLD_S)
-        if not entry.is_bulk:
+        if entry.is_bulk:
+            entry.is_in_backlog = not self._is_bulk_backlog_full(entry.investigator, now_s)
+        else:
             self._excess_count += 1
+            self._pending_counts[entry.investigator] += 1
             share = entry.cost / LIGHT_INVESTIGATOR_COUNT
             entry.is_light = self._add_recent_cost(entry.investigator, entry.cost, now_s)
             entry.is_light = entry.is_light and self._add_recent_cost("", share, now_s)
@@ -73,7 +81,7 @@ class CallWindow(Generic[E]):
         is_queued = self._held[0] or self._held[entry.is_bulk]
         if entry.is_light or (not is_queued and self._has_slot(entry.is_bulk)):
             return self._set_admitted(entry, True)
-        self._held[entry.is_bulk].add_item(entry, (entry.investigator,), entry.cost)
+        self._hold_entry(entry)
         return False
 
     def set_preparing(self, entry: E, is_preparing: bool) -> None:
@@ -87,6 +95,11 @@ class CallWindow(Generic[E]):
         self._preparing.pop(entry, None)
         if entry in self._held[entry.is_bulk]:
             self._held[entry.is_bulk].remove_item(entry)
+        self._expiring.pop(entry, None)
+        if not entry.is_bulk:
+            self._pending_counts[entry.investigator] -= 1
+            if not self._pending_counts[entry.investigator]:
+                del self._pending_counts[entry.investigator]
         if is_answered:
             self._answered_at_s = now_s
             self._size = min(self._size + SLOTS_PER_ANSWER, MAX_WINDOW_SIZE)
@@ -101,7 +114,7 @@ class CallWindow(Generic[E]):
         self._size = max(min(self._size - 1, self._used_slots), MIN_WINDOW_SIZE)
         self._refused_at_s = now_s
         if is_held := now_s < entry.held_until_s or self.can_wait(entry, now_s):
-            self._held[entry.is_bulk].add_item(entry, (entry.investigator,), entry.cost)
+            self._hold_entry(entry)
         return is_held
 
     def record_lag(self, now_s: float) -> None:
@@ -115,26 +128,29 @@ class CallWindow(Generic[E]):
     def can_wait(self, entry: E, now_s: float) -> bool:
         """Whether `entry` may outlast its deadline: it is bulk, or in a backlog that drains."""
         stall_s = now_s - max(self._answered_at_s, entry.called_at_s)
-        if not entry.is_bulk:
-            return stall_s < DEADLINE_S and not self.is_outgrown(entry)
         is_overloaded = now_s < self._refused_at_s + DEADLINE_S
-        return stall_s < (MAX_BULK_STALL_S if is_overloaded else DEADLINE_S)
+        if entry.is_bulk:
+            max_stall_s = MAX_BULK_STALL_S if is_overloaded else DEADLINE_S
+            return entry.is_in_backlog and stall_s < max_stall_s
+        is_eligible = entry.is_in_backlog or not is_overloaded  # Or it only awaits the parser.
+        return is_eligible and stall_s < DEADLINE_S and not self.is_outgrown(entry)
 
     def pop_admitted(self) -> Iterator[E]:
         """Yield the held entries that now have a slot."""
         for is_bulk, held in enumerate(self._held):
             while held and self._has_slot(bool(is_bulk)):
                 self._set_admitted(entry := held.pop_next(), True)
+                self._expiring.pop(entry, None)
                 self.set_preparing(entry, True)
                 yield entry
 
     def pop_expired(self, now_s: float, follows_outage: bool) -> Iterator[E]:
         """Yield the held entries to refuse. Call it regularly."""
-        backlog_count = len(self._admitted) + len(self._held[0])
-        while self._unmeasured and now_s >= self._unmeasured[0].called_at_s + BACKLOG_DELAY_S:
-            entry = self._unmeasured.popleft()
-            if (backlog_count > MIN_BACKLOG_COUNT or entry.uses_thread) and not follows_outage:
-                entry.max_excess_count = self._excess_count + MAX_BACKLOG_GROWTH * backlog_count
+        self._measure_backlogs(now_s, follows_outage)
+        for entry in [each for each in self._expiring if now_s >= each.held_until_s]:
+            del self._expiring[entry]
+            if entry in self._held[entry.is_bulk] and not self.can_wait(entry, now_s):
+                yield self._held[entry.is_bulk].remove_item(entry)
         for held in self._held:
             while held and now_s >= (oldest := next(iter(held))).held_until_s:
                 if self.can_wait(oldest, now_s):
@@ -144,6 +160,30 @@ class CallWindow(Generic[E]):
             del self._drained_at_s[name]
         if now_s > self._refused_at_s + DEADLINE_S and not self._held[1]:
             self._size = MAX_WINDOW_SIZE
+
+    def _measure_backlogs(self, now_s: float, follows_outage: bool) -> None:
+        """A backlog is one investigator's, or else more than the largest window of all of them."""
+        unmeasured = self._unmeasured
+        if not unmeasured or now_s < unmeasured[0].called_at_s + BACKLOG_DELAY_S:
+            return
+        total_count = self._pending_counts.total()
+        while unmeasured and now_s >= unmeasured[0].called_at_s + BACKLOG_DELAY_S:
+            entry = unmeasured.popleft()
+            is_own = self._pending_counts[entry.investigator] > MIN_BACKLOG_COUNT
+            is_shared = total_count > MAX_WINDOW_SIZE and not entry.is_light
+            if (is_own or is_shared or entry.uses_thread) and not follows_outage:
+                entry.is_in_backlog = is_own or is_shared
+                entry.max_excess_count = self._excess_count + MAX_BACKLOG_GROWTH * total_count
+
+    def _is_bulk_backlog_full(self, investigator: str, now_s: float) -> bool:
+        held = self._held[1]
+        is_large = held.get_cost(investigator) > MAX_DELAYED_BULK_COST
+        return is_large and now_s > next(iter(held)).called_at_s + MAX_BULK_DELAY_S
+
+    def _hold_entry(self, entry: E) -> None:
+        self._held[entry.is_bulk].add_item(entry, (entry.investigator,), entry.cost)
+        if not entry.is_in_backlog:
+            self._expiring[entry] = None
 
     def _set_admitted(self, entry: E, is_admitted: bool) -> bool:
         self._used_slots += (is_admitted - (entry in self._admitted)) / (1 + entry.waits_for_all)
