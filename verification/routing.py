@@ -64,6 +64,7 @@ def measure_scenario(scenario: str, world: World) -> dict[str, tuple[float, floa
     """Return each figure that `scenario` limits, with its upper limit."""
     questions, duration_s = world.questions, END_S - WARM_UP_S
     refused = [question for question in questions if question.result != "answered"]
+    max_search_count = MAX_SEARCH_COUNT if scenario in (*FAILOVERS, "outage") else 2
     is_burst = scenario in BURSTS
     held = {
         q for q in questions if is_burst and (q.investigator, q.result) == ("heavy", "answered")
@@ -72,9 +73,11 @@ def measure_scenario(scenario: str, world: World) -> dict[str, tuple[float, floa
         "unfinished_count": (sum(not question.result for question in questions), 0),
         "max_latency_s": (max(q.latency_s for q in questions if q not in held), 3),
         "burst_latency_s": (max((q.latency_s for q in held), default=0), BURST_S + 3),
-        "max_search_count": (max(q.actual_search_count for q in questions), MAX_SEARCH_COUNT),
+        "max_search_count": (max(q.actual_search_count for q in questions), max_search_count),
         "pings_per_s": (1 / world.min_ping_interval_s, 4),
     }
+    if scenario in ("steady", *BURSTS, *OVERLOADS):
+        figures["mean_pings_per_s"] = world.ping_count / len(world.clients) / duration_s, 1
     if scenario not in (*FAILOVERS, *OUTAGES):
         repeated_count = sum(question.actual_search_count > 1 for question in questions)
         limit = 0 if scenario == "steady" else 2

@@ -73,6 +73,7 @@ class World:
         self.capacity: float = CAPACITY
         self.faults: dict[str, str] = {}
         self.questions: list[Question] = []
+        self.ping_count = 0  # Of clients, after the warm-up.
         self.last_batch_index, self.min_ping_interval_s = -1, math.inf
         self._events: list[tuple[float, int, Callable[..., object], Any]] = []
         self._serials = itertools.count()
@@ -455,5 +456,6 @@ class Client:
         for link in self._scheduler.handle_tick(now_s):
             interval_s = now_s - self._pinged_at_s.get(link, -math.inf)
             world.min_ping_interval_s = min(world.min_ping_interval_s, interval_s)
+            world.ping_count += WARM_UP_S < world.now_s < END_S
             self._pinged_at_s[link] = now_s
             world.schedule_event(self._sample_delay_s(), self._deliver_ping, link)

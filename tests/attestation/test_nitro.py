@@ -9,7 +9,11 @@ from cryptography import x509
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedanswer.common.attestation.nitro import MAX_DOCUMENT_BYTES, read_own_document, verify_document
+from fedanswer.common.attestation.nitro import (
+    MAX_DOCUMENT_BYTES,
+    read_own_document,
+    verify_document,
+)
 from fedanswer.common.errors import VerificationError
 from fedanswer.platform.attester import Attester
 

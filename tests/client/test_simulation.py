@@ -53,6 +53,14 @@ def test_outages_backlog_extends_no_deadline():
     ("owner", "name", "value", "scenario", "expected_figure"),
     [
         (calls.CallScheduler, "_is_overdue", lambda *_: False, "faults", "wrongful_refusal_count"),
+        (
+            calls.CallScheduler,
+            "_is_overdue",
+            lambda *_: False,
+            "lost_batches",
+            "wrongful_refusal_count",
+        ),
+        (window, "SLOTS_PER_ANSWER", 10**9, "overload", "wrongful_refusal_count"),
         (calls.CallScheduler, "_is_overdue", lambda *_: True, "slow_silos", "repeated_percent"),
         (routes, "PING_INTERVAL_S", 0.1, "slow_silos", "pings_per_s"),
         (window, "MIN_BACKLOG_COUNT", 10**9, "burst", "wrongful_refusal_count"),

@@ -8,6 +8,7 @@ from fedanswer.common.protocol.relay import AggregatorState as State
 from fedanswer.common.protocol.requests import OVERLOADED
 from fedanswer.member.client.calls import TICK_INTERVAL_S, Call
 from fedanswer.member.client.window import (
+    BACKOFF_S,
     MAX_BULK_DELAY_S,
     MAX_BULK_STALL_S,
     MAX_WINDOW_SIZE,
@@ -216,8 +217,9 @@ def test_held_call_expires_behind_an_older_one_that_may_wait(harness):
     harness.set_flags(is_busy=True)
     harness.add_calls(400, "program", cost=3)
     harness.advance_time(1.1)
+    harness.answer_attempts(1)
     refuse_all_attempts(harness)
-    harness.advance_time()
+    harness.advance_time(BACKOFF_S + 0.1)
     harness.add_calls(1, "alice", cost=3)
     harness.advance_time(1.5)
     assert [each[:2] for each in harness.refused] == [("alice", "overloaded")]
@@ -239,3 +241,32 @@ def test_bulk_backlog_stops_growing_and_other_programs_still_wait(harness):
     assert pending_counts[-1] - len(harness.refused) < 12 * tick_count
     assert {each[:2] for each in harness.refused} == {("program", "overloaded")}
     assert max(latency_s for *_, latency_s in harness.refused) < 3
+
+
+def test_refusals_slow_a_client_whose_investigators_each_make_few_calls(harness):
+    harness.set_flags(is_busy=True)
+    attempts = []
+    for tick in range(200):
+        harness.add_calls(tick % 4 == 0, f"investigator-{tick}")
+        while harness.attempts:
+            attempts.append(harness.attempts[-1].call.is_light)
+            harness.fail_attempt(OVERLOADED)
+        harness.advance_time()
+    assert len(attempts) <= MIN_WINDOW_SIZE * 10 / BACKOFF_S
+    assert sum(attempts) < 8
+    harness.advance_time(3)
+    harness.add_calls(1)
+    assert harness.attempts[-1].call.is_light
+
+
+def test_calls_that_a_light_member_sheds_do_not_renew_its_throttle(harness):
+    harness.set_flags(is_busy=True)
+    harness.add_calls(1)
+    harness.fail_until_refused(OVERLOADED)
+    for index in range(100):  # Five calls a second, each of which is answered after 1.6 s.
+        if index == 20:
+            refusal_count = len(harness.refused)
+        harness.add_calls(1, f"investigator-{index}")
+        harness.advance_time(0.2)
+        harness.answer_attempts(sum(harness.now_s > a.sent_at_s + 1.5 for a in harness.attempts))
+    assert len(harness.refused) == refusal_count

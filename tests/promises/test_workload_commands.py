@@ -58,6 +58,19 @@ def test_scan_allows_only_the_canary_of_the_owner(corpus_directory):
     assert f"the canary of {OWNER}" in run_workload("scan", *options, ASKER, expected_exit_code=1)
 
 
+async def test_grading_allows_another_member_only_with_a_reported_variant_spelling(client):
+    exact = create_question(CONSORTIUM, "identifier_list", 0)._replace(expected_silos=frozenset())
+    answer = await client.ask(exact.text, select="all", investigator="alice", wait_for_all=True)
+    matches = [
+        replace(match, subjects=[replace(s, reasons=["variant_spelling"]) for s in match.subjects])
+        for match in answer.matches
+    ]
+    variants = dataclasses.replace(answer, matches=matches)
+    question = exact._replace(allows_variants=True)
+    assert find_defect(question, variants) is None
+    assert find_defect(question, answer) == find_defect(exact, variants) == "unexpected_member"
+
+
 async def test_grading_detects_each_kind_of_wrong_answer(client):
     question = create_question(CONSORTIUM, "pattern", 0)
     answer = await client.ask(

@@ -77,6 +77,16 @@ def _list_asserted_silos(answer: Answer) -> set[str]:
     }
 
 
+def _list_variant_silos(answer: Answer) -> set[str]:
+    """Return the members whose every subject is reported as a variant spelling."""
+    return {
+        match.silo
+        for match in answer.matches
+        if (subjects := getattr(match, "subjects", ()))
+        and all("variant_spelling" in each.reasons for each in subjects)
+    }
+
+
 def _has_any_synonym(text: str, words: set[str]) -> bool:
     """Return whether `text` has a synonym, abbreviation or split spelling of one of `words`.
 
@@ -130,7 +140,8 @@ def find_defect(question: Question, answer: Answer) -> str | None:
         return "different_question"
     if _list_expected_silos(question, answer) - matched_silos:
         return "missing_member"
-    if question.is_exact and _list_asserted_silos(answer) - question.expected_silos:
+    variant_silos = _list_variant_silos(answer) if question.allows_variants else set()
+    if question.is_exact and _list_asserted_silos(answer) - question.expected_silos - variant_silos:
         return "unexpected_member"
     markers = sorted((number, match.silo) for match in answer.matches for number in match.citations)
     if markers != [(citation.number, citation.silo) for citation in answer.citations]:

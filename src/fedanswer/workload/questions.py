@@ -117,6 +117,7 @@ class Question(NamedTuple):
     subjects: tuple[str, ...] = ()
     select: Literal["all", "none"] | tuple[str, ...] = "all"
     query: Query | None = None
+    allows_variants: bool = False  # Another member may match by a reported variant spelling.
 
 
 class Arrival(NamedTuple):
@@ -159,7 +160,8 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
             text = template.format(*words, label=label, value=(value := random.choice(spellings)))
             # Among thousands of rings, a name can be one typing error from another ring's.
             if consortium.is_national and label in NAME_LABELS:
-                return Question(kind, text, members, subjects=(value.removesuffix("LLC"),))
+                subjects = (value.removesuffix("LLC"),)
+                return Question(kind, text, members, True, subjects, allows_variants=True)
             return Question(kind, text, members, is_exact=True)
         case "identifier_list":
             indexes = consortium.ring_indexes_by_label["account"]

@@ -13,6 +13,7 @@ from fedanswer.common.fair_queue import FairQueue
 
 DEADLINE_S = 2.8
 MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 2, 512
+BACKOFF_S = 0.25  # After `overloaded`, the window can be below its minimum, and even closed.
 BULK_SHARE = 0.75  # Of the window.
 SLOTS_PER_ANSWER = 0.25  # In overload, also the number of the service's refusals for each answer.
 MAX_PREPARING_COST = 16  # Parsing competes with the calls in flight for the event loop.
@@ -34,10 +35,11 @@ class WindowEntry:
     waits_for_all: bool = False  # It takes half a slot, since it may wait without causing load.
     is_bulk: bool = False
     uses_thread: bool = False  # Its question is too long to be parsed on the event loop.
-    is_light: bool = False
+    is_infrequent: bool = False  # Its investigator and its client have lately made few calls.
+    is_light: bool = False  # It is infrequent, and has priority.
     called_at_s: float = 0.0
     held_until_s: float = 0.0
-    is_in_backlog: bool = False  # Of a program. Only such an entry outlasts an overload.
+    is_in_backlog: bool = False  # Only an entry of a program's backlog outlasts an overload.
     max_excess_count: float = -math.inf
 
 
@@ -47,7 +49,8 @@ E = TypeVar("E", bound=WindowEntry)
 class CallWindow(Generic[E]):
     """A congestion window, which grows with each answer and shrinks with each `overloaded`.
 
-    Light calls bypass it. The others take turns by investigator, and bulk ones come last.
+    Light calls bypass it, until one is refused. The others take turns by investigator,
+    and bulk ones come last.
     """
 
     def __init__(self) -> None:
@@ -60,8 +63,9 @@ class CallWindow(Generic[E]):
         self._excess_count = 0  # Of the undeclared calls that are pending or were shed.
         self._pending_counts: Counter[str] = Counter()  # Of undeclared calls, by investigator.
         self._unmeasured: deque[E] = deque()
-        self._expiring: dict[E, None] = {}  # The held entries that were not in a backlog then.
+        self._expiring: dict[E, None] = {}  # Entries that were in no backlog when they were held.
         self._answered_at_s = self._refused_at_s = self._shed_at_s = -math.inf
+        self._infrequent_refused_at_s = -math.inf
 
     def add_entry(self, entry: E, now_s: float) -> bool:
         """Return whether `entry` is admitted at once. Otherwise it is held."""
@@ -74,8 +78,11 @@ class CallWindow(Generic[E]):
             self._excess_count += 1
             self._pending_counts[entry.investigator] += 1
             share = entry.cost / LIGHT_INVESTIGATOR_COUNT
-            entry.is_light = self._add_recent_cost(entry.investigator, entry.cost, now_s)
-            entry.is_light = entry.is_light and self._add_recent_cost("", share, now_s)
+            is_infrequent = self._add_recent_cost(entry.investigator, entry.cost, now_s)
+            entry.is_infrequent = is_infrequent and self._add_recent_cost("", share, now_s)
+            # A member's many clients can each send few calls, and together exceed its allowance.
+            has_priority = now_s > self._infrequent_refused_at_s + DEADLINE_S
+            entry.is_light = entry.is_infrequent and has_priority
             if not is_shedding:
                 self._unmeasured.append(entry)
         is_queued = self._held[0] or self._held[entry.is_bulk]
@@ -111,8 +118,10 @@ class CallWindow(Generic[E]):
     def record_overload(self, entry: E, now_s: float) -> bool:
         """Record that the service lacked capacity for `entry`. Return whether it is held again."""
         self._set_admitted(entry, False)
-        self._size = max(min(self._size - 1, self._used_slots), MIN_WINDOW_SIZE)
+        self._size = max(min(self._size - 1, self._used_slots), 0)
         self._refused_at_s = now_s
+        if entry.is_infrequent:
+            self._infrequent_refused_at_s, entry.is_light = now_s, False
         if is_held := now_s < entry.held_until_s or self.can_wait(entry, now_s):
             self._hold_entry(entry)
         return is_held
@@ -160,6 +169,8 @@ class CallWindow(Generic[E]):
             del self._drained_at_s[name]
         if now_s > self._refused_at_s + DEADLINE_S and not self._held[1]:
             self._size = MAX_WINDOW_SIZE
+        elif now_s > self._refused_at_s + BACKOFF_S:
+            self._size = max(self._size, MIN_WINDOW_SIZE)
 
     def _measure_backlogs(self, now_s: float, follows_outage: bool) -> None:
         """A backlog is one investigator's, or else more than the largest window of all of them."""
