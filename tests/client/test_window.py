@@ -254,7 +254,7 @@ def test_refusals_slow_a_client_whose_investigators_each_make_few_calls(harness)
         harness.advance_time()
     assert len(attempts) <= MIN_WINDOW_SIZE * 10 / BACKOFF_S
     assert sum(attempts) < 8
-    harness.advance_time(3)
+    harness.advance_time(6)
     harness.add_calls(1)
     assert harness.attempts[-1].call.is_light
 

@@ -15,6 +15,8 @@ MAX_SILO_WAIT_S = 2.5  # The upper bound of a policy's `max_deadline_ms`.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after MAX_SILO_WAIT_S.
 MIN_SAVE_S = 0.02
 HEDGE_DELAY_S, BUSY_HEDGE_DELAY_S = 1.0, 1.7
+# How long a call waits before its link is pinged. In an overload, every client has such a call.
+PING_DELAY_S, BUSY_PING_DELAY_S = PING_INTERVAL_S / 2, 1.0
 RETRY_DELAY_S = 0.1  # Times the number of earlier retries.
 MAX_SEARCH_COUNT = 4  # Silos waive the charge of three repeats.
 MAX_REFUSAL_COUNT = 3  # By different aggregators.
@@ -170,13 +172,14 @@ class CallScheduler:
             self.window.record_lag(now_s)
         self._ticked_at_s = now_s if self._started else math.inf
         awaited: set[Link] = set()
+        ping_delay_s = BUSY_PING_DELAY_S if self._table.report.is_busy else PING_DELAY_S
         for call in list(self._started):
             last = call.attempts[-1] if call.attempts else None
             if not last or last.failure or now_s - last.sent_at_s > TICK_INTERVAL_S:
                 self._update_call(call, now_s)
             if not last or last.failure or self._is_overdue(last, now_s):
                 awaited.update(self._table.links)
-            elif now_s - last.sent_at_s > PING_INTERVAL_S / 2:
+            elif now_s - last.sent_at_s > ping_delay_s:
                 awaited.add(last.link)
         for call in self.window.pop_expired(now_s, self._table.report.has_recent_outage):
             call.cause = Cause.OVERLOADED

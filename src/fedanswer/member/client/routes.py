@@ -8,7 +8,6 @@ from random import Random
 from fedanswer.common.protocol.relay import AggregatorState, HealthReport, is_far_slower
 
 PING_INTERVAL_S = 0.25  # Of a quiet coordinator on which a call waits.
-BUSY_PING_INTERVAL_S = 1.0  # In an overload every client waits, and pings would add to it.
 KEEPALIVE_INTERVAL_S = 10.0
 SILENCE_S, MAX_BACKLOG_S = 0.3, 0.6
 CALLS_PER_VERIFICATION = 8  # So a client that seldom asks verifies only one aggregator.
@@ -82,8 +81,7 @@ class RouteTable:
             if not link.is_silent and quiet_s > SILENCE_S + link.round_trip_s:
                 link.is_silent = True
                 self._sort_links()
-            interval_s = BUSY_PING_INTERVAL_S if link.report.is_busy else PING_INTERVAL_S
-            interval_s = interval_s if link in awaited else KEEPALIVE_INTERVAL_S
+            interval_s = PING_INTERVAL_S if link in awaited else KEEPALIVE_INTERVAL_S
             is_due = link.pinged_at_s == math.inf and now_s - link.heard_at_s >= interval_s
             if is_due and link.report.states:
                 link.pinged_at_s = now_s
