@@ -2,18 +2,24 @@
 
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from fedanswer.common.config import read_config
+from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.member.silo.config import Disclosures, SiloConfig
+from fedanswer.member.silo.ledger.account_log import AccountLog
+from fedanswer.member.silo.ledger.entries import AccountRecord, Reservation
+from fedanswer.member.silo.ledger.files import create_codec
 from fedanswer.member.silo.membership import create_member_files
 from fedanswer.member.silo.standby import messages
 from fedanswer.member.silo.standby.channel import Channel
+from fedanswer.member.silo.standby.log_files import list_log_sizes
 from fedanswer.member.silo.standby.replica import Replica
 from tests.index.support import open_collection
 from tests.support import expect_error
@@ -68,3 +74,20 @@ def test_channel_refuses_another_members_key(config, tmp_path):
                 Channel(connection, config, is_dialer=False)
             with pytest.raises(OSError, match="another key_file"):
                 dial.result()
+
+
+def test_account_log_is_replicated_and_its_old_days_are_deleted(config, tmp_path):
+    active_config, replica = create_config(tmp_path / "active"), Replica(config)
+    codec = create_codec(PrivateKeys.read(config.key_file))
+
+    def send_records(path, records):
+        name = str(path.relative_to(active_config.data_directory))
+        message = encode_message(messages.WriteRecords(name, records))
+        replica.apply_transfer(decode_message(message, messages.Transfer))
+
+    entries = [Reservation(b"k", day, 5, 5, {"a/x": AccountRecord(1, 1, 1)}) for day in (7, 9)]
+    with closing(AccountLog(active_config.ledger_directory / "accounts", codec)) as log:
+        log.handle_writer = lambda writer: setattr(writer, "replicate_records", send_records)
+        log.append_entries(entries)
+    assert AccountLog(config.ledger_directory / "accounts", codec).read_entries(8) == entries[1:]
+    assert replica.list_inventory().log_sizes == list_log_sizes(active_config) != {}

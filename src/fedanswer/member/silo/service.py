@@ -122,6 +122,7 @@ class Silo:
             self.replicator = Replicator(config, store, chain, self.ledger, log)
             self._import_journal.wait_for_standby = self.replicator.wait_for_documents
             self.desk.log.handle_writer = self.replicator.add_log
+            self.bookkeeper.account_log.handle_writer = self.replicator.add_log
 
     async def serve_until(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set or only a standby reaches the stores, or raise FencedError."""

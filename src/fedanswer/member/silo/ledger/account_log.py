@@ -5,7 +5,7 @@ more for forfeited.
 """
 
 import shutil
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,11 +15,21 @@ from fedanswer.member.silo.ledger.entries import Entry, Reservation, split_entry
 from fedanswer.member.silo.ledger.replay import Codec
 from fedanswer.member.silo.record_log import RecordLog, list_log_files, parse_records
 
+ACCOUNT_DIRECTORY_NAME = "accounts"
+
+
+def remove_old_days(directory: Path, day: int) -> None:
+    """Delete the logs that `read_entries(day)` no longer reads."""
+    for path in directory.glob("*"):
+        if path.name.isdecimal() and int(path.name) < day - 1:
+            shutil.rmtree(path, ignore_errors=True)
+
 
 class AccountLog:
     """One log for each day, in a subdirectory. Methods block, and must not run concurrently."""
 
     def __init__(self, directory: Path, codec: Codec) -> None:
+        self.handle_writer: Callable[[RecordLog], None] = lambda _: None  # Before its first append.
         self._directory, self._codec = directory, codec
         self._logs: dict[int, RecordLog] = {}
 
@@ -46,9 +56,9 @@ class AccountLog:
             log.close()
 
     def _open_log(self, day: int) -> RecordLog:
-        for path in self._directory.glob("*"):
-            if path.name.isdecimal() and int(path.name) < day - 1:
-                if log := self._logs.pop(int(path.name), None):
-                    log.close()
-                shutil.rmtree(path)
-        return self._logs.setdefault(day, RecordLog(self._directory / str(day)))
+        for old_day in [number for number in self._logs if number < day - 1]:
+            self._logs.pop(old_day).close()
+        remove_old_days(self._directory, day)
+        self._logs[day] = log = RecordLog(self._directory / str(day))
+        self.handle_writer(log)
+        return log

@@ -18,7 +18,7 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.ledger.account_log import AccountLog
+from fedanswer.member.silo.ledger.account_log import ACCOUNT_DIRECTORY_NAME, AccountLog
 from fedanswer.member.silo.ledger.durable import DurableLedger
 from fedanswer.member.silo.ledger.entries import Entry, LedgerState, LogAnchor, Reservation, get_day
 from fedanswer.member.silo.release.budgets import Budgets
@@ -55,7 +55,9 @@ class Bookkeeper:
         self.handle_top_up: Callable[[], None] = lambda: None  # After each commit.
         self._config, self._chain, self._ledger = config, chain, ledger
         self._release_log = release_log
-        self._account_log = AccountLog(config.ledger_directory / "accounts", ledger.codec)
+        self.account_log = AccountLog(
+            config.ledger_directory / ACCOUNT_DIRECTORY_NAME, ledger.codec
+        )
         self._local_write: asyncio.Future[None] | None = None
         self._replicated_counts = Counter[int]()  # Of names, by day.
         self._recovered_names: list[Reservation] = []  # Until the first upkeep.
@@ -71,7 +73,7 @@ class Bookkeeper:
     def open_budgets(self, boot: Boot, reservations: list[Reservation]) -> Budgets:
         """Return the budgets after the ledger's `reservations`. This blocks."""
         now_s = time.time()
-        state = LedgerState([*reservations, *self._account_log.read_entries(get_day(now_s))])
+        state = LedgerState([*reservations, *self.account_log.read_entries(get_day(now_s))])
         budgets = Budgets(
             boot.key,
             state.get_entries(Reservation),
@@ -90,7 +92,7 @@ class Bookkeeper:
             budgets.add_askers(day * SECONDS_PER_DAY, askers)
         # After another crash, those records may no longer be the last ones.
         self._recovered_names = budgets.pop_new_accounts()
-        self._account_log.append_entries(self._recovered_names)
+        self.account_log.append_entries(self._recovered_names)
         self.budgets = budgets
         return budgets
 
@@ -151,7 +153,7 @@ class Bookkeeper:
             log_error("final_counts_not_replicated", error)
 
     def close(self) -> None:
-        self._account_log.close()
+        self.account_log.close()
 
     async def _run_upkeep(self, interval_s: float) -> None:
         entries: list[Entry] = []
@@ -171,7 +173,7 @@ class Bookkeeper:
         if self._local_write:  # Its task was cancelled, but not its thread.
             await asyncio.shield(self._local_write)
         if entries:
-            write = asyncio.to_thread(self._account_log.append_entries, entries)
+            write = asyncio.to_thread(self.account_log.append_entries, entries)
             self._local_write = asyncio.ensure_future(write)
             await asyncio.shield(self._local_write)
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fedanswer.common.config import PRIVATE_MODE, create_directory, sync_directory
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.ledger.account_log import ACCOUNT_DIRECTORY_NAME
 from fedanswer.member.silo.ledger.entries import split_by_size
 from fedanswer.member.silo.record_log import (
     EXTENSION_BYTES,
@@ -21,9 +22,10 @@ MAX_MESSAGE_BYTES = 4 * 2**20
 
 def list_log_sizes(config: SiloConfig) -> dict[str, int]:
     """Return the size of each file without its trailing zeros, by relative path."""
+    day_directories = (config.ledger_directory / ACCOUNT_DIRECTORY_NAME).glob("[0-9]*")
     return {
         str(path.relative_to(config.data_directory)): _measure_content(path)
-        for directory in (config.release_log_directory, config.thread_directory)
+        for directory in (config.release_log_directory, config.thread_directory, *day_directories)
         for path in list_log_files(directory)
     }
 

@@ -14,7 +14,10 @@ from fedanswer.member.silo.controls import Controls
 from fedanswer.member.silo.record_log import LocatedRecord
 
 # Paths are relative to the data directory.
-LogPath = Annotated[str, msgspec.Meta(pattern=r"\A(releases|threads)/\w[\w.]*\.records\Z")]
+LogPath = Annotated[
+    str,
+    msgspec.Meta(pattern=r"\A(releases|threads|ledger/accounts/[0-9]{1,9})/\w[\w.]*\.records\Z"),
+]
 FilePath = Annotated[
     str, msgspec.Meta(pattern=r"\A(documents/segments|documents/retractions|ledger)/\w[\w.-]*\Z")
 ]

@@ -17,6 +17,7 @@ from fedanswer.common.replication.streams import RecordKey
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.key_rotation import activate_next_keys
+from fedanswer.member.silo.ledger.account_log import remove_old_days
 from fedanswer.member.silo.ledger.files import SEGMENT_SUFFIX, LedgerReader
 from fedanswer.member.silo.ledger.tickets import EMPTY_DISK_TICKET, create_owner_ticket
 from fedanswer.member.silo.standby import messages
@@ -99,6 +100,8 @@ class Replica:
         match transfer:
             case messages.WriteRecords(path, records):
                 write_records(directory / path, records)
+                if (log_directory := (directory / path).parent).name.isdecimal():
+                    remove_old_days(log_directory.parent, int(log_directory.name))
             case messages.ReadRecords(path, offset):
                 return next(read_record_groups(directory / path, offset), [])
             case messages.WriteChunk():
