@@ -54,6 +54,17 @@ An empty standby caught up with the 2M documents in 10.6 s over loopback (one ru
 Cost at the active silo, in three alternating runs of 100 single questions: 1.2 to 1.5 CPU ms a batch with a standby, and 0.9 to 1.1 without. The median latency was 29 to 31 ms, against 28 to 29.
 A silo with a standby runs no batch on its event loop, because a release may have to wait for a revocation, which needs that loop.
 
+## Independent test
+
+A model-written test drove `cluster up --standby` with 3 silos, under questions, imports, snapshots, compactions, deletions, retractions and pauses. It checked each answer, the final documents and the release log.
+It found no wrong answer, no missing release record and no exceeded limit, but three losses of availability:
+
+| Find | Fix |
+|---|---|
+| A ticket names a boot, and not a position in it, so a disk that was rolled back within one boot keeps a valid one. If both processes had crashed, it took over, waited for its missing imports for good, and outdated the intact peer's ticket. | Before it accepts any write, an incomplete boot checks its peer's ticket against the listing after its own fence, and forces that peer's takeover. A forced boot never does, so the role cannot alternate. A peer that is over 10 s late still needs a command, since the boot may have accepted imports by then. |
+| A process whose disk was emptied while it ran stayed active, and failed every import | A failed disk ends the boot, if the standby is in sync |
+| In a large roster, a clean stop's counts stayed on the local disk, so each switch-over forfeited like a crash | The account log is replicated like the release log. With the threshold lowered to one account and about 60 switch-overs, an investigator got 398 passages of a limit of 400, against 305 before (one run each). |
+
 ## What remains
 
 - The catalog grows with each import's token, and is sent whole. A silo with a million single imports needs its pages or its commits to be sent instead.

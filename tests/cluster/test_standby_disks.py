@@ -1,4 +1,4 @@
-"""Disk failures that do not end the active process's role by themselves."""
+"""Both processes of a pair crash, and one returns on an old disk whose ticket is still valid."""
 
 import shutil
 import signal
@@ -19,31 +19,41 @@ def cluster(start_cluster):
     return start_cluster(CORPUS, standby=True, word_vectors=False, quorum=1)
 
 
-def read_node_config(cluster, node):
-    return read_config(cluster.layout.get_config_file(node), SiloConfig)
+def start_on_old_disk(cluster, node, snapshot_directory, expected_roles):
+    """Return once `node`, whose disk lacks the acknowledged D-1, has one of `expected_roles`."""
+    config = read_config(cluster.layout.get_config_file(node), SiloConfig)
+    shutil.copytree(config.data_directory, snapshot_directory)
+    get_admin(cluster).import_documents([create_document(1)])
+    for number in (signal.SIGSTOP, signal.SIGKILL):  # Neither process sees the other end.
+        for each in NODES:
+            cluster.signal_node(each.name, number)
+    (supervisor := Supervisor(cluster.layout)).stop_nodes(list(NODES))
+    shutil.rmtree(config.data_directory)
+    shutil.copytree(snapshot_directory, config.data_directory)
+    supervisor.start_node(node)
+
+    def has_expected_role():
+        status = fetch_pair_status(config, config.replication_address)
+        return status and status.role in expected_roles
+
+    wait_until(has_expected_role)
+
+
+def get_admin(cluster):
+    return SiloAdmin.from_config(cluster.get_silo_config_path(MEMBER))
 
 
 @pytest.mark.parametrize("old_index", [0, 1])
 def test_rolled_back_disk_yields_to_the_peer_with_every_import(cluster, tmp_path, old_index):
-    old_node, intact_node = NODES[old_index], NODES[1 - old_index]
-    config, supervisor = read_node_config(cluster, old_node), Supervisor(cluster.layout)
-    silo = SiloAdmin.from_config(cluster.get_silo_config_path(MEMBER))
-    shutil.copytree(config.data_directory, tmp_path / "old")
-    silo.import_documents([create_document(1)])
-    for number in (signal.SIGSTOP, signal.SIGKILL):  # Neither process sees the other end.
-        for node in NODES:
-            cluster.signal_node(node.name, number)
-    supervisor.stop_nodes(list(NODES))
-    shutil.rmtree(config.data_directory)
-    shutil.copytree(tmp_path / "old", config.data_directory)
-    supervisor.start_node(old_node)
-
-    def has_started_boot():
-        status = fetch_pair_status(config, config.replication_address)
-        return status and status.role != "passive"
-
-    wait_until(has_started_boot)
-    supervisor.start_node(intact_node)
+    start_on_old_disk(cluster, NODES[old_index], tmp_path / "old", ("starting", "active"))
+    Supervisor(cluster.layout).start_node(intact_node := NODES[1 - old_index])
     wait_until(lambda: cluster.get_status().ready)
     assert cluster.get_node(intact_node.name).role == "silo"
-    assert sorted(silo.list_documents()) == ["D-0", "D-1"]
+    assert sorted(get_admin(cluster).list_documents()) == ["D-0", "D-1"]
+
+
+@pytest.mark.xfail(strict=True, reason="The role is offered only during PEER_START_TIMEOUT_S")
+def test_rolled_back_disk_yields_to_a_late_peer(cluster, tmp_path):
+    start_on_old_disk(cluster, NODES[0], tmp_path / "old", ("active",))
+    cluster.start_node(NODES[1].name)
+    wait_until(lambda: cluster.get_status().ready, timeout_s=10)
