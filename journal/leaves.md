@@ -29,7 +29,7 @@ More aggregators added throughput, and no speed. Now every aggregator is a root 
 | 2,700 | 12 | 4 | 4 | 828-860 | 710-761 | 2,975-3,114 | 5,520-5,957 |
 | 2,700 | 24 | 2 | 1 | 607-701 | 626-651 | 1,274-1,430 | 2,644-3,050 |
 
-So at 960 queries/s this logic takes 6 ms of a 50 ms tick. A root's part follows the number of reports, which is the square of the aggregators for the whole service. A leaf therefore serves at least 40 silos.
+So with ticks of 50 ms and 960 queries/s, this logic takes 6 ms a tick. A root's part follows the number of reports, which is the square of the aggregators for the whole service. A leaf therefore serves at least 40 silos.
 
 The frames cost more. With 2,700 replayed links, 3 aggregators and 120 queries/s on 4 saturated CPUs, an aggregator's samples were:
 
@@ -42,7 +42,7 @@ The frames cost more. With 2,700 replayed links, 3 aggregators and 120 queries/s
 | Reports on a timer; receiving reports | 7%; 5% |
 | Reviewing links; the status for coordinators | 3%; 3% |
 
-By an estimate from the process's CPU time, a batch to a silo and its reply take about 45 µs, of which the sockets and the cipher are over half. That is 2.4 cores for 2,700 members, whatever the load.
+By an estimate from the process's CPU time, a batch to a silo and its reply take about 45 µs, of which the sockets and the cipher are over half. With such ticks that is 2.4 cores for 2,700 members, whatever the load.
 A reply's bytes are read or written about 17 times between the two sockets and the root's table. Gathering a report directly into its frame would save four of those, and was not built.
 
 ## The first run with 2,700 links
@@ -62,6 +62,32 @@ These changes followed. Only the first was measured apart, in the table of costs
 | Each second answer challenged the asker's silo. If that was offline or paused, the root challenged all 2,700. | A later batch with a quorum is the challenge. |
 | Second answers were paced for 80 batches a second in the whole service, and every root now sends 20 | Two a tick for each root |
 | Each root sent its saved ranges to every silo once a second, which by calculation is as many frames as all batches | 256 silos a second. A loss in the last few seconds goes unnoticed a little more often. |
+
+## Fixed costs on separate machines
+
+With 2,700 real silos and 30 aggregators on 15 replicas, the aggregators used 25.4 cores at 500 queries/s and 27.9 at 1,000, where they saturated. So nearly all of the cost was for each tick, and not for each query.
+A frame took about 70 µs on those machines. At saturation there were 4,362 resends for 7,470 batches.
+
+| Change | An aggregator's frames a second, by calculation for that run | Measured alone |
+|---|---|---|
+| Ticks of 100 ms above 1,024 members | Halves the 8,400 with silos, leaves and stores | Below |
+| Heartbeats of a silo's links every 9 s | 1,800 to 600 | Within the noise below |
+| A leaf that keeps reporting is pinged six times less often | About 800 to 130 | No |
+| Late and second answers share the newest batch's fence read | A quarter of those with stores | No |
+| A leaf's timeout follows the recent peak of most round trips. A broken link needs 0.5 s of proof at this size, not 0.15. | | No |
+
+The last row is for the resends. Their cause was not traced. The likely one is a resumed silo, which confirms its challenge at once, while its replies wait behind its backlog and the leaf's delay of 0.1 s for late reports.
+
+2,700 replayed links, 6 aggregators and 60 queries/s for 15 s, in rotation on 4 CPUs that other work shared. All runs nearly saturated those, so the latencies show only the direction.
+
+| Variant | Aggregators' cores | First answer's p50, ms | Complete within 3 s |
+|---|---|---|---|
+| All changes | 1.79, 1.97 | 241, 374 | 100%, 100% |
+| With ticks of 50 ms | 2.06, 2.03 | 546, 1,061 | 96%, 80% |
+| With heartbeats every 3 s | 2.02, 1.98 | 547, 345 | 98%, 100% |
+
+In one earlier pair at 40 queries/s, all changes together cut the aggregators from 1.98 cores to 1.59, but p50 rose from 401 to 583 ms while the machine was busier. **None of this was run again on separate machines.**
+Two further cuts were not built: aggregators on machines without a store, so that a save reaches 5 stores and not 15; and processes that are only roots or only leaves.
 
 ## The tick of a small roster
 
