@@ -54,13 +54,17 @@ def ask_question(cluster):
         return client.ask(f"account {format_account(0)}", investigator="alice", wait_for_all=True)
 
 
-@pytest.mark.parametrize("fault", ["kill", "stop", "pause", "isolation", "uplink", "lost_disk"])
+@pytest.mark.parametrize(
+    "fault", ["kill", "stop", "pause", "isolation", "uplink", "lost_disk", "moved_disk"]
+)
 def test_standby_takes_over_and_the_primary_returns_passive(network, pair, load, active, fault):
     name = NODES[active].name
     if fault in ("isolation", "uplink"):
         network.cut_links |= {name} if fault == "uplink" else {"pair", name}
     elif fault == "lost_disk":
         erase_machine(pair, active)
+    elif fault == "moved_disk":  # The process lives.
+        (directory := pair.configs[active].data_directory).rename(directory.with_suffix(".moved"))
     else:
         number = {"kill": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP}[fault]
         pair.cluster.signal_node(name, number)

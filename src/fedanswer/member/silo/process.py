@@ -42,7 +42,7 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
 class _BootEndedError(Exception):
-    """A switch-over, isolation or damage. The next boot repairs or names the damage."""
+    """A switch-over, isolation or bad disk. The next boot repairs or names the damage."""
 
 
 class _Takeover(NamedTuple):

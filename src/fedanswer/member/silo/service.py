@@ -125,7 +125,7 @@ class Silo:
             self.bookkeeper.account_log.handle_writer = self.replicator.add_log
 
     async def serve_until(self, stop: asyncio.Event) -> None:
-        """Serve until `stop` is set or only a standby reaches the stores, or raise FencedError."""
+        """Serve until `stop` is set or only a standby can serve, or raise FencedError."""
         self.release_log.start_copying()
         stamp = self.trust.get_controls_stamp()
         self._load_controls()
@@ -160,7 +160,8 @@ class Silo:
             isolation = asyncio.create_task(
                 self.replicator.wait_for_isolation(self._fence_read_failed)
             )
-            tasks += asyncio.create_task(replication), isolation
+            disk_failure = asyncio.create_task(self.replicator.wait_for_disk_failure())
+            tasks += asyncio.create_task(replication), isolation, disk_failure
         try:
             finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             await self._end_releases()

@@ -94,6 +94,9 @@ class _RequestHandler:
             request = decode_message(receive_frame(self._connection), messages.Request)
             self._send_result(self._execute_command(request.command))
         except FedanswerError as error:
+            if error.code == "storage_failed" and self._silo.replicator:
+                is_own_disk = not isinstance(request.command, messages.Backup)
+                self._silo.replicator.has_storage_failed |= is_own_disk
             send_frame(self._connection, messages.Response(b"", error.code, error.message))
         except OSError as error:
             send_frame(self._connection, messages.Response(b"", "io_error", str(error)))

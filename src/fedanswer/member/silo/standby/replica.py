@@ -48,6 +48,14 @@ def read_ticket(config: SiloConfig) -> RecordKey:
     return create_owner_ticket(records[-1][0].stream) if records else EMPTY_DISK_TICKET
 
 
+def has_ticket_file(config: SiloConfig) -> bool:
+    """False once the disk of a boot in a pair was emptied, or cannot be read."""
+    try:
+        return _get_ticket_path(config).exists()
+    except OSError:
+        return False
+
+
 def write_ticket(config: SiloConfig, ticket: RecordKey) -> None:
     write_json(_get_ticket_path(config), ticket)
 

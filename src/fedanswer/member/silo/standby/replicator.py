@@ -21,6 +21,7 @@ from fedanswer.member.silo.ledger.durable import DurableLedger
 from fedanswer.member.silo.record_log import LocatedRecord, RecordLog
 from fedanswer.member.silo.release_chain import ChainedLog
 from fedanswer.member.silo.standby.client import can_peer_reach_stores
+from fedanswer.member.silo.standby.replica import has_ticket_file
 from fedanswer.member.silo.standby.sender import Sender
 from fedanswer.member.storage.store import DocumentStore
 
@@ -29,6 +30,7 @@ COPY_INTERVAL_S = 1.0
 MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.2, 60.0
 REVOCATION_TIMEOUT_S = 5.0
 FENCE_READ_TIMEOUT_S = 1.0
+DISK_POLL_INTERVAL_S = 0.5
 READINESS_POLL_INTERVAL_S = 0.1
 
 _UNRECORDED_MESSAGE = "The standby lacks the change, and no majority of stores has recorded that"
@@ -46,6 +48,7 @@ class Replicator:
         release_log: ChainedLog,
     ) -> None:
         self.problem = "waits for this silo's recovery"
+        self.has_storage_failed = False  # A failed write of documents sets this.
         self._create_sender = partial(Sender, config, store, chain)
         self._config, self._ledger, self._release_log = config, ledger, release_log
         self._logs: list[RecordLog] = []
@@ -99,6 +102,16 @@ class Replicator:
                     if not self.problem:
                         return log_event("silo_isolated")
         return None
+
+    async def wait_for_disk_failure(self) -> None:
+        """Return once this silo's disk has failed while the standby is in sync."""
+        while True:
+            await asyncio.sleep(DISK_POLL_INTERVAL_S)
+            has_failed, self.has_storage_failed = self.has_storage_failed, False
+            if error := self._release_log.write_error:
+                has_failed |= error.strerror != _UNRECORDED_MESSAGE
+            if not self.problem and (has_failed or not has_ticket_file(self._config)):
+                return log_event("silo_disk_failed")
 
     def close(self) -> None:
         """A granted ticket stays valid, so every later release and import fails."""
