@@ -110,8 +110,30 @@ The remaining 2 to 5 ms are probably the second hop, and the [padding](batch-lat
 In `benchmarks.faults fail_replicas` with 9 silos, first answers held only 99.3% of the healthy silos while replicas were partitioned in turn. The likely cause: a leaf's links to roots resumed before its links to silos, which
 were still in TCP's backoff. A leaf that was silent for 1 s is now avoided for 10 s more. The same scenario then had 99.99% and 99.95%, and its slowest answer took 0.63 s.
 
+## The independent check
+
+A model that had not written the tiers added five scenarios to `benchmarks.independent`: `aggregators`, `leaf-partitions`, `between-tiers`, `two-measurements` and `policies`.
+A roster of up to 40 has one leaf, chosen by random keys, so each fault is repeated for every aggregator. The earlier `partitions` scenario cut only one, and so met the leaf in a third of its runs.
+
+The 23 scenarios ran 46 times in all, with 3 to 12 silos, at load averages of 35 to 85 on 32 CPUs. They had 1,484 outages, 106,955 first and 8,609 second answers, and 7,918 retractions. **None broke P1 to P8.**
+These runs span the following fixes, each of which has a unit test.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A second answer missed a silo that had resumed in time, if its leaf had died meanwhile | A resent section's `timeout_s` is what remains, and the silo subtracted the age of its first send again | The age counts from the leaf's `forwarded_at_s` |
+| `quorum_not_met` after 2.5 s, while silos were cut off from their leaf alone: 11, 19 and 0 of about 1,500 calls | Only batches forwarded before the probe were resent. The others waited, and made their root look stalled. | All batches on that link are resent. Six runs then had no refusal, and no call over 1.02 s. |
+| `wait_for_missed` took up to 3.35 s | A read without a response waited for the first pong after its deadline | Only a link with a backlog extends it |
+| After a coordinator's restart, every `wait_for_missed` searched again | The client used the newest health report, which was that coordinator's first, with every aggregator down | It uses the best link's |
+
+Of 13 removed or altered safeguards, seven failed none of the tiers' unit tests: batches of two askers or two rosters, repeated revocations, and boots in split or partly repeated reports. `test_leaf_guarantees.py` now fails for each.
+
+Once, 280 real silos of about 15 documents sent compact replies, through three leaves. Holders, references, four pages, `excerpt_silos` and `exclude_exhausted` were right. 48 answers beside other members' hits equalled those asked alone;
+timing was not compared. At 12 queries/s, each aggregator's pause and death refused none of 389 questions, and the slowest took 0.37 s.
+
 ## What remains
 
+- If `wait_for_missed` times out and returns the first answer, a later call can still return a second one.
+- In one of three runs that killed every node, 2 calls got `overloaded` instead of `unavailable`. A restarted coordinator knows of no outage, which is the likely cause; that was not traced.
 - Roots decide alone which leaves to avoid. In saturation they disagreed, 19 times at once among 12 roots, and a silo then gets a batch from two leaves.
 - A full garbage collection blocks an aggregator with 2,700 links for 20 to 26 ms, every 3 to 10 s.
 - With a starved replica and 4 silos, p99 was 1.0 to 1.5 s in three runs, whichever replica it was. The calls to its root are the likely cause; that was not traced.

@@ -299,3 +299,4 @@ def test_first_report_of_a_restarted_coordinator_ends_no_call_on_another(harness
     if not fields:
         harness.fail_attempt(BELOW_QUORUM)
     assert (len(harness.attempts), harness.refused) == (1, [])
+    assert harness.table.report.get_state("c") is State.READY  # DOWN would discard its evidence.

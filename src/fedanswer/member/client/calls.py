@@ -258,9 +258,7 @@ class CallScheduler:
 
     def _is_refused(self, call: Call, now_s: float) -> bool:
         """Whether no further aggregator is worth asking or waiting for."""
-        # The newest report may be that of an unused coordinator, which has only just started.
-        best_report = self._table.links[0].report
-        report = best_report if best_report.states else self._table.report
+        report = self._table.report
         if not (call.cause or (call.is_follow_up and report.states)):
             return False
         refusing, is_last = self._list_refusing_aggregators(call), call.attempts[-1:]

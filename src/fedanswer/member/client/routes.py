@@ -36,14 +36,15 @@ class RouteTable:
     def __init__(self, urls: Iterable[str], verified: Collection[str], random: Random) -> None:
         self.links = list(map(Link, urls))
         self._preferred = list(self.links)  # Among equally healthy ones.
-        self.report = HealthReport({})  # The newest.
+        # The best link's, or its last. An unused link's can be a restarted coordinator's first.
+        self.report = HealthReport({})
         self._verified, self._random = verified, random
         self._reviewed_at_s = math.inf
         self._unverified: list[str] = []  # Chosen, because none was verified.
         self._call_count = 0  # Since a verification was last requested.
 
     def record_report(self, link: Link, report: HealthReport) -> None:
-        link.report, self.report = report, report if report.states else self.report
+        link.report = report
         link.best_state = min(report.states.values(), default=AggregatorState.DOWN)
         link.best_aggregators = [a for a, each in report.states.items() if each is link.best_state]
         self._sort_links()
@@ -115,3 +116,4 @@ class RouteTable:
                 is_far_slower(delays_s[link], min_delay_s),
             ),
         )
+        self.report = self.links[0].report if self.links[0].report.states else self.report
