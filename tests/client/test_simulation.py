@@ -17,6 +17,8 @@ def test_requirements_hold(scenario, seed):
     ("scenario", "seed"),
     [
         ("starved", 1001),
+        ("burst", 3007),
+        ("bulk", 3031),
         ("burst", 5),
         ("burst", 6),
         ("costly", 17),
@@ -96,3 +98,8 @@ def test_light_calls_overtake_requests_that_an_aggregator_has_yet_to_read(monkey
     assert not has_wrongful_refusal()
     monkeypatch.setattr(read_window.ReadWindow, "is_full", False)
     assert has_wrongful_refusal()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/simpler-clients.md")
+def test_call_without_priority_is_answered_beside_its_clients_bulk_backlog():
+    assert find_violations("bulk", 3040) == []

@@ -175,6 +175,11 @@ class AdmissionQueue(Generic[E]):
             if free_cost >= min(self._window, MAX_BATCH_QUERIES, self.entries.cost):
                 batch = self._pop_entries(now_s, budget)
             self._is_window_full |= bool(self.entries)
+        # A window of a few queries is one slow batch, for which a light query has no time to wait.
+        is_small = max(self._window, outstanding_cost) < LIGHT_BURST_COST
+        is_blocked = not batch and is_small and save_delay_s < MAX_SAVE_DELAY_S
+        if is_blocked and self.entries.get_cost("light"):
+            batch = self._pop_entries(now_s, 1, "light")
         return batch
 
     def _pop_entries(self, now_s: float, budget: float, class_name: str | None = None) -> list[E]:
