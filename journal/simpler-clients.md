@@ -87,3 +87,50 @@ In a lookup's profile, the socket's `send` is the largest item.
 - Clients that together lack CPU time in an overload end calls after up to 4.5 s in the simulation, where 0.4.0 kept 3 s. Without shrinking the window after a late tick, it is 5.8 s. This is now a stated limit.
 - A call may be searched twice without a fault. The simulation allows 2% outside steady load, and none in it.
 - A request that a coordinator drops is repeated after 1 to 1.3 s, and a wait for all silos after 2.6 s.
+
+## Independent review
+
+### The overload's collapse
+
+It was a regression. With both versions at once on the same six CPUs (20 silos, no narratives), 0.4.0 met the overload's requirements, with 696 answers a second against 484 required, and this client had 552 against 678.
+
+The load has a client for each of 19 members in each process, so about 400 clients send 5 calls a second each. Nearly all those calls were light: they bypassed the window, and each asked three aggregators.
+0.4.0 withdrew a client's priority once a light call was refused, and the rewrite had dropped that rule. The simulation missed it, because its load comes from one heavy investigator in each client.
+
+These runs alternate on one cluster: 20 silos on one CPU, 1,700 calls a second from five others, on a busy machine.
+
+| Client | Answers a second | Requests a second | Pings a second |
+|---|---|---|---|
+| As it was | 169, 214 | 3,849, 3,797 | 92, 116 |
+| A refusal of an infrequent call withdraws priority for 2.8 s | 542 | 1,535 | 360 |
+| And one ping a second while the service is busy | 553 | 1,487 | 30 |
+| And a refusal can close the window for 0.25 s | 542, 513 | 1,343, 1,456 | 33, 29 |
+| The same with 0.5 s, and a minimum of one slot | 536 | 1,344 | 40 |
+
+The first change is the whole gain in throughput. The backoff stays because a refused call was otherwise sent again on every tick. One ping a second made fetches end after 3.1 s, since requests age by pongs, so a busy service is now pinged only for a call that has waited 1 s.
+
+`overload_service` then passed, once, with 60 silos of 1,000 documents, no narratives and six CPUs: 564 answers a second against 484 required, and the longest call took 2.8 s. 0.4.0, started beside it, failed the first step of the ramp and gave no comparison.
+With 20 silos on idle CPUs it failed: the peak was 1,476 a second, and four CPUs could not send three times that. The send lag's p99 was 2.8 s, calls took up to 5.6 s, and 986 a second were answered against 1,328 required.
+
+### Who may wait
+
+| Found | Change |
+|---|---|
+| Bulk calls in flight counted as a backlog, so any investigator's call of that client could be held for as long as bulk calls were answered. So could a long question. | A backlog is over 64 undeclared calls of one investigator, or over 512 of all |
+| A held call did not expire behind an older one that could wait | Calls outside a backlog expire on their own |
+| An open-loop bulk load's backlog had no bound | Once a held call is 60 s old, an investigator with a large backlog can add no more |
+
+These were reproduced on the scheduler with a manual clock, not with 2,700 silos.
+
+### The simulation's limits
+
+- Outside failovers a call may be searched twice, not four times, which includes `flapping_quorum`.
+- Without a fault, a client may again send one ping a second, but as a mean. The shortest interval stays 0.25 s: pings replace heartbeats, which came every 0.15 s.
+- `batches_per_s` stays deleted, since leaves merge each tick's batches. Two deleted checks of disabled safeguards are back.
+
+With these limits, 5 of 140 runs of `burst` and `bulk` refused one call of the moderate investigator, against 2 before the changes above. In the three that were traced at the aggregator, there were 24 aggregators and a service of 100 queries a second: each window held one batch of 0.9 s, behind which a light query expired.
+A light query may now exceed a window of under 6, and one run still fails (`bulk`, seed 3040): that call had no priority. Reserving a quarter of the client's window for undeclared calls did not help it, and was reverted. All 132 runs on 12 unused seeds passed, with that reservation still in place.
+
+### The signature cache
+
+Its key is the whole document, which contains its chain, its root and the time at which the chain is checked. The pinned roots, the expiry, debug mode, approvals and vetoes are checked on every call, and a failure is not cached.

@@ -82,7 +82,7 @@ What went wrong:
 - **One process could not write for 400 silos.** At 118 imports and retractions a second, which need 0.4 core when sent in turn, it fell 30 to 50 s behind and the load generator used 8 to 16 cores. Each call has a thread, so the guess is contention for the GIL.
   That spoiled the baseline: p50 was 1.2 and 1.6 s, with 18% and 32% refused. Four processes use 0.8 core.
 - **Rings' names were graded as exact.** `Mosibibev Trading LLC` got a full match for another ring's `Mosizibev Trading LLC`, marked as a variant spelling: 3 in 4,000 identifier questions at 400 members, and more as the rings get denser.
-  The same answer to a `person` question only lowered precision. The national load now grades both alike and counts them as `answers_with_namesakes`. **This loosens the check**; the other loads keep it.
+  The same answer to a `person` question only lowered precision. The national load now grades both alike and counts them as `answers_with_namesakes`. That accepted any extra member, so a review narrowed it: only a match that is reported as a variant spelling is excused.
 - **The worst 10 s were consecutive windows,** so a fault on a boundary was halved. They now slide by a second.
 - **The first 10 s were blamed on the ledgers.** With 400 silos, p99 was 2 s about 6 s into a run, on tmpfs too. The silos' histograms had one search of 0.5 to 1 s each: the first accented name made all of them import a library at once.
 - **One disk is not 400.** The silos' release logs wrote 60 to 100 MB/s to it. Between bursts, p50 was about 100 ms on tmpfs and 200 to 290 on the disk.
