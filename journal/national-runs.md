@@ -29,3 +29,8 @@ By count, and not by a profile, an aggregator handled 12,000 frames a second: 3,
 - A cold start after killing every process took 38.6 s, of which the stores' verification of their disks took 30. Page caches were warm.
 - The provider's outage, the widely held account and an aggregator's death were not run, since the load alone missed the target.
 - The checker marked six answers of the first run and four of the second as wrong: four lacked a holder, and six had an irrelevant excerpt. They were not examined, and their histories are lost.
+
+## The question for the second run
+
+[Longer ticks, fewer heartbeats and shared fence reads](leaves.md) should cut an aggregator's frames from 12,000 a second to 4,500. One machine cannot confirm that, because its replay saturates first and its system calls are cheaper.
+**With the same operator machines, do the aggregators now carry 1,000 queries/s, and what limits them next?** The silos had room, so 30 machines run them.
