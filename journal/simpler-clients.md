@@ -111,6 +111,9 @@ The first change is the whole gain in throughput. The backoff stays because a re
 
 `overload_service` then passed, once, with 60 silos of 1,000 documents, no narratives and six CPUs: 564 answers a second against 484 required, and the longest call took 2.8 s. 0.4.0, started beside it, failed the first step of the ramp and gave no comparison.
 With 20 silos on idle CPUs it failed: the peak was 1,476 a second, and four CPUs could not send three times that. The send lag's p99 was 2.8 s, calls took up to 5.6 s, and 986 a second were answered against 1,328 required.
+With 60 silos and the default narratives it met every limit but one: 7,346 of 26,609 refusals named an outage. That is about 5 s of them, so probably one short stall set `has_recent_outage`. It was not traced.
+
+`wait_for_paused_silo`, with 120 silos on six CPUs, passed with generated documents, at 1.5 ms of client CPU time a call. With real narratives it refused 34%. Even the plain load had a p50 of 405 ms there, so that run does not compare with the 3% on 32 CPUs.
 
 ### Who may wait
 
