@@ -102,6 +102,11 @@ def list_terms(tokens: list[Token]) -> list[str]:
     return [term for token in tokens for term in token.word.terms]
 
 
+def is_reduced(question: Question) -> bool:
+    """Return whether the text is a pattern's terms, whose order gives no frame and no cues."""
+    return list_terms(question.tokens) == question.text.split()
+
+
 def is_typing_error(token: Token) -> bool:
     is_unknown = token.word.word_class == "rare" and not token.word.frequencies.name
     return is_unknown and token.text.islower() and is_misspelling(token.key)
@@ -126,7 +131,7 @@ def select_terms(question: Question, terms: list[str]) -> list[str]:
     if it is a word of the narrative's typology, or if its sentence says what an offender did.
     """
     reporting: set[Token] = set()
-    if len(set(terms)) > MAX_DESCRIPTION_WORDS:
+    if len(set(terms)) > MAX_DESCRIPTION_WORDS and not is_reduced(question):
         reporting = reporting.union(*map(find_reporting_tokens, question.sentences))
         terms = _remove_tokens(question, terms, reporting)
     if len(distinct := list(dict.fromkeys(terms))) <= MAX_PATTERN_TERMS:

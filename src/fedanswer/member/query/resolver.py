@@ -202,8 +202,7 @@ def resolve_query(
 
 def resolve_pattern(question: Question) -> Query:
     """Read the text as a pattern alone, without the words that would need a selection."""
-    # Terms that are already reduced have no frame, and their order gives no cues.
-    is_reduced = patterns.list_terms(question.tokens) == question.text.split()
+    is_reduced = patterns.is_reduced(question)
     if is_reduced:
         spans = mark_redactions(question, [])
     else:
