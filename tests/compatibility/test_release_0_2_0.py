@@ -44,7 +44,8 @@ def test_repeated_request_returns_its_saved_answer(cluster, expected):
 
 def read_hits(table):
     """Return the rows of a screening's result, without the column that 0.2.0 lacks."""
-    return [row | {"sheet": ""} for row in csv.DictReader(table.splitlines())]
+    added_columns = {"role": "", "disposition": ""}  # Earlier releases' results end before them.
+    return [added_columns | row | {"sheet": ""} for row in csv.DictReader(table.splitlines())]
 
 
 def test_command_resumes_a_screening_from_its_saved_answers(cluster):
