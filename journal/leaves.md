@@ -86,7 +86,7 @@ The last row is for the resends. Their cause was not traced. The likely one is a
 | With ticks of 50 ms | 2.06, 2.03 | 546, 1,061 | 96%, 80% |
 | With heartbeats every 3 s | 2.02, 1.98 | 547, 345 | 98%, 100% |
 
-In one earlier pair at 40 queries/s, all changes together cut the aggregators from 1.98 cores to 1.59, but p50 rose from 401 to 583 ms while the machine was busier. **None of this was run again on separate machines.**
+In one earlier pair at 40 queries/s, all changes together cut the aggregators from 1.98 cores to 1.59, but p50 rose from 401 to 583 ms while the machine was busier. [The second run on separate machines](national-runs.md#the-second-run) measures them together.
 Two further cuts were not built: aggregators on machines without a store, so that a save reaches 5 stores and not 15; and processes that are only roots or only leaves.
 
 ## The tick of a small roster

@@ -34,3 +34,27 @@ By count, and not by a profile, an aggregator handled 12,000 frames a second: 3,
 
 [Longer ticks, fewer heartbeats and shared fence reads](leaves.md) should cut an aggregator's frames from 12,000 a second to 4,500. One machine cannot confirm that, because its replay saturates first and its system calls are cheaper.
 **With the same operator machines, do the aggregators now carry 1,000 queries/s, and what limits them next?** The silos had room, so 30 machines run them.
+
+## The second run
+
+Commit `019b5552`, one run of each, in this order. 30 machines ran the silos, and the load was that of the first run.
+
+| Queries/s between bursts | 1,000, for 40 s | 500, for 35 s | 500, for 110 s, with four events |
+|---|---|---|---|
+| First answer's p50, and p99, ms | 2,247; infinite | 466; 848 | 1,187; infinite |
+| Refused | 8.6% | 0 | 2.0% |
+| Right and complete within 3 s | 21% | 99.98% | 59% |
+| Busy cores: 30 aggregators; 15 stores; silos | 27.1; 9.7; 152 | 19.7; 8.0; 87 | 23.4; 9.0; 112 |
+| Batches that were sent again | 4,760 of 6,381 | 0 of 7,959 | 1,048 of 17,515 |
+| Violations of P2 to P5 | 0 | 0 | 0 |
+
+**The aggregators do not carry 1,000 queries/s.** The changes cut their CPU time at 500 by 23%, far less than the count of frames predicted, so frames are not the whole fixed cost.
+
+- At 1,000 the aggregators' processes were saturated, while the replicas' machines used 2.3 to 2.9 of their 6 cores. More aggregators on those machines were not tried.
+- Resends still start with saturation, and add to it. The aggregators together sent 1.6 to 1.7 MB for each query.
+- The pausing silos gave every query at 500 a second answer, which doubles the saves.
+- The worst 5 s had a p99 of 2.3 s at an aggregator's pause, and 2.8 s at its death, with 14 refusals. Both fell in a burst. After the widely held account, p99 was 9 to 10 s until the provider's outage began.
+  It was back at 0.6 s, 33 s after that began. Four other questions and one fetch of files fell within this run.
+- One question of the first column lacked a holder in both of its answers, and also without overload. The generator had planted the pattern in a record that mentions a subpoena, in a sentence that starts with "The casino memo",
+  and the `back_reference` rule withheld that sentence. So the checker expects a sentence that the disclosure rules deny. The first run's four such answers may have had this cause.
+- Two answers of the first column, 4 of the second and 12 of the third had an irrelevant excerpt. The one that was read listed only possible matches.
