@@ -63,6 +63,13 @@ def wait_for_thread(desk, thread_id, is_expected=bool):
     return wait_until(find_thread)
 
 
+def is_listening(desk):
+    try:
+        return list(desk.list_threads()) is not None
+    except RefusalError:
+        return False
+
+
 def issue_profile(cluster, path, silo, *flags):
     options = {"config": cluster.get_silo_config_path(silo), "output": path}
     invoke_command("silo", "issue", *flags, investigator=path.stem, **options)
@@ -194,6 +201,55 @@ def test_blocked_member_is_refused_and_a_retracted_record_is_not_opened(cluster,
     SiloAdmin.from_config(config_file).retract_documents(["D-1"])
     [record] = desk.open_records(sent.references)
     assert (record.document_id, record.state, record.text) == ("D-1", "removed", None)
+
+
+def test_old_disk_opens_no_record_that_was_restricted_or_retracted_later(start_cluster, tmp_path):
+    records = [{"id": name, "text": f"{name} paid account {ACCOUNT}."} for name in ("Ann", "Bo")]
+    cluster = start_cluster(CORPUS | {"birch": records}, gateway=True, word_vectors=False, quorum=2)
+    admin, desk = (
+        SiloAdmin.from_config(cluster.get_silo_config_path("birch")),
+        open_desk(cluster, "birch"),
+    )
+    with Client.from_profile(cluster.get_profile_path("alder")) as client:
+        answer = client.ask(f"account {ACCOUNT}", investigator="alice", wait_for_all=True)
+    references = [each.reference for each in answer.citations if each.silo == "birch"]
+    cluster.kill_node("birch")
+    shutil.copytree(admin.config.data_directory, tmp_path / "old")
+    cluster.start_node("birch")
+    wait_until(lambda: admin.get_status().state == "ready")
+    restriction = [records[0] | {"is_restricted": True}]
+    admin.import_documents(restriction)
+    admin.retract_documents(["Bo"])
+    cluster.kill_node("birch")
+    shutil.rmtree(admin.config.data_directory)
+    shutil.copytree(tmp_path / "old", admin.config.data_directory)
+    cluster.start_node("birch")
+    wait_until(lambda: admin.get_status().missing_imports)
+    wait_until(lambda: is_listening(desk))
+    with expect_error("unavailable") as refusal:
+        desk.open_records(references)
+    assert "silo status" in refusal.value.message
+    admin.import_documents(restriction)
+    wait_until(lambda: admin.get_status().state == "ready")
+    assert [each.state for each in desk.open_records(references)] == ["removed"] * 2
+
+
+def test_silo_without_a_lease_opens_no_record(start_cluster):
+    """A standby may have taken over, and acknowledged a retraction."""
+    cluster = start_cluster(CORPUS, gateway=True, word_vectors=False, quorum=2)
+    desk = open_desk(cluster, "birch")
+    wait_until(lambda: is_listening(desk))
+    assert desk.open_records(["ab"])
+    for index in range(3):
+        cluster.kill_node(f"replica-{index}")
+
+    def is_refused():
+        try:
+            return not desk.open_records(["ab"])
+        except RefusalError as error:
+            return "silo status" in error.message
+
+    wait_until(is_refused)
 
 
 def test_request_arrives_once_although_every_process_on_its_path_is_killed(cluster, answer, alice):

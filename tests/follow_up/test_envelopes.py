@@ -24,10 +24,12 @@ from fedanswer.member.follow_up.threads import DAILY_MESSAGE_LIMIT, Message
 from fedanswer.member.silo.desk.events import EventLog
 from fedanswer.member.silo.desk.exchange import CONTENT_CAPACITY, EnvelopeExchange
 from fedanswer.member.silo.desk.mailbox import Mailbox
-from fedanswer.member.silo.desk.outbox import Outbox
+from fedanswer.member.silo.desk.outbox import NONCE_COUNT, Outbox
 from fedanswer.member.silo.record_log import RecordLog
 from tests.consortium import MemoryConsortium
 from tests.support import expect_error
+
+DAY_S = 86_400
 
 
 class Network:
@@ -123,7 +125,7 @@ def test_largest_message_has_the_frames_of_silence_and_no_plaintext(network):
     text = "canary" * (threads.MAX_TEXT_BYTES // 6)
     for _ in range(4):
         network.exchanges[sender]._outbox.add_acknowledgment(
-            recipient, (network.random.randbytes(16).hex(), "rate_limited"), 99
+            recipient, (network.random.randbytes(16).hex(), "rate_limited", NONCE_COUNT - 1), 99
         )
     network.send_message(
         sender, recipient, text=text, author="\U0001d51e" * 128, references=references
@@ -268,6 +270,56 @@ def test_pending_text_waits_while_its_recipient_is_blocked(network):
     assert list_deliveries(network, sender) == ["delivered"]
 
 
+@pytest.mark.parametrize("loses_acceptance", [False, True])
+def test_refusal_that_crosses_an_accepted_repeat_is_not_final(network, loses_acceptance):
+    sender, recipient, *_ = network.names
+    network.blocked_members[recipient].add(sender)
+    network.send_message(sender, recipient)
+    network.run_intervals(4)
+    network.blocked_members[recipient].clear()
+    network.exchanges[sender]._outbox.repeat_messages()
+    network.run_intervals(2)
+    assert network.list_threads(recipient)
+    if loses_acceptance:
+        network.exchanges[recipient]._outbox._acknowledgments.popitem()
+    network.run_intervals(60)
+    [thread] = network.list_threads(sender)
+    assert (thread.state, thread.messages[0].delivery) == ("open", "delivered")
+
+
+@pytest.mark.parametrize("refusal", ["blocked", "expired"])
+def test_late_acceptance_reopens_a_thread(network, monkeypatch, refusal):
+    sender, recipient, *_ = network.names
+    message_id = network.send_message(sender, recipient).messages[0].id
+    mailbox, now_s = network.mailboxes[sender], time.time()
+    if refusal == "blocked":
+        mailbox.receive_acknowledgment(recipient, message_id, refusal)
+    else:
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time", lambda: now_s + 8 * DAY_S)
+            assert not mailbox.list_sendable()
+    assert list_deliveries(network, sender) == [refusal]
+    mailbox.receive_acknowledgment(recipient, message_id, None)
+    mailbox.receive_acknowledgment(recipient, message_id, "blocked")
+    for _ in range(2):
+        [thread] = network.list_threads(sender)
+        assert (thread.state, thread.messages[0].delivery) == ("open", "delivered")
+        network.restart_silo(sender)
+
+
+def test_corrected_clock_ends_future_times_and_their_rate_window(network, monkeypatch):
+    sender, recipient, *_ = network.names
+    now_s = time.time()
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: now_s + 365 * DAY_S)
+        for _ in range(DAILY_MESSAGE_LIMIT):
+            earlier = network.send_message(sender, recipient)
+    network.restart_silo(sender)
+    thread = network.send_message(sender, recipient)
+    assert thread.messages[0].recorded_at.timestamp() < now_s + DAY_S
+    assert thread.sequence > earlier.sequence
+
+
 def test_dishonest_senders_envelopes_change_no_other_thread(network):
     sender, recipient, dishonest, _ = network.names
     thread = network.send_message(sender, recipient, kind="hold")
@@ -276,9 +328,13 @@ def test_dishonest_senders_envelopes_change_no_other_thread(network):
         network.consortium.create_member_identity(dishonest),
         thread.messages[0].id,
     )
+    nonce = network.exchanges[sender]._outbox._nonces[message_id]
     message = {"id": message_id, "kind": "close", "author": "a", "text": "", "thread_id": thread.id}
     contents = [
-        {"message": message | changes, "acknowledgments": [(message_id, "blocked")]}
+        {
+            "message": message | changes,
+            "acknowledgments": [(message_id, "blocked", nonce), (message_id, None, nonce)],
+        }
         for changes in (
             {},
             {"kind": "reply", "hold_status": "held"},

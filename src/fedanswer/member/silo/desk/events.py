@@ -21,6 +21,7 @@ class _Event(msgspec.Struct, frozen=True, tag=True):
 
 
 class Sent(_Event, frozen=True):
+    time_s: float  # Unlike `sequence`, it follows a clock that is set back.
     member: str
     message: Message
     answer_id: str | None = None
@@ -28,6 +29,7 @@ class Sent(_Event, frozen=True):
 
 
 class Received(_Event, frozen=True):
+    time_s: float
     member: str
     message: Message
 

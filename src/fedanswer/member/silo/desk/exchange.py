@@ -126,11 +126,16 @@ class EnvelopeExchange:
         signed = decode_message(remove_padding(identity.keys.decrypt(context, envelope)), Signed)
         verify_signature(sender.signing_key, context, signed)
         content = decode_message(signed.body, Content)
-        for acknowledgment in content.acknowledgments:
-            await asyncio.to_thread(mailbox.receive_acknowledgment, sender.name, acknowledgment)
+        for message_id, refusal, nonce in content.acknowledgments:
+            # The recipient may accept a later transmission than the one that it refused.
+            if not refusal or self._outbox.is_latest_transmission(message_id, nonce):
+                await asyncio.to_thread(
+                    mailbox.receive_acknowledgment, sender.name, message_id, refusal
+                )
         if message := content.message:
             blocked = self._get_blocked_members()
             refusal = await asyncio.to_thread(
                 mailbox.receive_message, sender.name, message, blocked
             )
-            self._outbox.add_acknowledgment(sender.name, (message.id, refusal), held_intervals)
+            item = message.id, refusal, content.nonce
+            self._outbox.add_acknowledgment(sender.name, item, held_intervals)

@@ -17,7 +17,6 @@ from fedanswer.member.follow_up.threads import (
     Thread,
 )
 from fedanswer.member.silo.desk import events
-from fedanswer.member.silo.desk.outbox import Acknowledgment
 from fedanswer.member.silo.desk.state import ThreadState
 
 
@@ -49,7 +48,7 @@ class Mailbox:
                 self._check_new_message(member, message)
                 sequence = state.get_next_sequence(time.time())
                 self._commit_event(
-                    events.Sent(sequence, member, message, answer_id, case_reference)
+                    events.Sent(sequence, time.time(), member, message, answer_id, case_reference)
                 )
             stored = state.messages[key]
             if (stored.thread.member, stored.message) != (member, message):
@@ -68,15 +67,15 @@ class Mailbox:
                 return "blocked"
             if not (refusal := state.find_refusal(sender, state.member, message, time.time())):
                 sequence = state.get_next_sequence(time.time())
-                self._commit_event(events.Received(sequence, sender, message))
+                self._commit_event(events.Received(sequence, time.time(), sender, message))
             return refusal
 
-    def receive_acknowledgment(self, sender: str, acknowledgment: Acknowledgment) -> None:
+    def receive_acknowledgment(self, sender: str, message_id: str, refusal: Refusal | None) -> None:
         with self._edit_state() as state:
-            stored = state.pending.get(acknowledgment[0])
+            stored = state.find_unsettled(message_id, refusal)
             if stored and stored.thread.member == sender:
                 sequence = state.get_next_sequence(time.time())
-                self._commit_event(events.Acknowledged(sequence, *acknowledgment))
+                self._commit_event(events.Acknowledged(sequence, message_id, refusal))
 
     def assign_owner(self, thread_id: str, owner: str | None, author: str) -> None:
         with self._edit_state() as state:

@@ -13,7 +13,10 @@ MAX_ACKNOWLEDGMENTS = 4
 ACKNOWLEDGMENT_JITTER_INTERVALS = 4
 FIRST_REPEAT_INTERVALS, MAX_REPEAT_INTERVALS = 20, 300
 
-Acknowledgment = tuple[Identifier, Refusal | None]
+NONCE_COUNT = 1 << 32
+
+Nonce = Annotated[int, msgspec.Meta(ge=0, lt=NONCE_COUNT)]  # It identifies one transmission.
+Acknowledgment = tuple[Identifier, Refusal | None, Nonce]
 
 
 class Content(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -23,6 +26,7 @@ class Content(msgspec.Struct, frozen=True, omit_defaults=True):
     acknowledgments: Annotated[
         list[Acknowledgment], msgspec.Meta(max_length=MAX_ACKNOWLEDGMENTS)
     ] = []
+    nonce: Nonce = 0  # Of `message`.
 
 
 class Outbox:
@@ -33,6 +37,7 @@ class Outbox:
         self._time = 0
         self._acknowledgments: dict[tuple[str, Acknowledgment], float] = {}  # When each is due.
         self._attempts: dict[str, tuple[int, int]] = {}  # By ID: the next one's time, and delay.
+        self._nonces: dict[str, int] = {}  # By ID, of its latest transmission.
         self._last_sent: dict[str, int] = {}  # By recipient.
 
     def add_acknowledgment(self, sender: str, item: Acknowledgment, held_intervals: float) -> None:
@@ -40,6 +45,9 @@ class Outbox:
         jitter = ACKNOWLEDGMENT_JITTER_INTERVALS * self._draw_random()
         due_time = self._time + MAX_HELD_INTERVALS - held_intervals + jitter
         self._acknowledgments.setdefault((sender, item), due_time)
+
+    def is_latest_transmission(self, message_id: str, nonce: int) -> bool:
+        return self._nonces.get(message_id) == nonce
 
     def repeat_messages(self) -> None:
         """Make every message due, because the aggregator that held it is no longer used."""
@@ -52,6 +60,7 @@ class Outbox:
             message.id: self._attempts.get(message.id, (0, FIRST_REPEAT_INTERVALS))
             for _, message in sendable
         }
+        self._nonces = {key: nonce for key, nonce in self._nonces.items() if key in self._attempts}
         due = [key for key, time in self._acknowledgments.items() if time <= self._time]
         messages = sorted(
             (each for each in sendable if self._attempts[each[1].id][0] <= self._time),
@@ -65,10 +74,12 @@ class Outbox:
         for item in items:
             del self._acknowledgments[recipient, item]
         message = next((message for member, message in messages if member == recipient), None)
-        if message:
-            delay = self._attempts[message.id][1]
-            self._attempts[message.id] = self._time + delay, min(2 * delay, MAX_REPEAT_INTERVALS)
-        return recipient, Content(message, items)
+        if not message:
+            return recipient, Content(None, items)
+        delay = self._attempts[message.id][1]
+        self._attempts[message.id] = self._time + delay, min(2 * delay, MAX_REPEAT_INTERVALS)
+        nonce = self._nonces[message.id] = int(NONCE_COUNT * self._draw_random())
+        return recipient, Content(message, items, nonce)
 
     def _is_gap_over(self, member: str) -> bool:
         return self._time - self._last_sent.get(member, -math.inf) > PAIR_GAP_INTERVALS

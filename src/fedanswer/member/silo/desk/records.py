@@ -1,9 +1,12 @@
 """Opens a member's own records by the references that answers cite."""
 
+import time
 from collections.abc import Sequence
 
+from fedanswer.common.errors import RefusalError
 from fedanswer.member.follow_up.threads import OpenedRecord
 from fedanswer.member.silo.release.finding_references import resolve_finding_references
+from fedanswer.member.silo.release.gate import Gate
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.storage.collection import Collection
 
@@ -24,9 +27,19 @@ def resolve_references(
 
 
 def open_records(
-    collection: Collection, log: CopiedLog, references: Sequence[str]
+    collection: Collection, log: CopiedLog, gate: Gate, references: Sequence[str]
 ) -> list[OpenedRecord]:
-    """A record that was retracted, deleted or restricted since its citation is `removed`."""
+    """A record that was retracted, deleted or restricted since its citation is `removed`.
+
+    Raises RefusalError while the disk may lack such a change. It relies on the lease, because a
+    read of the fence would show the stores' hosts when a record was opened.
+    """
+    if gate.is_recovering or time.monotonic() > gate.lease_end_s:
+        message = (
+            "The silo lacks an import or the stores' confirmation, so a record's restriction or "
+            "retraction may be missing. See `fedanswer silo status`"
+        )
+        raise RefusalError("unavailable", message)
     document_ids = resolve_references(collection, log, references)
     known_ids = list(filter(None, document_ids))
     documents = collection.store.read_by_ids(collection.store.snapshot, known_ids)

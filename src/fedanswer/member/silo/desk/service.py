@@ -1,7 +1,7 @@
 """One boot of a silo's desk."""
 
 import asyncio
-from collections.abc import Callable, Collection, Container
+from collections.abc import Collection
 from functools import partial
 
 from fedanswer.common.logs import log_error
@@ -15,6 +15,7 @@ from fedanswer.member.silo.desk.handler import CommandHandler
 from fedanswer.member.silo.desk.mailbox import Mailbox
 from fedanswer.member.silo.desk.records import open_records
 from fedanswer.member.silo.desk.server import DeskServer
+from fedanswer.member.silo.release.gate import Gate
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.storage.collection import Collection as Documents
 
@@ -30,21 +31,21 @@ class DeskService:
         identity: Identity,
         documents: Documents,
         release_log: CopiedLog,
-        get_blocked_members: Callable[[], Container[str]],
+        gate: Gate,
     ) -> None:
         self._address, self._identity = config.desk_address, identity
         name = config.thread_directory.name
         directories = config.thread_directory, config.get_release_copy_directory() / name
         self.log = EventLog(directories, identity.keys.derive_data_key("ledger"))
         self._mailbox = Mailbox(config.member, self.log)
-        self.exchange = EnvelopeExchange(identity, self._mailbox, get_blocked_members)
+        self.exchange = EnvelopeExchange(identity, self._mailbox, lambda: gate.blocked_members)
         self._server: DeskServer | None = None
         self._handler = CommandHandler(
             identity,
             self._mailbox,
             config.disclosure.rules,
-            get_blocked_members,
-            partial(open_records, documents, release_log),
+            lambda: gate.blocked_members,
+            partial(open_records, documents, release_log, gate),
         )
 
     def describe_problem(self) -> str:

@@ -48,7 +48,7 @@ class ThreadState:
     ) -> Refusal | None:
         """Both members apply these rules to a new message."""
         times_s = self._recent_times_s[sender, recipient]
-        if len(times_s) == DAILY_MESSAGE_LIMIT and times_s[0] > now_s - LIMIT_PERIOD_S:
+        if len(times_s) == DAILY_MESSAGE_LIMIT and abs(now_s - times_s[0]) < LIMIT_PERIOD_S:
             return "rate_limited"
         if message.kind in ("information", "hold"):
             is_valid = message.references and not (message.thread_id or message.hold_status)
@@ -63,6 +63,13 @@ class ThreadState:
         sent_count = sum(each.member == sender for each in thread.messages)
         return "rate_limited" if 2 * sent_count >= MAX_THREAD_MESSAGES else None
 
+    def find_unsettled(self, message_id: str, refusal: Refusal | None) -> StoredMessage | None:
+        """Return the sent message that this acknowledgment changes. Only an acceptance is final."""
+        if refusal:
+            return self.pending.get(message_id)
+        stored = self.messages.get((self.member, message_id))
+        return stored if stored and stored.view.delivery != "delivered" else None
+
     def apply_event(self, event: Event) -> None:
         """Repeated messages and those of a lost thread change nothing."""
         self.sequence = max(self.sequence, event.sequence)
@@ -70,7 +77,8 @@ class ThreadState:
         match event:
             case Sent() | Received():
                 thread = self._add_message(event)
-            case Acknowledged() if stored := self.pending.pop(event.message_id, None):
+            case Acknowledged() if stored := self.find_unsettled(event.message_id, event.refusal):
+                self.pending.pop(event.message_id, None)
                 thread, stored.view.delivery = stored.thread, event.refusal or "delivered"
             case Assigned() if thread := self.threads.get(event.thread_id):
                 thread.owner = event.owner
@@ -113,12 +121,12 @@ class ThreadState:
             author=message.author,
             text=message.text,
             hold_status=message.hold_status,
-            recorded_at=datetime.fromtimestamp(event.sequence / SEQUENCE_PER_S, UTC),
+            recorded_at=datetime.fromtimestamp(event.time_s, UTC),
             delivery="pending" if is_own else "delivered",
         )
         thread.messages.append(view)
         stored = self.messages[sender, message.id] = StoredMessage(thread, message, view)
-        self._recent_times_s[sender, recipient].append(event.sequence / SEQUENCE_PER_S)
+        self._recent_times_s[sender, recipient].append(event.time_s)
         if is_own:
             self.pending[message.id] = stored
         return thread
