@@ -300,3 +300,14 @@ def test_first_report_of_a_restarted_coordinator_ends_no_call_on_another(harness
         harness.fail_attempt(BELOW_QUORUM)
     assert (len(harness.attempts), harness.refused) == (1, [])
     assert harness.table.report.get_state("c") is State.READY  # DOWN would discard its evidence.
+
+
+@pytest.mark.parametrize(("outage_s", "expected_code"), [(0.2, "overloaded"), (2, "unavailable")])
+def test_call_that_an_outage_delayed_is_not_overloaded(harness, outage_s, expected_code):
+    for link in harness.table.links:  # A restarted coordinator has seen no outage.
+        harness.table.record_disconnection(link)
+    harness.add_calls(1)
+    harness.advance_time(outage_s)
+    harness.send_reports()
+    harness.fail_until_refused(OVERLOADED)
+    assert harness.list_refusal_codes() == [expected_code]

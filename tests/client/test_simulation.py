@@ -100,6 +100,5 @@ def test_light_calls_overtake_requests_that_an_aggregator_has_yet_to_read(monkey
     assert has_wrongful_refusal()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/simpler-clients.md")
 def test_call_without_priority_is_answered_beside_its_clients_bulk_backlog():
     assert find_violations("bulk", 3040) == []

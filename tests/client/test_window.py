@@ -50,7 +50,9 @@ def test_fixed_set_of_callers_is_never_refused(harness, answers_per_tick):
 @pytest.mark.parametrize("is_bulk", [False, True])
 def test_waiting_call_is_held_again_after_overloaded(harness, is_bulk):
     harness.set_flags(is_busy=True)
-    harness.add_calls(2000, is_bulk=is_bulk, cost=3)
+    harness.add_calls(2400, is_bulk=is_bulk, cost=3)
+    for _ in range(400):  # The bulk window grows to its maximum.
+        harness.answer_attempts(1)
     harness.advance_time(1.1)
     for _ in range(300):
         harness.fail_attempt(OVERLOADED)
@@ -270,3 +272,27 @@ def test_calls_that_a_light_member_sheds_do_not_renew_its_throttle(harness):
         harness.advance_time(0.2)
         harness.answer_attempts(sum(harness.now_s > a.sent_at_s + 1.5 for a in harness.attempts))
     assert len(harness.refused) == refusal_count
+
+
+@pytest.mark.parametrize(("count", "name_count"), [(1500, 1500), (300, 1)])
+def test_rest_of_a_burst_that_drained_fast_still_waits(harness, count, name_count):
+    harness.set_flags(is_busy=True)
+    for index in range(count):
+        harness.add_calls(1, f"investigator-{index % name_count}")
+    harness.advance_time(0.5)
+    for _ in range(count - 60):
+        harness.answer_attempts(1)
+    refuse_all_attempts(harness)
+    harness.advance_time(1)
+    assert (harness.answer_all(), harness.refused) == (60, [])
+
+
+@pytest.mark.parametrize(("delay_s", "expected_count"), [(0.2, 384), (1, 64)])
+def test_bulk_calls_in_flight_grow_only_while_answers_are_prompt(harness, delay_s, expected_count):
+    harness.set_flags(is_busy=True)
+    harness.add_calls(5000, is_bulk=True)
+    assert len(harness.attempts) == 64
+    for round_delay_s in [0.2] * 4 + [delay_s] * 4:
+        harness.advance_time(round_delay_s)
+        harness.answer_attempts(len(harness.attempts))
+    assert len(harness.attempts) == expected_count

@@ -17,6 +17,7 @@ MIN_SAVE_S = 0.02
 HEDGE_DELAY_S, BUSY_HEDGE_DELAY_S = 1.0, 1.7
 # How long a call waits before its link is pinged. In an overload, every client has such a call.
 PING_DELAY_S, BUSY_PING_DELAY_S = PING_INTERVAL_S / 2, 1.0
+MIN_OUTAGE_S = DEADLINE_S / 4  # A call that has lacked a route for so long lacked no capacity.
 RETRY_DELAY_S = 0.1  # Times the number of earlier retries.
 MAX_SEARCH_COUNT = 4  # Silos waive the charge of three repeats.
 MAX_REFUSAL_COUNT = 3  # By different aggregators.
@@ -66,6 +67,7 @@ class Call(WindowEntry):
     aggregator: str | None = None
     spent_s: float = 0.0  # By the caller's earlier request for the same result.
     deadline_s: float = 0.0
+    earlier_outage_s: float = 0.0  # The scheduler's total when the call was added.
     attempts: list["Attempt"] = field(default_factory=list)  # Since it was last admitted.
     search_count: int = 0  # Of the attempts that may have been searched and charged.
     cause: Cause = Cause.NONE
@@ -120,12 +122,14 @@ class CallScheduler:
         self._refuse_call = refuse_call
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
         self._outage_refusal: Refusal | None = None
+        self._outage_s = 0.0  # The total time for which calls have waited without a serving route.
         self._ticked_at_s = math.inf
         self._answered_s: dict[str, float] = {}  # The newest answered send, by aggregator.
 
     def add_call(self, call: Call, now_s: float) -> bool:
         """Return whether `call` is admitted at once. Otherwise `admit_call` may follow."""
         call.deadline_s = now_s + DEADLINE_S + WAIT_EXTENSION_S * call.waits_for_all - call.spent_s
+        call.earlier_outage_s = self._outage_s
         return not call.cost or self.window.add_entry(call, now_s)
 
     def start_call(self, call: Call, now_s: float) -> None:
@@ -136,7 +140,7 @@ class CallScheduler:
         self._started[call] = None
         self._update_call(call, now_s)
         self.window.set_preparing(call, False)
-        self._admit_held_calls()
+        self._admit_held_calls(now_s)
 
     def remove_call(self, call: Call, is_answered: bool, now_s: float) -> None:
         """Forget a call that was answered, refused or cancelled."""
@@ -147,7 +151,7 @@ class CallScheduler:
         if call.cost:
             is_shed = not is_answered and call.cause is Cause.OVERLOADED
             self.window.remove_entry(call, now_s, is_answered, is_shed)
-            self._admit_held_calls()
+            self._admit_held_calls(now_s)
         call.attempts = []  # Ends the reference cycle, so no garbage collection is needed.
 
     def handle_failure(
@@ -170,6 +174,8 @@ class CallScheduler:
         """Return the links to ping. Call it every TICK_INTERVAL_S while there are calls."""
         if now_s - self._ticked_at_s > MAX_TICK_GAP_S and self._table.report.is_busy:
             self.window.record_lag(now_s)
+        if self._table.links[0].best_state > AggregatorState.DEGRADED:
+            self._outage_s += max(now_s - self._ticked_at_s, 0)
         self._ticked_at_s = now_s if self._started else math.inf
         awaited: set[Link] = set()
         ping_delay_s = BUSY_PING_DELAY_S if self._table.report.is_busy else PING_DELAY_S
@@ -183,12 +189,12 @@ class CallScheduler:
                 awaited.add(last.link)
         for call in self.window.pop_expired(now_s, self._table.report.has_recent_outage):
             call.cause = Cause.OVERLOADED
-            self._refuse_call(call, self._explain_overload())
-        self._admit_held_calls()
+            self._refuse_call(call, self._explain_overload(call))
+        self._admit_held_calls(now_s)
         return self._table.start_pings(awaited, now_s)
 
-    def _admit_held_calls(self) -> None:
-        for call in self.window.pop_admitted():
+    def _admit_held_calls(self, now_s: float) -> None:
+        for call in self.window.pop_admitted(now_s):
             call.attempts, call.cause, call.refusal = [], Cause.NONE, TIMED_OUT
             self._admit_call(call)
 
@@ -316,17 +322,20 @@ class CallScheduler:
             can_repeat = can_repeat and link.best_state <= AggregatorState.DEGRADED
             if can_repeat and self.window.record_overload(call, now_s):
                 return
-            refusal = self._explain_overload()
+            refusal = self._explain_overload(call)
         elif call.cause <= Cause.LOST and not link.report.states:
             refusal = DISCONNECTED
         self._refuse_call(call, refusal)
 
-    def _explain_overload(self) -> Refusal:
+    def _explain_overload(self, call: Call) -> Refusal:
         """An outage fills every queue at any load, so its cause replaces `overloaded`."""
         link, known = self._table.links[0], self._outage_refusal
         if link.is_silent or not link.report.states:
             return DISCONNECTED
-        if link.best_state <= AggregatorState.DEGRADED and not link.report.has_recent_outage:
+        # A coordinator that has restarted knows of no outage.
+        has_met_outage = self._outage_s > call.earlier_outage_s + MIN_OUTAGE_S
+        has_met_outage |= link.report.has_recent_outage
+        if link.best_state <= AggregatorState.DEGRADED and not has_met_outage:
             self._outage_refusal = None
             return OVERLOADED
         if link.best_state is AggregatorState.STALLED:

@@ -14,7 +14,8 @@ from fedanswer.common.fair_queue import FairQueue
 DEADLINE_S = 2.8
 MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 2, 512
 BACKOFF_S = 0.25  # After `overloaded`, the window can be below its minimum, and even closed.
-BULK_SHARE = 0.75  # Of the window.
+# Bulk calls in flight grow from the minimum while their answers are prompt, and otherwise shrink.
+MIN_BULK_SLOTS, MAX_BULK_SLOTS, TARGET_BULK_DELAY_S = 64, 384, 0.6
 SLOTS_PER_ANSWER = 0.25  # In overload, also the number of the service's refusals for each answer.
 MAX_PREPARING_COST = 16  # Parsing competes with the calls in flight for the event loop.
 MAX_HOLD_S, OVERLOAD_HOLD_S = DEADLINE_S / 2, 0.5
@@ -39,6 +40,7 @@ class WindowEntry:
     is_light: bool = False  # It is infrequent, and has priority.
     called_at_s: float = 0.0
     held_until_s: float = 0.0
+    admitted_at_s: float = 0.0
     is_in_backlog: bool = False  # Only an entry of a program's backlog outlasts an overload.
     max_excess_count: float = -math.inf
 
@@ -56,12 +58,16 @@ class CallWindow(Generic[E]):
     def __init__(self) -> None:
         self._held: tuple[FairQueue[E], FairQueue[E]] = FairQueue(), FairQueue()  # By `is_bulk`.
         self._admitted: set[E] = set()
-        self._used_slots = 0.0
+        self._used_slots = self._used_bulk_slots = 0.0
         self._preparing: dict[E, int] = {}  # Admitted after a wait or to a thread, with costs.
         self._size: float = MAX_WINDOW_SIZE
+        self._bulk_size = MIN_BULK_SLOTS
         self._drained_at_s: dict[str, float] = {}  # Leaky buckets. That of all has the key "".
         self._excess_count = 0  # Of the undeclared calls that are pending or were shed.
         self._pending_counts: Counter[str] = Counter()  # Of undeclared calls, by investigator.
+        self._pending_count = 0
+        # When a call last joined each backlog, and the `_excess_count` that would outgrow it.
+        self._backlogs: dict[str, tuple[float, float]] = {}  # Keyed like `_drained_at_s`.
         self._unmeasured: deque[E] = deque()
         self._expiring: dict[E, None] = {}  # Entries that were in no backlog when they were held.
         self._answered_at_s = self._refused_at_s = self._shed_at_s = -math.inf
@@ -77,6 +83,11 @@ class CallWindow(Generic[E]):
         else:
             self._excess_count += 1
             self._pending_counts[entry.investigator] += 1
+            self._pending_count += 1
+            if self._pending_counts[entry.investigator] > MIN_BACKLOG_COUNT:
+                self._backlogs[entry.investigator] = now_s, self._compute_max_excess_count()
+            if self._pending_count > MAX_WINDOW_SIZE:
+                self._backlogs[""] = now_s, self._compute_max_excess_count()
             share = entry.cost / LIGHT_INVESTIGATOR_COUNT
             is_infrequent = self._add_recent_cost(entry.investigator, entry.cost, now_s)
             entry.is_infrequent = is_infrequent and self._add_recent_cost("", share, now_s)
@@ -87,6 +98,7 @@ class CallWindow(Generic[E]):
                 self._unmeasured.append(entry)
         is_queued = self._held[0] or self._held[entry.is_bulk]
         if entry.is_light or (not is_queued and self._has_slot(entry.is_bulk)):
+            entry.admitted_at_s = now_s
             return self._set_admitted(entry, True)
         self._hold_entry(entry)
         return False
@@ -105,11 +117,14 @@ class CallWindow(Generic[E]):
         self._expiring.pop(entry, None)
         if not entry.is_bulk:
             self._pending_counts[entry.investigator] -= 1
+            self._pending_count -= 1
             if not self._pending_counts[entry.investigator]:
                 del self._pending_counts[entry.investigator]
         if is_answered:
             self._answered_at_s = now_s
             self._size = min(self._size + SLOTS_PER_ANSWER, MAX_WINDOW_SIZE)
+            if entry.is_bulk:
+                self._resize_bulk_window(entry, now_s)
         if is_shed and not entry.is_bulk:
             self._shed_at_s = now_s
         elif not entry.is_bulk:
@@ -144,11 +159,12 @@ class CallWindow(Generic[E]):
         is_eligible = entry.is_in_backlog or not is_overloaded  # Or it only awaits the parser.
         return is_eligible and stall_s < DEADLINE_S and not self.is_outgrown(entry)
 
-    def pop_admitted(self) -> Iterator[E]:
+    def pop_admitted(self, now_s: float) -> Iterator[E]:
         """Yield the held entries that now have a slot."""
         for is_bulk, held in enumerate(self._held):
             while held and self._has_slot(bool(is_bulk)):
                 self._set_admitted(entry := held.pop_next(), True)
+                entry.admitted_at_s = now_s
                 self._expiring.pop(entry, None)
                 self.set_preparing(entry, True)
                 yield entry
@@ -172,19 +188,32 @@ class CallWindow(Generic[E]):
         elif now_s > self._refused_at_s + BACKOFF_S:
             self._size = max(self._size, MIN_WINDOW_SIZE)
 
+    def _compute_max_excess_count(self) -> float:
+        return self._excess_count + MAX_BACKLOG_GROWTH * self._pending_count
+
     def _measure_backlogs(self, now_s: float, follows_outage: bool) -> None:
-        """A backlog is one investigator's, or else more than the largest window of all of them."""
-        unmeasured = self._unmeasured
-        if not unmeasured or now_s < unmeasured[0].called_at_s + BACKLOG_DELAY_S:
-            return
-        total_count = self._pending_counts.total()
+        """A backlog is one investigator's, or else more than the largest window of all of them.
+
+        An entry belongs to one that existed at any time since its call, however fast it drained.
+        """
+        unmeasured, backlogs = self._unmeasured, self._backlogs
         while unmeasured and now_s >= unmeasured[0].called_at_s + BACKLOG_DELAY_S:
             entry = unmeasured.popleft()
-            is_own = self._pending_counts[entry.investigator] > MIN_BACKLOG_COUNT
-            is_shared = total_count > MAX_WINDOW_SIZE and not entry.is_light
-            if (is_own or is_shared or entry.uses_thread) and not follows_outage:
-                entry.is_in_backlog = is_own or is_shared
-                entry.max_excess_count = self._excess_count + MAX_BACKLOG_GROWTH * total_count
+            names = [entry.investigator] if entry.is_light else [entry.investigator, ""]
+            found = [backlogs[name] for name in names if name in backlogs]
+            limits = [limit for joined_at_s, limit in found if joined_at_s >= entry.called_at_s]
+            if (limits or entry.uses_thread) and not follows_outage:
+                entry.is_in_backlog = bool(limits)
+                entry.max_excess_count = max([self._compute_max_excess_count(), *limits])
+        oldest_s = unmeasured[0].called_at_s if unmeasured else now_s
+        for name in [name for name, (joined_at_s, _) in backlogs.items() if joined_at_s < oldest_s]:
+            del backlogs[name]
+
+    def _resize_bulk_window(self, answered: E, now_s: float) -> None:
+        """As in LEDBAT, bulk calls yield before they fill queues in which others would expire."""
+        is_prompt = answered.waits_for_all or now_s < answered.admitted_at_s + TARGET_BULK_DELAY_S
+        step = 1 if is_prompt and 2 * self._used_bulk_slots > self._bulk_size else -1
+        self._bulk_size = min(max(self._bulk_size + step, MIN_BULK_SLOTS), MAX_BULK_SLOTS)
 
     def _is_bulk_backlog_full(self, investigator: str, now_s: float) -> bool:
         held = self._held[1]
@@ -197,12 +226,16 @@ class CallWindow(Generic[E]):
             self._expiring[entry] = None
 
     def _set_admitted(self, entry: E, is_admitted: bool) -> bool:
-        self._used_slots += (is_admitted - (entry in self._admitted)) / (1 + entry.waits_for_all)
+        slots = (is_admitted - (entry in self._admitted)) / (1 + entry.waits_for_all)
+        self._used_slots += slots
+        self._used_bulk_slots += slots * entry.is_bulk
         (self._admitted.add if is_admitted else self._admitted.discard)(entry)
         return is_admitted
 
     def _has_slot(self, is_bulk: bool) -> bool:
-        size = min(self._size, BULK_SHARE * MAX_WINDOW_SIZE) if is_bulk else self._size
+        if is_bulk and self._used_bulk_slots >= self._bulk_size:
+            return False
+        size = min(self._size, MAX_BULK_SLOTS) if is_bulk else self._size
         return self._used_slots < size and sum(self._preparing.values()) < MAX_PREPARING_COST
 
     def _add_recent_cost(self, name: str, cost: float, now_s: float) -> bool:
