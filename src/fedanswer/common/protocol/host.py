@@ -56,6 +56,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     lagging_share: float = 0  # The same, for reachable silos that first answers do not await.
     queue_wait_s: float = 0
     is_saturated: bool = False  # Its queue has just overflowed, or its batches queue at the silos.
+    is_root: bool = True  # Otherwise it is only a leaf, and clients should not ask it.
 
 
 class EnclaveStatus(msgspec.Struct, frozen=True, kw_only=True):
