@@ -41,8 +41,12 @@ class Machine:
         return [name for name in names if name in self.nodes]
 
     def list_running_nodes(self) -> list[Node]:
-        pids = {node: self.supervisor.get_pids(node) for node in self.nodes.values()}
-        return [Node(node.name, node.role, pids[node], "") for node in pids if pids[node]]
+        """A replica without a store, which release 0.4.0 lacks, has the role `aggregator`."""
+        return [
+            Node(node.name, node.role if getattr(node, "has_store", 1) else "aggregator", pids, "")
+            for node in self.nodes.values()
+            if (pids := self.supervisor.get_pids(node))
+        ]
 
     @contextmanager
     def open_fork_server(self) -> Iterator[None]:

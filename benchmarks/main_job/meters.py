@@ -44,8 +44,9 @@ class RoleMeter:
         role_by_pid, cpu_s = {}, Counter[tuple[str, str, int]]()
         for node, process in list_processes(self._list_nodes()):
             role, pid = node.role, node.pids[0]
-            if role == "replica":
-                role, pid = "store" if process.pid == pid else "aggregator", process.pid
+            if role in ("replica", "aggregator"):
+                is_store = role == "replica" and process.pid == pid
+                role, pid = "store" if is_store else "aggregator", process.pid
             role_by_pid[process.pid] = role
             with suppress(psutil.NoSuchProcess):
                 cpu_s[role, "cpu", pid] += sum(process.cpu_times()[: 4 if role == "silo" else 2])

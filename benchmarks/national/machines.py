@@ -54,16 +54,25 @@ def provision_machines(options: argparse.Namespace) -> None:
     consortium = create_national_consortium(
         options.seed, options.silo_count, text_file, options.size_divisor
     )
-    names, aggregator_ports = consortium.silo_names, range(options.aggregator_count)
+    names, store_count = consortium.silo_names, options.store_count
+    if not 1 <= store_count <= len(options.replica_hosts):
+        sys.exit(f"{store_count=} is not between 1 and the number of --replica-hosts")
+    aggregator_counts = [options.aggregator_count] * len(options.replica_hosts)
+    if options.store_aggregator_count:
+        aggregator_counts[:store_count] = [options.store_aggregator_count] * store_count
     topology = Topology(
-        settings=genesis.create_settings(consortium),
+        settings=genesis.create_settings(
+            consortium,
+            replica_count=store_count,
+            aggregator_replica_count=len(options.replica_hosts) - store_count,
+        ),
         word_vector_digest=HUB_DIGEST,
         silo_names=names,
         coordinator_addresses=[f"{host}:{port + 1}" for host in options.coordinator_hosts],
-        store_addresses=[f"{host}:{port + 2}" for host in options.replica_hosts],
+        store_addresses=[f"{host}:{port + 2}" for host in options.replica_hosts[:store_count]],
         aggregator_addresses=[
-            [f"{host}:{port + 3 + index}" for index in aggregator_ports]
-            for host in options.replica_hosts
+            [f"{host}:{port + 3 + index}" for index in range(count)]
+            for host, count in zip(options.replica_hosts, aggregator_counts, strict=True)
         ],
     )
     genesis.provision_directory(directory, topology)
@@ -217,7 +226,9 @@ def parse_options() -> argparse.Namespace:
     add("--text-file", type=Path, required=True, help="real narratives, as CSV")
     add("--silo-count", type=int, default=2700)
     add("--size-divisor", type=float, default=200, help="of each silo's nominal size")
-    add("--aggregator-count", type=int, default=2, help="per replica")
+    add("--aggregator-count", type=int, default=5, help="per replica")
+    add("--store-count", type=int, default=3, help="on the first replica hosts")
+    add("--store-aggregator-count", type=int, help="per replica with a store, if it differs")
     add("--first-port", type=int, default=7000)
     add("--seed", type=int, default=0)
     add_command("up", Participant.start_cluster)

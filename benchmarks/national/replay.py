@@ -127,7 +127,8 @@ def parse_options() -> argparse.Namespace:
     add("--silo-count", type=int, default=2700, help="of a new recording")
     add("--seed", type=int, default=0, help="as for the recording")
     add("--stream-seed", type=int, default=secrets.randbits(32), help="of the arrivals")
-    add("--replica-count", type=int, default=3, help="enclave replicas")
+    add("--replica-count", type=int, default=3, help="replicas with a store")
+    add("--aggregator-replica-count", type=int, default=0, help="further replicas")
     add("--aggregator-count", type=int, default=5, help="per replica")
     add("--coordinator-count", type=int, default=2, help="coordinators")
     add("--replay-process-count", type=int, default=8, help="that divide the silos")
@@ -141,7 +142,7 @@ def parse_options() -> argparse.Namespace:
 def start_cluster(
     directory: Path, consortium: Consortium, options: argparse.Namespace
 ) -> Iterator[ReplayMachine]:
-    names = ("replica_count", "aggregator_count", "coordinator_count")
+    names = ("replica_count", "aggregator_replica_count", "aggregator_count", "coordinator_count")
     settings = genesis.create_settings(consortium, **{key: getattr(options, key) for key in names})
     with LocalCluster(directory):
         with plan_topology(settings, consortium.silo_names, None) as topology:

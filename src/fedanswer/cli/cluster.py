@@ -28,8 +28,11 @@ def start_cluster(
     corpus: Annotated[
         Path | None, Option(help="One silo per file or subdirectory. Default: generated data.")
     ] = None,
-    replicas: Annotated[int | None, Option(help="Enclave replicas. Default: 3.")] = None,
+    replicas: Annotated[int | None, Option(help="Replicas with a store. Default: 3.")] = None,
     spare_replicas: Annotated[int | None, Option(help="For `replica replace`. Default: 0.")] = None,
+    aggregator_replicas: Annotated[
+        int | None, Option(help="Further replicas, without a store. Default: 0.")
+    ] = None,
     quorum: Annotated[int | None, Option(help="Silos per answer. Default: two thirds.")] = None,
     daily_limit: Annotated[int | None, Option(help="Passages per investigator and silo.")] = None,
     sar: Annotated[
@@ -62,6 +65,7 @@ def start_cluster(
     options = {
         "replica_count": replicas,
         "spare_replica_count": spare_replicas,
+        "aggregator_replica_count": aggregator_replicas,
         "aggregator_count": aggregators,
         "coordinator_count": coordinators,
         "quorum": quorum,

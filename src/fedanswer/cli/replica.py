@@ -25,7 +25,10 @@ app = create_app("Set up and run one replica's enclaves.")
 def initialize_replica(
     directory: Path,
     slot: Annotated[
-        int, Option(min=0, help="This replica's index among the stores, and then the spares.")
+        int,
+        Option(
+            min=0, help="Its index among the stores, the spares, and the hosts without a store."
+        ),
     ],
     platform_socket: Annotated[Path, Option(help="The socket of this machine's platform.")],
     image: Annotated[Path, Option(help="The file from `fedanswer image build`.")],
@@ -40,24 +43,26 @@ def initialize_replica(
         list[str] | None, Option("--archive", help="A directory or an S3 URL. Give two or none.")
     ] = None,
 ) -> None:
-    """Write DIRECTORY/replica.toml. The replica runs the aggregators on its store's HOST."""
+    """Write DIRECTORY/replica.toml. The replica runs the aggregators that have its HOST."""
     slot_count = len(stores)
     stores, aggregators = stores + (spare_stores or []), aggregators + (spare_aggregators or [])
     hosts = [parse_address(address)[0] for address in stores]
-    if slot >= len(stores):
-        raise UsageError("invalid_argument", f"slot={slot} is not below store_count={len(stores)}")
+    aggregator_hosts = dict.fromkeys(parse_address(address)[0] for address in aggregators)
+    hosts += [host for host in aggregator_hosts if host not in hosts]
+    if slot >= (replica_count := len(hosts)):
+        raise UsageError("invalid_argument", f"{slot=} is not below {replica_count=}")
     local_aggregators = [each for each in aggregators if parse_address(each)[0] == hosts[slot]]
     # Replicas that share a host divide its aggregators round-robin.
     own_aggregators = local_aggregators[hosts[:slot].count(hosts[slot]) :: hosts.count(hosts[slot])]
     if not own_aggregators:
         raise UsageError("invalid_argument", f"slot={slot} has no --aggregator on {hosts[slot]}")
     config = ReplicaConfig(
-        slot=slot if slot < slot_count else None,
+        slot=None if slot_count <= slot < len(stores) else slot,
         platform_socket_file=platform_socket.absolute(),
         image_file=image.absolute(),
         policy_file=policy.absolute(),
         volume=f"replica-{slot}",
-        store_listen_address=stores[slot],
+        store_listen_address=stores[slot] if slot < len(stores) else None,
         aggregator_listen_addresses=own_aggregators,
         store_addresses=stores,
         aggregator_addresses=aggregators,
@@ -105,5 +110,5 @@ def run_replica(
     config: Annotated[Path, Option(help="replica.toml")],
     pid_file: Annotated[Path | None, Option(help="Receives the enclaves' PIDs as JSON.")] = None,
 ) -> None:
-    """Run the store and the aggregators until SIGTERM. Exits with 1 if the store exits."""
+    """Run the replica's enclaves until SIGTERM. Exits with 1 if its store exits."""
     replica.run_replica(replica.wait_for_slot(config), pid_file)

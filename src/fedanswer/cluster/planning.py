@@ -66,13 +66,15 @@ def plan_topology(
     settings: ClusterSettings, silo_names: list[str], previous: Topology | None
 ) -> Iterator[Topology]:
     """Yield a topology on reserved loopback ports, which are the `previous` ones if still free."""
-    machine_count = settings.replica_count + settings.spare_replica_count
+    store_count = settings.replica_count + settings.spare_replica_count
+    machine_count = store_count + settings.aggregator_replica_count
+    running_count = machine_count - settings.spare_replica_count
     first_port = parse_address(previous.coordinator_addresses[0])[1] if previous else None
     silo_names = previous.silo_names if previous else silo_names
     aggregator_count = settings.aggregator_count or math.ceil(
-        max(len(silo_names), 1) / SILOS_PER_AGGREGATOR / settings.replica_count
+        max(len(silo_names), 1) / SILOS_PER_AGGREGATOR / running_count
     )
-    count = settings.coordinator_count + 1 + machine_count * (1 + aggregator_count)
+    count = settings.coordinator_count + 1 + store_count + machine_count * aggregator_count
     desk_names = silo_names[:MAX_DESK_COUNT] if settings.gateway else []
     suffixes = ("", STANDBY_SUFFIX) if settings.standby else ()
     pair_names = [name + suffix for name in silo_names for suffix in suffixes]
@@ -84,7 +86,7 @@ def plan_topology(
             settings=settings,
             silo_names=silo_names,
             coordinator_addresses=list(islice(addresses, settings.coordinator_count)),
-            store_addresses=list(islice(addresses, machine_count)),
+            store_addresses=list(islice(addresses, store_count)),
             gateway_address=next(addresses) if settings.gateway else None,
             aggregator_addresses=[
                 list(islice(addresses, aggregator_count)) for _ in range(machine_count)

@@ -52,7 +52,8 @@ class Supervisor:
 
     def get_state(self, node: Node) -> ProcessState:
         states = [_read_process_info(pid).state for pid in self._get_all_pids(node)]
-        if not states or "stopped" in states[:2]:  # The platform restarts an aggregator.
+        # The platform restarts an aggregator.
+        if not states or "stopped" in states[: 1 + node.has_store]:
             return "stopped"
         return "paused" if "paused" in states else "running"
 

@@ -85,7 +85,7 @@ def provision_cluster(
         if value != getattr(chain.current, name)
         and (value != previous_values[name] or name in given_settings)
     }
-    known_count = len((previous or topology).store_addresses)
+    known_count = len((previous or topology).aggregator_addresses)
     added_roots = _create_platform_roots(layout, topology)[known_count:]
     if values or added_roots:
         changes = PolicyChanges(values=values, added_roots=added_roots)
@@ -199,7 +199,7 @@ def _create_genesis_policy(layout: Layout, topology: Topology, measurement: str)
         members,
         measurement,
         roots,
-        len(roots) - topology.settings.spare_replica_count,
+        len(topology.store_addresses) - topology.settings.spare_replica_count,
         expires_at_s,
     )
     policy = replace(policy, **_get_policy_values(topology))
@@ -348,19 +348,20 @@ def _create_node_config(layout: Layout, topology: Topology, node: Node) -> msgsp
             quote_latency_ms=topology.settings.quote_latency_ms,
             evidence_lifetime_s=topology.settings.evidence_lifetime_s,
         )
-    slot_count = len(topology.store_addresses) - topology.settings.spare_replica_count
+    store_count = len(topology.store_addresses)
+    spares = range(store_count - topology.settings.spare_replica_count, store_count)
     if node.role == "replica":
-        index = topology.store_addresses.index(node.addresses[0])
+        index = int(node.name.removeprefix("replica-"))
         return ReplicaConfig(
-            slot=index if index < slot_count else None,
+            slot=None if index in spares else index,
             platform_socket_file=relative.get_socket_file(node.platform),
             image_file=relative.image_file,
             policy_file=relative.policy_file,
             volume=node.name,
             archives=topology.settings.archives,
             archive_after_s=topology.settings.archive_after_s,
-            store_listen_address=node.addresses[0],
-            aggregator_listen_addresses=list(node.addresses[1:]),
+            store_listen_address=node.addresses[0] if node.has_store else None,
+            aggregator_listen_addresses=topology.aggregator_addresses[index],
             store_addresses=topology.store_addresses,
             aggregator_addresses=aggregator_addresses,
         )
@@ -368,7 +369,7 @@ def _create_node_config(layout: Layout, topology: Topology, node: Node) -> msgsp
         listen_address=node.addresses[0],
         aggregator_addresses=aggregator_addresses,
         store_addresses=topology.store_addresses,
-        spare_aggregator_count=sum(map(len, topology.aggregator_addresses[slot_count:])),
+        spare_aggregator_count=sum(len(topology.aggregator_addresses[index]) for index in spares),
         spare_store_count=topology.settings.spare_replica_count,
     )
 

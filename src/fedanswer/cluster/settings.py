@@ -25,6 +25,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     replica_count: Annotated[int, msgspec.Meta(ge=1, le=15)] = 3
     spare_replica_count: Annotated[int, msgspec.Meta(ge=0, le=15)] = 0
+    aggregator_replica_count: Annotated[int, msgspec.Meta(ge=0, le=64)] = 0  # Without a store.
     # Per replica. None is as many as the roster needs.
     aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] | None = None
     coordinator_count: Annotated[int, msgspec.Meta(ge=1, le=32)] = 2
@@ -46,7 +47,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
 class Topology(msgspec.Struct, frozen=True, kw_only=True):
     """The nodes of a cluster. Addresses are HOST:PORT, and enclaves' are listed by machine.
 
-    The last `spare_replica_count` machines are spares.
+    The last `spare_replica_count` machines with a store are spares. Those without one follow.
     """
 
     format_version: Literal[1] = 1
@@ -69,11 +70,15 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
         return [f"http://{address}" for address in self.coordinator_addresses]
 
     def list_nodes(self) -> list["Node"]:
-        slots = list(enumerate(zip(self.store_addresses, self.aggregator_addresses, strict=True)))
+        replicas = []
+        for index, aggregators in enumerate(self.aggregator_addresses):
+            stores = self.store_addresses[index : index + 1]
+            addresses = (*stores, *aggregators)
+            replicas.append(Node(f"replica-{index}", "replica", addresses, bool(stores)))
         coordinators = enumerate(self.coordinator_addresses)
         return [
-            *(Node(f"platform-{slot}", "platform") for slot, _ in slots),
-            *(Node(f"replica-{slot}", "replica", (store, *rest)) for slot, (store, rest) in slots),
+            *(replica.platform for replica in replicas),
+            *replicas,
             *(Node(f"coordinator-{index}", "coordinator", (each,)) for index, each in coordinators),
             *(Node(name, "silo") for name in self.silo_names),
             *(
@@ -91,11 +96,12 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
 
 @dataclass(frozen=True)
 class Node:
-    """A unit that starts and stops. A replica's first address is its store's."""
+    """A unit that starts and stops. If a replica `has_store`, that has its first address."""
 
     name: str
     role: Role
     addresses: tuple[str, ...] = ()
+    has_store: bool = True
 
     @property
     def platform(self) -> "Node":

@@ -225,9 +225,9 @@ def _mark_blocked_nodes(reports: dict[Node, _Report], topology: Topology) -> Non
     for node, report in reports.items():
         names = []
         if len(ready_stores) <= (len(stores) - topology.settings.spare_replica_count) // 2:
-            names = [peer.name for peer in stopped if peer.role == "replica"]
+            names = [peer.name for peer in stopped if peer.role == "replica" and peer.has_store]
             report.is_blocked |= lacks_consent and report.state == "recovering"
-        elif node.role == "replica" and node.addresses[0] in ready_stores:
+        elif node.role == "replica" and (node.addresses[0] in ready_stores or not node.has_store):
             share_count = silo_count // 2 + 1 if "storage key" in report.waiting_for else 0
             if silo_count - len(stopped_silos) < max(topology.quorum, share_count):
                 names = stopped_silos

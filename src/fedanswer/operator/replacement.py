@@ -26,6 +26,8 @@ def assign_slot(config_file: Path, slot: int) -> ReplicaConfig:
         raise UsageError(
             "invalid_argument", f"This replica has slot={config.slot}, and is no spare"
         )
+    if config.store_listen_address is None:
+        raise UsageError("invalid_config", f"A spare needs a store_listen_address for {slot=}")
     chain = PolicyChain.read(config.policy_file)
     if slot >= (slot_count := chain.current.store_slot_count):
         raise UsageError("invalid_argument", f"{slot=} is not below {slot_count=}")
@@ -41,7 +43,7 @@ def assign_slot(config_file: Path, slot: int) -> ReplicaConfig:
 def wait_until_ready(config: ReplicaConfig, timeout_s: float) -> None:
     """Return once the replica's enclaves are ready, or raise FedanswerError with their cause."""
     deadline_s = time.monotonic() + timeout_s
-    for address in (config.store_listen_address, *config.aggregator_listen_addresses):
+    for _, address in config.list_enclaves():
         while (status := asyncio.run(fetch_enclave_status(address))).state != "ready":
             if CONSENT_CAUSE in status.waiting_for or time.monotonic() >= deadline_s:
                 raise FedanswerError("unavailable", _describe_wait(address, status))

@@ -14,7 +14,7 @@ from fedanswer.common.config import parse_address, read_config, read_json, write
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.logs import log_event
 from fedanswer.common.protocol.encoding import decode_message, encode_message
-from fedanswer.common.protocol.launch import ArchiveSettings, EnclaveConfig, EnclaveRole
+from fedanswer.common.protocol.launch import ArchiveSettings, EnclaveConfig
 from fedanswer.common.protocol.policy import PolicyChain, SignedPolicy
 from fedanswer.operator.archive.process import ProxyProcess
 from fedanswer.platform.config import ReplicaConfig
@@ -47,14 +47,11 @@ def launch_replica(
     if config.slot is None:
         raise UsageError("invalid_config", "A spare has no slot to launch")
     policies = read_json(config.policy_file, list[SignedPolicy])
-    addresses = [config.store_listen_address, *config.aggregator_listen_addresses]
-    roles: list[EnclaveRole] = [
-        "aggregator" if index else "store" for index in range(len(addresses))
-    ]
+    roles = [role for role, _ in config.list_enclaves()]
     with ExitStack() as files:
         image_file = files.enter_context(config.image_file.open("rb"))
         descriptors = [image_file.fileno(), sys.stderr.fileno()]
-        for role, address in zip(roles, addresses, strict=True):
+        for role, address in config.list_enclaves():
             parse_address(address)
             enclave_config = EnclaveConfig(
                 slot=config.slot,
@@ -89,7 +86,7 @@ def run_replica(config: ReplicaConfig, pid_file: Path | None = None) -> None:
             connection.shutdown(socket.SHUT_WR)
 
     with ExitStack() as resources:
-        if config.archives:
+        if config.archives and config.store_listen_address:
             service_id = PolicyChain.read(config.policy_file).service_id
             proxy = resources.enter_context(closing(ProxyProcess(config, service_id)))
         connection = resources.enter_context(connect_to_platform(config.platform_socket_file))

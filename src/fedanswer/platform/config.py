@@ -6,6 +6,7 @@ from typing import Annotated, ClassVar, Literal
 import msgspec
 
 from fedanswer.common.config import PRIVATE_MODE, write_file
+from fedanswer.common.protocol.launch import MAX_REPLICA_COUNT, EnclaveRole
 from fedanswer.platform.attester import DEFAULT_LIFETIME_S, Attester
 
 KEY_FILE = Path("attestation-key.pem")
@@ -35,7 +36,7 @@ class PlatformConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
 
 class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """One store, and one aggregator for each of `aggregator_listen_addresses`.
+    """A store if it has a `store_listen_address`, and an aggregator for each other listen address.
 
     A spare has no `slot`, and launches nothing until it gets one.
     """
@@ -43,12 +44,12 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     removed_keys: ClassVar = ("concentrates_load",)
 
     format_version: Literal[1] = 1
-    slot: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    slot: Annotated[int, msgspec.Meta(ge=0, lt=MAX_REPLICA_COUNT)] | None = None
     platform_socket_file: Path
     image_file: Path
     policy_file: Path
     volume: VolumeName  # The store's disk: a subdirectory of the platform's volume_directory.
-    store_listen_address: str
+    store_listen_address: str | None = None
     aggregator_listen_addresses: _Addresses
     store_addresses: _Addresses  # Of all replicas, by slot, and then of the spares.
     aggregator_addresses: _Addresses  # Of all replicas and spares.
@@ -57,6 +58,12 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     # While the log exceeds half of this, the oldest answers are archived whatever their age.
     max_log_bytes: Annotated[int, msgspec.Meta(ge=2**20)] = 4 * 2**30
     archive_scrub_bytes_per_s: Annotated[int, msgspec.Meta(ge=2 * 2**20)] = 4 * 2**20
+
+    def list_enclaves(self) -> list[tuple[EnclaveRole, str]]:
+        """Return each enclave's role and listen address, the store's first."""
+        store = self.store_listen_address
+        enclaves: list[tuple[EnclaveRole, str]] = [("store", store)] if store else []
+        return enclaves + [("aggregator", each) for each in self.aggregator_listen_addresses]
 
 
 def create_platform_key(directory: Path) -> bytes:

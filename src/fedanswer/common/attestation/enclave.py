@@ -10,7 +10,7 @@ import msgspec
 from fedanswer.common.attestation.nitro import read_own_document, verify_document
 from fedanswer.common.errors import ProtocolError, VerificationError
 from fedanswer.common.protocol.encoding import Bytes32, decode_message
-from fedanswer.common.protocol.launch import EnclaveRole
+from fedanswer.common.protocol.launch import MAX_REPLICA_COUNT, EnclaveRole
 from fedanswer.common.protocol.policy import Policy
 
 
@@ -63,14 +63,15 @@ def verify_enclave(
     """Return the enclave that `evidence` describes, or raise VerificationError."""
     # 1. An approved platform signed the document, it is valid now, and debug mode is off.
     document = verify_document(evidence, policy.platform_roots, now_s)
-    # 2. The enclave serves this service, in one of its slots.
+    # 2. The enclave serves this service. A store has one of its slots, and so one vote.
     try:
         claims = decode_message(document.user_data or b"", EnclaveClaims)
     except ProtocolError:
         raise VerificationError("invalid_claims", "user_data holds no enclave claims") from None
     if claims.service_id != service_id:
         raise VerificationError("wrong_service", f"The enclave is not of service_id={service_id}")
-    if not 0 <= claims.slot < policy.store_slot_count:
+    slot_count = policy.store_slot_count if claims.role == "store" else MAX_REPLICA_COUNT
+    if not 0 <= claims.slot < slot_count:
         raise VerificationError("invalid_claims", f"slot={claims.slot} is not in the policy")
     enclave = VerifiedEnclave(
         role=claims.role,

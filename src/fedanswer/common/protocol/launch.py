@@ -9,6 +9,7 @@ from fedanswer.common.protocol.policy import SignedPolicy
 EnclaveRole = Literal["aggregator", "store"]
 
 ARCHIVE_COUNT = 2
+MAX_REPLICA_COUNT = 256  # With those that have no store.
 
 
 class ArchiveSettings(msgspec.Struct, frozen=True):
@@ -23,7 +24,7 @@ class EnclaveConfig(msgspec.Struct, frozen=True, kw_only=True):
     """MessagePack-encoded. Addresses are HOST:PORT hints; attestation authenticates each peer."""
 
     format_version: Literal[1] = 1
-    slot: int
+    slot: int  # Aggregators with the same one fail together.
     listen_address: str
     store_addresses: list[str]  # By slot, and then the spares'. A spare can hold any slot.
     aggregator_addresses: list[str]  # May include this enclave's own.
