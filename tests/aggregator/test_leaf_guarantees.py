@@ -11,8 +11,8 @@ from fedanswer.common.protocol.credentials import Revocation
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.enclave.aggregator import merged_batch
+from fedanswer.enclave.aggregator.leaf import SILO_SILENCE_S
 from fedanswer.enclave.aggregator.peer_messages import BOOT_STAMP_DTYPE
-from fedanswer.enclave.aggregator.silo_states import PROBE_DELAY_S
 from tests.aggregator.harness import Harness, create_query, encode_reply, list_outcomes
 from tests.aggregator.test_leaves import (  # noqa: F401
     FAILOVER_TICKS,
@@ -103,6 +103,30 @@ async def test_each_reply_keeps_its_own_boot_in_split_and_partly_repeated_report
     assert (batch.boot_stamps.tolist(), len(set(expected))) == (expected, SILO_COUNT)
 
 
+@pytest.mark.parametrize("stage", ["forwarding", "reading"])
+async def test_silo_is_not_asked_again_because_its_leaf_is_behind(monkeypatch, stage):
+    """The leaf answers pings, but has yet to forward the batch, or to read the reply."""
+    now_s = time.monotonic()
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    harness = Harness(SILO_COUNT, ["code"] * 3)
+    node = harness.nodes[1]
+    harness.send_replies(first := harness.send_batch(), *SILOS)
+    silo = list_served_silos(harness, first, node)[0]
+    batch = harness.root.send_batch([create_query()], False)
+    if stage == "reading":
+        harness.flush_leaves()
+    for step in range(3):
+        now_s += 1
+        for each in (node.leaf, harness.root):
+            each.handle_tick()
+            harness.deliver_messages()
+        harness.confirm_challenges(harness.links[silo])
+        if step == 1:
+            harness.send_replies(batch, *SILOS, is_flushed=False)
+    challenges = [kind for kind, _ in harness.links[silo].sent if kind == FanoutKind.CHALLENGE]
+    assert (harness.root.resend_count, len(challenges)) == (0, stage == "reading")
+
+
 async def test_every_batch_that_awaits_a_broken_link_is_resent(monkeypatch):
     """One was acknowledged before the link broke, one is silent, and one follows the probe."""
     now_s = time.monotonic()
@@ -111,10 +135,10 @@ async def test_every_batch_that_awaits_a_broken_link_is_resent(monkeypatch):
     batches = [harness.send_batch(), harness.send_batch()]
     silo = list_served_silos(harness, batches[0], harness.nodes[1])[0]
     harness.send_acknowledgment(batches[0], silo)
-    now_s += 2 * PROBE_DELAY_S
-    harness.run_ticks()
+    now_s += 2 * SILO_SILENCE_S
+    harness.run_ticks(2)
     batches.append(harness.send_batch())
     harness.confirm_challenges(harness.links[silo])
     now_s += 1
-    harness.run_ticks()
+    harness.run_ticks(3)
     assert [len(harness.list_deliveries(batch, silo)) for batch in batches] == [2, 2, 2]

@@ -19,10 +19,11 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SECONDS_PER_DAY, FanoutKind
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.enclave.aggregator import merged_batch, routes
+from fedanswer.enclave.aggregator.broken_links import BROKEN_LINK_DELAY_S
+from fedanswer.enclave.aggregator.leaf import SILO_SILENCE_S
 from fedanswer.enclave.aggregator.merged_batch import MergedBatch, Request
 from fedanswer.enclave.aggregator.peer_messages import PeerKind
 from fedanswer.enclave.aggregator.roster import Roster
-from fedanswer.enclave.aggregator.silo_states import BROKEN_LINK_DELAY_S, PROBE_DELAY_S
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.silo.release.gate import Gate
 from fedanswer.workload.corpus import Consortium
@@ -190,7 +191,7 @@ async def test_root_that_hears_no_leaf_does_not_take_over_every_silo(harness):
 
 
 async def test_stopping_leaf_gets_no_new_sections(harness):
-    harness.nodes[1].leaf.withdraw_silos()
+    harness.nodes[1].leaf.set_withdrawn(True)
     harness.run_ticks()
     harness.send_replies(batch := harness.send_batch(), *SILOS)
     assert list_served_silos(harness, batch, harness.nodes[1]) == []
@@ -204,7 +205,7 @@ async def test_silent_silo_is_asked_again_only_if_it_responds_on_its_direct_link
     batch = harness.send_batch()
     silo = list_served_silos(harness, batch, harness.nodes[1])[0]
     harness.send_replies(batch, *(set(SILOS) - {silo}))
-    for delay_s in (PROBE_DELAY_S, 3 * BROKEN_LINK_DELAY_S):
+    for delay_s in (SILO_SILENCE_S, 3 * BROKEN_LINK_DELAY_S):
         await asyncio.sleep(delay_s + 0.01)
         harness.run_ticks(FAILOVER_TICKS)
         if not is_paused:

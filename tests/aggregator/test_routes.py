@@ -1,9 +1,10 @@
+import time
 from collections import Counter
 
 import pytest
 
 from fedanswer.enclave.aggregator.routes import AVOIDANCE_S, MIN_SILOS_PER_LEAF
-from tests.aggregator.harness import Harness
+from tests.aggregator.harness import Harness, create_query
 
 
 def list_leaf_keys(node, batch):
@@ -22,19 +23,41 @@ async def test_roots_agree_on_evenly_used_leaves_and_a_small_roster_uses_few(lea
 
 @pytest.mark.parametrize(
     ("round_trips_s", "expected_indexes"),
-    [([0, 0.001, 0.09], [2]), ([0, 0.09, 0.09], []), ([0.09, 0.001, 0.001], [])],
-    ids=["starved", "distant", "own"],
+    [([0, 0.001, 0.09], [2]), ([0, 0.09, 0.09], [])],
+    ids=["starved", "distant"],
 )
-async def test_leaf_that_alone_is_slow_is_avoided_for_a_while(round_trips_s, expected_indexes):
+async def test_root_votes_against_a_leaf_that_alone_is_slow(round_trips_s, expected_indexes):
     router = Harness(measurements=["code"] * 3).root.router
     leaves = list(router.leaves.values())
     for now_s in range(5):
         for leaf, round_trip_s in zip(router.pop_due_pings(now_s), round_trips_s, strict=True):
             router.record_ping_response(leaf, now_s + round_trip_s)
         router.review_leaves(now_s + 0.5)
-    assert [leaves.index(each) for each in router.avoided] == expected_indexes
-    router.review_leaves(5 + AVOIDANCE_S)
-    assert not router.avoided
+    assert [n for n, each in enumerate(leaves) if each.slow_until_s > 5] == expected_indexes
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "slow_count", "expected_count"), [(1, 1, 0), (3, 1, 1), (6, 3, 1)]
+)
+async def test_all_roots_avoid_the_same_few_leaves_that_half_of_them_find_slow(
+    monkeypatch, voter_count, slow_count, expected_count
+):
+    def list_avoided_keys():
+        for node in harness.nodes:
+            node.root.send_batch([create_query()], False)
+        harness.run_ticks(3)
+        return [{leaf.peer.signing_key for leaf in n.root.router.avoided} for n in harness.nodes]
+
+    now_s = time.monotonic()
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    harness = Harness(measurements=["code"] * 6)
+    for node in harness.nodes[:voter_count]:
+        for leaf in list(node.root.router.leaves.values())[-slow_count:]:
+            leaf.slow_until_s = now_s + AVOIDANCE_S
+    first, *others = list_avoided_keys()
+    assert (len(first), others) == (expected_count, [first] * 5)
+    now_s += AVOIDANCE_S
+    assert not any(list_avoided_keys())
 
 
 @pytest.mark.parametrize(("peak_s", "is_silent"), [(0.01, True), (0.3, False)])

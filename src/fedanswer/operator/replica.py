@@ -51,6 +51,7 @@ def launch_replica(
     with ExitStack() as files:
         image_file = files.enter_context(config.image_file.open("rb"))
         descriptors = [image_file.fileno(), sys.stderr.fileno()]
+        aggregators = config.aggregator_listen_addresses
         for role, address in config.list_enclaves():
             parse_address(address)
             enclave_config = EnclaveConfig(
@@ -59,6 +60,8 @@ def launch_replica(
                 store_addresses=config.store_addresses,
                 aggregator_addresses=config.aggregator_addresses,
                 policies=policies,
+                aggregator_index=aggregators.index(address) if role == "aggregator" else 0,
+                aggregator_count=len(aggregators),
                 data_directory="." if role == "store" else "",
                 archive=archive if role == "store" else None,
             )

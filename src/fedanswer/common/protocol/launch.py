@@ -29,5 +29,7 @@ class EnclaveConfig(msgspec.Struct, frozen=True, kw_only=True):
     store_addresses: list[str]  # By slot, and then the spares'. A spare can hold any slot.
     aggregator_addresses: list[str]  # May include this enclave's own.
     policies: list[SignedPolicy]  # From genesis; peers supply newer ones.
+    aggregator_index: int = 0  # Among the `aggregator_count` of this replica.
+    aggregator_count: int = 1
     data_directory: str = ""  # Stores only.
     archive: ArchiveSettings | None = None  # Stores only.

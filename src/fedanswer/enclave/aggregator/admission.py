@@ -51,30 +51,30 @@ E = TypeVar("E", bound=QueueEntry)
 class AdmissionQueue(Generic[E]):
     """The only place where a query waits for capacity, or is refused for the lack of it."""
 
-    def __init__(self, aggregator_count: int) -> None:
+    def __init__(self, root_count: int) -> None:
         self.entries: FairQueue[E] = FairQueue()
-        self._light_interval_s = aggregator_count / LIGHT_COST_PER_S
         self._light_until_s: dict[str, float] = {}  # Each member's leaky bucket.
         self._is_stalled = False
         self._stalled_cost = 0  # The part of the outstanding cost that has met a stall.
         self._stalled_at_s = self._overflowed_at_s = self._scanned_at_s = -math.inf
-        self._window = INITIAL_SERVICE_COST / aggregator_count
+        self._window = INITIAL_SERVICE_COST / root_count
         self._is_window_full = False
         self._sent_cost = self._sent_at_s = 0.0  # The cost decays to that of about one second.
         self._last_duration_s, self._min_duration_s = 0.0, math.inf
         self._loop_lag_s = 0.0
         self._delayed_batch_count = 0  # In a row.
         self._filling_until_s = -math.inf
-        self._aggregator_count = aggregator_count
+        self.root_count = root_count
         self.set_member_count(1)
 
     def set_member_count(self, member_count: int) -> None:
         """With thousands of members even one query takes long, which is no sign of load."""
+        self._light_interval_s = self.root_count / LIGHT_COST_PER_S
         self.fan_out_s = FAN_OUT_S_PER_MEMBER * member_count
         min_cost = max(MIN_SERVICE_COST, MIN_SERVICE_COST_PER_MEMBER * member_count)
         max_cost = max(MAX_SERVICE_COST, MAX_SERVICE_COST_PER_MEMBER * member_count)
-        self._min_window = max(min_cost / self._aggregator_count, 1)
-        self._max_window = max_cost / self._aggregator_count
+        self._min_window = max(min_cost / self.root_count, 1)
+        self._max_window = max_cost / self.root_count
         self._window = max(self._window, self._min_window)
 
     def add_entry(self, entry: E) -> list[E]:

@@ -150,12 +150,6 @@ class Batch:
         capacity = ENVELOPE_BYTES + message.capacity + 3 * len(silos)
         return add_padding(encode_message(message), capacity)
 
-    def is_silent(self, silo: int, sent_before_s: float) -> bool:
-        """Whether its leaf sent `silo` this batch before that time, and has heard nothing."""
-        collector = self.collector
-        is_owed = collector.is_pending[silo] and not collector.has_responded[silo]
-        return bool(is_owed and collector.forwarded_at_s[silo] < sent_before_s)
-
     def record_report(self, leaf_number: int, report: LeafReport, now_s: float) -> None:
         """Any leaf's reply counts if it is the first. Only the latest leaf can give a silo up."""
         collector, forwarded_at_s = self.collector, now_s - report.age_s

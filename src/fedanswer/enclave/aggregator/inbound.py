@@ -47,7 +47,7 @@ class InboundLinks:
             self._leaf.handle_silo_response(session, kind, payload)
         elif kind == FanoutKind.CONFIRMATION:
             confirmation = decode_message(payload, Confirmation)
-            self._root.silos.record_confirmation(session.member)
+            self._root.record_confirmation(session.member)
             self._sessions.freshness.add_confirmation(session.member, link, confirmation)
         else:
             self._sessions.handle_message(session, kind, payload)

@@ -2,7 +2,9 @@
 
 import math
 import time
+from collections.abc import Iterable
 from itertools import count
+from statistics import median_high
 
 from fedanswer.common.attestation.enclave import VerifiedEnclave
 from fedanswer.common.errors import ProtocolError
@@ -31,6 +33,8 @@ from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
 TICK_MARGIN_SHARE = 0.25  # Roots send on the tick, and a leaf so much of a tick later.
 MAX_QUEUED_PLAN_BYTES = 2 * 2**20  # To one silo.
 MAX_QUEUED_QUERIES, MAX_OPEN_BATCHES = 4096, 2048
+SILO_SILENCE_S = 0.3  # After so long without a response, roots test the silo's link.
+VOTE_LIFETIME_S = 2.0
 
 
 class Leaf:
@@ -46,6 +50,10 @@ class Leaf:
         self._silos: dict[PeerLink, int] = {}
         self._statuses: dict[PeerLink, LeafStatus] = {}
         self._is_withdrawn = False
+        self._responded_at_s: dict[str, float] = {}  # By member.
+        self._silent_silos = 0  # A bitmap.
+        self._votes: dict[PeerLink, tuple[float, float]] = {}  # Cast at, and slow until.
+        self._slow_until_s = -math.inf
         self._queue: list[Request] = []
         self._queued_query_count = 0
         self._send_at_s = math.inf
@@ -61,22 +69,25 @@ class Leaf:
         """Whether a root's first answer still needs this leaf."""
         return bool(self._queue) or any(b.awaited or b.replies for b in self._batches.values())
 
-    def withdraw_silos(self) -> None:
-        """Have the other roots use other leaves, because this process is stopping."""
-        self._is_withdrawn = True
+    def set_withdrawn(self, is_withdrawn: bool) -> None:
+        """While it is set, the roots use other leaves."""
+        self._is_withdrawn = is_withdrawn
         self._send_statuses()
 
     def handle_tick(self) -> None:
         now_s = time.monotonic()
         for batch in [each for each in self._batches.values() if each.expires_at_s < now_s]:
             del self._batches[batch.id]
+        self._silent_silos = self._find_silent_silos(now_s)
+        votes = [end_s for at_s, end_s in self._votes.values() if now_s < at_s + VOTE_LIFETIME_S]
+        self._slow_until_s = max(self._slow_until_s, median_high(votes or [-math.inf]))
         self._send_statuses()
 
     def handle_root_message(self, link: PeerLink, kind: int, payload: bytes) -> None:
         if kind == PeerKind.BATCH:
             self._queue_batch(link, decode_message(remove_padding(payload), RootBatch))
         elif kind == PeerKind.PING:
-            link.send(PeerKind.PING)
+            self._answer_ping(link, decode_message(payload, float))
         elif kind == PeerKind.CANCELLATION:
             self._queue = [request for request in self._queue if request.link is not link]
         elif kind == PeerKind.ROOT_HELLO:
@@ -90,15 +101,18 @@ class Leaf:
     def handle_root_close(self, link: PeerLink) -> None:
         self._silos.pop(link, None)
         self._statuses.pop(link, None)
+        self._votes.pop(link, None)
 
     def handle_silo_response(self, session: SiloSession, kind: int, payload: bytes) -> None:
         """Record an ACKNOWLEDGMENT, a DEFERRAL or a REPLY."""
         if len(payload) < REPLY_HEADER.size:
             raise ProtocolError("malformed_message", f"The message of kind={kind} has no batch_id")
+        now_s = self._responded_at_s[session.member] = time.monotonic()
         batch = self._batches.get(REPLY_HEADER.unpack_from(payload)[0])
         if batch is None or (silo := batch.pending.get(session)) is None:
             return
-        batch.record_response(silo, time.monotonic())
+        batch.record_response(silo, now_s)
+        batch.silent.discard(session)
         if kind == FanoutKind.REPLY:
             batch.replies.append((session, silo, memoryview(payload)[REPLY_HEADER.size :]))
             self._end_wait(batch, session)
@@ -127,6 +141,29 @@ class Leaf:
         """Report all that waits for a timer."""
         for batch in [each for each in self._batches.values() if each.report_at_s < math.inf]:
             self._send_report(batch)
+
+    def _answer_ping(self, link: PeerLink, slow_s: float) -> None:
+        now_s = time.monotonic()
+        if link.peer.signing_key != self._own_key:
+            self._votes[link] = now_s, now_s + slow_s
+        if self._silent_silos and link in self._silos:
+            self._silent_silos = self._find_silent_silos(now_s)
+            self._send_statuses([link])
+        link.send(PeerKind.PING)
+
+    def _find_silent_silos(self, now_s: float) -> int:
+        since_s, indexes = now_s - SILO_SILENCE_S, self._roster.policy.member_indexes
+        members = {
+            session.member
+            for batch in self._batches.values()
+            if batch.sent_at_s < since_s
+            for session in batch.silent
+        }
+        return sum(
+            1 << indexes[member]
+            for member in members
+            if member in indexes and self._responded_at_s.get(member, -math.inf) < since_s
+        )
 
     def _queue_batch(self, link: PeerLink, batch: RootBatch) -> None:
         roster, excluded = get_roster(self._chain, batch.policy_version), frozenset[str]()
@@ -169,6 +206,7 @@ class Leaf:
             else:
                 batch.pending[session] = silo
                 session.link.send(FanoutKind.BATCH, frame)
+        batch.silent = set(batch.pending)
         for request in requests:
             awaited |= int.from_bytes(request.batch.awaited_silos, "little")
         batch.awaited = set(roster.list_indexes(silos & awaited))
@@ -179,6 +217,7 @@ class Leaf:
 
     def _end_wait(self, batch: MergedBatch, session: SiloSession) -> None:
         silo = batch.pending.pop(session)
+        batch.silent.discard(session)
         is_last_awaited = silo in batch.awaited and len(batch.awaited) == 1
         batch.awaited.discard(silo)
         if is_last_awaited or not batch.pending:
@@ -228,6 +267,7 @@ class Leaf:
 
     def _handle_policy_change(self) -> None:
         self._roster = get_roster(self._chain)
+        self._silent_silos = 0
         self._silos = {link: self._find_silos(link, self._roster) for link in self._silos}
         self._send_statuses()
 
@@ -236,13 +276,14 @@ class Leaf:
         for link in self._silos:
             link.send(PeerKind.REVOCATIONS, encoded)
 
-    def _send_statuses(self) -> None:
-        for link, silos in self._silos.items():
-            bitmap = (0 if self._is_withdrawn else silos).to_bytes(
-                self._roster.bitmap_size, "little"
-            )
-            if (status := LeafStatus(self._roster.policy.version, bitmap)) != self._statuses.get(
-                link
-            ):
+    def _send_statuses(self, links: Iterable[PeerLink] = ()) -> None:
+        """Send each changed status to `links`, or else to all roots."""
+        version, size = self._roster.policy.version, self._roster.bitmap_size
+        silent = self._silent_silos.to_bytes(size, "little")
+        is_slow = time.monotonic() < self._slow_until_s
+        for link in links or self._silos:
+            silos = (0 if self._is_withdrawn else self._silos[link]).to_bytes(size, "little")
+            status = LeafStatus(version, silos, silent, self._is_withdrawn, is_slow)
+            if status != self._statuses.get(link):
                 self._statuses[link] = status
                 link.send(PeerKind.LEAF_STATUS, encode_message(status))

@@ -83,6 +83,7 @@ class MergedBatch:
         self.requests = requests
         self.expires_at_s = max(request.deadline_s for request in requests)
         self.pending: dict[SiloSession, int] = {}
+        self.silent: set[SiloSession] = set()  # Those of `pending` that have not responded.
         self.awaited: set[int] = set()
         self.acknowledged: set[int] = set()
         self.deferred: set[int] = set()
@@ -91,7 +92,7 @@ class MergedBatch:
         self.report_at_s, self.timer_at_s = now_s + SILENCE_S, math.inf
         self._max_report_at_s = math.inf
         self._roster = roster
-        self._sent_at_s = now_s
+        self.sent_at_s = now_s
         self._is_reported = False
 
     def encode_frame(self, wall_time_s: float) -> bytes:
@@ -101,7 +102,7 @@ class MergedBatch:
             batch_id=self.id,
             policy_version=batches[0].policy_version,
             timestamp_s=batches[0].timestamp_s,
-            timeout_s=self.expires_at_s - self._sent_at_s,
+            timeout_s=self.expires_at_s - self.sent_at_s,
             top_k=self._roster.policy.top_k,
             plans=b"".join([each.plans for each in batches]),
             askers=[asker for each in batches for asker in each.askers],
@@ -161,7 +162,7 @@ class MergedBatch:
                 is_last = chunk is chunks[-1]
                 report = LeafReport(
                     batch_id=request.batch.batch_id,
-                    age_s=now_s - self._sent_at_s,
+                    age_s=now_s - self.sent_at_s,
                     replied=silos[chunk].tobytes(),
                     boot_stamps=stamps[chunk].tobytes(),
                     replies=memoryview(table.encode_section(start, stop, chunk)),

@@ -26,7 +26,7 @@ class PeerKind(IntEnum):
     ROOT_HELLO = 3  # Root: empty; when the link opens, and after each change of its policy.
     ASKERS = 4  # Root: the day's padded AskerReport, when the link opens.
     BATCH = 5  # Root: padded RootBatch.
-    PING = 6  # Root: empty. The leaf repeats it.
+    PING = 6  # Root: for how many seconds it votes to avoid the leaf. Leaf: empty, in response.
     LEAF_STATUS = 7  # Leaf: LeafStatus, after ROOT_HELLO and whenever it changes.
     REPORT = 8  # Leaf: LeafReport.
     REVOCATIONS = 9  # Leaf: list[Signed]; all after ROOT_HELLO, and then each before later reports.
@@ -73,6 +73,9 @@ class LeafStatus(msgspec.Struct, frozen=True, array_like=True):
 
     policy_version: int
     silos: bytes
+    silent_silos: bytes  # A bitmap of those that owe a response, and have long sent none.
+    is_withdrawn: bool  # The process is only a root, or it is stopping.
+    is_slow: bool  # By the votes of at least half of the roots.
 
 
 class LeafReport(msgspec.Struct, frozen=True, array_like=True, gc=False):

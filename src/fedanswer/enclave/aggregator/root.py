@@ -8,16 +8,17 @@ from collections.abc import Callable
 from fedanswer.common.attestation.enclave import VerifiedEnclave
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.encoding import decode_message
+from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.batch import Batch
+from fedanswer.enclave.aggregator.broken_links import BrokenLinkDetector
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.peer_messages import LeafReport, LeafStatus, PeerKind, PeerLink
 from fedanswer.enclave.aggregator.query import AdmittedQuery
-from fedanswer.enclave.aggregator.roster import Mask, get_roster, pack_bitmap
+from fedanswer.enclave.aggregator.roster import Mask, get_roster, get_tick_s, pack_bitmap
 from fedanswer.enclave.aggregator.routes import LeafState, Router, Routes
 from fedanswer.enclave.aggregator.sessions import SiloSessions
 from fedanswer.enclave.aggregator.silo_states import SiloStates
@@ -45,6 +46,7 @@ class Root:
         self.batches: dict[int, Batch] = {}
         self.router = Router(own)
         self.silos = SiloStates(chain, sessions)
+        self._broken_links = BrokenLinkDetector(sessions)
         self._chain = chain
         self._sessions = sessions
         self._own = own
@@ -94,11 +96,18 @@ class Root:
         for leaf in router.silent - previously_silent:
             leaf.link.send(PeerKind.CANCELLATION)
             self._abandon_leaf(leaf)
+        roster = get_roster(self._chain)
+        silent_links = router.iterate_silent_links(roster) if self.batches else ()
+        tick_s = get_tick_s(roster.count, is_shortest=True)
+        for leaf, member in self._broken_links.review_links(silent_links, tick_s, now_s):
+            self._abandon_link(leaf, member, now_s)
         for leaf in router.pop_due_pings(now_s) if self.batches else ():
-            leaf.link.send(PeerKind.PING)
-        for member, probed_at_s in self.silos.review_silent_silos(now_s, router.usual_round_trip_s):
-            self._abandon_broken_links(member, probed_at_s, now_s)
+            leaf.link.send(PeerKind.PING, encode_message(max(leaf.slow_until_s - now_s, 0.0)))
         self._resend_batches()
+
+    def record_confirmation(self, member: str) -> None:
+        self.silos.record_confirmation(member)
+        self._broken_links.record_confirmation(member, time.monotonic())
 
     def handle_open(self, link: PeerLink) -> None:
         peer = link.peer
@@ -117,7 +126,7 @@ class Root:
     def handle_message(self, link: PeerLink, kind: int, payload: bytes) -> None:
         if (leaf := self.router.leaves.get(link)) is None:
             return
-        leaf.silent_review_count, leaf.heard_at_s = 0, time.monotonic()
+        leaf.silence_s, leaf.heard_at_s = 0.0, time.monotonic()
         if kind == PeerKind.REPORT:
             report = decode_message(payload, LeafReport)
             if batch := self.batches.get(report.batch_id):
@@ -142,7 +151,7 @@ class Root:
         sessions = list(map(self._sessions.connected.get, members))
         leaves = tuple(
             leaf
-            for leaf in self.router.leaves.values()
+            for leaf in self.router.serving
             if leaf.peer.measurement == self._own.measurement
             or all(each and leaf.peer.signing_key in each.roots for each in sessions)
         )
@@ -150,31 +159,28 @@ class Root:
 
     def _send_section(self, batch: Batch, routes: Routes, silos: Mask, is_resent: bool) -> None:
         """A leaf without recipients also gets a new batch, so that the askers' names survive."""
-        monitor = batch.collector.monitor
-        monitor.record_send(silos, batch.id, time.monotonic())
-        awaited, no_silos = pack_bitmap(monitor.get_recovering()).tobytes(), bytes(len(silos))
-        for leaf, row in zip(routes.leaves, routes.bitmaps & pack_bitmap(silos), strict=True):
+        monitor, now_s = batch.collector.monitor, time.monotonic()
+        monitor.record_send(silos, batch.id, now_s)
+        awaited = pack_bitmap(monitor.get_recovering()).tobytes()
+        bitmaps = routes.bitmaps & pack_bitmap(silos)
+        has_silos = bitmaps.max(axis=1).tolist()
+        for leaf, row, is_used in zip(routes.leaves, bitmaps, has_silos, strict=True):
+            leaf.sent_at_s = now_s if is_used else leaf.sent_at_s
             if leaf.link.queued_bytes > MAX_QUEUED_BATCH_BYTES:
                 leaf.link.close()  # The next link starts with all of today's askers.
-            elif not (no_silos.startswith(bitmap := row.tobytes()) and is_resent):
-                leaf.link.send(PeerKind.BATCH, batch.encode_section(bitmap, awaited, is_resent))
+            elif is_used or not is_resent:
+                section = batch.encode_section(row.tobytes(), awaited, is_resent)
+                leaf.link.send(PeerKind.BATCH, section)
 
     def _abandon_leaf(self, leaf: LeafState) -> None:
         for batch in self.batches.values():
             batch.is_lost |= batch.leaf_numbers == leaf.number
 
-    def _abandon_broken_links(self, member: str, probed_at_s: float, now_s: float) -> None:
-        """Give up every batch on a link that was silent before the probe, even a later batch."""
-        routed = [
-            (batch, silo, int(batch.leaf_numbers[silo]))
-            for batch in self.batches.values()
-            if (silo := batch.policy.member_indexes.get(member)) is not None
-        ]
-        broken = {number for batch, silo, number in routed if batch.is_silent(silo, probed_at_s)}
-        for number in broken:
-            self.router.record_broken_link(number, member, now_s)
-        for batch, silo, number in routed:
-            batch.is_lost[silo] |= number in broken
+    def _abandon_link(self, leaf: LeafState, member: str, now_s: float) -> None:
+        self.router.record_broken_link(leaf.number, member, now_s)
+        for batch in self.batches.values():
+            if (silo := batch.policy.member_indexes.get(member)) is not None:
+                batch.is_lost[silo] |= batch.leaf_numbers[silo] == leaf.number
 
     def _resend_batches(self) -> None:
         """Ask through another leaf the silos whose link or leaf has failed.

@@ -1,12 +1,14 @@
 """Which leaf a root uses for each silo, and which leaves it avoids. Sans-IO."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import count
 from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedanswer.common.attestation.enclave import VerifiedEnclave
@@ -24,6 +26,7 @@ LEAF_TIMEOUT_S = 0.2  # Beyond twice the usual round trip.
 # and any other subtracts TIMELY_PING_CREDIT.
 LATE_PING_S, TIMELY_PING_CREDIT, SLOW_SCORE = 0.05, 0.25, 3
 AVOIDANCE_S = 10.0  # A starved process is fast again as soon as it has no work.
+LEAVES_PER_SLOW_LEAF = 8  # If more are slow, moving their silos would overload the others.
 LONG_SILENCE_S = 1.0  # After a partition, a leaf's links to silos resume up to seconds apart.
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -36,13 +39,24 @@ class LeafState:
     link: PeerLink
     peer: VerifiedEnclave
     status: LeafStatus | None = None
+    sent_at_s: float = -math.inf  # Of the last section with recipients.
     pinged_at_s: float = -math.inf
     has_ping: bool = False
-    silent_review_count: int = 0  # Not a time, so a pause of this process times out no leaf.
+    needs_ping: bool = False
+    # `status` reflects every frame that silos sent the leaf before this time. It is that of the
+    # ping before the last answered one, which the leaf may have read ahead of such frames.
+    read_until_s: float = -math.inf
+    answered_ping_at_s: float = -math.inf
+    silence_s: float = 0.0  # Since the ping or a later message, without this process's pauses.
     heard_at_s: float = -math.inf
     peak_round_trip_s: float = 0.0
     slow_score: float = 0.0
-    slow_until_s: float = -math.inf
+    slow_until_s: float = -math.inf  # This root's vote.
+    avoided_until_s: float = -math.inf
+
+    @property
+    def is_withdrawn(self) -> bool:
+        return bool(self.status and self.status.is_withdrawn)
 
 
 class Routes(NamedTuple):
@@ -57,30 +71,44 @@ class Router:
     """Ranks the leaves for each silo by rendezvous hashing, so all roots choose the same one.
 
     A silo's second leaf is on another replica than its first. The last resort is the root's own
-    leaf, which has every link that the root has.
+    leaf, which has every link that the root has. A root only votes that a leaf is slow, and the
+    leaf's status decides, because a silo gets a frame from each leaf that any root chooses.
     """
 
     def __init__(self, own: VerifiedEnclave) -> None:
         self.leaves: dict[PeerLink, LeafState] = {}
+        self.serving: tuple[LeafState, ...] = ()  # The root's own, and all that have not withdrawn.
         self.avoided: set[LeafState] = set()
         self.silent: set[LeafState] = set()  # Some of `avoided`.
         self._own_key = own.signing_key
         self._numbers = count()
         self.usual_round_trip_s = 0.0
+        self._reviewed_at_s = -math.inf
         self._broken_links: dict[tuple[int, str], float] = {}  # Until when, by leaf and member.
         self._routes: dict[tuple[Roster, tuple[LeafState, ...]], Routes] = {}
 
     def add_leaf(self, link: PeerLink, peer: VerifiedEnclave) -> None:
         self.leaves[link] = LeafState(next(self._numbers), link, peer)
-        self._routes.clear()
+        self._reset_routes()
 
     def remove_leaf(self, leaf: LeafState) -> None:
         del self.leaves[leaf.link]
-        self._routes.clear()
+        self._reset_routes()
 
     def record_status(self, leaf: LeafState, status: LeafStatus) -> None:
-        leaf.status = status
-        self._routes.clear()
+        previous, leaf.status = leaf.status, status
+        if not previous or replace(previous, silent_silos=status.silent_silos) != status:
+            self._reset_routes()
+
+    def iterate_silent_links(self, roster: Roster) -> Iterator[tuple[LeafState, str]]:
+        """Yield each leaf with the members that are silent there, unless that link is avoided."""
+        for leaf in self.leaves.values():
+            if leaf.status and leaf.status.policy_version == roster.policy.version:
+                bits = int.from_bytes(leaf.status.silent_silos, "little")
+                for silo in roster.list_indexes(bits) if bits else ():
+                    member = roster.policy.member_names[silo]
+                    if (leaf.number, member) not in self._broken_links:
+                        yield leaf, member
 
     def record_broken_link(self, leaf_number: int, member: str, now_s: float) -> None:
         self._broken_links[leaf_number, member] = now_s + AVOIDANCE_S
@@ -88,6 +116,7 @@ class Router:
 
     def record_ping_response(self, leaf: LeafState, now_s: float) -> None:
         leaf.has_ping, round_trip_s = False, now_s - leaf.pinged_at_s
+        leaf.read_until_s, leaf.answered_ping_at_s = leaf.answered_ping_at_s, leaf.pinged_at_s
         leaf.peak_round_trip_s = max(
             min(round_trip_s, MAX_PEAK_S), PEAK_DECAY * leaf.peak_round_trip_s
         )
@@ -99,37 +128,39 @@ class Router:
 
     def pop_due_pings(self, now_s: float) -> list[LeafState]:
         """Return the leaves that the caller must ping."""
-        interval_s = PING_INTERVAL_PER_LEAF_S * len(self.leaves)
-        due = [
-            leaf
-            for leaf in self.leaves.values()
-            if not leaf.has_ping
-            and now_s
-            >= min(leaf.heard_at_s + interval_s, leaf.pinged_at_s + SAMPLE_FACTOR * interval_s)
-        ]
-        for leaf in due:
-            leaf.has_ping, leaf.pinged_at_s, leaf.silent_review_count = True, now_s, 0
+        interval_s, due = PING_INTERVAL_PER_LEAF_S * len(self.serving), []
+        for leaf in self._list_monitored(now_s):
+            due_at_s = leaf.pinged_at_s + SAMPLE_FACTOR * interval_s
+            is_due = leaf.needs_ping or now_s >= min(leaf.heard_at_s + interval_s, due_at_s)
+            if is_due and not leaf.has_ping:
+                leaf.has_ping, leaf.needs_ping = True, False
+                leaf.pinged_at_s, leaf.silence_s = now_s, 0.0
+                due.append(leaf)
         return due
 
     def review_leaves(self, now_s: float) -> None:
-        """Call this every REVIEW_INTERVAL_S, to update `avoided` and `silent`.
+        """Call this every REVIEW_INTERVAL_S after reading, to update `avoided` and `silent`.
 
-        At most half are avoided: if most are late, moving their silos would only add load.
+        At most half are avoided: if most are silent, the fault is probably this root's.
         """
-        leaves = list(self.leaves.values())
+        leaves = self._list_monitored(now_s)
+        step_s = min(max(now_s - self._reviewed_at_s, REVIEW_INTERVAL_S), 2 * REVIEW_INTERVAL_S)
+        self._reviewed_at_s = now_s
         self.usual_round_trip_s = median_low([each.peak_round_trip_s for each in leaves] or [0.0])
-        max_count = (LEAF_TIMEOUT_S + 2 * self.usual_round_trip_s) / REVIEW_INTERVAL_S
-        silent, slow = [], []
+        timeout_s, silent, resumed = LEAF_TIMEOUT_S + 2 * self.usual_round_trip_s, [], []
         for leaf in leaves:
-            leaf.silent_review_count += leaf.has_ping
+            leaf.silence_s += step_s * leaf.has_ping
             if leaf.peer.signing_key != self._own_key:
-                if leaf.silent_review_count >= max_count:
+                if leaf.silence_s >= timeout_s:
                     silent.append(leaf)
-                    if leaf.silent_review_count * REVIEW_INTERVAL_S > LONG_SILENCE_S:
-                        leaf.slow_until_s = now_s + AVOIDANCE_S
-                elif now_s < leaf.slow_until_s:
-                    slow.append(leaf)
-        avoided = set((silent + slow)[: len(leaves) // 2])
+                    if leaf.silence_s > LONG_SILENCE_S:
+                        leaf.slow_until_s = leaf.avoided_until_s = now_s + AVOIDANCE_S
+                elif now_s < leaf.avoided_until_s:
+                    resumed.append(leaf)
+        slow = [each for each in leaves if each.status and each.status.is_slow]
+        slow.sort(key=lambda leaf: leaf.peer.signing_key)
+        del slow[max(len(leaves) // LEAVES_PER_SLOW_LEAF, 1) :]
+        avoided = set(list(dict.fromkeys(silent + resumed + slow))[: len(leaves) // 2])
         broken_links = {key: end_s for key, end_s in self._broken_links.items() if end_s > now_s}
         if avoided != self.avoided or broken_links != self._broken_links:
             self._routes.clear()
@@ -142,16 +173,35 @@ class Router:
             self._routes[roster, leaves] = self._compute_routes(roster, leaves)
         return self._routes[roster, leaves]
 
+    def _list_monitored(self, now_s: float) -> list[LeafState]:
+        """A leaf that has withdrawn may still owe reports."""
+        return [
+            leaf
+            for leaf in self.leaves.values()
+            if leaf in self.serving or now_s < leaf.sent_at_s + AVOIDANCE_S
+        ]
+
+    def _reset_routes(self) -> None:
+        self._routes.clear()
+        self.serving = tuple(
+            leaf
+            for leaf in self.leaves.values()
+            if not leaf.is_withdrawn or leaf.peer.signing_key == self._own_key
+        )
+
     def _compute_routes(self, roster: Roster, leaves: tuple[LeafState, ...]) -> Routes:
         key_hashes = np.frombuffer(b"".join(each.peer.signing_key[:8] for each in leaves), "<u8")
         ranks = (key_hashes[:, None] ^ roster.name_hashes) * _MULTIPLIER
         ranks = (ranks ^ ranks >> np.uint64(32)) * _MULTIPLIER >> np.uint64(4)
         # Each criterion sets a higher bit of the rank than the one before.
+        is_withdrawn = np.array([each.is_withdrawn for each in leaves])
         used_count = math.ceil(roster.count / MIN_SILOS_PER_LEAF)
-        ranks[key_hashes.argsort()[:used_count]] |= np.uint64(1 << 60)
+        ranks[np.lexsort((key_hashes, is_withdrawn))[:used_count]] |= np.uint64(1 << 60)
+        ranks[is_withdrawn] = 0
         rows, firsts = np.arange(len(leaves))[:, None], ranks.argmax(axis=0)
         slots = np.array([each.peer.slot for each in leaves])
         is_apart = (rows == firsts) | (slots[:, None] != slots[firsts])
+        is_apart[is_withdrawn] = False
         is_reachable = np.zeros(ranks.shape, np.bool_)
         for row, leaf in enumerate(leaves):
             if leaf.peer.signing_key == self._own_key:

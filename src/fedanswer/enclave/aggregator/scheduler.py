@@ -72,7 +72,7 @@ class BatchScheduler:
         for excess in self.queue.add_entry(query):
             self._futures.pop(excess).set_result(None)
         member_count, now_s = len(self._chain.current.members), query.received_at_s
-        is_idle = self._pacer.add_query(now_s, member_count, len(self._root.router.leaves))
+        is_idle = self._pacer.add_query(now_s, member_count, self.queue.root_count)
         if not self._is_scheduled:
             self._schedule_batches(0 if is_idle else choose_tick_s(self.queue, member_count, now_s))
         return await future

@@ -31,7 +31,7 @@ from fedanswer.common.protocol.requests import (
     WaitForMissed,
 )
 from fedanswer.common.replication.client import StoreClient
-from fedanswer.common.tasks import start_supervised_task, start_task
+from fedanswer.common.tasks import call_after_reading, start_supervised_task, start_task
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue
 from fedanswer.enclave.aggregator.archive import LIST_CAPACITY, fetch_record, list_answers
 from fedanswer.enclave.aggregator.authentication import Authenticator, AuthorizedResponder
@@ -45,6 +45,7 @@ from fedanswer.enclave.aggregator.completion import (
 )
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.inbound import InboundLinks, connect_own_leaf
+from fedanswer.enclave.aggregator.jobs import assign_jobs
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.late_replies import LateReplies
 from fedanswer.enclave.aggregator.leaf import Leaf
@@ -90,12 +91,8 @@ class Aggregator:
         self._freshness = FreshnessChecker(self._chain)
         self._key_manager = KeyManager(enclave, self._freshness)
         self._store = StoreClient(self._chain.current.store_slot_count, enclave.keys.signing_key)
-        aggregator_count = len(enclave.config.aggregator_addresses) or 1
-        queue = AdmissionQueue[AdmittedQuery](aggregator_count)
-        queue.set_member_count(len(self._chain.current.members))
-        self._chain.listeners.append(
-            lambda: queue.set_member_count(len(self._chain.current.members))
-        )
+        self._jobs = assign_jobs(enclave.config, len(self._chain.current.members))
+        queue = AdmissionQueue[AdmittedQuery](self._jobs.root_count)
         self._sessions = SiloSessions(self._chain, self._key_manager, revocations, self._freshness)
         own, witnesses = enclave.describe_self(), self._sessions.witnesses
         self._leaf = Leaf(self._chain, self._sessions, own)
@@ -123,6 +120,8 @@ class Aggregator:
         self._is_stalled, self._stall_refusal = False, OVERLOADED
         self._joined_at_s = math.inf
         self._silent_count = self._lagging_count = 0  # Of connected silos, at the last tick.
+        self._update_jobs()
+        self._chain.listeners.append(self._update_jobs)
 
     async def serve(self) -> None:
         enclave = self._enclave
@@ -151,7 +150,7 @@ class Aggregator:
             self._scheduler.queue.record_loop_lag(lag_s)
             if lag_s < TICK_INTERVAL_S:  # Otherwise the leaves' reports may merely be unread.
                 self._update_stall(now_s)
-        self._leaf.withdraw_silos()
+        self._leaf.set_withdrawn(True)
         deadline_s = time.monotonic() + DRAIN_TIMEOUT_S
         while time.monotonic() < deadline_s and (
             any(self._requests) or self._root.batches or self._leaf.is_awaited
@@ -162,9 +161,17 @@ class Aggregator:
         witnesses.broadcast_saves()
         self._store.close()
 
+    def _update_jobs(self) -> None:
+        member_count, queue = len(self._chain.current.members), self._scheduler.queue
+        self._jobs = assign_jobs(self._enclave.config, member_count)
+        self._leaf.set_withdrawn(not self._jobs.is_leaf or self._enclave.stop.is_set())
+        queue.root_count = self._jobs.root_count
+        queue.set_member_count(member_count)
+
     async def _tick_forever(self) -> None:
         while True:
-            await asyncio.sleep(REVIEW_INTERVAL_S)
+            call_after_reading(REVIEW_INTERVAL_S, (is_due := asyncio.Event()).set)
+            await is_due.wait()
             self._leaf.handle_tick()
             self._root.handle_tick()
 
@@ -200,6 +207,8 @@ class Aggregator:
             waiting_for=dependency,
             request_key=self._authenticator.sign_request_key(),
             metrics={
+                "is_root": int(self._jobs.is_root),
+                "is_leaf": int(self._jobs.is_leaf),
                 "batches_total": self._root.batch_count,
                 "resent_batches_total": self._root.resend_count,
                 "avoided_leaves": len(self._root.router.avoided),

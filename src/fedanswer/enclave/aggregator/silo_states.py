@@ -10,14 +10,10 @@ import numpy as np
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.enclave.aggregator.deadline import SiloMonitor
-from fedanswer.enclave.aggregator.roster import Mask, Roster, get_tick_s
+from fedanswer.enclave.aggregator.roster import Mask, Roster
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
 
 RECONNECTION_TIMEOUT_S = 1.0
-# A silo that is silent for PROBE_DELAY_S is challenged on its direct link. If it confirms, and its
-# leaf still has not heard it some time later, the fault is that link and not a pause.
-PROBE_DELAY_S, BROKEN_LINK_DELAY_S = 0.3, 0.1
-MAX_PROBES = 32  # For each review.
 
 
 class SiloStates:
@@ -27,8 +23,6 @@ class SiloStates:
         self._chain = chain
         self._sessions = sessions
         self._last_sessions: dict[str, SiloSession] = {}  # The latest with a boot, open or not.
-        self._probed_at_s: dict[str, float] = {}
-        self._confirmed_at_s: dict[str, float] = {}
         self._reset_arrays()
         chain.listeners.append(self._handle_policy_change)
 
@@ -41,7 +35,6 @@ class SiloStates:
         if session is None or session is previous:
             return False
         self._last_sessions[member] = session
-        self._probed_at_s.pop(member, None)
         self.monitor.reset_silence(silo)
         self.monitor.heard_at_s[silo] = -math.inf
         if is_new_boot := previous is None or previous.boot != session.boot:
@@ -50,34 +43,7 @@ class SiloStates:
 
     def record_confirmation(self, member: str) -> None:
         if (silo := self._chain.current.member_indexes.get(member)) is not None:
-            self.monitor.heard_at_s[silo] = now_s = time.monotonic()
-            if member in self._probed_at_s:
-                self._confirmed_at_s.setdefault(member, now_s)
-
-    def review_silent_silos(
-        self, now_s: float, leaf_round_trip_s: float
-    ) -> list[tuple[str, float]]:
-        """Return the members that respond only on their direct link, and when each was probed.
-
-        A silo that resumes confirms at once, but first reads a backlog of batches that grows with
-        the tick, and its leaf may be busy. Taking that for a broken link would resend them all.
-        """
-        delay_s = BROKEN_LINK_DELAY_S + 4 * (
-            get_tick_s(len(self.absences), True) + leaf_round_trip_s
-        )
-        policy, silent_since_s, results = self._chain.current, self.monitor.silent_since_s, []
-        for member, confirmed_at_s in list(self._confirmed_at_s.items()):
-            if now_s > confirmed_at_s + delay_s:
-                del self._confirmed_at_s[member]
-                probed_at_s = self._probed_at_s.pop(member, -math.inf)
-                if silent_since_s[silo := policy.member_indexes[member]] < probed_at_s:
-                    self.monitor.reset_silence(silo)
-                    results.append((member, probed_at_s))
-        silent = self.list_names(self.get_connected() & (silent_since_s < now_s - PROBE_DELAY_S))
-        for member in [each for each in silent if each not in self._probed_at_s][:MAX_PROBES]:
-            self._probed_at_s[member] = now_s
-            self._sessions.freshness.probe_link(member)
-        return results
+            self.monitor.heard_at_s[silo] = time.monotonic()
 
     def list_names(self, mask: Mask) -> list[str]:
         return list(compress(self._chain.current.member_names, mask)) if mask.any() else []
@@ -125,5 +91,3 @@ class SiloStates:
         self._names = self._chain.current.member_names
         self.absences = np.array(list(map(self._get_absence, self._names)), np.uint8)
         self.monitor = SiloMonitor(len(self._names))
-        self._probed_at_s.clear()
-        self._confirmed_at_s.clear()
