@@ -254,6 +254,7 @@ class Aggregator:
             lagging_share=self._lagging_count / len(self._chain.current.members),
             queue_wait_s=self._scheduler.queue.get_wait_s(now_s),
             is_saturated=self._scheduler.queue.is_saturated(now_s),
+            is_root=self._jobs.is_root,
         )
         request.send_response(encode_message(health))
 
