@@ -95,10 +95,8 @@ class _ReplayingLinks(AggregatorLinks):
         identity: Identity,
         trust: TrustDirectory,
         replies: RecordedReplies,
-        stretch_factor: float,
     ) -> None:
-        roots = Roots(lambda interval_s: stretch_factor * interval_s)
-        super().__init__(identity, None, roots, RangeKeeper(trust), lambda: None, lambda *_: None)
+        super().__init__(identity, None, Roots(), RangeKeeper(trust), lambda: None, lambda *_: None)
         self._create_selector = replies.create_selector
         self._parts = replies.split_reply(identity.member)
 
@@ -126,7 +124,7 @@ class _Boot:
         self.network = Network(identity)
         self._topology = topology
         self._stretch_factor = max(1, len(topology.silo_names) / MAX_UNSTRETCHED_MEMBERS)
-        self._links = _ReplayingLinks(identity, trust, replies, self._stretch_factor)
+        self._links = _ReplayingLinks(identity, trust, replies)
         slot_count = len(topology.store_addresses)
         self._store = StoreClient(slot_count, os.urandom(KEY_BYTES), identity.member)
         self._lease: asyncio.Task[None] | None = None

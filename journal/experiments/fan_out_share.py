@@ -38,7 +38,6 @@ from fedanswer.common.protocol.fanout import (
     FanoutKind,
     SearchBatch,
     SiloHello,
-    VerifiedRoots,
 )
 from fedanswer.common.protocol.launch import EnclaveConfig
 from fedanswer.common.protocol.policy import PolicyChain
@@ -102,16 +101,12 @@ class Stub:
 class Silo:
     """A large one acknowledges a batch before it replies."""
 
-    def __init__(self, index, replies, name, consortium):
+    def __init__(self, index, replies, name):
         self._index, self._random = index, Random(index)
-        self._roots = encode_message(
-            VerifiedRoots([k.signing_key for k in consortium.enclave_keys])
-        )
         self._create_selector, self._parts = replies.create_selector, replies.split_reply(name)
 
     def handle_open(self, link):
         link.send(FanoutKind.SILO_HELLO, HELLO)
-        link.send(FanoutKind.VERIFIED_ROOTS, self._roots)
 
     def handle_message(self, link, kind, payload=b""):
         if kind != FanoutKind.BATCH:
@@ -156,7 +151,7 @@ async def run_silos(consortium, options):
     for index in list_silos(options) if options.job == "leaf" else ():
         network = Network(Identity(consortium.keys[names[index]], consortium.chain, names[index]))
         address = f"127.0.0.1:{FIRST_PORT + index % LEAF_COUNT}"
-        network.dial(address, "aggregator", Silo(index, replies, names[index], consortium))
+        network.dial(address, "aggregator", Silo(index, replies, names[index]))
         await asyncio.sleep(0.001)
     await asyncio.sleep(options.start_s + options.duration_s + 1 - time.time())
 
@@ -168,7 +163,7 @@ async def run_leaves(first_index, consortium, options):
     for number, each in zip(count(first_index, 2), leaves):
         await each.enclave.listen(each.inbound, None)
         for index in range(number, len(names), LEAF_COUNT) if options.job == "root" else ():
-            MemoryLink(each, names[index], Silo(index, replies, names[index], consortium))
+            MemoryLink(each, names[index], Silo(index, replies, names[index]))
     await measure_aggregators("leaf", leaves, options, asyncio.sleep)
 
 

@@ -1,5 +1,6 @@
 """Aggregators with their real roots and leaves, joined by links in memory to mock silos."""
 
+import hashlib
 import itertools
 import time
 from collections import deque
@@ -20,7 +21,7 @@ from fedanswer.common.protocol.fanout import (
     FanoutKind,
     SearchBatch,
     SiloHello,
-    VerifiedRoots,
+    VerifiedCode,
 )
 from fedanswer.common.protocol.plans import decode_plans
 from fedanswer.common.protocol.policy_types import PolicyHistory
@@ -58,6 +59,7 @@ class Node:
 
     def __init__(self, chain, index, measurement):
         key = compute_digest(bytes([index]))
+        measurement = hashlib.sha384(measurement.encode()).hexdigest()
         self.peer = VerifiedEnclave("aggregator", index % 3, key, measurement, b"", 0, 0, b"")
         self.is_paused, self.inbox = False, deque()
         self.revocations, key_manager = RevocationSet(), mock.Mock(is_key_missing=False)
@@ -145,8 +147,8 @@ class Harness:
         return link
 
     def verify_roots(self, link, nodes):
-        roots = VerifiedRoots([node.peer.signing_key for node in nodes])
-        link.receive(FanoutKind.VERIFIED_ROOTS, encode_message(roots))
+        code = VerifiedCode({node.peer.measurement for node in nodes})
+        link.receive(FanoutKind.VERIFIED_CODE, encode_message(code))
 
     def deliver_messages(self):
         while nodes := [node for node in self.nodes if node.inbox and not node.is_paused]:

@@ -226,8 +226,9 @@ async def test_silo_that_loses_its_leafs_link_is_asked_through_another(harness):
 
 
 @pytest.mark.parametrize("stage", ["queued", "searching", "replied"])
-async def test_leaf_passes_no_reply_to_a_root_that_its_silo_has_vetoed(harness, stage):
+async def test_leaf_passes_no_reply_to_a_root_that_its_silo_has_vetoed(stage):
     """The host withholds from the root that the silo has closed their link."""
+    harness = Harness(SILO_COUNT, ["vetoed code", "code", "code"])
     node = harness.nodes[1]
     silo, *others = list_served_silos(harness, harness.send_batch(), node)
     batch = harness.root.send_batch([create_query()], False)
@@ -379,7 +380,7 @@ def test_first_report_waits_for_a_pause_in_the_responses_and_later_ones_for_a_fi
     batch.awaited, times_s = {0}, [batch.report_at_s]
     for silo, now_s in ((0, 0.05), (1, 0.07), (0, 0.14), (None, 0.15), (1, 1), (0, 1), (0, 1.02)):
         if silo is None:
-            list(batch.pop_reports(b"", now_s))
+            list(batch.pop_reports("", now_s))
         else:
             batch.record_response(silo, now_s)
         times_s.append(batch.report_at_s)

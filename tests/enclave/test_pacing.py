@@ -90,7 +90,7 @@ def test_deferred_frame_that_fails_is_charged_and_closes_its_link(clock):
     assert budget.charge_work.call_count == 21
 
 
-@pytest.mark.parametrize(("other_work_s", "expected_count"), [(0, 1), (3.5 * COST_S, 4), (1, 7)])
+@pytest.mark.parametrize(("other_work_s", "expected_count"), [(0, 1), (14 * COST_S, 4), (1, 7)])
 def test_queued_frames_of_many_links_share_the_loop(clock, other_work_s, expected_count):
     queue, links = SliceQueue(), [RecordingLink(clock, None) for _ in range(100)]
     for number, link in enumerate(links):

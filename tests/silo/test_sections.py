@@ -13,7 +13,7 @@ from fedanswer.common.protocol.fanout import (
     MAX_BATCH_QUERIES,
     OWN_ROOT_KEY,
     Section,
-    VerifiedRoots,
+    VerifiedCode,
     create_batch_key,
 )
 from fedanswer.common.protocol.grades import create_finding_reference, create_query_id
@@ -110,12 +110,31 @@ async def test_section_of_a_vetoed_root_releases_nothing_and_spares_the_others(s
     assert set(silo.get_usage()) == set(silo.releaser.quota.get_lookup_usage(NOW_S)) == expected
 
 
-async def test_leaves_learn_of_a_closed_link_before_its_handler_runs():
-    roots = Roots(lambda _: 3600)
-    leaf, root = (mock.Mock(is_open=True, **{"peer.signing_key": key * 32}) for key in (b"l", b"r"))
-    for link in (leaf, root):
-        roots.add_link(link, MEASUREMENT)
+def add_root(roots, key, measurement):
+    link = mock.Mock(is_open=True, **{"peer.signing_key": key * 32})
+    roots.add_link(link, measurement)
+    return link
+
+
+def list_announcements(link):
+    calls = link.send.call_args_list
+    return [decode_message(call.args[1], VerifiedCode).measurements for call in calls]
+
+
+def test_leaves_learn_of_vetoed_code_before_its_links_handler_runs():
+    roots = Roots()
+    leaf, root = add_root(roots, b"l", MEASUREMENT), add_root(roots, b"r", ROOT_MEASUREMENT)
     for root.is_open in (True, True, False):
         roots.announce_roots()
-    messages = [decode_message(call.args[1], VerifiedRoots) for call in leaf.send.call_args_list]
-    assert [message.keys for message in messages] == [[b"l" * 32, b"r" * 32], [b"l" * 32]]
+    assert list_announcements(leaf) == [{ROOT_MEASUREMENT}, set()]
+    assert list_announcements(root) == [{MEASUREMENT}]
+    assert list(roots.by_key) == [b"l" * 8]
+
+
+def test_restart_of_a_root_with_known_code_causes_no_message():
+    roots = Roots()
+    leaf = add_root(roots, b"l", MEASUREMENT)
+    roots.remove_link(add_root(roots, b"r", MEASUREMENT))
+    add_root(roots, b"s", MEASUREMENT)
+    assert list_announcements(leaf) == []
+    assert list(roots.by_key) == [b"l" * 8, b"s" * 8]

@@ -10,11 +10,12 @@ from fedanswer.common.network.links import Link
 from fedanswer.common.protocol.framing import Frame
 from fedanswer.common.work_pacer import MAX_TURN_S, WorkBudget
 
-MIN_SLICE_S = 0.002
+MIN_SLICE_S = 0.001
+SLICE_SHARE = 0.25  # Of a loop iteration's other work.
 
 
 class SliceQueue:
-    """Runs jobs in order. They get MIN_SLICE_S of a loop iteration, or as much as its other work.
+    """Runs jobs in order. They get MIN_SLICE_S of a loop iteration, or more by SLICE_SHARE.
 
     Hundreds of silos can connect at once, and their handshakes must not delay open links.
     """
@@ -34,7 +35,9 @@ class SliceQueue:
 
     def _run_slice(self) -> None:
         now_s = time.monotonic()
-        end_s = now_s + min(max(now_s - self._yielded_at_s, MIN_SLICE_S), MAX_TURN_S)
+        end_s = now_s + min(
+            max(SLICE_SHARE * (now_s - self._yielded_at_s), MIN_SLICE_S), MAX_TURN_S
+        )
         while self._jobs and time.monotonic() < end_s:
             self._jobs[0]()  # It stays queued meanwhile, so that it schedules no second slice.
             self._jobs.popleft()

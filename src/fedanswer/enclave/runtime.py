@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import socket
 import time
 from collections import Counter
@@ -36,6 +37,7 @@ from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES, 
 from fedanswer.common.protocol.requests import REQUEST_CAPACITIES, SESSION_HEADER_BYTES
 from fedanswer.common.tasks import start_supervised_task, start_task
 from fedanswer.common.work_pacer import WorkBudget
+from fedanswer.enclave.heap_freezer import HeapFreezer
 from fedanswer.enclave.paced_link import PacedLink, SliceQueue
 from fedanswer.enclave.request_pacer import RequestPacer
 
@@ -354,4 +356,5 @@ def run_enclave(role: EnclaveRole, serve: Callable[[Enclave], Awaitable[None]]) 
             refresher.cancel()
             enclave.network.close()
 
+    gc.callbacks.append(HeapFreezer().handle_collection)
     run_service(boot_enclave)

@@ -6,6 +6,7 @@ import random
 import socket
 import time
 from collections.abc import Awaitable, Callable
+from itertools import count
 from typing import Protocol
 
 from fedanswer.common.config import parse_address
@@ -20,9 +21,9 @@ TICK_INTERVAL_S = 1.0
 # Timeouts count ticks and not seconds, so a pause of this process times out no peer.
 HEARTBEAT_TICKS = 3
 IDLE_TIMEOUT_TICKS = 10
-# A large roster has thousands of idle links to each enclave, so both grow for a silo's links.
-MEMBERS_PER_IDLE_FACTOR, MAX_IDLE_FACTOR = 800, 3
-LINKS_PER_TICK_STEP = 128  # About 2 ms. A large roster's tick would stall the loop for 40 ms.
+# Both grow for the links of a large roster, so that an enclave's share of this is constant.
+MAX_HEARTBEATS_PER_S = 128
+LINKS_PER_TICK_STEP = 128  # A large roster's tick would stall the loop for 20 ms.
 CONNECT_TIMEOUT_S = 3.0
 MIN_REDIAL_DELAY_S = 0.05
 MAX_REDIAL_DELAY_S = 0.4
@@ -62,6 +63,8 @@ class Link(FrameConnection):
         self._is_established = False
         self._ticks_since_send = 0
         self._ticks_since_receive = 0
+        self.tick_period = 1  # `handle_tick` is called for one tick in so many.
+        self.tick_phase = random.getrandbits(16)
 
     @property
     def version(self) -> int:
@@ -115,17 +118,19 @@ class Link(FrameConnection):
             self._session.announce_policy()
 
     def handle_tick(self) -> None:
-        self._ticks_since_send += 1
-        self._ticks_since_receive += 1
+        self._ticks_since_send += self.tick_period
+        self._ticks_since_receive += self.tick_period
         self.review_session()
-        factor, identity = 1, self._network.identity
+        extra_ticks, identity = 0, self._network.identity
         if self._is_established and (identity.member or self.peer.role == "member"):
             member_count = len(identity.chain.current.members)
-            factor = min(max(member_count // MEMBERS_PER_IDLE_FACTOR, 1), MAX_IDLE_FACTOR)
-        if self._ticks_since_receive > factor * IDLE_TIMEOUT_TICKS:
+            extra_ticks = max(member_count // MAX_HEARTBEATS_PER_S - HEARTBEAT_TICKS, 0)
+            # A silo has few links, and must notice the retirement of their code at once.
+            self.tick_period = 1 if identity.member else 1 + extra_ticks // 8
+        if self._ticks_since_receive > IDLE_TIMEOUT_TICKS + 1.5 * extra_ticks:
             error = ProtocolError("idle_timeout", "The peer sent nothing for IDLE_TIMEOUT_TICKS")
             self.close(error if self._is_established or self.dialed_role else None)
-        elif self._is_established and self._ticks_since_send >= factor * HEARTBEAT_TICKS:
+        elif self._is_established and self._ticks_since_send >= HEARTBEAT_TICKS + extra_ticks:
             self.send(SessionKind.HEARTBEAT)
 
 
@@ -211,9 +216,10 @@ class Network:
             link.handle_policy_change()
 
     async def _tick_forever(self) -> None:
-        while True:
+        for tick in count():
             await sleep_until_tick(TICK_INTERVAL_S)
-            for number, link in enumerate(list(self.links), 1):
+            due = [each for each in self.links if (tick + each.tick_phase) % each.tick_period == 0]
+            for number, link in enumerate(due, 1):
                 if link in self.links:
                     link.handle_tick()
                 if number % LINKS_PER_TICK_STEP == 0:

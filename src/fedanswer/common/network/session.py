@@ -37,6 +37,8 @@ from fedanswer.common.protocol.signatures import Signed, verify_signature
 
 SESSION_LIFETIME_S = 1200.0
 MIN_RENEWAL_INTERVAL_S = 0.5
+# Of the lifetime. Thousands of links that opened together must not renew together.
+MIN_RENEWAL_SHARE, MAX_RENEWAL_SHARE = 0.25, 0.5
 # A policy and the number of links both grow with the roster. On a larger one than this, a silo's
 # link asks for a newer policy only by chance, at its announcement and at each tick.
 MAX_EAGER_MEMBERS = 120
@@ -158,7 +160,7 @@ class Session:
         self._ephemeral_keys: PrivateKeys | None = None
         self._unconfirmed: tuple[VerifiedEnclave, FrameCipher] | None = None
         self._keyed_at_s = 0.0
-        self._lifetime_s = 0.0
+        self._lifetime_s = self._renewal_interval_s = 0.0
         self._unrequested_version = 0  # The peer's, until this side has asked for it.
 
     def start_handshake(self) -> None:
@@ -184,14 +186,14 @@ class Session:
         return None
 
     def handle_tick(self, now_s: float) -> None:
-        """Enforce expiry and approval, and renew the session at half of its lifetime."""
+        """Enforce expiry and approval, and renew the session by half of its lifetime."""
         if self.peer is None:
             return
         self._check_expiry(now_s)
         self._check_approval(self.peer, now_s)
         self._check_version()
         self._request_newer_policies()
-        is_due = abs(now_s - self._keyed_at_s) > max(self._lifetime_s / 2, MIN_RENEWAL_INTERVAL_S)
+        is_due = abs(now_s - self._keyed_at_s) > self._renewal_interval_s
         if is_due and self._is_initiator and self._expected_kind is None:
             self.start_handshake()
 
@@ -354,6 +356,9 @@ class Session:
         if isinstance(peer, VerifiedEnclave):
             self._lifetime_s = min(SESSION_LIFETIME_S, peer.expires_at_s - now_s)
         if self._is_initiator:
+            draw = self._generate_random(1)[0] / 255
+            share = MIN_RENEWAL_SHARE + draw * (MAX_RENEWAL_SHARE - MIN_RENEWAL_SHARE)
+            self._renewal_interval_s = max(share * self._lifetime_s, MIN_RENEWAL_INTERVAL_S)
             self.announce_policy()
 
 

@@ -17,7 +17,7 @@ NO_ADDRESS = bytes(ADDRESS_BYTES)
 # has held the envelope; and the envelope.
 ENVELOPE_FRAME = struct.Struct(f"<{ADDRESS_BYTES}sf{ENVELOPE_BYTES}s")
 
-MAX_EXCHANGES_PER_S = 1000  # Of all silos together, which use one aggregator at a time.
+MAX_EXCHANGES_PER_S = 250  # Of all silos together, which use one aggregator at a time.
 MAX_HELD_INTERVALS = 8
 PAIR_GAP_INTERVALS = 3  # Between two envelopes of one sender to one recipient.
 

@@ -11,11 +11,12 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.common.protocol.grades import BATCH_KEY_BYTES
 from fedanswer.common.protocol.plans import Plan
+from fedanswer.common.protocol.policy_types import Measurement
 from fedanswer.common.protocol.signatures import Signed
 
 MAX_BATCH_QUERIES = 64  # Of a root's batch, which is one section of a silo's.
 MAX_SILO_BATCH_QUERIES = 256
-MAX_ROOT_COUNT = 256
+MAX_VERIFIED_MEASUREMENTS = 256  # A silo has no more links.
 ROOT_KEY_PREFIX_BYTES = 8
 OWN_ROOT_KEY = b""  # A section's root is the aggregator at the other end of the link.
 MAX_CLOCK_DIFFERENCE_S = 60  # A silo rejects a batch whose timestamp is further from its clock.
@@ -39,7 +40,7 @@ class FanoutKind(IntEnum):
     ACKNOWLEDGMENT = 8  # Silo: REPLY_HEADER, for each batch that it does not answer at once.
     DEFERRAL = 9  # Silo: REPLY_HEADER, for a searched batch whose reply waits for the stores.
     CLOCK = 10  # Aggregator: its Unix time, after each SiloHello.
-    VERIFIED_ROOTS = 11  # Silo: VerifiedRoots, on every link, soon after they change.
+    VERIFIED_CODE = 11  # Silo: VerifiedCode, whenever it changes. It is empty at first.
     CHALLENGE = 16  # Aggregator: an integer that is greater than the last.
     CONFIRMATION = 17  # Silo: Confirmation.
     SAVED_RANGES = 18  # Aggregator: list[SavedRange], to a silo with a `boot`.
@@ -70,10 +71,12 @@ class KnownAskers(msgspec.Struct, frozen=True):
     askers: list[str]
 
 
-class VerifiedRoots(msgspec.Struct, frozen=True):
-    """The signing keys of the aggregators whose sections a leaf may pass to this silo and back."""
+class VerifiedCode(msgspec.Struct, frozen=True):
+    """The code, besides the receiver's, of the aggregators that the silo has verified."""
 
-    keys: Annotated[list[bytes], msgspec.Meta(max_length=MAX_ROOT_COUNT)]
+    measurements: Annotated[
+        frozenset[Measurement], msgspec.Meta(max_length=MAX_VERIFIED_MEASUREMENTS)
+    ]
 
 
 class Section(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,9 +1,12 @@
 """Obtain the storage keys from members' shares or from a peer, and create the next one."""
 
 import asyncio
+import random
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from itertools import cycle
 from typing import Any
 
 from fedanswer.common.attestation.enclave import verify_recorded_enclave
@@ -23,6 +26,8 @@ from fedanswer.enclave.runtime import Enclave, HostRequest
 # Anyone can request a key for any roster, so these bound the rate of that work.
 MAX_CREATION_DUTY_CYCLE = 0.05
 CREATION_BURST_S = 0.5
+# A peer challenges every silo before it sends the keys, so peers are asked one after the other.
+KEY_REQUEST_INTERVAL_S, MAX_KEY_REQUESTS = 1.0, 4
 
 
 class KeyManager(Keyring):
@@ -32,7 +37,7 @@ class KeyManager(Keyring):
         super().__init__(enclave.chain)
         self._enclave = enclave
         self._freshness = freshness
-        self._dialers: list[Dialer] = []
+        self._requester: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._manifests: dict[bytes, bytes] = {}  # Encoded responses, by holders_digest.
         self._is_creating = False
@@ -142,11 +147,23 @@ class KeyManager(Keyring):
             log_event("storage_key_recovered", epoch=len(keys) - 1)
 
     def _update_dialers(self) -> None:
-        for dialer in self._dialers:
-            dialer.close()
-        addresses = self._enclave.config.aggregator_addresses if self.is_key_missing else []
-        network = self._enclave.network
-        self._dialers = [network.dial(address, "aggregator", self) for address in addresses]
+        if self._requester:
+            self._requester.cancel()
+        self._requester = start_task(self._request_keys()) if self.is_key_missing else None
+
+    async def _request_keys(self) -> None:
+        """Dial one more peer in each interval, until this is cancelled."""
+        config, dialers = self._enclave.config, deque[Dialer]()
+        addresses = list(set(config.aggregator_addresses) - {config.listen_address})
+        try:
+            for address in cycle(random.sample(addresses, len(addresses))):
+                if len(dialers) == MAX_KEY_REQUESTS:
+                    dialers.popleft().close()
+                dialers.append(self._enclave.network.dial(address, "aggregator", self))
+                await asyncio.sleep(KEY_REQUEST_INTERVAL_S)
+        finally:
+            for dialer in dialers:
+                dialer.close()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = start_task(coroutine)

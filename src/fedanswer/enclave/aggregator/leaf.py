@@ -26,6 +26,7 @@ from fedanswer.enclave.aggregator.peer_messages import (
     PeerKind,
     PeerLink,
     RootBatch,
+    get_measurement,
 )
 from fedanswer.enclave.aggregator.roster import Roster, get_roster, get_tick_s
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
@@ -44,7 +45,7 @@ class Leaf:
         self.frame_count = self.byte_count = 0
         self._chain = chain
         self._sessions = sessions
-        self._own_key = own.signing_key
+        self._own_key, self._own_code = own.signing_key, own.measurement
         self._roster = get_roster(chain)
         # For each root, the bitmap of the silos that it may reach, and the last that it was sent.
         self._silos: dict[PeerLink, int] = {}
@@ -239,15 +240,15 @@ class Leaf:
         if batch.absences:  # A root then chooses another leaf for them.
             self._send_statuses()
         self.byte_count += sum([len(reply) for _, _, reply in batch.replies])
-        for link, report in batch.pop_reports(self._own_key, time.monotonic()):
+        for link, report in batch.pop_reports(self._own_code, time.monotonic()):
             link.send(PeerKind.REPORT, encode_message(report))
         if not batch.pending:
             del self._batches[batch.id]
 
     def _may_reach(self, link: PeerLink, session: SiloSession | None) -> bool:
-        """P6: a silo has itself verified every root that gets its replies."""
-        key = link.peer.signing_key
-        return session is not None and (key in session.roots or key == self._own_key)
+        """P6: a silo has itself verified the code of every root that gets its replies."""
+        code = get_measurement(link)
+        return session is not None and (code == self._own_code or code in session.other_code)
 
     def _find_silos(self, link: PeerLink, roster: Roster) -> int:
         sessions = enumerate(map(self._sessions.connected.get, roster.policy.member_names))

@@ -16,6 +16,7 @@ from fedanswer.enclave.aggregator.peer_messages import (
     LeafReport,
     PeerLink,
     RootBatch,
+    get_measurement,
 )
 from fedanswer.enclave.aggregator.roster import Roster
 from fedanswer.enclave.aggregator.sessions import SiloSession
@@ -127,8 +128,8 @@ class MergedBatch:
             self._max_report_at_s = min(self._max_report_at_s, now_s + MAX_DELAY_S)
             self.report_at_s = min(self._max_report_at_s, now_s + REPORT_DELAY_S)
 
-    def pop_reports(self, own_key: bytes, now_s: float) -> Iterator[tuple[PeerLink, LeafReport]]:
-        """Yield each root's reports. `own_key` is the root that every session has verified."""
+    def pop_reports(self, own_code: str, now_s: float) -> Iterator[tuple[PeerLink, LeafReport]]:
+        """Yield each root's reports. Every session has verified the measurement `own_code`."""
         replies, self.replies = self.replies, []
         table = ReplyTable(
             b"".join([request.batch.size_classes for request in self.requests]),
@@ -147,13 +148,12 @@ class MergedBatch:
         silent = [] if self._is_reported else list(pending - self.acknowledged - self.deferred)
         acknowledged, deferred = list(pending & self.acknowledged), list(pending & self.deferred)
         # P6: a silo may have vetoed a root since it got that root's section.
-        root_sets = {session.roots for session in sessions.values()}
         valid_rows, stop = np.array(list(sessions), np.intp), 0
         for request in self.requests:
             start, stop = stop, stop + len(request.batch.askers)
-            key, rows, absences = request.link.peer.signing_key, valid_rows, self.absences
-            if key != own_key and not all(key in roots for roots in root_sets):
-                rows = np.array([r for r, each in sessions.items() if key in each.roots], np.intp)
+            code, rows, absences = get_measurement(request.link), valid_rows, self.absences
+            if code != own_code:
+                rows = np.array([r for r, s in sessions.items() if code in s.other_code], np.intp)
                 vetoing = silos[np.setdiff1d(valid_rows, rows)].tolist()
                 absences = absences + [(silo, Outcome.DISCONNECTED) for silo in vetoing]
             count = min(1 + table.get_size(start, stop) // MAX_REPORT_BYTES, len(rows))

@@ -10,6 +10,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
+from fedanswer.common.attestation.enclave import VerifiedEnclave
 from fedanswer.common.network.session import Peer
 from fedanswer.common.protocol.encoding import Buffer
 from fedanswer.common.protocol.fanout import Section
@@ -44,6 +45,10 @@ class PeerLink(Protocol):
     def send(self, kind: int, payload: Buffer = b"") -> None: ...
 
     def close(self) -> None: ...
+
+
+def get_measurement(link: PeerLink) -> str:
+    return link.peer.measurement if isinstance(link.peer, VerifiedEnclave) else ""
 
 
 class RootBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -153,7 +153,7 @@ class Root:
             leaf
             for leaf in self.router.serving
             if leaf.peer.measurement == self._own.measurement
-            or all(each and leaf.peer.signing_key in each.roots for each in sessions)
+            or all(each and leaf.peer.measurement in each.other_code for each in sessions)
         )
         return self.router.get_routes(batch.roster, leaves)
 

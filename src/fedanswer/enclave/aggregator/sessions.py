@@ -1,10 +1,9 @@
-"""An aggregator's direct links to silos: their boots, verified roots, revocations and shares."""
+"""An aggregator's direct links to silos: their boots, verified code, revocations and shares."""
 
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from functools import lru_cache
 from itertools import product
 
 from fedanswer.common.errors import ProtocolError
@@ -13,7 +12,7 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.credentials import Revocation, RevocationSet
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.envelopes import ENVELOPE_KIND
-from fedanswer.common.protocol.fanout import FanoutKind, SiloHello, VerifiedRoots
+from fedanswer.common.protocol.fanout import FanoutKind, SiloHello, VerifiedCode
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.work_pacer import WorkBudget
@@ -27,21 +26,15 @@ from fedanswer.enclave.aggregator.witnesses import Witnesses
 MAX_SESSIONS_PER_MEMBER = 4
 
 
-@lru_cache(maxsize=16)
-def _intern_roots(roots: frozenset[bytes]) -> frozenset[bytes]:
-    """Nearly all silos have the same roots, which a leaf then compares by identity."""
-    return roots
-
-
 @dataclass(slots=True, eq=False)
 class SiloSession:
-    """One boot on one link. `roots` has the signing keys of the aggregators that it verified."""
+    """One boot on one link. It has verified this aggregator's code, and `other_code`."""
 
     link: Link
     member: str
     boot: Boot | None = None  # None while the silo recovers.
     boot_stamp: bytes = b""
-    roots: frozenset[bytes] = frozenset()
+    other_code: frozenset[str] = frozenset()
 
 
 class SiloSessions:
@@ -94,8 +87,8 @@ class SiloSessions:
     def handle_message(self, session: SiloSession, kind: int, payload: bytes) -> None:
         if kind in (FanoutKind.SILO_HELLO, FanoutKind.REVOCATIONS):
             self._handle_revocation_frame(session, kind, payload)
-        elif kind == FanoutKind.VERIFIED_ROOTS:
-            session.roots = _intern_roots(frozenset(decode_message(payload, VerifiedRoots).keys))
+        elif kind == FanoutKind.VERIFIED_CODE:
+            session.other_code = decode_message(payload, VerifiedCode).measurements
             self._select_session(session.member)
         elif kind == FanoutKind.SHARE:
             self._key_manager.handle_share(session.member, payload)
@@ -145,7 +138,7 @@ class SiloSessions:
             # A paused coordinator keeps the same boot's earlier link open.
             sessions = [self.by_link[each] for each in self._links_by_member[member]]
             ended = [each for each in sessions if each is session or each.boot == hello.boot]
-            self.by_link[link] = SiloSession(link, member, hello.boot, stamp, session.roots)
+            self.by_link[link] = SiloSession(link, member, hello.boot, stamp, session.other_code)
         link.send(FanoutKind.CLOCK, encode_message(time.time()))
         self._select_session(member, ended)
         if missing := self.revocations.signed_revocations.difference(hello.revocations):

@@ -18,8 +18,8 @@ from fedanswer.enclave.aggregator.keyring import Keyring
 # A broadcast costs a frame for each silo, so on a large roster it reaches the next
 # MAX_BROADCAST_SILOS. A loss that is confined to the time since a sample's newest goes unnoticed.
 BROADCAST_INTERVAL_PER_SILO_S, MAX_BROADCAST_INTERVAL_S = 0.01, 1.0
-MAX_BROADCAST_SILOS = 256
-SAMPLED_SILO_COUNT = 8
+MAX_BROADCAST_SILOS = 160  # Above MAX_HEARTBEATS_PER_S, so that these frames replace heartbeats.
+SAMPLED_SILO_COUNT = 16
 # The wait for all of the sampled silos, and then for a majority of them.
 ALL_REPLIES_TIMEOUT_S, MAJORITY_TIMEOUT_S = 0.3, 1.5
 
@@ -67,7 +67,8 @@ class Witnesses:
         tagged = list(map(self._add_tag, self._runs))
         if self._issued.add_ranges(tagged):
             # Each aggregator has its own order, so that a silo's frames are spread over time.
-            self._outdated |= dict.fromkeys(random.sample(list(self._links), len(self._links)))
+            members = list(self._links.keys() - self._outdated.keys())
+            self._outdated |= dict.fromkeys(random.sample(members, len(members)))
         members = list(islice(self._outdated, max_silo_count))
         for member in members:
             del self._outdated[member]

@@ -99,7 +99,7 @@ class Silo:
         )
         self._range_keeper = RangeKeeper(self.trust, lambda: len(chain.current.members))
         self.bookkeeper.handle_top_up = self.releaser.resume_reserved_jobs
-        roots = Roots(self._stretch_interval)
+        roots = Roots()
         self.desk = DeskService(config, identity, collection, self.release_log, self.gate)
         self.aggregators = AggregatorLinks(
             identity,

@@ -12,7 +12,8 @@ from fedanswer.member.silo.trust import TrustDirectory
 
 WRITE_INTERVAL_S = 1.0  # A crash of every silo at once forgets the ranges of one interval.
 # An audit asks this many silos. If their writes are staggered, each can write that much less often.
-MAX_STAGGERED_SILOS = 8
+MAX_STAGGERED_SILOS = 16
+MEMBERS_PER_STAGGERED_SILO = 8
 
 
 class RangeKeeper:
@@ -40,7 +41,9 @@ class RangeKeeper:
             while await self._changed.wait():
                 writes = [asyncio.create_task(self._store_ranges())]
                 await asyncio.wait(writes)
-                silo_count = min(self._count_members() // MAX_STAGGERED_SILOS, MAX_STAGGERED_SILOS)
+                silo_count = min(
+                    self._count_members() // MEMBERS_PER_STAGGERED_SILO, MAX_STAGGERED_SILOS
+                )
                 await asyncio.sleep(
                     WRITE_INTERVAL_S * random.uniform(1, max(2 * silo_count - 1, 1))
                 )
