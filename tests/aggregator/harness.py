@@ -66,7 +66,7 @@ class Node:
         freshness = FreshnessChecker(chain)
         self.sessions = SiloSessions(chain, key_manager, self.revocations, freshness)
         self.leaf = Leaf(chain, self.sessions, self.peer)
-        self.root = Root(chain, self.sessions, self.peer, mock.Mock(), mock.Mock(), mock.Mock())
+        self.root = Root(chain, self.sessions, self.peer, mock.Mock(), mock.Mock())
         self.inbound = InboundLinks(self.sessions, self.leaf, self.root, key_manager)
         self.silo_links = []
 

@@ -1,44 +1,225 @@
+"""First and second answers, from a root's real batches to a store in memory."""
+
+import asyncio
+import time
 from types import SimpleNamespace
+from unittest import mock
 
-import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from fedanswer.common.crypto.keys import PrivateKeys
+from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.requests import AuditRecord
-from fedanswer.enclave.aggregator.completion import extends_answer
+from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.requests import SESSION_HEADER_BYTES, AnswerRecord
+from fedanswer.common.protocol.supplements import join_records, read_supplement
+from fedanswer.common.replication.writer import Writer
+from fedanswer.enclave.aggregator.archive import fetch_record
+from fedanswer.enclave.aggregator.completion import Completer
+from fedanswer.enclave.aggregator.fences import FenceReader
+from fedanswer.enclave.aggregator.late_replies import LateReplies
+from fedanswer.enclave.aggregator.metrics import Metrics
+from fedanswer.enclave.aggregator.records import Completion
+from tests.aggregator.harness import Harness, create_query
+
+KEYS = [bytes(32)]
+LARGE_COUNT = 260
+
+
+class MemoryStore:
+    """Each append and fence read reveals `new_fences`."""
+
+    def __init__(self):
+        self.writer, self.records, self.new_fences = Writer(1, bytes(32)), {}, {}
+        self.append_count = self.read_count = 0
+
+    async def append_records(self, payloads, summary):
+        self.records |= zip(self.writer.get_next_locators(len(payloads)), payloads, strict=True)
+        self.writer.create_appends(payloads, summary)
+        self.writer.fences |= self.new_fences
+        self.append_count += 1
+
+    def start_fence_read(self):
+        self.writer.fences |= self.new_fences
+        self.read_count += 1
+        return asyncio.create_task(asyncio.sleep(0))
+
+    async def read_record(self, locator, digest):
+        return self.records[locator]
+
+
+class Service(Harness):
+    def __init__(self, member_count=3):
+        super().__init__(member_count, grace_period_ms=0)
+        self.store = MemoryStore()
+        enclave = SimpleNamespace(chain=self.chain, measurement="code", keys=PrivateKeys.generate())
+        key_manager = SimpleNamespace(can_save=True, keys=KEYS)
+        self.completer = Completer(enclave, self.store, key_manager, Metrics(), mock.Mock())
+        self.late_replies = LateReplies(self.completer)
+
+    def send_question(self, *silos):
+        query = create_query()
+        query.responder = mock.Mock()
+        query.responder.host_request.payload = bytes(SESSION_HEADER_BYTES + 1024)
+        self.send_replies(batch := self.send_batch(query), *silos)
+        return batch
+
+    async def complete_batch(self, batch, previous=None):
+        completion = Completion(batch, batch.queries[0], "grace_period", previous)
+        await self.completer.complete_query(completion)
+        return completion
+
+    async def save_first(self, *silos):
+        first = await self.complete_batch(self.send_question(*silos))
+        self.late_replies.add_answer(first, first.result)
+        return self.late_replies.answers[first.result.answer_id]
+
+
+def list_outcomes(saved):
+    return list(map(Outcome, decode_message(saved.record, AnswerRecord).outcomes))
+
+
+@pytest.mark.parametrize("member_count", [3, LARGE_COUNT])
+async def test_second_answer_omits_a_silo_that_was_superseded_after_the_first(member_count):
+    service, late = Service(member_count), member_count - 1
+    answer = await service.save_first(*range(late))
+    service.send_replies(answer.first.batch, late)
+    service.store.new_fences[f"bank-{late}"] = Boot(2, bytes(32))
+    assert (await service.late_replies.wait_for_second(answer)).result is answer.saved
+
+
+@pytest.mark.parametrize("member_count", [3, LARGE_COUNT])
+async def test_second_answer_omits_a_contributor_whose_reply_is_rejected(member_count):
+    service, late = Service(member_count), member_count - 1
+    answer = await service.save_first(*range(late))
+    service.send_replies(answer.first.batch, late)
+    service.store.new_fences["bank-0"] = Boot(2, bytes(32))
+    second = await service.late_replies.wait_for_second(answer)
+    assert list_outcomes(second.result) == [Outcome.SUPERSEDED] + [Outcome.CONTRIBUTED] * late
+    assert not second.supplement
+
+
+async def test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wait():
+    service = Service()
+    batch = service.send_question(0, 1)
+    await service.completer._fences.wait_for_fences(time.monotonic())
+    service.store.new_fences["bank-1"] = Boot(2, bytes(32))
+    result = (await service.complete_batch(batch)).result
+    assert (result.code, result.silos) == ("quorum_not_met", ["bank-1", "bank-2"])
+
+
+@pytest.mark.parametrize("change", ["removed", "suspended", "new_key", "superseded", "top_k"])
+async def test_reply_is_rechecked_before_each_answer(change):
+    service = Service()
+    batch = service.send_question(0, 1, 2)
+    *others, last = batch.policy.members
+    fields = {
+        "removed": {"members": others},
+        "suspended": {"members": [*others, replace(last, is_suspended=True)]},
+        "new_key": {"members": [*others, replace(last, signing_key=bytes(32))]},
+        "top_k": {"top_k": 1},
+    }
+    service.chain.policies.append(replace(batch.policy, **fields.get(change, {})))
+    service.store.writer.fences = {last.name: Boot(2, bytes(32))} if change == "superseded" else {}
+    outcomes = service.completer._get_valid_outcomes(batch, batch.collector.get_outcomes())[:, 0]
+    assert (outcomes == Outcome.CONTRIBUTED).tolist() == [change != "top_k"] * 2 + [False]
+
+
+async def test_second_answers_of_a_large_roster_are_small_and_share_a_save():
+    service, late = Service(LARGE_COUNT), LARGE_COUNT - 1
+    answers = [await service.save_first(*range(late)) for _ in range(3)]
+    for answer in answers:
+        answer.first.batch.timestamp_s = answers[0].first.batch.timestamp_s
+        service.send_replies(answer.first.batch, late)
+    seconds = await asyncio.gather(*map(service.late_replies.wait_for_second, answers))
+    sizes = list(map(len, service.store.records.values()))
+    assert (service.store.append_count, sizes[-1] < sizes[0] / 3) == (4, True)
+    for answer, second in zip(answers, seconds, strict=True):
+        saved = second.result
+        assert list_outcomes(saved) == [Outcome.CONTRIBUTED] * LARGE_COUNT
+        record, capacity = await fetch_record(service.store, KEYS, saved.answer_id)
+        assert (record, len(record) <= capacity) == (saved.record, True)
+        assert decode_message(record, AnswerRecord).previous_answer_id == answer.saved.answer_id
+        assert answer.pad_result(second, has_record=False)[0] == saved
+        response, _ = answer.pad_result(second, has_record=True)
+        assert join_records(answer.saved.record, read_supplement(response.record)) == record
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+async def test_response_size_hides_what_a_late_silo_replied(has_record):
+    service, late, capacities, results = Service(LARGE_COUNT), LARGE_COUNT - 1, set(), []
+    for outcome in (Outcome.CONTRIBUTED, Outcome.BLOCKED, Outcome.LIMIT_EXCEEDED):
+        answer = await service.save_first(*range(late))
+        service.send_replies(answer.first.batch, late, outcomes=outcome)
+        second = await service.late_replies.wait_for_second(answer)
+        result, capacity = answer.pad_result(second, has_record)
+        assert len(encode_message(result)) <= capacity
+        capacities.add(capacity)
+        results.append(second.result is answer.saved or getattr(result, "code", "second"))
+    assert (len(capacities), results) == (1, ["second", True, "release_limit_exceeded"])
 
 
 @pytest.mark.parametrize(
-    ("received", "valid", "expected"),
-    [
-        (Outcome.CONTRIBUTED, Outcome.CONTRIBUTED, True),
-        (Outcome.CONTRIBUTED, Outcome.SUPERSEDED, True),
-        (Outcome.CONTRIBUTED, Outcome.POLICY_MISMATCH, True),
-        (Outcome.POLICY_MISMATCH, Outcome.POLICY_MISMATCH, False),
-        (Outcome.TIMEOUT, Outcome.TIMEOUT, False),
-    ],
+    ("outcome", "has_supplement"),
+    [(Outcome.CONTRIBUTED, False), (Outcome.POLICY_MISMATCH, True), (Outcome.TIMEOUT, True)],
 )
-@pytest.mark.parametrize("has_new_roster", [False, True])
-def test_second_answer_omits_a_contributor_only_if_its_reply_is_rejected(
-    received, valid, expected, has_new_roster
+async def test_repeated_search_loses_no_contributor(outcome, has_supplement):
+    service = Service()
+    first = (await service.save_first(0, 1)).saved
+    batch = service.send_question(1, 2)
+    if outcome != Outcome.TIMEOUT:
+        service.send_replies(batch, 0, outcomes=outcome)
+    second = await service.complete_batch(batch, first)
+    assert list_outcomes(second.result) == [Outcome.CONTRIBUTED] * 3
+    assert bool(second.supplement) is has_supplement
+    if has_supplement:
+        record = decode_message(second.result.record, AnswerRecord)
+        assert (record.late.silos, record.late.query_id[:-1]) == ([2], batch.key)
+
+
+@pytest.mark.parametrize("change", ["roster", "code"])
+@pytest.mark.parametrize("silos", [(1, 2), (0, 1, 2)])
+async def test_repeated_search_supplements_only_its_own_roster_and_code(change, silos):
+    service = Service()
+    first, policy = (await service.save_first(0, 1)).saved, service.chain.current
+    record = decode_message(first.record, AnswerRecord)
+    if change == "code":
+        record = replace(record, measurement="other")
+    else:
+        service.chain.policies.append(replace(policy, version=2, members=policy.members[::-1]))
+        record = replace(record, policy_version=2, outcomes=record.outcomes[::-1])
+    first = replace(first, record=encode_message(record))
+    service.chain.policies, earlier = [policy], service.chain.policies
+    batch = service.send_question(*silos)
+    service.chain.get_policy = lambda version: earlier[version - 1]
+    second = await service.complete_batch(batch, first)
+    assert (second.result is first, second.supplement) == (0 not in silos, b"")
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+@pytest.mark.parametrize(("is_save_later", "expected_read_count"), [(True, 0), (False, 1)])
+async def test_only_a_later_save_replaces_a_fence_read(
+    is_finished, is_save_later, expected_read_count
 ):
-    policy = SimpleNamespace(member_names=["bank-a", "bank-b"])
-    record = AuditRecord(
-        format_version=3,
-        member="bank-a",
-        investigator="alice",
-        purpose="",
-        case_reference="",
-        asked_at_s=0,
-        policy_version=1,
-        measurement="",
-        deadline_rule="grace_period",
-        outcomes=bytes([Outcome.CONTRIBUTED, Outcome.TIMEOUT]),
-    )
-    previous = SimpleNamespace(record=encode_message(record))
-    chain = SimpleNamespace(get_policy=lambda version: policy)
-    columns = [np.array([each, Outcome.CONTRIBUTED], np.uint8) for each in (received, valid)]
-    current = SimpleNamespace(member_names=policy.member_names[::-1]) if has_new_roster else policy
-    columns = [column[::-1] if has_new_roster else column for column in columns]
-    assert extends_answer(previous, chain, current, *columns) is expected
+    reader, earlier_s = FenceReader(store := MemoryStore()), time.monotonic()
+    save = reader.start_append(asyncio.sleep(0.01))
+    since_s = earlier_s if is_save_later else time.monotonic() + 1e-9
+    if is_finished:
+        await save
+    await reader.wait_for_fences(since_s)
+    assert (store.read_count, save.done() or not is_save_later) == (expected_read_count, True)
+    await save
+
+
+async def test_failed_save_is_no_fence_read():
+    async def fail_save():
+        raise RefusalError("unavailable", "")
+
+    reader, since_s = FenceReader(store := MemoryStore()), time.monotonic()
+    reader.start_append(fail_save())
+    with pytest.raises(RefusalError):
+        await reader.wait_for_fences(since_s)
+    await reader.wait_for_fences(since_s)
+    assert store.read_count == 1

@@ -4,19 +4,12 @@ import asyncio
 import itertools
 import math
 import time
-from types import SimpleNamespace
-from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import FanoutKind
-from fedanswer.common.protocol.requests import AuditRecord, SavedAnswer
-from fedanswer.enclave.aggregator.completion import Completer, Completion
-from fedanswer.enclave.aggregator.metrics import Metrics
 from tests.aggregator.harness import Harness, create_query
 from tests.support import expect_error
 
@@ -79,50 +72,6 @@ async def test_window_is_freed_at_the_quorum_and_a_silent_quorum_is_a_stall(harn
     assert not root.is_stalled(time.monotonic())
 
 
-async def test_second_answer_omits_a_silo_that_was_superseded_after_the_first(harness):
-    harness.send_replies(batch := harness.send_batch(), 0, 1, 2)
-    batch.fence_read, fences = asyncio.create_task(asyncio.sleep(0)), {}
-
-    async def read_fences():
-        fences[batch.policy.members[2].name] = Boot(2, bytes(32))
-
-    store = SimpleNamespace(writer=SimpleNamespace(fences=fences), start_fence_read=read_fences)
-    record = AuditRecord(
-        **dict.fromkeys(["member", "investigator", "purpose", "case_reference", "measurement"], ""),
-        format_version=3,
-        asked_at_s=0,
-        policy_version=batch.policy.version,
-        deadline_rule="grace_period",
-        outcomes=bytes([Outcome.CONTRIBUTED, Outcome.CONTRIBUTED, Outcome.TIMEOUT]),
-    )
-    first = SavedAnswer("first", encode_message(record), b"", 1)
-    completion = Completion(batch.queries[0], "maximum", first)
-    assert (
-        await Completer(harness, store, None, Metrics(), None).complete_query(batch, completion)
-        is first
-    )
-
-
-@pytest.mark.parametrize("change", ["removed", "suspended", "new_key", "superseded", "top_k"])
-async def test_reply_is_rechecked_before_each_answer(harness, change):
-    harness.send_replies(batch := harness.send_batch(), 0, 1, 2)
-    *others, last = batch.policy.members
-    fields = {
-        "removed": {"members": others},
-        "suspended": {"members": [*others, replace(last, is_suspended=True)]},
-        "new_key": {"members": [*others, replace(last, signing_key=bytes(32))]},
-        "top_k": {"top_k": 1},
-    }
-    harness.chain.policies.append(replace(batch.policy, **fields.get(change, {})))
-    fences = {last.name: Boot(2, bytes(32))} if change == "superseded" else {}
-    store = SimpleNamespace(writer=SimpleNamespace(fences=fences))
-    received = batch.collector.get_outcomes()
-    outcomes = Completer(harness, store, None, None, None)._get_valid_outcomes(batch, received)[
-        :, 0
-    ]
-    assert (outcomes == Outcome.CONTRIBUTED).tolist() == [change != "top_k"] * 2 + [False]
-
-
 async def test_replies_that_wait_for_the_stores_hold_no_window_and_give_no_quorum():
     harness, costs = Harness(member_count=6), []
     batch = harness.send_batch()
@@ -171,23 +120,6 @@ async def test_refused_asker_waits_alone_for_a_paused_silo(harness, outcome):
     assert await waiter == "grace_period"
 
 
-async def test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wait(harness):
-    harness.send_replies(batch := harness.send_batch(), 0, 1)
-    batch.fence_read, fences = asyncio.create_task(asyncio.sleep(0)), {}
-    batch.sent_at_s -= batch.policy.grace_period_ms / 1000
-
-    async def read_fences():
-        fences["bank-1"] = Boot(2, bytes(32))
-
-    store = SimpleNamespace(writer=SimpleNamespace(fences=fences), start_fence_read=read_fences)
-    completer, completion = (
-        Completer(harness, store, None, Metrics(), None),
-        Completion(batch.queries[0], "maximum"),
-    )
-    result = await completer.complete_query(batch, completion)
-    assert (result.code, result.silos) == ("quorum_not_met", ["bank-1", "bank-2"])
-
-
 async def test_member_whose_revocations_took_too_long_is_refused_alone(harness, monkeypatch):
     monkeypatch.setattr(time, "thread_time", itertools.count(step=100).__next__)
     for link in harness.links[:2]:
@@ -210,24 +142,3 @@ async def test_unknown_message_kind_leaves_the_link_usable(harness):
     harness.links[0].receive(max(FanoutKind) + 1, b"added kind")
     harness.send_replies(batch := harness.send_batch(), 0, 1, 2)
     assert (batch.collector.get_outcomes() == Outcome.CONTRIBUTED).all()
-
-
-@pytest.mark.parametrize(("age_s", "is_shared"), [(0, True), (100, False)])
-async def test_late_answer_shares_only_a_recent_fence_read(harness, age_s, is_shared):
-    harness.send_replies(batch := harness.send_batch(), 0, 1)
-    batch.fence_read, fences = asyncio.create_task(asyncio.sleep(0)), {}
-    batch.sent_at_s -= 200
-
-    async def read_fences():
-        fences["bank-1"] = Boot(2, bytes(32))
-
-    later = harness.send_batch()
-    later.sent_at_s -= age_s
-    later.fence_read = asyncio.create_task(read_fences() if is_shared else asyncio.sleep(0))
-    start_fence_read = mock.Mock(side_effect=read_fences)
-    store = SimpleNamespace(
-        writer=SimpleNamespace(fences=fences), start_fence_read=start_fence_read
-    )
-    completer = Completer(harness, store, None, Metrics(), None, harness.root.find_fence_read)
-    result = await completer.complete_query(batch, Completion(batch.queries[0], "maximum"))
-    assert (result.code, start_fence_read.called) == ("quorum_not_met", not is_shared)

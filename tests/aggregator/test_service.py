@@ -8,7 +8,7 @@ import pytest
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import Ask, Request, WaitForMissed
 from fedanswer.enclave.aggregator import silo_states
-from fedanswer.enclave.aggregator.completion import convert_error
+from fedanswer.enclave.aggregator.refusals import convert_error
 from fedanswer.enclave.aggregator.service import Aggregator
 from tests.aggregator.harness import Harness
 
@@ -19,8 +19,8 @@ def create_aggregator(harness, store_dependency=""):
     async def send_query(query):
         return harness.send_batch(query)
 
-    async def complete_query(batch, completion):
-        return completion.rule, batch.collector.served_count
+    async def complete_query(completion):
+        return completion.rule, completion.batch.collector.served_count
 
     aggregator = mock.Mock(_chain=harness.chain, _root=harness.root)
     aggregator._sessions = harness.nodes[0].sessions
@@ -134,7 +134,7 @@ async def test_second_answer_needs_a_challenge_or_a_later_batch_with_a_quorum(
     batch, responder = harness.send_batch(), mock.Mock()
     [query], responder.host_request.payload = batch.queries, b""
     query.responder = responder
-    aggregator._late_replies.answers = {"id": mock.Mock(batch=batch, first=mock.Mock(query=query))}
+    aggregator._late_replies.answers = {"id": mock.Mock(first=mock.Mock(batch=batch, query=query))}
     other = None if is_sent_after_call else harness.send_batch()
     arguments = mock.Mock(member="bank-0"), "alice", WaitForMissed("id")
     asking = asyncio.create_task(Aggregator._answer_again(aggregator, *arguments))

@@ -5,6 +5,7 @@ import subprocess
 from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from benchmarks.faults.injection import pause_nodes
@@ -13,6 +14,7 @@ from fedanswer.common.protocol.requests import WaitForMissed
 from fedanswer.member.client.arguments import create_ask
 from fedanswer.member.client.calls import Call
 from fedanswer.member.client.late_replies import IncompleteCalls
+from fedanswer.member.client.receipt import Receipt, verify_receipt
 from tests.support import COMMAND, expect_error, open_process, run_command
 
 QUESTION = "Who has seen account 4471902238?"
@@ -160,21 +162,26 @@ def test_call_is_repeated_without_a_charge_if_its_aggregator_fails(cluster, clie
             assert other.wait_for_missed(first, investigator=name) is first
 
 
-def test_repeat_that_misses_a_contributor_does_not_replace_the_first_answer(cluster, client):
+def test_repeat_that_misses_a_contributor_adds_the_late_silo_to_the_first_answer(cluster, client):
     with pause_nodes(cluster, "bank-b"):
         first = client.ask(QUESTION, investigator="nora")
     assert [match.silo for match in first.matches] == ["bank-c"]
     with fail_aggregator(cluster, client, first), pause_nodes(cluster, "bank-c"):
-        assert client.wait_for_missed(first, investigator="nora") == first
+        second = client.wait_for_missed(first, investigator="nora")
+    assert (second.previous_answer_id, second.contributed) == (first.id, SILOS)
+    assert (second.matches, second.citations) == (first.matches, first.citations)
+    assert client.fetch(second.id, investigator="nora") == second
+    receipt = msgspec.json.decode(client.encode_receipt(second), type=Receipt)
+    verify_receipt(receipt, client._client._chain)
 
 
 def test_repeat_that_outlasts_the_retention_does_not_renew_it(cluster, client, monkeypatch):
     calls = client._client._incomplete_calls
 
-    async def expire_call_before_repeat(operation, call):
+    async def expire_call_before_repeat(operation, call, first):
         if not call.is_follow_up:
             calls._calls[first.id].expires_at_s = 0
-        return await client._client._request_answer(operation, call)
+        return await client._client._request_answer(operation, call, first)
 
     monkeypatch.setattr(calls, "_request_answer", expire_call_before_repeat)
     with ExitStack() as failure:
@@ -188,7 +195,7 @@ def test_repeat_that_outlasts_the_retention_does_not_renew_it(cluster, client, m
 
 @pytest.mark.parametrize("availability", [(False, True), (True, False)])
 async def test_aggregator_that_fails_or_resumes_between_two_calls_gives_one_result(availability):
-    async def request_answer(operation, call):
+    async def request_answer(operation, call, first):
         if call.is_follow_up and not next(states):
             raise RefusalError("unavailable", "")
         return object()
@@ -202,13 +209,27 @@ async def test_aggregator_that_fails_or_resumes_between_two_calls_gives_one_resu
 
 @pytest.mark.parametrize("code", ["unavailable", "overloaded", "quorum_not_met"])
 async def test_refused_repeat_returns_the_first_answer(code):
-    async def request_answer(operation, call):
+    async def request_answer(operation, call, first):
         raise RefusalError("unavailable" if call.is_follow_up else code, "")
 
     calls = IncompleteCalls(request_answer)
     first = SimpleNamespace(id="first", audit=SimpleNamespace(investigator="joan"))
     calls.add_call(first.id, create_ask(QUESTION), "aggregator")
     assert await calls.complete_answer(first, WaitForMissed(first.id, None), "joan") is first
+
+
+async def test_call_that_fails_returns_the_best_answer_so_far_and_ends_no_later_wait():
+    async def request_answer(operation, call, first):
+        if next(is_refused):
+            raise RefusalError("overloaded", "")
+        return SimpleNamespace(id=next(ids))
+
+    is_refused, ids, calls = iter([1, 0, 1, 0]), iter("ab"), IncompleteCalls(request_answer)
+    first = SimpleNamespace(id="first", audit=SimpleNamespace(investigator="joan"))
+    calls.add_call(first.id, create_ask(QUESTION), "aggregator")
+    arguments = first, WaitForMissed(first.id, None), "joan"
+    results = [await calls.complete_answer(*arguments) for _ in range(4)]
+    assert [each.id for each in results] == ["first", "a", "a", "a"]
 
 
 async def test_repeat_cannot_claim_to_complete_another_call(cluster):

@@ -289,6 +289,7 @@ class Enclave:
         handler: LinkHandler,
         get_status: Callable[[], EnclaveStatus],
         host_handlers: HostHandlers | None = None,
+        get_silo_metrics: Callable[[], dict[str, dict[str, float]]] = dict,
     ) -> None:
         """Accept links from members and approved enclaves; `handler` must check `link.peer`."""
 
@@ -296,7 +297,7 @@ class Enclave:
             status = get_status()
             status = msgspec.structs.replace(
                 status,
-                silo_metrics=status.silo_metrics if request.payload else {},
+                silo_metrics=get_silo_metrics() if request.payload else {},
                 policy_version=self.chain.version,
                 evidence=self.identity.evidence,
             )

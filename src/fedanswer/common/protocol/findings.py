@@ -14,6 +14,9 @@ MAX_EXCERPTS = 10
 DETAILS_BYTES = 3968
 DETAILS_BYTES_PER_SUBJECT = 320
 MIN_SUBJECT_CAPACITY = 4
+# Without subjects' descriptions, excerpts get this much, since a finding reference replaces a row.
+MIN_EXCERPT_BYTES = 1600
+LATE_BYTES_PER_SILO, LATE_BYTES_PER_SUBJECT = 72, 24  # Three citations, and a description.
 
 # A packed citation is its silo, reference, month, flags, excerpt and, from record format 6, its
 # `RecordFlag` values. Then comes a little-endian bitmap: of its subjects if it has
@@ -99,16 +102,38 @@ class Findings(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return "Findings(...)"
 
 
+class LateFindings(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a second answer adds to the first one's findings. `silos` is the roster of `findings`.
+
+    Those silos have logged the query as `query_id`.
+    """
+
+    silos: list[int]
+    query_id: bytes
+    findings: Findings
+
+
+def get_late_details_capacity(silo_count: int, subject_capacity: int) -> int:
+    """Return `get_details_capacity` for the late replies of `silo_count` silos."""
+    size = silo_count * (LATE_BYTES_PER_SILO + LATE_BYTES_PER_SUBJECT * subject_capacity)
+    return min(MIN_EXCERPT_BYTES + size, get_details_capacity(subject_capacity))
+
+
 def get_details_capacity(subject_capacity: int) -> int:
     """Return the limit on the size of `Findings.compressed_details` and the citations' rows."""
     return DETAILS_BYTES + DETAILS_BYTES_PER_SUBJECT * max(subject_capacity, MIN_SUBJECT_CAPACITY)
 
 
-def get_findings_capacity(silo_count: int, subject_capacity: int, has_pattern: bool) -> int:
+def get_findings_capacity(
+    silo_count: int, subject_capacity: int, has_pattern: bool, is_late: bool = False
+) -> int:
     """Return an upper bound on the encoded size of `Findings`, from public values only."""
     grades_size = -(-silo_count * (3 + 2 * subject_capacity) // 4)
     slots_size = has_pattern * -(-silo_count // 2)
-    return _FRAMING_BYTES + grades_size + slots_size + get_details_capacity(subject_capacity)
+    details_size = get_details_capacity(subject_capacity)
+    if is_late:
+        details_size = get_late_details_capacity(silo_count, subject_capacity)
+    return _FRAMING_BYTES + grades_size + slots_size + details_size
 
 
 def compress_details(subjects: list[SubjectFinding], excerpts: list[str]) -> bytes:

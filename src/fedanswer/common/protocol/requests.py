@@ -9,7 +9,7 @@ import msgspec
 from fedanswer.common.protocol.answer import DeadlineRule
 from fedanswer.common.protocol.credentials import InvestigatorName
 from fedanswer.common.protocol.encoding import Bytes32, compute_digest
-from fedanswer.common.protocol.findings import Findings
+from fedanswer.common.protocol.findings import Findings, LateFindings
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.pages import NO_PAGE_TOKEN, PAGE_TOKEN_BYTES
 from fedanswer.common.protocol.policy import MAX_MEMBERS
@@ -61,7 +61,12 @@ class Fetch(msgspec.Struct, frozen=True, tag=True):
 
 
 class WaitForMissed(Fetch, frozen=True):
-    """Requests the answer that completes `answer_id` with the replies that arrived after it."""
+    """Requests the answer that completes `answer_id` with the replies that arrived after it.
+
+    If the client `has_record` of that answer, the result's record may be a Supplement to it.
+    """
+
+    has_record: bool = False
 
 
 class ListAnswers(msgspec.Struct, frozen=True, tag=True):
@@ -166,6 +171,7 @@ class AnswerRecord(AuditRecord, frozen=True, kw_only=True):
     page: int
     previous_answer_id: str | None = None
     findings: Findings
+    late: LateFindings | msgspec.UnsetType = msgspec.UNSET  # Only from `join_records`.
 
 
 def encode_receipt_statement(answer_id: str, record: bytes) -> bytes:

@@ -10,9 +10,16 @@ from typing import NamedTuple
 
 from fedanswer.common.crypto.symmetric import decrypt_record, derive_key, encrypt_record
 from fedanswer.common.errors import FedanswerError, RefusalError
-from fedanswer.common.protocol.encoding import compute_digest, decode_message, encode_message
+from fedanswer.common.protocol.encoding import (
+    LENGTH_BYTES,
+    compute_digest,
+    decode_message,
+    encode_message,
+    remove_padding,
+)
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
 from fedanswer.common.protocol.requests import AnswerList
+from fedanswer.common.protocol.supplements import join_records, read_supplement
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.replication.streams import (
     LOCATOR_SIZE,
@@ -121,8 +128,18 @@ async def list_answers(
     return result
 
 
-async def fetch_record(store: StoreClient, keys: Sequence[bytes], answer_id: str) -> bytes:
-    """Return a padded record. Only an ID that was never issued is `not_found`."""
+async def fetch_record(
+    store: StoreClient, keys: Sequence[bytes], answer_id: str
+) -> tuple[bytes, int]:
+    """Return a record and its padded size. Only an ID that was never issued is `not_found`."""
+    record = remove_padding(padded := await _read_padded(store, keys, answer_id))
+    if (supplement := read_supplement(record)) is None:
+        return record, len(padded) - LENGTH_BYTES
+    previous, size = await fetch_record(store, keys, supplement.previous_answer_id)
+    return join_records(previous, supplement), size + len(padded)
+
+
+async def _read_padded(store: StoreClient, keys: Sequence[bytes], answer_id: str) -> bytes:
     try:
         fields = base64.b32decode(answer_id, casefold=True)[:-MAC_BYTES]
     except ValueError:

@@ -18,7 +18,6 @@ from fedanswer.common.protocol.fanout import (
     create_batch_key,
     create_page_key,
 )
-from fedanswer.common.protocol.findings import Findings
 from fedanswer.common.protocol.pages import attach_page_token
 from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.common.protocol.replies import PlanBatch, ReplyTable, compute_plan_padding
@@ -44,7 +43,6 @@ class Batch:
     failed, and `is_unreached` if it could then not be asked again, or had no link to begin with.
     """
 
-    fence_read: asyncio.Task[None]  # Runs while the silos search, and must end before the save.
     leaf_numbers: Indexes  # The leaf that was last asked to reach each silo.
 
     def __init__(
@@ -87,7 +85,6 @@ class Batch:
         self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
         self.is_answerable = asyncio.Event()
         self.is_closed = asyncio.Event()
-        self.findings: dict[bytes, list[Findings]] = {}  # By the outcomes that they were made of.
         self.timer: asyncio.TimerHandle | None = None
         self.timer_due_at_s = math.inf
         self._message = self._create_message(root, pack_bitmap(is_excluded).tobytes(), is_immediate)

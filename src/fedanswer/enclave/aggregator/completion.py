@@ -2,26 +2,17 @@
 
 import asyncio
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
-from itertools import compress
+from collections import defaultdict
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedanswer.common.errors import FedanswerError, RefusalError
+from fedanswer.common.errors import RefusalError
 from fedanswer.common.logs import log_error
-from fedanswer.common.protocol.answer import DeadlineRule, Outcome
-from fedanswer.common.protocol.cells import get_subject_capacity
-from fedanswer.common.protocol.encoding import add_padding, decode_message, encode_message
-from fedanswer.common.protocol.findings import Findings, get_findings_capacity
-from fedanswer.common.protocol.grades import create_query_id
-from fedanswer.common.protocol.policy import Policy, PolicyChain
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.encoding import add_padding
 from fedanswer.common.protocol.requests import (
     INTERNAL_ERROR,
-    SESSION_HEADER_BYTES,
-    AnswerRecord,
-    AuditRecord,
     Refusal,
     SavedAnswer,
     encode_receipt_statement,
@@ -29,59 +20,30 @@ from fedanswer.common.protocol.requests import (
 from fedanswer.common.replication.client import StoreClient
 from fedanswer.enclave.aggregator.archive import save_records
 from fedanswer.enclave.aggregator.batch import Batch
+from fedanswer.enclave.aggregator.fences import FenceReader
 from fedanswer.enclave.aggregator.key_manager import KeyManager
 from fedanswer.enclave.aggregator.metrics import Metrics
-from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.records import Completion, RecordWriter, compute_record_capacity
+from fedanswer.enclave.aggregator.refusals import (
+    Outcomes,
+    convert_error,
+    find_exhausted,
+    find_refusals,
+)
 from fedanswer.enclave.aggregator.witnesses import Witnesses
-from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.enclave.runtime import Enclave
 
-Outcomes = NDArray[np.uint8]
-
-AUDIT_BYTES = 512  # An AnswerRecord's field names and fixed-size fields.
 # The duration of a small batch is that of few queries, so it is padded: its composition to a
 # multiple of a tick, and the whole to a minimum (journal/complete-answers.md).
 MAX_SMALL_BATCH_QUERIES, COMPOSITION_TICK_S, MIN_SMALL_BATCH_DURATION_S = 4, 0.005, 0.025
-
-# Outcomes that may be caused by this aggregator's own links.
-_LINK_OUTCOMES = [
-    Outcome.TIMEOUT,
-    Outcome.DISCONNECTED,
-    Outcome.SUPERSEDED,
-    Outcome.EXPIRED,
-    Outcome.POLICY_MISMATCH,
-]
-# The refusal code and the name of each daily limit.
-_LIMITS = {
-    Outcome.LIMIT_EXCEEDED: ("release_limit_exceeded", "release limit"),
-    Outcome.LOOKUP_LIMIT_EXCEEDED: ("lookup_limit_exceeded", "limit on card and ID lookups"),
-}
-_CONTRIBUTED = Outcome.CONTRIBUTED.value  # numpy widens an array to compare it with an enum.
+# What each query adds to that tick for each silo, so that no number of holders takes a second one.
+SUBJECT_S_PER_SILO, PATTERN_S_PER_SILO = 0.5e-6, 4e-6
 
 
-def _find_exhausted(outcomes: Outcomes) -> NDArray[np.bool_]:
-    is_exhausted: NDArray[np.bool_] = outcomes == Outcome.LIMIT_EXCEEDED.value
-    is_exhausted |= outcomes == Outcome.LOOKUP_LIMIT_EXCEEDED.value
-    return is_exhausted
-
-
-def compute_record_capacity(policy: Policy, query: AdmittedQuery) -> int:
-    """Return the padded size of the query's record. The padded request covers the query."""
-    member_count, subject_count = len(policy.members), len(query.ask.query.subjects)
-    has_pattern = bool(query.ask.query.pattern) and not query.ask.query.is_ranking_only
-    return (
-        get_findings_capacity(member_count, get_subject_capacity(subject_count), has_pattern)
-        + len(query.responder.host_request.payload)
-        + (AUDIT_BYTES + policy.max_name_size + member_count - SESSION_HEADER_BYTES)
-    )
-
-
-def convert_error(error: Exception) -> Refusal:
-    if isinstance(error, FedanswerError):
-        is_retryable = error.code in ("unavailable", "overloaded", "request_expired")
-        return Refusal(error.code, error.message, [], is_retryable)
-    log_error("request_failed", error)
-    return INTERNAL_ERROR
+class _Record(NamedTuple):
+    completion: Completion
+    content: bytes
+    saved_bytes: bytes
 
 
 def sign_answer(enclave: Enclave, answer_id: str, record: bytes) -> SavedAnswer:
@@ -89,66 +51,21 @@ def sign_answer(enclave: Enclave, answer_id: str, record: bytes) -> SavedAnswer:
     return SavedAnswer(answer_id, record, signed.signature, enclave.chain.version)
 
 
-def create_quorum_refusal(policy: Policy, absent_silos: list[str], is_retryable: bool) -> Refusal:
-    count = len(policy.members) - len(absent_silos)
-    message = f"contributing_silo_count={count} is below quorum={policy.quorum}"
-    return Refusal("quorum_not_met", message, absent_silos, is_retryable)
+def compute_composition_tick_s(batch: Batch) -> float:
+    """Return the interval that a small batch's composition is padded to, from public values."""
+    costs_s = [PATTERN_S_PER_SILO if p.terms else SUBJECT_S_PER_SILO for p in batch.plans.plans]
+    return max(COMPOSITION_TICK_S, batch.roster.count * sum(costs_s))
 
 
-def find_refusals(policy: Policy, outcomes: Outcomes) -> dict[int, Refusal]:
-    """Return the refusal of each query, by index, that is over a limit or below the quorum."""
-    outcomes = np.asfortranarray(outcomes)  # A sum over short rows is slow.
-    is_exhausted, is_absent = _find_exhausted(outcomes), outcomes != _CONTRIBUTED
-    spare_counts = len(outcomes) - is_absent.sum(axis=0) - policy.quorum
-    refusals = {}
-    for index in np.flatnonzero(is_exhausted.any(axis=0) | (spare_counts < 0)).tolist():
-        column = outcomes[:, index]
-        absent = [policy.member_names[silo] for silo in np.flatnonzero(is_absent[:, index])]
-        if is_exhausted[:, index].any():
-            outcome = column[is_exhausted[:, index]].min()
-            code, limit_name = _LIMITS[outcome]
-            exhausted = [policy.member_names[silo] for silo in np.flatnonzero(column == outcome)]
-            message = f"The daily {limit_name} is reached at {', '.join(exhausted)}; "
-            message += "ask about fewer subjects, or "
-            if spare_counts[index] >= 0:
-                message += "exclude these silos with exclude_exhausted, or "
-            refusals[index] = Refusal(code, f"{message}ask again after 00:00 UTC", exhausted)
-        elif spare_counts[index] + (column == Outcome.OVERLOADED).sum() >= 0:
-            refusals[index] = Refusal("overloaded", "Too many silos are overloaded", absent)
-        else:
-            is_retryable = spare_counts[index] + np.isin(column, _LINK_OUTCOMES).sum() >= 0
-            refusals[index] = create_quorum_refusal(policy, absent, bool(is_retryable))
-    return refusals
-
-
-@dataclass(slots=True, repr=False)
-class Completion:
-    """One answer to `query`. A second answer has the first as `previous`."""
-
-    query: AdmittedQuery
-    rule: DeadlineRule
-    previous: SavedAnswer | None = None
-    result: SavedAnswer | Refusal = INTERNAL_ERROR
-
-
-def extends_answer(
-    previous: SavedAnswer, chain: PolicyChain, policy: Policy, received: Outcomes, valid: Outcomes
-) -> bool:
-    """Whether `valid` adds a contributor to `previous`, and `received` has each earlier one.
-
-    A repeated search can miss a silo that contributed before, and so lose that silo's matches.
-    """
-    record = decode_message(previous.record, AuditRecord)
-    had_contributed = np.frombuffer(record.outcomes, np.uint8) == _CONTRIBUTED
-    if (previous_policy := chain.get_policy(record.policy_version)) is not policy:
-        names = set(compress(previous_policy.member_names, had_contributed))
-        had_contributed = np.array([name in names for name in policy.member_names])
-    is_added = (valid == _CONTRIBUTED) & ~had_contributed
-    return bool(is_added.any() and not (had_contributed & (received != _CONTRIBUTED)).any())
+def _get_newest_arrival_s(batch: Batch) -> float:
+    return max(query.received_at_s for query in batch.queries)
 
 
 class Completer:
-    """Composes and saves answers. Those of one batch that are due together share one write."""
+    """Composes and saves answers.
+
+    A batch's answers that are due together share one write, and so do all batches' second answers.
+    """
 
     def __init__(
         self,
@@ -157,7 +74,6 @@ class Completer:
         key_manager: KeyManager,
         metrics: Metrics,
         witnesses: Witnesses,
-        find_fence_read: Callable[[float], asyncio.Task[None] | None] = lambda since_s: None,
     ) -> None:
         self._save_times_s: list[float] = []  # When each unfinished save started, oldest first.
         self._enclave = enclave
@@ -165,43 +81,54 @@ class Completer:
         self._key_manager = key_manager
         self._metrics = metrics
         self._witnesses = witnesses
-        self._find_fence_read = find_fence_read
-        self._groups: dict[Batch, tuple[list[Completion], asyncio.Task[None]]] = {}
+        self._fences = FenceReader(store)
+        self._records = RecordWriter(enclave.chain, lambda: enclave.measurement)
+        self._groups: dict[Batch | None, tuple[list[Completion], asyncio.Task[None]]] = {}
 
     def get_delay_s(self) -> float:
         """Return the age of the oldest unfinished save."""
         return time.monotonic() - self._save_times_s[0] if self._save_times_s else 0.0
 
-    async def complete_query(self, batch: Batch, completion: Completion) -> SavedAnswer | Refusal:
+    def prefetch_fences(self, batch: Batch) -> None:
+        """Call this when `batch` has been sent."""
+        self._fences.prefetch_fences(_get_newest_arrival_s(batch))
+
+    async def complete_query(self, completion: Completion) -> SavedAnswer | Refusal:
         """Fill in `completion` from the replies so far, and return its result."""
-        if batch not in self._groups:
-            self._groups[batch] = [], asyncio.create_task(self._complete_group(batch))
-        group, task = self._groups[batch]
+        key = None if completion.previous else completion.batch
+        if key not in self._groups:
+            self._groups[key] = [], asyncio.create_task(self._complete_group(key))
+        group, task = self._groups[key]
         group.append(completion)
         await task
         return completion.result
 
-    async def _complete_group(self, batch: Batch) -> None:
-        group, _ = self._groups.pop(batch)
+    async def _complete_group(self, key: Batch | None) -> None:
+        group, _ = self._groups.pop(key)
         self._save_times_s.append(started_at_s := time.monotonic())
+        by_batch = defaultdict[Batch, list[Completion]](list)
+        for completion in group:
+            by_batch[completion.batch].append(completion)
         try:
-            await batch.fence_read
-            grace_s = batch.policy.grace_period_ms / 1000
-            is_late = batch.replied_at_s > batch.sent_at_s + grace_s
-            if is_late or any(each.previous for each in group):  # A standby may have taken over.
-                # A busy root's latest read is as recent as a timely first answer's own.
-                since_s = max(started_at_s - grace_s, batch.sent_at_s)
-                await (self._find_fence_read(since_s) or self._store.start_fence_read())
-            await self._save_answers(batch, {batch.queries.index(c.query): c for c in group})
+            await self._wait_for_fences(list(by_batch), is_first=key is not None)
+            await self._save_answers(by_batch)
         except Exception as error:
-            log_error("batch_failed", error)
-            refusal = convert_error(error)
-            for completion in group:
-                if completion.result is INTERNAL_ERROR:
-                    completion.result = refusal
+            _refuse_unfinished(group, error)
         self._save_times_s.remove(started_at_s)
-        if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
-            await asyncio.sleep(batch.sent_at_s + MIN_SMALL_BATCH_DURATION_S - time.monotonic())
+        small_batches = [each for each in by_batch if len(each.queries) <= MAX_SMALL_BATCH_QUERIES]
+        sent_at_s = max((batch.sent_at_s for batch in small_batches), default=0)
+        if (delay_s := sent_at_s + MIN_SMALL_BATCH_DURATION_S - time.monotonic()) > 0:
+            await asyncio.sleep(delay_s)
+
+    async def _wait_for_fences(self, batches: list[Batch], is_first: bool) -> None:
+        batch, now_s = batches[0], time.monotonic()
+        since_s = max(map(_get_newest_arrival_s, batches))
+        grace_s = batch.policy.grace_period_ms / 1000
+        if is_first:
+            self._fences.record_reply_time(now_s - batch.sent_at_s)
+        if not is_first or batch.replied_at_s > batch.sent_at_s + grace_s:
+            since_s = max(since_s, now_s - grace_s)  # A standby may have taken over meanwhile.
+        await self._fences.wait_for_fences(since_s)
 
     def _get_valid_outcomes(self, batch: Batch, received: Outcomes) -> Outcomes:
         """Return `received`, without the replies that a fence or the current policy rejects."""
@@ -224,76 +151,69 @@ class Completer:
         outcomes[has_replied & (fences > batch.boot_stamps)] = Outcome.SUPERSEDED
         return outcomes
 
-    async def _save_answers(self, batch: Batch, group: dict[int, Completion]) -> None:
+    async def _save_answers(self, by_batch: dict[Batch, list[Completion]]) -> None:
+        started_at_s, tick_s = time.monotonic(), 0.0
+        by_second = defaultdict[int, list[_Record]](list)  # A summary has one time.
+        for number, (batch, group) in enumerate(by_batch.items()):
+            if number:
+                await asyncio.sleep(0)  # First answers may be due.
+            try:
+                if records := self._create_records(batch, group):
+                    by_second[int(batch.timestamp_s)] += records
+            except Exception as error:
+                _refuse_unfinished(group, error)
+            if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
+                tick_s = max(tick_s, compute_composition_tick_s(batch))
+        if not by_second:
+            return
+        if tick_s:
+            await asyncio.sleep((started_at_s - time.monotonic()) % tick_s)
+        self._metrics.count_stage("composition", (composed_at_s := time.monotonic()) - started_at_s)
+        saves = [self._fences.start_append(self._save_records(*each)) for each in by_second.items()]
+        results = await asyncio.gather(*saves, return_exceptions=True)
+        if failure := next(filter(None, results), None):
+            raise failure
+        self._metrics.count_stage("save", time.monotonic() - composed_at_s)
+
+    def _create_records(self, batch: Batch, group: list[Completion]) -> list[_Record]:
+        """Set the result of each of `group` that needs no record, and return the others'."""
         policy, received = batch.policy, batch.collector.get_outcomes()
         outcomes = self._get_valid_outcomes(batch, received)
-        first_indexes = [index for index, each in group.items() if not each.previous]
-        self._metrics.count_outcomes(policy.member_names, outcomes[:, first_indexes])
-        excludes_exhausted = np.array([query.ask.exclude_exhausted for query in batch.queries])
-        if excludes_exhausted.any():
-            outcomes[_find_exhausted(outcomes) & excludes_exhausted] = Outcome.EXCLUDED
-        started_at_s, refusals = time.monotonic(), find_refusals(policy, outcomes)
-        for index, completion in list(group.items()):
-            result: SavedAnswer | Refusal | None = refusals.get(index)
-            if previous := completion.previous:
-                columns = received[:, index], outcomes[:, index]
-                if not extends_answer(previous, self._enclave.chain, policy, *columns):
-                    result = result or previous
-            if result:
-                group.pop(index).result = result
-        if not group:
-            return
+        if first_indexes := [each.index for each in group if not each.previous]:
+            self._metrics.count_outcomes(policy.member_names, outcomes[:, first_indexes])
+        if any(excludes_exhausted := [query.ask.exclude_exhausted for query in batch.queries]):
+            outcomes[find_exhausted(outcomes) & excludes_exhausted] = Outcome.EXCLUDED
+        refusals, records = find_refusals(policy, outcomes), []
+        for completion in group:
+            if refusal := refusals.get(completion.index):
+                completion.result = refusal
+                continue
+            completion.rule = completion.rule if batch.collector.pending_count else "all_replied"
+            if (record := self._records.create_record(completion, received, outcomes)) is None:
+                completion.result = completion.previous or INTERNAL_ERROR
+                continue
+            capacity = compute_record_capacity(policy, completion.query)
+            saved_bytes = completion.supplement or add_padding(record, capacity)
+            records.append(_Record(completion, record, saved_bytes))
+        return records
+
+    async def _save_records(self, asked_at_s: int, records: list[_Record]) -> None:
         if not self._key_manager.can_save:
             raise RefusalError("unavailable", "The service is waiting for the storage key")
-        if (key := outcomes.tobytes()) not in batch.findings:
-            queries = [query.ask.query for query in batch.queries]
-            has_word_vectors = policy.word_vector_digest is not None
-            excerpt_silos = {
-                index: [policy.member_indexes.get(name, -1) for name in query.ask.excerpt_silos]
-                for index, query in enumerate(batch.queries)
-                if query.ask.excerpt_silos
-            }
-            batch.findings[key] = compose_findings(
-                queries, batch.plans, batch.replies, outcomes, has_word_vectors, excerpt_silos
-            )
-        records, padded = [], []
-        for index, completion in group.items():
-            completion.rule = completion.rule if batch.collector.pending_count else "all_replied"
-            column, findings = outcomes[:, index].tobytes(), batch.findings[key][index]
-            record = self._encode_record(batch, index, completion, column, findings)
-            records.append(record)
-            padded.append(add_padding(record, compute_record_capacity(policy, completion.query)))
-        members, keys = [each.query.member for each in group.values()], self._key_manager.keys
-        if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
-            await asyncio.sleep((started_at_s - time.monotonic()) % COMPOSITION_TICK_S)
-        self._metrics.count_stage("composition", (composed_at_s := time.monotonic()) - started_at_s)
+        padded = [each.saved_bytes for each in records]
+        members, keys = [each.completion.query.member for each in records], self._key_manager.keys
         answer_ids = await save_records(
-            self._store, keys, padded, members, batch.timestamp_s, self._witnesses.record_save
+            self._store, keys, padded, members, asked_at_s, self._witnesses.record_save
         )
-        self._metrics.count_stage("save", time.monotonic() - composed_at_s)
         self._metrics.saved_answer_count += len(padded)
         self._metrics.saved_byte_count += sum(map(len, padded))
-        for completion, answer_id, record in zip(group.values(), answer_ids, records, strict=True):
+        for (completion, record, _), answer_id in zip(records, answer_ids, strict=True):
             completion.result = sign_answer(self._enclave, answer_id, record)
 
-    def _encode_record(
-        self, batch: Batch, index: int, completion: Completion, outcomes: bytes, findings: Findings
-    ) -> bytes:
-        query = completion.query
-        record = AnswerRecord(
-            member=query.member,
-            investigator=query.investigator,
-            query=query.ask.query,
-            query_id=create_query_id(batch.key, index),
-            page=query.ask.page,
-            purpose=query.ask.purpose,
-            case_reference=query.ask.case_reference,
-            asked_at_s=int(batch.timestamp_s),
-            policy_version=batch.policy.version,
-            measurement=self._enclave.measurement,
-            deadline_rule=completion.rule,
-            outcomes=outcomes,
-            previous_answer_id=completion.previous.answer_id if completion.previous else None,
-            findings=findings,
-        )
-        return encode_message(record)
+
+def _refuse_unfinished(group: list[Completion], error: Exception) -> None:
+    log_error("batch_failed", error)
+    refusal = convert_error(error)
+    for completion in group:
+        if completion.result is INTERNAL_ERROR:
+            completion.result = refusal

@@ -1,6 +1,5 @@
 """The root: sends batches through the leaves, and collects their reports (journal/leaves.md)."""
 
-import asyncio
 import math
 import time
 from collections.abc import Callable
@@ -11,7 +10,6 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.signatures import Signed
-from fedanswer.common.replication.client import StoreClient
 from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.broken_links import BrokenLinkDetector
@@ -36,7 +34,6 @@ class Root:
         chain: PolicyChain,
         sessions: SiloSessions,
         own: VerifiedEnclave,
-        store: StoreClient,
         metrics: Metrics,
         record_duration: Callable[[float, int], None],
     ) -> None:
@@ -50,7 +47,6 @@ class Root:
         self._chain = chain
         self._sessions = sessions
         self._own = own
-        self._store = store
         self._metrics = metrics
         self._record_duration = record_duration
         sessions.change_listeners.append(self._handle_silo_change)
@@ -65,17 +61,11 @@ class Root:
         routes = self._get_routes(batch)
         batch.leaf_numbers = routes.numbers.copy()
         self._send_section(batch, routes, batch.collector.is_pending, is_resent=False)
-        batch.fence_read = self._store.start_fence_read()
         oldest_s = min(query.received_at_s for query in queries)
         self._metrics.count_stage("queue", batch.sent_at_s - oldest_s)
         self.outstanding_cost += batch.outstanding_cost
         self._update_batch(batch)
         return batch
-
-    def find_fence_read(self, since_s: float) -> asyncio.Task[None] | None:
-        """Return the newest open batch's read of the fences, if that started after `since_s`."""
-        newest = next(reversed(self.batches.values()), None)
-        return newest.fence_read if newest and newest.sent_at_s > since_s else None
 
     def is_stalled(self, since_s: float) -> bool:
         """Whether a quorum is connected, and has owed an acknowledgment since `since_s`."""

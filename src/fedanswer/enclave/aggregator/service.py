@@ -8,10 +8,8 @@ from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import EARLY_RULES
 from fedanswer.common.protocol.credentials import Credential, RevocationSet
 from fedanswer.common.protocol.encoding import (
-    LENGTH_BYTES,
     decode_message,
     encode_message,
-    remove_padding,
 )
 from fedanswer.common.protocol.host import EnclaveStatus, Health, HostKind
 from fedanswer.common.protocol.query import validate_query
@@ -35,14 +33,7 @@ from fedanswer.common.tasks import call_after_reading, start_supervised_task, st
 from fedanswer.enclave.aggregator.admission import STALL_TIMEOUT_S, AdmissionQueue
 from fedanswer.enclave.aggregator.archive import LIST_CAPACITY, fetch_record, list_answers
 from fedanswer.enclave.aggregator.authentication import Authenticator, AuthorizedResponder
-from fedanswer.enclave.aggregator.completion import (
-    Completer,
-    Completion,
-    compute_record_capacity,
-    convert_error,
-    create_quorum_refusal,
-    sign_answer,
-)
+from fedanswer.enclave.aggregator.completion import Completer, sign_answer
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.inbound import InboundLinks, connect_own_leaf
 from fedanswer.enclave.aggregator.jobs import assign_jobs
@@ -52,6 +43,8 @@ from fedanswer.enclave.aggregator.leaf import Leaf
 from fedanswer.enclave.aggregator.lost_answers import LossDetector
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute_cost
+from fedanswer.enclave.aggregator.records import Completion, compute_record_capacity
+from fedanswer.enclave.aggregator.refusals import convert_error, create_quorum_refusal
 from fedanswer.enclave.aggregator.root import Root
 from fedanswer.enclave.aggregator.routes import REVIEW_INTERVAL_S
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
@@ -96,18 +89,11 @@ class Aggregator:
         self._sessions = SiloSessions(self._chain, self._key_manager, revocations, self._freshness)
         own, witnesses = enclave.describe_self(), self._sessions.witnesses
         self._leaf = Leaf(self._chain, self._sessions, own)
-        self._root = Root(
-            self._chain, self._sessions, own, self._store, self._metrics, queue.record_duration
-        )
+        self._root = Root(self._chain, self._sessions, own, self._metrics, queue.record_duration)
         connect_own_leaf(own, self._root, self._leaf)
         self._loss_detector = LossDetector(self._store, self._key_manager, witnesses)
         self._completer = Completer(
-            enclave,
-            self._store,
-            self._key_manager,
-            self._metrics,
-            witnesses,
-            self._root.find_fence_read,
+            enclave, self._store, self._key_manager, self._metrics, witnesses
         )
         self._late_replies = LateReplies(self._completer)
         self._scheduler = BatchScheduler(
@@ -137,6 +123,7 @@ class Aggregator:
                 HostKind.ENCRYPTED_REQUEST: self._handle_request,
                 HostKind.CREATE_STORAGE_KEY: self._key_manager.handle_create_request,
             },
+            self._get_silo_metrics,
         )
         witnesses = self._sessions.witnesses
         loops = witnesses.broadcast_forever, self._loss_detector.review_forever, self._tick_forever
@@ -200,8 +187,6 @@ class Aggregator:
     def _get_status(self) -> EnclaveStatus:
         dependency = self._find_missing_dependency()
         is_stopping = self._enclave.stop.is_set()
-        names = self._chain.current.member_names
-        lagging = self._root.silos.get_lagging().astype(int).tolist()
         return EnclaveStatus(
             state="stopping" if is_stopping else "recovering" if dependency else "ready",
             waiting_for=dependency,
@@ -217,13 +202,17 @@ class Aggregator:
                 **self._metrics.get_values(),
             },
             stage_counts=self._metrics.stage_counts,
-            silo_metrics={
-                "silo_connected": {n: int(n in self._sessions.connected) for n in names},
-                "silo_lagging": dict(zip(names, lagging, strict=True)),
-                "silo_sessions_total": {n: self._sessions.open_counts[n] for n in names},
-                "silo_missed_total": {n: self._metrics.missed_counts[n] for n in names},
-            },
         )
+
+    def _get_silo_metrics(self) -> dict[str, dict[str, float]]:
+        names = self._chain.current.member_names
+        lagging = self._root.silos.get_lagging().astype(int).tolist()
+        return {
+            "silo_connected": {n: int(n in self._sessions.connected) for n in names},
+            "silo_lagging": dict(zip(names, lagging, strict=True)),
+            "silo_sessions_total": {n: self._sessions.open_counts[n] for n in names},
+            "silo_missed_total": {n: self._metrics.missed_counts.get(n, 0) for n in names},
+        }
 
     def _update_stall(self, now_s: float) -> None:
         silos, policy = self._root.silos, self._chain.current
@@ -358,6 +347,7 @@ class Aggregator:
         if batch is None:
             self._check_dependencies()
             return self._explain_expiry(query), 0
+        self._completer.prefetch_fences(batch)
         rule = await batch.wait_for_query(query, request.timeout_s)
         is_cut_short = (
             rule == "maximum"
@@ -370,14 +360,14 @@ class Aggregator:
         )
         if is_cut_short and self._root.silos.has_heard_quorum(time.monotonic() - STALL_TIMEOUT_S):
             return self._explain_expiry(query), compute_record_capacity(batch.policy, query)
-        first = Completion(query, rule, previous)
-        result = await self._completer.complete_query(batch, first)
+        first = Completion(batch, query, rule, previous)
+        result = await self._completer.complete_query(first)
         if isinstance(result, SavedAnswer):
             self._authenticator.record_confirmed_time(batch.timestamp_s)
             self._metrics.count_answer(time.monotonic() - now_s)
             if first.rule in EARLY_RULES:
-                self._late_replies.add_answer(batch, first, result)
-        return result, compute_record_capacity(batch.policy, query)
+                self._late_replies.add_answer(first, result)
+        return result, compute_record_capacity(batch.policy, query) + len(first.supplement)
 
     def _explain_expiry(self, query: AdmittedQuery) -> Refusal:
         """Return the refusal of a query whose waits left the silos too little of its time."""
@@ -388,7 +378,7 @@ class Aggregator:
     ) -> SavedAnswer | None:
         if (answer_id := ask.previous_answer_id) is None:
             return None
-        encoded = remove_padding(await fetch_record(self._store, self._key_manager.keys, answer_id))
+        encoded, _ = await fetch_record(self._store, self._key_manager.keys, answer_id)
         record = decode_message(encoded, AnswerRecord)
         call = member, investigator, ask.query, ask.page
         if (record.member, record.investigator, record.query, record.page) != call:
@@ -404,11 +394,11 @@ class Aggregator:
         _check_reader(credential, investigator, request, answer.first.query)
         # A later batch is a challenge to all silos, and a busy root sends one in every tick.
         last_batch_id = self._root.batch_count
-        await answer.batch.wait_for_replies(time.monotonic() + CONFIRMATION_WAIT_S, True)
+        await answer.first.batch.wait_for_replies(time.monotonic() + CONFIRMATION_WAIT_S, True)
         if self._root.confirmed_batch_id <= last_batch_id:
             await self._prepare_read(credential.member)
-        result = await self._late_replies.wait_for_second(answer)
-        return result, compute_record_capacity(answer.batch.policy, answer.first.query)
+        second = await self._late_replies.wait_for_second(answer)
+        return answer.pad_result(second, request.has_record)
 
     async def _prepare_read(self, member: str) -> None:
         if not self._key_manager.keys:
@@ -430,7 +420,6 @@ class Aggregator:
     ) -> PaddedResult:
         answer_id = fetch.answer_id
         await self._prepare_read(credential.member)
-        padded = await fetch_record(self._store, self._key_manager.keys, answer_id)
-        encoded = remove_padding(padded)
+        encoded, capacity = await fetch_record(self._store, self._key_manager.keys, answer_id)
         _check_reader(credential, investigator, fetch, decode_message(encoded, AuditRecord))
-        return sign_answer(self._enclave, answer_id, encoded), len(padded) - LENGTH_BYTES
+        return sign_answer(self._enclave, answer_id, encoded), capacity

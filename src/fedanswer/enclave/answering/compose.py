@@ -4,7 +4,7 @@ Each step handles the whole batch as columns. Only the choice of excerpts and th
 once for each query, and the interpreter's work does not grow with the number of silos.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -18,10 +18,11 @@ from fedanswer.common.protocol.findings import (
     MAX_EXCERPTS,
     Findings,
     get_details_capacity,
+    get_late_details_capacity,
 )
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.replies import PlanBatch, ReplyTable
-from fedanswer.enclave.answering.cell_reader import CellReader
+from fedanswer.enclave.answering.cell_reader import CellReader, Indexes
 from fedanswer.enclave.answering.citations import (
     CITATION_DTYPE,
     find_next_pages,
@@ -30,6 +31,7 @@ from fedanswer.enclave.answering.citations import (
     select_excerpts,
 )
 from fedanswer.enclave.answering.graded_batch import GradedBatch, slice_groups
+from fedanswer.enclave.answering.patterns import GroupTotals
 from fedanswer.enclave.answering.truncation import MIN_EXCERPTS, fit_details
 
 
@@ -40,24 +42,57 @@ def compose_findings(
     outcomes: NDArray[np.uint8],
     has_word_vectors: bool = False,
     excerpt_silos: Mapping[int, Sequence[int]] = {},
+    totals: GroupTotals | None = None,
 ) -> list[Findings]:
     """Return the findings of each query, whatever bytes `replies` holds, without modifying it.
 
     `replies` has one row per roster silo, and only the cells of `outcomes[silo, query]` that are
     CONTRIBUTED are used. A query's findings do not depend on the rest of its batch. A query whose
-    index is in `excerpt_silos` quotes only those silos.
+    index is in `excerpt_silos` quotes only those silos. An empty `totals` is filled for
+    `compose_late_findings`.
     """
     cells = CellReader(replies, outcomes == Outcome.CONTRIBUTED.value)
-    graded = GradedBatch(queries, batch.plans, cells, has_word_vectors)
+    graded = GradedBatch(queries, batch.plans, cells, has_word_vectors, totals)
+    return _list_findings(graded, excerpt_silos, get_details_capacity)
+
+
+def compose_late_findings(
+    queries: Sequence[Query],
+    batch: PlanBatch,
+    replies: ReplyTable,
+    outcomes: NDArray[np.uint8],
+    has_word_vectors: bool,
+    excerpt_silos: Mapping[int, Sequence[int]],
+    totals: GroupTotals,
+    silos: Indexes,
+) -> list[Findings]:
+    """Return the findings of only `silos`, as if they were the roster, at a cost that follows them.
+
+    They are graded on the scale of the other silos, whose composition has filled `totals`.
+    """
+    table = ReplyTable(replies.size_classes, replies.top_k, replies.has_full_excerpts[silos])
+    table.store_section(None, replies.encode_section(0, len(queries), silos))
+    cells = CellReader(table, outcomes[silos] == Outcome.CONTRIBUTED.value)
+    graded = GradedBatch(queries, batch.plans, cells, has_word_vectors, dict(totals))
+    requested = {q: np.isin(silos, each).nonzero()[0].tolist() for q, each in excerpt_silos.items()}
+    return _list_findings(graded, requested, partial(get_late_details_capacity, len(silos)))
+
+
+def _list_findings(
+    graded: GradedBatch,
+    excerpt_silos: Mapping[int, Sequence[int]],
+    get_capacity: Callable[[int], int],
+) -> list[Findings]:
+    query_count, silo_count = graded.cells.heads.shape
     for index, silos in excerpt_silos.items():
         graded.cite_first_slots(index, silos)
     citations = list_citations(graded)
     columns = zip(
-        batch.plans,
+        graded.plans,
         graded.pack_grades(),
         select_excerpts(graded, citations, excerpt_silos),
         find_next_pages(graded, citations),
-        slice_groups(citations.queries, len(queries)),
+        slice_groups(citations.queries, query_count),
         strict=True,
     )
     rows = citations.rows.view(np.uint8).reshape(-1, CITATION_DTYPE.itemsize)
@@ -69,10 +104,10 @@ def compose_findings(
             citations.ranks[cited],
             partial(graded.list_subjects, index),
             excerpts,
-            get_details_capacity(get_subject_capacity(len(plan.subjects))),
+            get_capacity(get_subject_capacity(len(plan.subjects))),
             MAX_EXCERPTS if index in excerpt_silos else MIN_EXCERPTS,
         )
         if packed.omitted_count and plan.terms and not plan.is_ranking_only:
-            packed = replace(packed, first_slots=pack_first_slots(citations, cited, len(outcomes)))
+            packed = replace(packed, first_slots=pack_first_slots(citations, cited, silo_count))
         findings.append(Findings(grades, compressed, has_next_page, packed))
     return findings

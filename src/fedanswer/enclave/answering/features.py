@@ -19,6 +19,7 @@ from fedanswer.enclave.answering.statistics import (
     PRIOR_PASSAGE_COUNT,
     Floats,
     TermStatistics,
+    Totals,
     read_terms,
 )
 
@@ -77,7 +78,8 @@ class PassageGroup:
 
     `features` and `slot_counts` are [query, silo]. `ranks[query, term]` indexes a plan's
     `word_counts[query]` terms in the question's order, then its cues, and is padded with -1. The
-    term axis of the attributes has `width` items, and cues count as padding.
+    term axis of the attributes has `width` items, and cues count as padding. Late silos are graded
+    beside the `earlier` ones.
     """
 
     def __init__(
@@ -88,9 +90,13 @@ class PassageGroup:
         ranks: NDArray[np.intp],
         word_counts: NDArray[np.intp],
         width: int,
+        earlier: Totals | None = None,
     ) -> None:
+        self._earlier = earlier
+        statistics = earlier.add_late_statistics(statistics) if earlier else statistics
         self._slots, self._ranks, self._columns = features["slots"], ranks, np.maximum(ranks, 0)
-        _, self._silo_count, self._top_k = self._slots.shape
+        _, silo_count, self._top_k = self._slots.shape
+        self._silo_count = earlier.silo_count if earlier else silo_count
         slots = np.arange(self._top_k, dtype=np.uint8)[:, None]
         self.is_released = (slots < slot_counts[:, None]).reshape(len(ranks), -1)
         self._all_statistics = statistics
@@ -197,6 +203,11 @@ class PassageGroup:
             silo_count=np.full((1, 1), math.log(min(self._silo_count, MAX_FITTED_SILO_COUNT))),
         )
 
+    def get_totals(self) -> Totals:
+        """Call this after `compute_features`."""
+        statistics = self._all_statistics.select_queries(np.arange(len(self._ranks)))
+        return Totals(statistics, self._support_counts, self._silo_count)
+
     def _weigh_cues(self, weights: Floats) -> list[Floats]:
         """Return the count and the weight of a passage's cues, and its negated terms' weight."""
         if not self.has_cues:
@@ -259,6 +270,8 @@ class PassageGroup:
         )
         supports *= is_literal
         counts = np.vecdot(supports, supports) / FULL_SUPPORT_WEIGHT**2
+        counts += self._earlier.support_counts if self._earlier else 0
+        self._support_counts = counts
         shares = np.minimum(counts / (self.statistics.frequencies + 2), 1)
         return sum_terms(self.weights * shares, is_literal)
 

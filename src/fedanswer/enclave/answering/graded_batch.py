@@ -12,7 +12,7 @@ from fedanswer.common.protocol.grades import MAX_RECORD_COUNT, Grade, Omission, 
 from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.query import Query
 from fedanswer.enclave.answering.cell_reader import CellReader, Indexes
-from fedanswer.enclave.answering.patterns import grade_patterns
+from fedanswer.enclave.answering.patterns import GroupTotals, grade_patterns
 
 # Plain integers, because numpy converts an enumeration's member slowly.
 _POSSIBLE, _MATCH = Grade.POSSIBLE.value, Grade.MATCH.value
@@ -49,9 +49,10 @@ class GradedBatch:
         plans: Sequence[Plan],
         cells: CellReader,
         has_word_vectors: bool,
+        totals: GroupTotals | None = None,
     ) -> None:
         self.plans, self.cells = plans, cells
-        self.patterns = grade_patterns(queries, plans, cells, has_word_vectors)
+        self.patterns = grade_patterns(queries, plans, cells, has_word_vectors, totals)
         self.grades = self.patterns.grades
         self.subject_bitmaps = np.zeros(self.grades.shape, np.uint64)
         self.text_starts = cells.slot_counts * np.uint16(SLOT_DTYPE.itemsize)

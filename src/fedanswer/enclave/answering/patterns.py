@@ -1,7 +1,7 @@
 """The pattern decision: the grade of each released passage (docs/quality.md)."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +24,7 @@ from fedanswer.enclave.answering.features import (
     PassageGroup,
 )
 from fedanswer.enclave.answering.model import Model, load_model, stack_inputs
-from fedanswer.enclave.answering.statistics import Floats, combine_statistics
+from fedanswer.enclave.answering.statistics import Floats, Totals, combine_statistics
 
 # A passage contradicts the pattern if the terms that only it negates have this share of the weight
 # that it holds, or if it holds any of the question's negated terms, and negates none of them.
@@ -54,6 +54,8 @@ MIN_LITERAL_SENTENCE_COVERAGE = 0.75
 
 _POSSIBLE, _MATCH = np.uint8(Grade.POSSIBLE), np.uint8(Grade.MATCH)
 
+GroupTotals = dict[int, Totals]  # Of each group of patterns, by the index of its first query.
+
 
 class PatternGrades(NamedTuple):
     """Arrays of [query, slot, silo]. Bit i of `missing_terms` stands for `Plan.terms[i]`."""
@@ -68,11 +70,16 @@ def grade_patterns(
     plans: Sequence[Plan],
     cells: CellReader,
     has_word_vectors: bool = False,
+    totals: GroupTotals | None = None,
 ) -> PatternGrades:
-    """Grade the passages of `cells`. A plan that `is_ranking_only` gets only scores."""
+    """Grade the passages of `cells`. A plan that `is_ranking_only` gets only scores.
+
+    `totals` is of the replies to the same queries that were graded earlier. This adds `cells`.
+    """
+    totals = {} if totals is None else totals
     shape = len(plans), cells.top_k, cells.heads.shape[1]
     results = PatternGrades(np.zeros(shape, "u1"), np.zeros(shape, "f4"), np.zeros(shape, "u4"))
-    for indexes, group in group_passages(queries, plans, cells):
+    for indexes, group in group_passages(queries, plans, cells, totals):
         negated_terms, head_terms = np.zeros((2, len(indexes)), np.uint32)
         max_grades = np.empty((len(indexes), 1), np.uint8)
         for row, index in enumerate(indexes):
@@ -84,6 +91,7 @@ def grade_patterns(
             max_grades[row] = _POSSIBLE if query.subjects else _MATCH
         model = load_model(has_word_vectors, group.has_cues)
         grades, scores, missing_terms = _grade_group(group, negated_terms, head_terms, model)
+        totals[indexes[0]] = group.get_totals()
         grades = np.minimum(grades, max_grades) * group.is_released
         results.grades[indexes] = grades.reshape(-1, *shape[1:])
         results.scores[indexes] = scores.reshape(-1, *shape[1:])
@@ -93,7 +101,10 @@ def grade_patterns(
 
 
 def group_passages(
-    queries: Sequence[Query], plans: Sequence[Plan], cells: CellReader
+    queries: Sequence[Query],
+    plans: Sequence[Plan],
+    cells: CellReader,
+    totals: Mapping[int, Totals] = {},
 ) -> Iterator[tuple[list[int], PassageGroup]]:
     """Yield groups of patterns, each with the indexes of its queries."""
     graded_indexes = [i for i, plan in enumerate(plans) if plan.terms and not plan.is_ranking_only]
@@ -102,8 +113,8 @@ def group_passages(
         statistics = combine_statistics(
             features, np.maximum(ranks, 0), cells.is_contributed[indexes]
         )
-        slot_counts = cells.slot_counts[indexes]
-        yield indexes, PassageGroup(features, slot_counts, statistics, ranks, word_counts, width)
+        columns = features, cells.slot_counts[indexes], statistics, ranks, word_counts
+        yield indexes, PassageGroup(*columns, width, totals.get(indexes[0]))
 
 
 def _group_terms(

@@ -45,6 +45,23 @@ class TermStatistics(NamedTuple):
         return (self.silo_frequencies + 1) / (rates[..., None] * self.silo_counts + 1)
 
 
+class Totals(NamedTuple):
+    """All that the grade of one silo's passage takes from the other silos' replies."""
+
+    statistics: TermStatistics  # Without the silos' own values.
+    support_counts: Floats  # [query, term], for the corroboration.
+    silo_count: int
+
+    def add_late_statistics(self, late: TermStatistics) -> TermStatistics:
+        """Return the statistics by which late silos are graded. They are too few for a median."""
+        return late._replace(
+            frequencies=self.statistics.frequencies + late.frequencies,
+            rarities=self.statistics.rarities,
+            passage_counts=self.statistics.passage_counts + late.passage_counts - 1,
+            mean_lengths=self.statistics.mean_lengths,
+        )
+
+
 def sum_robustly(values: Floats) -> Floats:
     """Sum the last axis, with its largest value reduced to the second largest plus one."""
     ordered = np.sort(values)

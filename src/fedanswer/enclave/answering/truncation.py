@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from fedanswer.common.protocol.findings import (
     CITATION_HEADER,
+    MIN_EXCERPT_BYTES,
     PackedCitations,
     SubjectFinding,
     compress_details,
@@ -16,8 +17,6 @@ MIN_EXCERPTS = 3
 # A low estimate of a subject's compressed size, which only saves attempts.
 MIN_SUBJECT_BYTES = 4
 RETRY_FACTOR = 0.95
-# Without subjects' descriptions, excerpts get this much, since a finding reference replaces a row.
-MIN_EXCERPT_BYTES = 1600
 
 _EMPTY_DETAILS = compress_details([], [])
 

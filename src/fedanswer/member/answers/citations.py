@@ -25,6 +25,7 @@ from fedanswer.common.protocol.grades import (
 )
 from fedanswer.common.protocol.requests import AnswerRecord
 from fedanswer.member.answers.grade_columns import find_silos, unpack_column
+from fedanswer.member.answers.late_findings import get_query_id
 
 # Tables for `bytes.translate`, from a packed citation's flags to one of their values.
 _KINDS = bytes(flags & KIND_MASK for flags in range(256))
@@ -92,10 +93,14 @@ def add_derived_citations(columns: CitationColumns, record: AnswerRecord) -> Cit
     silos = [silo for silo, index in indexes_by_silo.items() if index is not None]
     indexes = [index for index in indexes_by_silo.values() if index is not None]
     references = {i: create_finding_reference(record.query_id, i).hex() for i in set(indexes)}
+    derived = list(map(references.__getitem__, indexes))
+    if record.late and record.late.query_id != record.query_id:
+        query_ids = [get_query_id(record, silo) for silo in silos]
+        derived = [each.hex() for each in map(create_finding_reference, query_ids, indexes)]
     zeros = bytes(len(silos))
     return CitationColumns(
         [*columns.silos, *silos],
-        [*columns.references, *map(references.__getitem__, indexes)],
+        [*columns.references, *derived],
         [*columns.months, *zeros],
         columns.kinds + zeros,
         columns.is_partial + bytes([grades[silo] != _MATCH for silo in silos]),

@@ -7,6 +7,7 @@ from itertools import chain as chain_items
 from itertools import count, repeat
 from typing import Any, ClassVar
 
+import msgspec
 from msgspec import UNSET, UnsetType
 
 from fedanswer.common.protocol.answer import Answer, Citation, Match, NoExcerptReason
@@ -32,6 +33,7 @@ from fedanswer.member.answers.citations import (
     read_citations,
 )
 from fedanswer.member.answers.grade_columns import unpack_column
+from fedanswer.member.answers.late_findings import merge_late_findings
 from fedanswer.member.answers.matches import list_matches
 from fedanswer.member.answers.notices import list_flagged_silos, list_notices
 from fedanswer.member.answers.wording import write_text
@@ -57,6 +59,9 @@ class _Expansion:
 
     def __init__(self, saved: SavedAnswer, chain: PolicyChain) -> None:
         self._record = record = decode_message(saved.record, AnswerRecord)
+        if record.late:
+            findings, self._details = merge_late_findings(record, record.late)
+            self._record = record = msgspec.structs.replace(record, findings=findings)
         self._policy = policy = chain.get_policy(record.policy_version)
         query = record.query
         self.header = header = create_answer(

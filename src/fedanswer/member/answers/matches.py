@@ -14,6 +14,7 @@ from fedanswer.common.protocol.policy import Policy
 from fedanswer.common.protocol.requests import AnswerRecord
 from fedanswer.member.answers.citations import CitationColumns
 from fedanswer.member.answers.grade_columns import find_silos, unpack_column
+from fedanswer.member.answers.late_findings import get_query_id
 
 T = TypeVar("T")
 
@@ -84,8 +85,6 @@ def _add_subject(
     reason_mask = _FORMAT_3_REASON_MASK if record.format_version < 4 else 255
     has_one_bitmap = bitmaps.count(1 << index) == len(bitmaps)
     stored_count = len(bitmaps) - columns.derived_count
-    own_reference: str | UnsetType = create_finding_reference(record.query_id, index).hex()
-    own_reference = UNSET if record.format_version == 2 else own_reference
     for silo in find_silos(grades, _POSSIBLE, _MATCH):
         match, finding = matches[silo], findings.get(silo, _NO_FINDING)
         is_partial, numbers = grades[silo] != _MATCH, match.citations
@@ -100,6 +99,13 @@ def _add_subject(
         if (bits := finding.parts) not in parts:
             parts[bits] = _select_items(values, bits), _select_items(values, ~bits)
         found, not_found = parts[bits]
+        reference: str | UnsetType
+        if record.format_version == 2:
+            reference = UNSET
+        elif numbers:
+            reference = references[numbers[0] - 1]
+        else:
+            reference = create_finding_reference(get_query_id(record, silo), index).hex()
         held = SubjectMatch(
             index,
             label,
@@ -110,6 +116,6 @@ def _add_subject(
             finding.spelling or None,
             finding.record_count or None,
             numbers,
-            references[numbers[0] - 1] if numbers and own_reference else own_reference,
+            reference,
         )
         match.subjects.append(held)  # type: ignore[union-attr]

@@ -30,6 +30,7 @@ from fedanswer.common.protocol.requests import (
     SavedAnswer,
     WaitForMissed,
 )
+from fedanswer.common.protocol.supplements import join_records, read_supplement
 from fedanswer.common.selection import Selection
 from fedanswer.member.answers.expansion import expand_answer
 from fedanswer.member.client.arguments import (
@@ -225,16 +226,17 @@ class AsyncClient:
     ) -> Answer:
         """Return a second saved answer that adds the replies which came too late for `answer`.
 
-        If none can be added, as from 5 s after `answer` was saved, the result is `answer`. No silo
-        charges again, and repeated calls return one ID. If the aggregator has died, the client
-        that asked sends the call to another. `owner` is as for `fetch`.
+        If none can be added now, as in an outage or from 5 s after `answer` was saved, the result
+        is `answer`, and a later call may still succeed. No silo charges again, and this client gets
+        only one second answer. If the aggregator has died, the client that asked sends the call to
+        another. `owner` is as for `fetch`.
         """
         if not isinstance(answer, Answer):
             raise RefusalError("invalid_request", f"Invalid answer: got {type(answer).__name__}")
         if not can_get_late_replies(answer):
             return answer
         operation: WaitForMissed = validate_argument(
-            "owner", WaitForMissed(answer.id, owner), WaitForMissed
+            "owner", WaitForMissed(answer.id, owner, "_proof" in vars(answer)), WaitForMissed
         )
         name = self._validate_investigator(investigator)
         return await self._incomplete_calls.complete_answer(answer, operation, name)
@@ -321,15 +323,25 @@ class AsyncClient:
         return msgspec.json.format(msgspec.json.encode(receipt))
 
     async def _request_answer(
-        self, operation: Operation | Callable[[], Operation], call: Call
+        self,
+        operation: Operation | Callable[[], Operation],
+        call: Call,
+        first: Answer | None = None,
     ) -> Answer:
+        """The result of `operation` may be `first`, or a Supplement to its record."""
         sent, saved, evidence, aggregator = await self._run_call(operation, call)
-        answer = expand_answer(cast(SavedAnswer, saved), self._chain)
+        saved = cast(SavedAnswer, saved)
+        if first and saved.answer_id == first.id:
+            return first
+        if first and (supplement := read_supplement(saved.record)):
+            record = join_records(vars(first)["_proof"][0].record, supplement)
+            saved = msgspec.structs.replace(saved, record=record)
+        answer = expand_answer(saved, self._chain)
         vars(answer)["_proof"] = saved, evidence
         # A repeat can return the first answer, whose retention must not start again.
         is_incomplete = can_get_late_replies(answer)
         if isinstance(sent, Ask) and sent.previous_answer_id is None:
-            self._open_pages.add_answer(call.investigator, sent, answer, cast(SavedAnswer, saved))
+            self._open_pages.add_answer(call.investigator, sent, answer, saved)
             if is_incomplete:
                 self._incomplete_calls.add_call(answer.id, sent, aggregator)
         return answer

@@ -13,7 +13,7 @@ from fedanswer.common.protocol.answer import EARLY_RULES, Answer
 from fedanswer.common.protocol.requests import LATE_REPLY_RETENTION_S, Ask, Operation, WaitForMissed
 from fedanswer.member.client.calls import Call
 
-RequestAnswer = Callable[[Operation, Call], Awaitable[Answer]]
+RequestAnswer = Callable[[Operation, Call, Answer], Awaitable[Answer]]
 
 
 def can_get_late_replies(answer: Answer) -> bool:
@@ -53,7 +53,9 @@ class IncompleteCalls:
         except RefusalError as error:
             if error.code not in ("unavailable", "overloaded", "quorum_not_met"):
                 raise
-        return first
+        call = self._calls.get(first.id)
+        is_asker = investigator == first.audit.investigator
+        return call.result if call and call.result and is_asker else first
 
     async def _request_second(
         self, first: Answer, operation: WaitForMissed, investigator: str
@@ -66,9 +68,9 @@ class IncompleteCalls:
             investigator, waits_for_all=True, is_follow_up=True, aggregator=aggregator, cost=0
         )
         if not call or investigator != first.audit.investigator:
-            return await self._request_answer(operation, follow_up)
+            return await self._request_answer(operation, follow_up, first)
         try:
-            answer = await self._request_answer(operation, follow_up)
+            answer = await self._request_answer(operation, follow_up, first)
         except RefusalError as error:
             if error.code != "unavailable":
                 raise
@@ -76,7 +78,7 @@ class IncompleteCalls:
                 ask = replace(call.ask, wait_for_all=True, previous_answer_id=first.id)
                 spent_s = time.monotonic() - started_at_s
                 repeat = Call(investigator, waits_for_all=True, spent_s=spent_s)
-                answer = call.result or await self._request_answer(ask, repeat)
+                answer = call.result or await self._request_answer(ask, repeat, first)
         call.result = call.result or answer
         return call.result
 

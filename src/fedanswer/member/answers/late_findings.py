@@ -1,0 +1,78 @@
+"""Merges `AnswerRecord.late` into the first answer's findings. Python runs only for late silos."""
+
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.findings import (
+    CITATION_HEADER,
+    HAS_SUBJECT_FLAG,
+    IS_MATCH_FLAG,
+    NO_EXCERPT,
+    Details,
+    Findings,
+    LateFindings,
+    PackedCitations,
+    decompress_details,
+)
+from fedanswer.common.protocol.requests import AnswerRecord
+
+_FLAGS_OFFSET, _EXCERPT_OFFSET = CITATION_HEADER.size - 3, CITATION_HEADER.size - 2
+_SILO_BYTES, _GRADE_BITS, _SLOT_BITS = 2, 2, 4
+_TIERS = bytes(bool(each & IS_MATCH_FLAG) + bool(each & HAS_SUBJECT_FLAG) for each in range(256))
+_NO_CITATIONS = PackedCitations(b"", 0, 0)
+
+
+def get_query_id(record: AnswerRecord, silo: int) -> bytes:
+    """Return the ID under which `silo` has logged the query."""
+    return record.late.query_id if record.late and silo in record.late.silos else record.query_id
+
+
+def merge_late_findings(record: AnswerRecord, late: LateFindings) -> tuple[Findings, Details]:
+    """Return the findings of all silos, and what replaces their `compressed_details`.
+
+    A late silo's citations follow the others of their grade.
+    """
+    first, silo_count = record.findings, len(record.outcomes)
+    details, late_details = decompress_details(first), decompress_details(late.findings)
+    texts = list(dict.fromkeys(details.excerpts + late_details.excerpts))
+    subjects = [replace(each, silo=late.silos[each.silo]) for each in late_details.subjects]
+    packed, late_packed = first.citations or _NO_CITATIONS, late.findings.citations or _NO_CITATIONS
+    size = CITATION_HEADER.size + packed.bitmap_size
+    rows = _renumber_excerpts(packed.rows, size, details.excerpts, texts)
+    late_rows = _renumber_excerpts(late_packed.rows, size, late_details.excerpts, texts)
+    tiers = packed.rows[_FLAGS_OFFSET::size].translate(_TIERS)
+    for start in reversed(range(0, len(late_rows), size)):
+        row = late_rows[start : start + size]
+        silo = late.silos[int.from_bytes(row[:_SILO_BYTES], "little")]
+        row[:_SILO_BYTES] = silo.to_bytes(_SILO_BYTES, "little")
+        offset = size * sum(map(tiers.count, range(_TIERS[row[_FLAGS_OFFSET]], max(_TIERS) + 1)))
+        rows[offset:offset] = row
+    slots = packed.first_slots or bytes(-(-silo_count // 2) * bool(late_packed.first_slots))
+    citations = PackedCitations(
+        bytes(rows),
+        packed.bitmap_size,
+        packed.omitted_count + late_packed.omitted_count,
+        _insert_cells(slots, late_packed.first_slots, _SLOT_BITS, silo_count, late.silos),
+    )
+    grades = _insert_cells(first.grades, late.findings.grades, _GRADE_BITS, silo_count, late.silos)
+    findings = Findings(grades, b"", first.has_next_page or late.findings.has_next_page, citations)
+    return findings, Details([], details.subjects + subjects, texts)
+
+
+def _renumber_excerpts(rows: bytes, size: int, own: list[str], texts: list[str]) -> bytearray:
+    """Return `rows`, whose excerpts index `own`, with indexes of `texts`."""
+    table, result = bytes(map(texts.index, own)).ljust(256, bytes([NO_EXCERPT])), bytearray(rows)
+    if rows:
+        result[_EXCERPT_OFFSET::size] = rows[_EXCERPT_OFFSET::size].translate(table)
+    return result
+
+
+def _insert_cells(cells: bytes, late: bytes, bits: int, silo_count: int, silos: list[int]) -> bytes:
+    """Both are tables of [column, silo] with `bits` for each cell. Those of `silos` are zero."""
+    result, remaining = bytearray(cells), int.from_bytes(late, "little")
+    while remaining:  # Each iteration moves the highest bit that is set.
+        cell, bit = divmod(position := remaining.bit_length() - 1, bits)
+        column, silo = divmod(cell, len(silos))
+        offset, shift = divmod(bits * (column * silo_count + silos[silo]) + bit, 8)
+        result[offset] |= 1 << shift
+        remaining ^= 1 << position
+    return bytes(result)

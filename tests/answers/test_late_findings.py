@@ -1,0 +1,112 @@
+"""A first answer with a Supplement, against the composition of all replies at once."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.reply_records import create_table
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.cells import get_subject_capacity
+from fedanswer.common.protocol.encoding import encode_message
+from fedanswer.common.protocol.findings import LateFindings, get_findings_capacity
+from fedanswer.common.protocol.grades import Grade
+from fedanswer.common.protocol.plans import create_plan
+from fedanswer.common.protocol.query import Query, Subject
+from fedanswer.common.protocol.replies import PlanBatch
+from fedanswer.common.protocol.supplements import (
+    BYTES_PER_LATE_SILO,
+    SUPPLEMENT_BYTES,
+    Supplement,
+    join_records,
+)
+from fedanswer.enclave.answering.compose import compose_findings, compose_late_findings
+from fedanswer.member.answers.expansion import expand_answer
+from tests.answers.replies import QUERY_ID, Replies, create_random_table, get_chain, save_findings
+from tests.answers.test_batches import QUERIES
+
+LOOKUP = Query(subjects=[Subject(identifiers=["4155550134"])])
+
+
+def compose_answers(query, batch, table, outcomes, silos, query_id=QUERY_ID):
+    """Return the first answer without `silos`, the second one, and that of all replies."""
+    silos, earlier, totals = np.array(silos), outcomes.copy(), {}
+    earlier[silos], arguments = Outcome.TIMEOUT, ([query], batch, table)
+    first = save_findings(query, *compose_findings(*arguments, earlier, False, {}, totals), earlier)
+    [late] = compose_late_findings(*arguments, outcomes, False, {}, totals, silos)
+    encoded = msgspec.Raw(encode_message(LateFindings(silos.tolist(), query_id, late)))
+    supplement = Supplement("i" * 80, "nearly_all_replied", outcomes[silos].tobytes(), encoded)
+    has_pattern = bool(query.pattern) and not query.is_ranking_only
+    subject_capacity = get_subject_capacity(len(query.subjects))
+    capacity = get_findings_capacity(len(silos), subject_capacity, has_pattern, is_late=True)
+    capacity += SUPPLEMENT_BYTES + BYTES_PER_LATE_SILO * len(silos)
+    assert len(encode_message(supplement)) <= capacity
+    second = msgspec.structs.replace(first, record=join_records(first.record, supplement))
+    whole = save_findings(query, *compose_findings(*arguments, outcomes), outcomes)
+    return [expand_answer(each, get_chain(len(outcomes))) for each in (first, second, whole)]
+
+
+def compose_replies(replies, silos, **options):
+    table = create_table(replies.batch, replies.records)
+    return compose_answers(replies.query, replies.batch, table, replies.outcomes, silos, **options)
+
+
+def list_grades(answer):
+    return {
+        match.silo: (match.is_partial, [(s.subject, s.is_partial) for s in match.subjects])
+        for match in answer.matches
+    }
+
+
+@pytest.mark.parametrize("query", QUERIES)
+@pytest.mark.parametrize("max_byte", [3, 255])
+@pytest.mark.parametrize("silos", [[7], [0, 3, 4, 149, 300], range(1, 301, 2)])
+def test_any_late_replies_add_their_members_and_remove_nothing(query, max_byte, silos):
+    batch = PlanBatch([create_plan(query)], 3)
+    table = create_random_table(batch, 301, max_byte)
+    first, second, whole = compose_answers(query, batch, table, table.get_outcomes(), silos)
+    assert list_grades(first).items() <= list_grades(second).items()
+    stored = [each for each in first.citations if each.no_excerpt_reason != "citation_limit"]
+    references = {(each.silo, each.reference) for each in second.citations}
+    assert {(each.silo, each.reference) for each in stored} <= references
+    assert {c.excerpt for c in first.citations} <= {None, *(c.excerpt for c in second.citations)}
+    for name in ("contributed", "missed_deadline", "not_searched", "stale_silos"):
+        if name != "not_searched" or query.subjects:
+            assert getattr(second, name) == getattr(whole, name)
+    if query.is_ranking_only or not query.pattern:
+        assert list_grades(second) == list_grades(whole)
+    markers = sorted((number, match.silo) for match in second.matches for number in match.citations)
+    assert markers == [(citation.number, citation.silo) for citation in second.citations]
+    assert (second.previous_answer_id, bool(second.text)) == ("i" * 80, True)
+
+
+def test_late_citations_follow_their_grade_and_share_an_equal_excerpt():
+    replies = Replies(LOOKUP, 5)
+    texts = ["first", "possible", "late", "first", "late possible"]
+    for silo, text in enumerate(texts):
+        replies.add_subject(silo, 0, Grade.POSSIBLE if "possible" in text else Grade.MATCH)
+        replies.add_passage(silo, [0], text)
+    _, second, whole = compose_replies(replies, [2, 3, 4])
+    assert [(each.silo, each.excerpt, each.duplicate_of) for each in second.citations] == [
+        ("bank-0", "first", None),
+        ("bank-2", "late", None),
+        ("bank-3", None, 1),
+        ("bank-1", "possible", None),
+        ("bank-4", "late possible", None),
+    ]
+    assert (second.matches, second.citations) == (whole.matches, whole.citations)
+
+
+def test_finding_reference_names_the_search_that_its_silo_logged():
+    replies, late_id = Replies(LOOKUP, 700), QUERY_ID[::-1]
+    for silo in range(700):
+        replies.add_subject(silo, 0)
+        if silo < 698:
+            replies.add_passage(silo, [0], "text")
+    _, second, _ = compose_replies(replies, range(1, 700, 2), query_id=late_id)
+    derived = [each for each in second.citations if each.no_excerpt_reason == "citation_limit"]
+    indexes = get_chain(700).current.member_indexes
+    assert {(indexes[each.silo] % 2, each.reference) for each in derived} == {
+        (0, f"{QUERY_ID.hex()}00"),
+        (1, f"{late_id.hex()}00"),
+    }
+    assert len(second.citations) == len(second.matches) == 700
