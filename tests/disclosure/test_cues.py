@@ -18,6 +18,7 @@ FRAGMENTS = [
     *["PIN", "code", "token", "password", "Your PIN?", "p/w", "user / pass", "newPin", "card", "A"],
     *["Agent", "Caller", "Speaker 2", "Ann Lee", "(12s)", "[00:12]", "10:42", "First name", "x"],
     *["Last Name", "lname", "K as in kilo", "he said that it was so " * 3, "Tulip492", "FL"],
+    *["B4", "x7@mail.example", "10.20.30.40"],
 ]
 SEPARATORS = [*[" "] * 10, *[", ", ". ", ": ", "\n"] * 2, *"=-/_()>", " ( ", " ) ", "? ", " — "]
 SEPARATORS += ["", " -- ", "....", " → ", ' "', "'s "]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from benchmarks.disclosure.default_deny import read_cases
+from benchmarks.disclosure.default_deny import ask_case, join_excerpts, read_cases
 from fedanswer.common.protocol.document import Document, Field
 from fedanswer.common.protocol.query import Part
 from fedanswer.member.disclosure import disclose_document, disclose_text
@@ -344,16 +344,53 @@ def test_number_without_a_word_for_money_is_masked(secret):
     assert secret not in disclose_text(f"What opens the locker is {secret}.").text
 
 
-@pytest.mark.parametrize("secret", ["3,000", "20k", "Blue 47"])
-def test_amount_or_name_is_masked_in_a_sentence_about_access(secret):
-    assert get_digits(disclose_text(f"He keyed in {secret} on the pad.").text) == ""
-    assert secret in disclose_text(f"He keyed it in. We noted {secret} last week.").text
+@pytest.mark.parametrize(
+    "wording",
+    [
+        *[
+            "He keyed in {} on the pad.",
+            "She answered {}, which matched.",
+            "We noted {} last week.",
+        ],
+        *["The guard waves through whoever murmurs {}.", "{} is what her nephew guessed."],
+    ],
+)
+@pytest.mark.parametrize(
+    "secret",
+    [
+        *["3,000", "20k", "73.16", "Blue 47", "Maroon 5", "red 5 standing", "1987 Corolla"],
+        *["99 red balloons", "12 monkeys", "47-blue-horse", "R47", "k2x", "@mule77"],
+        *["hunter2@home.example", "blue42.com", "10.20.30.40"],
+    ],
+)
+def test_shape_without_a_label_is_masked_whatever_the_sentence(wording, secret):
+    assert get_digits(disclose_text(wording.format(secret)).text) == ""
 
 
-@pytest.mark.parametrize("value", ["1987 Corolla", "7316 Broadway"])
-def test_number_before_a_name_is_masked_in_a_sentence_about_access(value):
-    assert get_digits(disclose_text(f"She answered {value}, which matched.").text) == ""
-    assert value in disclose_text(f"We noted {value} last week.").text
+@pytest.mark.parametrize(
+    "template",
+    [
+        *["Her email is {}.", "From: {}", "It came from {}.", "The funds were sent to {}."],
+        *["Ann Lee ({}) applied.", "Agent: And the address?\nCaller: {}", '{{"srcIp": "{}"}}'],
+    ],
+)
+@pytest.mark.parametrize("address", ["mule77@mail.example", "blue42.com", "203.0.113.7", "@mule77"])
+def test_labelled_internet_address_is_shown(template, address):
+    assert address in disclose_text(template.format(address)).text
+
+
+@pytest.mark.parametrize(
+    ("written", "asked"),
+    [
+        *[("mule77@mail.example", "mule77@mail.example"), ("mule77@mail.example", "mail.example")],
+        *[("blue42.com", "blue42.com"), ("203.0.113.7", "203.0.113.7"), ("@mule77", "@mule77")],
+    ],
+)
+def test_masked_internet_address_is_found_and_shown_only_to_who_supplied_it(written, asked):
+    case = {"text": f"He mentioned {written} twice.", "question": f"Who has seen {asked}?"}
+    observation = ask_case(case)
+    assert observation.matching_silos
+    assert (written in join_excerpts(observation)) == (written == asked)
 
 
 def test_sensitive_key_may_end_with_a_non_ascii_letter():
@@ -369,7 +406,7 @@ def test_value_in_a_form_blank_after_two_labels_is_masked():
     [
         "Ann Lee, 82, sent 3 wires and 14 outgoing txns in 10 or 12 days, and 11 of them failed.",
         "The victim, aged 82, has 2FA and a W-2. She is 82. The ACH came back R10 on March 14.",
-        "Century 21 received the funds. They stayed at Motel 6 and bought an iPhone 14.",
+        "Century 21 received the funds. They stayed at Motel 6 in room 14.",
         "Press 1 within thirty days, or pay 20 % more. attempts=12",
         "She sent 7,300 and paid 47. About 9,000 failed logins followed.",
     ],

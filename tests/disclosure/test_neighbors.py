@@ -99,7 +99,7 @@ def test_stated_secret_is_neither_shown_nor_found(template, secret):
         ("ID type: Passport; Number: {}", "CF4820917"),
         ("Passport no. {}", "CFZ4K7H2P"),
         ("Bo Lee; ID CA {}.", "D1234567"),
-        ("Bo Lee; ID {}; 203.0.113.7.", "BELLWOJ123AB"),
+        ("Bo Lee; ID {}; IP 203.0.113.7.", "BELLWOJ123AB"),
         ("Bo Lee; tax ID {}.", "ABCDE1234F"),
     ],
 )

@@ -44,7 +44,7 @@ EQUIVALENT_FORMS = [
     "a4:5e:60:be:ad:1f | A4-5E-60-BE-AD-1F | a45e.60be.ad1f | A45E60BEAD1F | A4 5E 60 BE AD 1F",
     "DEV-7F3A-92BC | dev 7f3a 92bc | DEV7F3A92BC | dev_7f3a_92bc | DEV:7F3A:92BC | DEV 7F3A92BC",
     "ZX-4471-KQ | zx 4471 kq | ZX4471KQ | ZX/4471/KQ | ZX.4471.KQ | Zx 4471 Kq",
-    "$9,500.00 | 9,500 | USD 9500 | 9.500,00 € | $9.5k | USD9,500 | 9 500,00 EUR | 9'500",
+    "$9,500.00 | 9,500.00 | USD 9500 | 9.500,00 € | $9.5k | USD9,500 | 9 500,00 EUR | 9'500",
     "$1,234,567.80 | 1234567.8 | 1.234.567,80 EUR | 1 234 567,80 €",
     "@quick_flip | quick_flip | @Quick_Flip",
 ]

@@ -18,7 +18,7 @@ _PARTIAL_VALUE_REASON = "A value that a record gives without a label is found on
 _GROUPS_REASON = "Where a record gives these groups without a label, only the long one is found."
 _NAME_DIGITS_REASON = (
     "The name has digits, so it is found only where a record gives it with a legal form, with a "
-    "label, or as a payment's party, or capitalizes the word before one or two digits."
+    "label, or as a payment's party."
 )
 _HOUSE_NUMBER_REASON = (
     "Where a record gives neither the street's type nor a label, its house number is masked, and "
@@ -32,13 +32,15 @@ _RESTRICTED_TERM_REASON = (
     "The name has a restricted term, so a record's sentences with it may be withheld."
 )
 
-_WHOLE_AMOUNT = re.compile(r"\D*(?:[1-9]\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.00)?\D*")
+_WHOLE_AMOUNT = re.compile(
+    r"\D*(?:[1-9]\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.00)?\D*|\D*\d\d?\.\d\d?\D*"
+)
 _WORD = re.compile(r"[$\u00a3\u20ac]?\w+(?:(?:-+|[./:,])\w+)*%?")
 # Disclosure denies by default, so this lists the words with digits that no record masks.
 _SHOWN_WORD = re.compile(
-    r"(?i)\d|[a-z]2[a-z]|q[1-4]|r[0-8]\d|2fa|w-?[249]"
-    r"|[$\u00a3\u20ac][\d,.]+[km]?|\d{1,3}(?:,\d{3})+(?:\.\d\d)?|\d{1,3}%"
-    r"|\d\d?(?:st|nd|rd|th|[ap]m|:[0-5]\d|-[a-z]{3,12})"
+    r"(?i)[abcp]2[abcp]|q[1-4]|2fa|w-?[249]"
+    r"|[$\u00a3\u20ac][\d,.]+[km]?|\d{1,3}(?:,\d{3})+\.\d\d|\d{1,3}%"
+    r"|\d\d?(?:st|nd|rd|th|[ap]m|:[0-5]\d|-(?:day|week|month|year|digit|factor|step))"
     r"|covid-?19|401k|403b|501c3|1099|1040|24/7|911|[om]365|ipv[46]|cv[vc]2|web3|[et]rc20"
 )
 _DIGIT_COUNTS = {
@@ -51,7 +53,7 @@ _DIGIT_COUNTS = {
     )
     for word in words.split()
 }
-_QUANTITY = re.compile(r"\d\d?|\d{1,3}k")
+_QUANTITY = re.compile(r"\d\d?(?:-[a-z]{3,12})?|\d{1,3}(?:k|(?:,\d{3})+)|r[0-8]\d")
 _FORMATTED_AMOUNT = re.compile(r"\d{1,3}(?:,\d{3})+|(?<=[$\u00a3\u20ac])\d+")
 _MIN_NARRATIVE_WORDS = 8
 _DURATION = re.compile(r"(?<![\w.,:/-])(?<!\d )\d{1,3} (?:minute|hour|day|week|month|year)s?\b")

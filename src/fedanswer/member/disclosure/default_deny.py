@@ -12,14 +12,14 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from fedanswer.member.disclosure import shareable
-from fedanswer.member.disclosure.quantities import (
-    is_count,
-    is_in_name,
-    is_quantity,
-    is_stated_value,
-)
+from fedanswer.member.disclosure.quantities import is_count, is_in_name, is_quantity
 from fedanswer.member.disclosure.shapes import Mask, is_routing_number
-from fedanswer.member.disclosure.whole_values import create_denied_mask, is_unguessable, read_code
+from fedanswer.member.disclosure.whole_values import (
+    create_address_mask,
+    create_denied_mask,
+    is_unguessable,
+    read_code,
+)
 from fedanswer.member.labels.boundaries import LETTER_WORD
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text import layout
@@ -52,6 +52,7 @@ _PAUSE = re.compile(
     rf"|\b(?:and then|{join_alternatives(DICTATION_FILLERS)})\b){{1,12}}"
 )
 _LONG_PAUSE = re.compile(r"[.;]\s?|\n| (?:left|right),? (?:then )?")
+_URL_MARK = re.compile(r"[/:?]")
 _URL_TOKEN = re.compile(r"[?&#][\w-]{1,32}=([\w.~-]*\w)(?![^&#])")
 _ACCOUNT_AND_PIN = re.compile(
     r"\d[\d-]{6,}[ /:|]+(?![A-Z]\d\d\Z)\S{3,}|\d{3,6}[ /:|]+(?:\d{7,}|\d[\d-]{11,})"
@@ -71,6 +72,7 @@ _INITIALS, _CONSONANTS = (
     re.compile(r"(?i:[b-df-hj-np-tv-xz])[b-df-hj-np-tv-xz]{1,3}"),
 )
 _SPELLED_LETTER = re.compile(r"\b[A-Za-z],? (?:as in|for) [a-z]")
+_FUNCTION_DIGIT = re.compile(rf"\d ?(?:[){UNSPACED}]|:\s)|(?<=[{UNSPACED}])")
 _THOUSANDS = re.compile(r"\d{1,3},\d{3}")
 _SHORT_RANGE = re.compile(r"\d\d?[-.]\d\d?")
 
@@ -102,6 +104,7 @@ def find_denied_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     if scan.hints and "=" in scan.text:
         denied = [mask for mask in _find_url_masks(scan) if not _overlaps_mask(mask, masks)]
     if scan.numerals:
+        denied = sorted([*denied, *_find_address_masks(scan, masks + denied)])
         denied = sorted([*denied, *_Finder(scan, masks + denied).list_masks()])
     return denied
 
@@ -127,6 +130,33 @@ def _find_url_masks(scan: Scan) -> Iterator[Mask]:
                 mask, terms = create_denied_mask(text, start, end, value, []), url.terms[:1]
                 own_terms = mask.own_terms and (*mask.own_terms, *terms)
                 yield mask._replace(terms=(*mask.terms, *terms), own_terms=own_terms)
+
+
+def _find_address_masks(scan: Scan, masks: list[Mask]) -> Iterator[Mask]:
+    """Mask each unlabelled e-mail address, host or IP address with a digit outside `masks`.
+
+    It keeps its terms, so its domain or network still finds the record.
+    """
+    text, shown_end = scan.text, -1
+    terms = memoryview(scan.terms).cast("q")
+    for kind, start, end, *_, first, last, _, is_tentative in unpack_rows(
+        layout.ValueRow, scan.values
+    ):
+        # A scheme, a path or a port is a label.
+        if (
+            is_tentative
+            or not layout.EMAIL <= kind <= layout.IP
+            or _URL_MARK.search(text, start, end)
+        ):
+            continue
+        if _DIGIT.search(text, start, end) and not (
+            (shown_end >= 0 and _LIST_SEPARATOR.fullmatch(text, shown_end, start))
+            or shareable.has_internet_label(text, start, end)
+            or any(mask.start < end and start < mask.end for mask in masks)
+        ):
+            yield create_address_mask(text, start, end, terms[first:last].tolist())
+        else:
+            shown_end = end
 
 
 def _hide_spans(text: str, spans: Iterable[tuple[int, int]]) -> str:
@@ -426,12 +456,12 @@ def _is_count(token: _Token) -> bool:
 
 
 def _is_short_quantity(tokens: list[_Token], text: str) -> bool:
-    """Return whether `tokens` are a lone digit, or a short number of a shareable kind."""
+    """Return whether `tokens` are a short number of a shareable kind."""
     start, end = tokens[0].start, tokens[-1].end
     if not all(map(_get_digits, tokens)):
         return bool(_SHORT_RANGE.fullmatch(text, start, end)) and is_quantity(text, start, end)
-    if len(tokens) == 1 and _is_single_digit(tokens[0], text):
-        return tokens[0].is_spoken or not is_stated_value(text, start) or is_count(text, start, end)
+    if len(tokens) == 1 and _is_function_digit(tokens[0], text):
+        return True
     if shareable.CURRENCY.match(text, end):
         return True
     if len(_join_digits(tokens, text)) > _MAX_SHORT_DIGITS:
@@ -440,8 +470,13 @@ def _is_short_quantity(tokens: list[_Token], text: str) -> bool:
     return is_quantity(text, start, end) or is_in_name(text, start, end)
 
 
-def _is_single_digit(token: _Token, text: str) -> bool:
-    """Alone, "once" is not the Spanish 11, and neither is "hundred" a number."""
+def _is_function_digit(token: _Token, text: str) -> bool:
+    """Return whether `token` numbers an item or a field, is in unspaced text, or is a word.
+
+    Alone, "one" may be a pronoun, "once" is not the Spanish 11, and "hundred" is no number.
+    """
+    if not token.is_spoken:
+        return _FUNCTION_DIGIT.match(text, token.start) is not None and len(token.digits) == 1
     word = text[token.start : token.end].lower()
     return len(token.digits) == 1 or word == "once" or word in _OTHER_NUMBER_WORDS
 

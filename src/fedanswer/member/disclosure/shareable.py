@@ -5,7 +5,7 @@ from functools import cache, lru_cache
 from typing import Literal, cast
 
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
-from fedanswer.member.disclosure.quantities import UNITS, is_about_access, is_count, is_stated_value
+from fedanswer.member.disclosure.quantities import UNITS, is_count
 from fedanswer.member.disclosure.sentences import get_sentence_sides
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.labels.boundaries import LETTER_RUN
@@ -59,9 +59,9 @@ _CODES = (
 _QUANTITIES = (
     r"(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
     rf"|(?:\d{{1,3}}[-/])?\d{{1,3}}(?:(?:\.\d+)?%|\+?[ /-]?{UNITS}(?:-old)?)"
-    r"|\d\d?-[a-z]{3,12}(?:-[a-z]+)?)"
+    rf"|\d\d?-(?:{_WORDS['compound']})(?:-[a-z]+)?)"
 )
-_TERMS = rf"(?i:(?:19|20)\d0s|[a-z]2[a-z]|q[1-4]|x\d|r[0-8]\d|{_WORDS['term']})"
+_TERMS = rf"(?i:(?:19|20)\d0s|[abcp]2[abcp]|q[1-4]|x\d|{_WORDS['term']})"
 # These need no label. The scanner reads whole dates, amounts and internet addresses.
 # Each lookahead only spares most tokens the alternatives of its group.
 EVIDENT_VALUE = re.compile(
@@ -81,7 +81,7 @@ _GROUPS = (
     r"|[A-Z\d]{1,6}(?:[ ./-]{1,3}[A-Z\d]{1,6}){1,12})"
 )
 _HEXADECIMAL = r"[\dA-Fa-f]{2,12}(?:[ :][\dA-Fa-f]{2,12}){1,8}"
-_AMOUNT = r"[1-9]\d{0,6}(?:\.\d{1,4})?|[1-9]\d{0,2} \d{3}"
+_AMOUNT = r"0|[1-9]\d{0,6}(?:\.\d{1,4})?|[1-9]\d{0,2} \d{3}"
 _SHAPES = {
     kind: re.compile(source)
     for kind, source in {
@@ -96,6 +96,7 @@ _SHAPES = {
         "party": rf"{_NO_WORD}(?=(?:\D*\d){{{MIN_WHOLE_LENGTH}}}){_GROUPS}",
         "organization": r".+",  # `organization_names` checks it.
         "location": r"[A-Z]{0,3}-?\d{1,6}(?:-?[A-Za-z]|-\d{1,4}|(?:\.\d{1,4})+)?",
+        "digit": r"\d",
         "ordinal": r"\d\d?",
         "amount": _AMOUNT,
         "round_quantity": r"[1-9]\d{0,4}[05]0",
@@ -138,14 +139,18 @@ _HOUSE_NUMBER = re.compile(
     r"(?:(?<=\b[Aa]t )|(?<=ddress )|(?<=ddress: )|(?<=ddress is )"
     r"|(?<=moved to )|(?<=ailed to )|(?<=pped to )|(?<=vered to )|(?<=[sw]ent to ))"
     r"\d{1,5}[A-Z]? [A-Z][a-z]"
-    r"|\d{1,5} (?:(?:[NSEW]\.?|North|South|East|West) [A-Z\d]|[A-Z][a-z]+(?:way|, [A-Z][a-z])"
-    r"|(?:Avenue|Boulevard|Calle|Rue) )"
+    r"|\d{1,5} (?:(?:[NSEW]\.?|North|South|East|West) [A-Z\d]|[A-Z][a-z]+, [A-Z][a-z]"
+    r"|(?:Avenue|Boulevard|Calle|Rue) |(?:Broad|Cause|Kings|Park|Queens)way)"
+    r"|(?:(?<=stra\xdfe )|(?<=strasse )|(?<=straat )|(?<=gasse )|(?<=platz )|(?<=weg ))\d\d?\b"
 )
 _CAPITAL_GROUP = re.compile(r"(?<= )([A-Z]{2,10}) \Z")
 _MAX_PLATE_LETTERS = 4
 _STATE_FIELD = re.compile(r"[|,;] ?[A-Z]{2} ?[|,;] ?\Z")
 _CASHTAG_CONTEXT = re.compile(r"(?i)cash ?app|venmo|(?:\b(?:to|from|paid|pay|handle)|tag)\W+\Z")
-_AFTER_YEAR = re.compile(r"(?:19[2-9]\d|20[0-3]\d) (?:[A-Z][a-z]|tax|return|statement|model)")
+_AFTER_YEAR = re.compile(  # "A 2019 Honda", "2024 taxes"
+    r"(?i:(?<=\ba )|(?<=\bthe )|(?<=\bmy )|(?<=\bh(?:is|er) )|(?<=\bour ))\d{4} [A-Z][a-z]"
+    r"|\d{4} (?i:tax|return|statement|model)"
+)
 _AFTER_MONTH = re.compile(rf"(?i)\b(?:{'|'.join(MONTHS)})\b[\w ,.]{{0,12}} \Z")
 _UNIT = re.compile(rf"(?i)[ /]{UNITS}\b(?! ago)")
 _MONEY_UNIT = re.compile(r"(?i)(?: in)? cash\b| (?:ea|apiece)\b| each(?! \w)")
@@ -155,6 +160,14 @@ _BARE_AMOUNT = re.compile(
     r"(?i)\d{1,3}(?:,\d{3}|k)|\d\d?\.\d\d?|(?!.*(?:dollar|euro|cent|buck))[a-z, -]+"
 )
 _MONEY_WORDS = frozenset(_TABLES["labels"]["amount"] + _TABLES["words"]["money"])
+_INTERNET_WORDS = frozenset(_TABLES["words"]["internet"] + _TABLES["labels"]["user_name"])
+_INTERNET_LINK = re.compile(
+    r"(?is)(?:\b(?:from:?|at|via|to:|cc:)\s|<|(?-i:[A-Z][a-z]+ [A-Z][a-z]+(?:, | \()))"
+    r".{4}\Z|www\.\Z"
+)
+_PROMPT_END = re.compile(r"\?\s|:\n")
+_RETURN_CODE = re.compile(r"R[0-8]\d")
+_RETURN_WORD = re.compile(r"(?i)\b(?:ach|return|debit|unauth|nacha|reject)")
 _ZIP_CODE = re.compile(r"\d{5}(?:-\d{4})?")
 
 
@@ -183,6 +196,8 @@ def is_evident_address(text: str, start: int, end: int) -> bool:
     written = text[start:end]
     if text[end : end + 1].isalnum():
         return False
+    if written.startswith("@") and not has_internet_label(text, start, end):
+        return False
     if written.startswith("$") and not written[1:].isalpha():
         return _CASHTAG_CONTEXT.search(text, max(0, start - MAX_LABEL_DISTANCE), start) is not None
     return "@" not in written[1:] or "." in written or is_unguessable(read_code(written))
@@ -196,12 +211,22 @@ def is_evident_amount(text: str, start: int, end: int) -> bool:
         or not _BARE_AMOUNT.fullmatch(text, start, end)
     ):
         return True
-    if text[start].isdigit():
-        is_doubtful = is_stated_value(text, start) or is_about_access(text, start, end)
-        return not is_doubtful or is_money(text, start, end)
-    if not text[start:end].lower().endswith(("hundred", "thousand", "million")):
+    is_round = text[start:end].lower().endswith(("hundred", "thousand", "million"))
+    if not (text[start].isdigit() or is_round):
         return False
     return is_money(text, start, end) or is_count(text, start, end)
+
+
+def has_internet_label(text: str, start: int, end: int) -> bool:
+    """Return whether a scheme, a preposition or a nearby word marks an address or a handle."""
+    if _INTERNET_LINK.search(text, max(0, start - MAX_LABEL_DISTANCE), start + len("www.")):
+        return True
+    before, after = get_sentence_sides(text, start, end, MAX_PAYMENT_DISTANCE)
+    window = text[max(0, start - MAX_PAYMENT_DISTANCE) : start]
+    if _PROMPT_END.search(window):  # A question or a heading labels what follows it.
+        before = window
+    words = map(str.lower, split_heading(f"{before} {after}"))
+    return not _INTERNET_WORDS.isdisjoint(words) or _is_destination(text, start)
 
 
 def is_money(text: str, start: int, end: int) -> bool:
@@ -338,13 +363,16 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
     ):
         return "account"
     if has_shape("year", value) and (
-        (_AFTER_YEAR.match(text, start) and not is_about_access(text, start, end))
-        or _AFTER_MONTH.search(text, *window)
+        _AFTER_YEAR.match(text, start) or _AFTER_MONTH.search(text, *window)
     ):
         return "year"
     is_round = value.endswith("0") and has_shape("round_quantity", value) and _UNIT.match(text, end)
     if is_round or (_MONEY_UNIT.match(text, end) and has_shape("amount", value)):
         return "amount"
+    if _RETURN_CODE.fullmatch(value) and _RETURN_WORD.search(
+        text, window[0], end + MAX_LABEL_DISTANCE
+    ):
+        return "reference"
     if group := _CAPITAL_GROUP.search(
         text, max(0, start - 11), start
     ):  # "reference SUMMER 449281", "tag ABC 1234"
@@ -355,7 +383,7 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
     is_zip_code = _ZIP_CODE.fullmatch(value) and (
         _STATE_FIELD.search(text, *window) or is_postal_code(text, start, end)
     )
-    if is_zip_code or (_HOUSE_NUMBER.match(text, start) and not is_about_access(text, start, end)):
+    if is_zip_code or _HOUSE_NUMBER.match(text, start):
         return "location"
     for first in list_name_starts(text, start, end):
         name = text[first:end]

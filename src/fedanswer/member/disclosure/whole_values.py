@@ -100,6 +100,15 @@ def create_denied_mask(text: str, start: int, end: int, value: str, readings: li
     return Mask(start, end, "unlabelled_value", replacement, terms=terms, own_terms=(*own_terms,))
 
 
+def create_address_mask(text: str, start: int, end: int, terms: list[int]) -> Mask:
+    """Mask the internet address `text[start:end]`. The first of `terms` is that of the whole."""
+    size = len(text[start:end].encode())
+    mask = Mask(start, end, "unlabelled_value", terms=(*terms,))
+    if size > MAX_SPELLING_BYTES:
+        return mask
+    return mask._replace(replacement=create_replacement(size), own_terms=(*terms[:1],))
+
+
 def create_replacement(spelling_size: int) -> str:
     """An excerpt may show the spelling in place of its mask, so the mask is at least as wide."""
     return "*" * (spelling_size + -spelling_size % MASK_WIDTH)

@@ -10,14 +10,12 @@ from fedanswer.member.text.scanner.characters import (
     has_any,
     has_literal,
     is_digit,
-    is_letter,
     match_field,
     skip_any,
 )
 from fedanswer.member.text.scanner.words import find_word
 
 _SPOKEN = layout.NUMBER_WORD | layout.MULTIPLIER | layout.REPETITION
-_LINKS = layout.COPULA | layout.LABEL_LINK | layout.ANY_LABEL
 _MAX_NAME_LABEL_GAP = 24  # From the noun of a name's label to its separator.
 _NAME_SEPARATORS = b":=>?"
 
@@ -78,12 +76,8 @@ def _is_prose(scan: Workspace, index: int) -> bool:
     """Return whether word `index` is a lone digit that states no value: "one of" or "(2)"."""
     text, word = scan.text, scan.words[index]
     if word.flags & layout.DIGITS:
-        before = word.start - 1 - (text[word.start - 1] in b" ")
-        is_unstated = text[before] in b"(" and not is_letter(text[before - 2])
-        if index > 0 and scan.words[index - 1].end == word.start - 1 == before + 1:
-            previous = scan.words[index - 1]
-            is_unstated = previous.flags & (layout.FUNCTION_WORD | _LINKS) == layout.FUNCTION_WORD
-        if not (is_unstated and word.end == word.start + 1 and text[word.end] in b" )"):
+        is_lone = word.end == word.start + 1 and text[word.start - 1] in b" ("
+        if not (is_lone and text[skip_any(text, word.end, b" ", 1)] in b")"):
             return False
     elif word.flags & layout.NUMBER_WORD and word.number > 9:
         return False
