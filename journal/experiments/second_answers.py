@@ -81,7 +81,11 @@ async def run_variants(options):
     for section in split_table(recording, table, options.batch_size):
         batch, answers = RecordedBatch(section, roster), {"first": [None] * len(section.queries)}
         late_silos = generator.choice(count, options.late_count, replace=False)
-        for name, silos, share in (("first", late_silos, 0), ("supplement", [], 1), ("whole", [], 0)):
+        for name, silos, share in (
+            ("first", late_silos, 0),
+            ("supplement", [], 1),
+            ("whole", [], 0),
+        ):
             batch.set_late_silos(silos)
             records.MAX_LATE_SHARE, byte_count = share, metrics.saved_byte_count
             answers[name], cpu_s = await complete_batch(completer, batch, answers["first"])
@@ -91,7 +95,9 @@ async def run_variants(options):
         for pair in zip(answers["supplement"], answers["whole"], strict=True):
             ours, whole = (list_grades(each, chain) for each in pair)
             for silo in ours.keys() | whole.keys():
-                grades = [{False: "match", True: "possible"}.get(x.get(silo)) for x in (whole, ours)]
+                grades = [
+                    {False: "match", True: "possible"}.get(x.get(silo)) for x in (whole, ours)
+                ]
                 changes["late" if silo in late_names else "earlier", *grades] += 1
     print(*(f"{name}={value / len(recording.queries):.0f}" for name, value in totals.items()))
     for (kind, whole, supplement), member_count in sorted(changes.items(), key=str):

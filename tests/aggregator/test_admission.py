@@ -12,6 +12,7 @@ from fedanswer.enclave.aggregator.admission import (
 )
 from fedanswer.enclave.aggregator.query import AdmittedQuery, compute_cost
 from fedanswer.enclave.aggregator.roster import LARGE_TICK_S, SMALL_TICK_S
+from tests.aggregator.national_model import Scenario, get_percentile_s, run_scenario
 
 
 def create_query(member="bank-0", investigator="alice", query=None, deadline_s=2.5, **options):
@@ -177,11 +178,14 @@ def test_old_backlog_that_drains_is_not_shed():
 
 @pytest.mark.parametrize(
     ("lag_s", "member_count", "expected_range"),
-    [(0.04, 20, (1024, 1024)), (0.2, 20, (32, 128)), (0.3, 2700, (2700, 2700))],
+    [
+        (0.04, 20, (1024, 1024)),
+        (0.2, 20, (32, 128)),
+        (0.04, 2700, (2700, 2700)),
+        (0.3, 2700, (270, 540)),
+    ],
 )
-def test_lagging_event_loop_shrinks_the_window_to_one_full_batch(
-    lag_s, member_count, expected_range
-):
+def test_lagging_event_loop_shrinks_the_window(lag_s, member_count, expected_range):
     queue = AdmissionQueue(1)
     queue.set_member_count(member_count)
     for _ in range(300):
@@ -232,3 +236,19 @@ def test_slow_save_holds_all_but_light_queries(save_delay_s, outstanding_cost, e
         assert save_delay_s < 1 or all(each.is_light for each in batch)
         sizes.append(len(batch))
     assert sizes == expected_sizes
+
+
+@pytest.mark.parametrize("options", [{}, {"quorum_s": 0.4}, {"store_stall_s": 0.5}])
+def test_national_service_below_capacity_refuses_nothing_and_adds_no_wait(options):
+    results = run_scenario(scenario := Scenario(duration_s=14, **options))
+    assert (results.refused, results.timed_out) == ([], [])
+    limit_s = 1.4 * scenario.quorum_s + LARGE_TICK_S + scenario.store_stall_s / 2
+    assert get_percentile_s(results.answered, 0.99) < limit_s
+
+
+@pytest.mark.parametrize("capacity", [400, 750, 1400])
+def test_national_service_above_capacity_keeps_its_throughput(capacity):
+    results = run_scenario(Scenario(capacity=capacity, duration_s=20))
+    assert sum(10 <= arrived_s < 17 for arrived_s, _ in results.answered) > 0.95 * 7 * capacity
+    assert all(arrived_s < 10 for arrived_s, _ in results.timed_out)
+    assert get_percentile_s(results.refused, 0.5, since_s=10) < 0.5

@@ -7,6 +7,7 @@ from typing import Generic, TypeVar
 from fedanswer.common.fair_queue import FairQueue
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES
 from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S
+from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER
 
 EXPIRY_SCAN_INTERVAL_S = 0.025
 MIN_QUEUED_COST, MIN_LIGHT_QUEUED_COST, MAX_QUEUED_COST = 32, 160, 2048
@@ -14,8 +15,8 @@ MIN_QUEUED_COST, MIN_LIGHT_QUEUED_COST, MAX_QUEUED_COST = 32, 160, 2048
 STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
 MIN_SERVICE_COST, INITIAL_SERVICE_COST, MAX_SERVICE_COST = 18, 64, 1024
-MIN_SERVICE_COST_PER_MEMBER, MAX_SERVICE_COST_PER_MEMBER = 0.35, 1
-TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
+MIN_SERVICE_COST_PER_MEMBER, MIN_PACED_COST_PER_MEMBER, MAX_SERVICE_COST_PER_MEMBER = 0.35, 0.1, 1
+TARGET_BATCH_DURATION_S = 0.35  # Until the quorum. A large roster adds its `fan_out_s`.
 # After its quorum, an answer needs several iterations of the event loop, which load lengthens.
 SAVE_ITERATION_COUNT, FREE_LAG_S = 6, 0.05
 # What each member may send as light, a second to all aggregators and at once to one.
@@ -64,6 +65,7 @@ class AdmissionQueue(Generic[E]):
         self._loop_lag_s = 0.0
         self._delayed_batch_count = 0  # In a row.
         self._filling_until_s = -math.inf
+        self._outstanding_cost, self._is_paced = 0, False
         self.root_count = root_count
         self.set_member_count(1)
 
@@ -71,11 +73,17 @@ class AdmissionQueue(Generic[E]):
         """With thousands of members even one query takes long, which is no sign of load."""
         self._light_interval_s = self.root_count / LIGHT_COST_PER_S
         self.fan_out_s = FAN_OUT_S_PER_MEMBER * member_count
-        min_cost = max(MIN_SERVICE_COST, MIN_SERVICE_COST_PER_MEMBER * member_count)
+        # Long ticks fill a large roster's batches, and leaves merge those of all roots.
+        was_paced, self._is_paced = self._is_paced, member_count > MAX_SMALL_ROSTER
+        self._slack_s = self.fan_out_s * self._is_paced
+        min_share = MIN_PACED_COST_PER_MEMBER if self._is_paced else MIN_SERVICE_COST_PER_MEMBER
+        min_cost = max(MIN_SERVICE_COST, min_share * member_count)
         max_cost = max(MAX_SERVICE_COST, MAX_SERVICE_COST_PER_MEMBER * member_count)
         self._min_window = max(min_cost / self.root_count, 1)
         self._max_window = max_cost / self.root_count
         self._window = max(self._window, self._min_window)
+        if self._is_paced and not was_paced:
+            self._window = self._max_window
 
     def add_entry(self, entry: E) -> list[E]:
         """Queue `entry`, and return the entries that no longer fit."""
@@ -91,7 +99,8 @@ class AdmissionQueue(Generic[E]):
         excess = []
         # More than a window would expire in the queue, too late for a retry elsewhere.
         min_light_cost = min(MIN_LIGHT_QUEUED_COST, self._window)
-        for class_name, min_cost in (("light", min_light_cost), ("other", MIN_QUEUED_COST)):
+        min_other_cost = min(MIN_QUEUED_COST, self._min_window if self._is_paced else math.inf)
+        for class_name, min_cost in (("light", min_light_cost), ("other", min_other_cost)):
             while self.entries.get_cost(class_name) > min(max(capacity, min_cost), MAX_QUEUED_COST):
                 excess.append(self.entries.pop_excess(class_name))
         if excess and is_overloaded:
@@ -166,10 +175,14 @@ class AdmissionQueue(Generic[E]):
         free_cost = self._window - (0 if is_overdue else outstanding_cost)
         budget = min(free_cost, MAX_BATCH_REPLY_COST / silo_count)
         batch: list[E] = []
+        save_delay_s, self._outstanding_cost = save_delay_s - self._slack_s, outstanding_cost
         if save_delay_s >= MAX_SAVE_DELAY_S:
             is_due = save_delay_s < MAX_LIGHT_SAVE_DELAY_S and now_s > self._sent_at_s + MAX_FILL_S
             if is_due and budget > 0 and self.entries.get_cost("light"):
                 batch = self._pop_entries(now_s, budget, "light")
+        elif self._is_paced:
+            batch = self._pop_entries(now_s, budget) if budget > 0 and self.entries else []
+            self._is_window_full |= bool(self.entries) and budget <= 0
         elif not self._should_wait_for_more(now_s, outstanding_cost):
             # Filling every small gap in the window would split a backlog into many small batches.
             if free_cost >= min(self._window, MAX_BATCH_QUERIES, self.entries.cost):
@@ -216,7 +229,7 @@ class AdmissionQueue(Generic[E]):
         self._loop_lag_s += (min(lag_s, TARGET_BATCH_DURATION_S) - self._loop_lag_s) / 4
 
     def record_duration(self, duration_s: float, cost: int) -> None:
-        """Resize the window by a batch's time to a quorum. Only a full window grows."""
+        """Resize the window by the time to a quorum. A small roster's grows only if full."""
         is_stalled = self._is_stalled or self._stalled_cost > 0
         self._stalled_cost = max(self._stalled_cost - cost, 0)
         if is_stalled:
@@ -227,16 +240,20 @@ class AdmissionQueue(Generic[E]):
         )
         # The minimum rises slowly, so that it follows a lasting change of the network.
         self._min_duration_s = min(self._min_duration_s * 1.001, duration_s)
-        is_delayed = duration_s > self._min_duration_s + max(DELAYED_EXCESS_S, self.fan_out_s)
+        target_s = TARGET_BATCH_DURATION_S + self._slack_s
+        limit_s = target_s if self._is_paced else self._min_duration_s + DELAYED_EXCESS_S
+        is_delayed = duration_s > limit_s
         self._delayed_batch_count = self._delayed_batch_count + 1 if is_delayed else 0
         is_filling = self._sent_at_s < self._filling_until_s
         if self._delayed_batch_count >= (1 if is_filling else LASTING_DELAY_BATCHES):
             self._filling_until_s = self._sent_at_s + BACKLOG_S
-        max_factor = 1.5 if self._is_window_full else 1
-        if self._window > MAX_BATCH_QUERIES:  # Smaller batches would cost more for each query.
-            lag_s = max(self._loop_lag_s - self.fan_out_s - FREE_LAG_S, 0)
-            duration_s += SAVE_ITERATION_COUNT * lag_s
-        factor = min(math.sqrt(TARGET_BATCH_DURATION_S / max(duration_s, 0.001)), max_factor)
+        max_factor = 1.5 if self._is_window_full or self._is_paced else 1
+        # A small roster's smaller batches would cost more for each query.
+        if self._is_paced or self._window > MAX_BATCH_QUERIES:
+            duration_s += SAVE_ITERATION_COUNT * max(self._loop_lag_s - FREE_LAG_S, 0)
+        factor = min(math.sqrt(target_s / max(duration_s, 0.001)), max_factor)
+        if self._is_paced and factor < 1:  # An unused part of the window would delay its effect.
+            self._window = min(self._window, max(2 * self._outstanding_cost, self._min_window))
         # The additive term makes the windows of aggregators that share the silos converge.
         step = self._window * (factor - 1) + self._is_window_full * self._max_window / 64
         # One step for each window's worth of batches, however small they are.
