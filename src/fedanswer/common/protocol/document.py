@@ -49,7 +49,8 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     A `tombstone` keeps the ID, version and marking of a record that the silo does not hold.
 
     These are not stored. If `keeps_text`, `text` is a change feed's placeholder for the stored
-    text. `origin` is a digest of the path of the regular file that has the row.
+    text. `origin` is a digest of the path of the regular file that has the row. `row_hash`
+    lets the next snapshot skip the row unconverted.
 
     The fields from `alias_ids` on relate a record to earlier releases' data (`member.compat`).
     In an import, `alias_ids` are the IDs that it may be stored under, and `merged_ids` those that
@@ -85,6 +86,7 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     merged_ids: tuple[str, ...] = ()
     column_spans: tuple[tuple[int, int], ...] = ()
     party_location: Literal["title", "text"] | None = None  # Of party columns that are no `fields`.
+    row_hash: bytes = b""
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"

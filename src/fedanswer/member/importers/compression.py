@@ -8,7 +8,7 @@ import tempfile
 import zipfile
 import zlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import BinaryIO, cast
@@ -61,7 +61,9 @@ def spool_stream(stream: BinaryIO) -> Iterator[BinaryIO]:
         yield file
 
 
-def reread_content(stream: BinaryIO, is_gzip: bool, budget: ExpansionBudget) -> BinaryIO:
+def reread_content(
+    stream: BinaryIO, is_gzip: bool, budget: ExpansionBudget, report_failure: Callable[[], object]
+) -> BinaryIO:
     """Return the content from its start, as far as any damage.
 
     Reading it to its end restores the position of `stream`.
@@ -69,10 +71,12 @@ def reread_content(stream: BinaryIO, is_gzip: bool, budget: ExpansionBudget) -> 
 
     def read_chunks() -> Iterator[bytes]:
         position = stream.tell()
-        with suppress(OSError, EOFError, zlib.error, zipfile.BadZipFile):  # The reader reports it.
+        try:
             stream.seek(0)
             content = open_gzip(stream, copy.copy(budget)) if is_gzip else stream
             yield from iter(partial(content.read1, _CHUNK_BYTES), b"")  # type: ignore[attr-defined]
+        except (OSError, EOFError, zlib.error, zipfile.BadZipFile):  # The reader names the cause.
+            report_failure()
         stream.seek(position)
 
     return io.BufferedReader(_ChunkStream(read_chunks()))

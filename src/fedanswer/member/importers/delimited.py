@@ -2,8 +2,8 @@
 
 import csv
 import io
-from collections.abc import Iterable, Iterator
-from dataclasses import replace
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
 from itertools import chain, islice
 from operator import gt
 
@@ -12,9 +12,11 @@ from fedanswer.member.importers.columns import Layout, find_layout
 from fedanswer.member.importers.content import get_id_prefix
 from fedanswer.member.importers.headers import MAX_HEADER_ROW, Cells, find_header
 from fedanswer.member.importers.identity import add_former_ids, derive_id
+from fedanswer.member.importers.known_rows import create_full_read_error
 from fedanswer.member.importers.marking_columns import is_flag_value
 from fedanswer.member.importers.markings import UNMARKED, get_marking, read_whole_marking
 from fedanswer.member.importers.plain_text import build_text_document, has_own_content
+from fedanswer.member.importers.row_filter import HashedRow, RowFilter, split_records
 from fedanswer.member.importers.source import (
     MAX_LINE_LENGTH,
     InputError,
@@ -42,15 +44,17 @@ def read_rows(source: Source) -> Rows:
     delimiter, (*preamble, header), header_lines = _find_table(source, first_lines)
     body = chain(first_lines[header_lines.stop :], lines)
     reread_body = islice(_reread_text(source).read_lines(), header_lines.stop, None)
-    rows, reread_rows = (
-        _split_rows(each, delimiter, header_lines.stop, len(header)) for each in (body, reread_body)
-    )
+    row_filter = RowFilter[tuple[int, list[str]]](source, delimiter)
+    feed = _LineFeed(body, header_lines.stop, row_filter, delimiter)
+    preview = _LineFeed(reread_body, header_lines.stop, row_filter, delimiter, main_feed=feed)
+    rows, reread_rows = (_split_rows(each, delimiter, len(header)) for each in (feed, preview))
     layout = find_layout(header, source.options.column_map)
     rows = _reject_shifted_rows(layout, _reject_fragments(layout, rows))
     note = "".join(first_lines[: header_lines.start])
     has_note = is_text_file and not source.is_attachment and has_own_content(note)
     marking = UNMARKED
-    for row in read_table(source, header, rows, preamble, reread_rows):
+    table_filter = None if is_text_file else row_filter
+    for row in read_table(source, header, rows, preamble, reread_rows, row_filter=table_filter):
         if is_text_file and isinstance(row, Document):
             marking = marking.combine(get_marking(row))
             yield add_former_ids(row, file_ids)
@@ -186,21 +190,55 @@ def split_line(line: str, delimiter: str) -> list[str]:
     return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
 
 
-def _split_rows(
-    lines: Iterable[str], delimiter: str, header_line_number: int, column_count: int
-) -> Iterator[NumberedRow]:
+@dataclass
+class _LineFeed:
+    """Passes `lines` to a parser, through `row_filter` once that is active.
+
+    The parser clears `record_lines` after each record. `line_number` is that of the last line.
+    A preview filters from the same line on as its `main_feed`.
+    """
+
+    lines: Iterator[str]
+    line_number: int
+    row_filter: RowFilter[tuple[int, list[str]]]
+    delimiter: str
+    main_feed: "_LineFeed | None" = None
+    record_lines: list[str] = field(default_factory=list)
+    hashed_lines: Sequence[str] = ()
+    row_hash: bytes = b""
+
+    def __iter__(self) -> Iterator[str]:
+        row_filter, main_feed, record_lines = self.row_filter, self.main_feed, self.record_lines
+        while not row_filter.is_active or (
+            main_feed
+            and (not row_filter.has_known_rows or self.line_number < main_feed.line_number)
+        ):
+            if not (line := next(self.lines, "")):
+                return
+            self.line_number += 1
+            record_lines.append(line)
+            yield line
+        # Databases write TSV without quoting, so its quotes need not be balanced.
+        blocks = split_records(self.lines, self.line_number + 1, self.delimiter != "\t")
+        records = row_filter.preview_rows(blocks) if main_feed else row_filter.filter_rows(blocks)
+        for (number, self.hashed_lines), self.row_hash in records:
+            if record_lines and number != self.line_number + 1:
+                raise create_full_read_error("a quoted cell contains known rows")
+            self.line_number = number - 1
+            for line in self.hashed_lines:
+                self.line_number += 1
+                if main_feed and "\ufffd" in line:  # The main pass must see the invalid bytes.
+                    row_filter.may_replay = False
+                record_lines.append(line)
+                yield line
+
+
+def _split_rows(feed: _LineFeed, delimiter: str, column_count: int) -> Iterator[NumberedRow]:
     """Yield each record with the number of its first line."""
-    record_lines: list[str] = []
-
-    def track_line(line: str) -> str:
-        record_lines.append(line)
-        return line
-
-    tracked_lines = map(track_line, lines)
+    record_lines = feed.record_lines
     # Without `strict`, an unclosed quote silently merges the following records into one cell.
-    reader = csv.reader(tracked_lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    reader = csv.reader(feed, delimiter=delimiter, skipinitialspace=True, strict=True)
     while True:
-        line_number = header_line_number + reader.line_num + 1
         record_lines.clear()
         try:
             cells: list[str] | None = next(reader)
@@ -208,6 +246,7 @@ def _split_rows(
             return
         except csv.Error:
             cells = None
+        line_number = feed.line_number + 1 - len(record_lines)
         if delimiter == "\t" and len(record_lines) == 1 and cells is None:
             # Databases write TSV without quoting, so a cell may start with a quotation.
             cells = record_lines[0].split("\t")
@@ -216,15 +255,19 @@ def _split_rows(
             tab_counts = {line.count("\t") for line in record_lines if line.strip()}
             cells = None if tab_counts == {column_count - 1} else cells
         if cells is None:
-            last_number = header_line_number + reader.line_num
-            cause = f"unbalanced quotes in lines {line_number} to {last_number}"
+            cause = f"unbalanced quotes in lines {line_number} to {feed.line_number}"
             rows = (_split_unbalanced_line(line, delimiter) for line in record_lines)
             yield (
                 line_number,
                 RowError("malformed_row", cause, *(r for r in rows if len(r) == column_count)),
             )
+        elif not record_lines[-1].endswith("\n"):
+            yield line_number, PartialRow(cells)
+        elif record_lines == feed.hashed_lines and len(cells) == column_count:
+            (row := HashedRow(cells)).row_hash = feed.row_hash
+            yield line_number, row
         else:
-            yield line_number, cells if record_lines[-1].endswith("\n") else PartialRow(cells)
+            yield line_number, cells
 
 
 def _split_unbalanced_line(line: str, delimiter: str) -> list[str]:

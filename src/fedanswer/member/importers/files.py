@@ -34,6 +34,7 @@ from fedanswer.member.importers.identity import (
     identify_by_path,
 )
 from fedanswer.member.importers.keys import is_distinct
+from fedanswer.member.importers.known_rows import KnownRows
 from fedanswer.member.importers.markings import (
     UNMARKED,
     Marking,
@@ -132,6 +133,7 @@ def read_files(
     report_notice: ReportNotice = lambda notice: None,
     skipped_formats: Collection[FileFormat] = (),
     find_known_ids: FindKnownIds | None = None,
+    known_rows: KnownRows | None = None,
 ) -> Rows:
     """Read the result of `list_files`, with the fields that guide an import.
 
@@ -139,7 +141,8 @@ def read_files(
     Restriction.
 
     A file of `skipped_formats` is rejected unread. `find_known_ids` selects the IDs that the
-    silo has stored or retracted, where a record has too many former IDs to send.
+    silo has stored or retracted, where a record has too many former IDs to send. Most of
+    `known_rows` yield nothing.
     """
     with closing(IdRegistry()) as id_registry:
         find_format, refused_directories = lru_cache(maxsize=1024)(find_table_format), set[Path]()
@@ -154,7 +157,7 @@ def read_files(
             name, marking = _format_path(path), read_path_marking(root, path)
             source = Source(name, io.BytesIO(), options, id_registry, marking=marking)
             source.skipped_formats, source.report_notice = skipped_formats, report_notice
-            source.find_known_ids = find_known_ids
+            source.find_known_ids, source.known_rows = find_known_ids, known_rows
             if path.is_file() and path.parent not in _DESCRIPTOR_DIRECTORIES:
                 source.relative_path = (
                     path.name if path == root else path.relative_to(root).as_posix()
@@ -287,8 +290,9 @@ def _read_source(source: Source) -> Rows:
         with spool_stream(source.stream) as source.stream:
             yield from _read_source(source)
         return
+    report_failure = partial(setattr, source, "is_reread_incomplete", True)
     source.reread_content = partial(
-        reread_content, source.stream, is_gzip, copy.copy(source.budget)
+        reread_content, source.stream, is_gzip, copy.copy(source.budget), report_failure
     )
     if is_gzip:
         source.stream = open_gzip(source.stream, source.budget)
@@ -305,7 +309,8 @@ def _read_source(source: Source) -> Rows:
     source.options = replace(source.options, file_format=file_format)
     source.table_number = next(source.id_registry.table_numbers)
     rows = import_module(f"{__package__}.{_MODULE_BY_FORMAT[file_format]}").read_rows(source)
-    restricted_count = sar_count = 0
+    known_rows = source.known_rows or KnownRows()
+    restricted_count, sar_count = -known_rows.restricted_count, 0
     if not source.is_attachment:
         rows = _identify_files(source, rows)
     registry = source.id_registry
@@ -322,7 +327,7 @@ def _read_source(source: Source) -> Rows:
     if sar_count and file_format in _UNTYPED_FORMATS and not (is_stated or source.is_attachment):
         cause = f"a subject, heading, header or footer marks {sar_count=} records as SARs"
         source.add_notice("marked_sar", cause)
-    if restricted_count:
+    if restricted_count := restricted_count + known_rows.restricted_count:
         source.add_notice("restricted", f"{restricted_count=} records are never searched")
 
 

@@ -205,7 +205,7 @@ class HeaderTracker:
 
     def __init__(self, layout: Layout, column_map: ColumnMap) -> None:
         self.layout, self._column_map = layout, column_map
-        self._follows_gap = False
+        self.is_at_gap = False
         self._has_record = False
         self._is_double_spaced = False  # A gap then separates no tables.
 
@@ -213,7 +213,7 @@ class HeaderTracker:
         """Return whether the next row, `cells`, is the header of a table with other columns."""
         values = filterfalse(is_blank, cells)
         is_gap = next(values, None) is None or next(values, None) is None
-        follows_gap, self._follows_gap = self._follows_gap, is_gap
+        follows_gap, self.is_at_gap = self.is_at_gap, is_gap
         if is_gap:
             return False
         if not self._has_record:

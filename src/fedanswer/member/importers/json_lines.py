@@ -1,10 +1,12 @@
 """JSON Lines: one document per line."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime
+from itertools import repeat
 from typing import Annotated, Any
 
 import msgspec
+from msgspec.structs import force_setattr
 
 from fedanswer.common.protocol.document import (
     DERIVED_ID_SUFFIX,
@@ -17,6 +19,7 @@ from fedanswer.common.protocol.document import (
 )
 from fedanswer.member.importers.change_columns import UNCHANGED_VALUES, unwrap_event
 from fedanswer.member.importers.fields import PLACEHOLDER_IDS, check_document_id
+from fedanswer.member.importers.row_filter import RowFilter, split_records
 from fedanswer.member.importers.rows import convert_row, get_object_layout
 from fedanswer.member.importers.source import InputError, Rows, Source, check_line_length
 
@@ -40,19 +43,30 @@ def read_rows(source: Source) -> Rows:
     options = source.options
     has_default_fields = not options.column_map and options.default_type is None
     follows_deletion = False
-    for line_number, line in enumerate(source.read_lines(), 1):
-        if has_default_fields and (document := _decode_canonical_row(line)):
+    for (line_number, (line,)), row_hash in _read_lines(source):
+        if has_default_fields and (document := _decode_canonical_row(line, row_hash)):
             yield document
         elif line_number == 1 and line.strip() == "[":
             raise InputError("malformed_file", "the file is one JSON array; set --format json")
         elif not (line.isspace() or (follows_deletion and line.strip() == "null")):  # A tombstone.
+            notice_count = source.notice_count
             try:
                 change = convert_object(source, decode_json(check_line_length(line)))
             except InputError as error:
                 yield from source.report_rejection(line_number, error)
             else:
                 follows_deletion |= isinstance(change, Deletion)
+                if isinstance(change, Document) and source.notice_count == notice_count:
+                    force_setattr(change, "row_hash", row_hash)
                 yield from [change] if change else []
+
+
+def _read_lines(source: Source) -> Iterator[tuple[tuple[int, Sequence[str]], bytes]]:
+    row_filter, lines = RowFilter[tuple[int, list[str]]](source), source.read_lines()
+    row_filter.activate()
+    if row_filter.is_active:
+        return row_filter.filter_rows(split_records(lines, 1, has_quotes=False))
+    return zip(enumerate(zip(lines), 1), repeat(b""))
 
 
 def convert_object(source: Source, record: Any) -> Change | None:
@@ -68,7 +82,7 @@ def convert_object(source: Source, record: Any) -> Change | None:
     return change
 
 
-def _decode_canonical_row(line: str) -> Document | None:
+def _decode_canonical_row(line: str, row_hash: bytes = b"") -> Document | None:
     """Return what `convert_object` would, or None if it must convert or reject the row."""
     try:
         row = _CANONICAL_DECODER.decode(line)
@@ -86,9 +100,8 @@ def _decode_canonical_row(line: str) -> Document | None:
         or (len(document_id) > _DERIVED_DIGEST_LENGTH and DERIVED_ID_SUFFIX.search(document_id))
     ):
         return None
-    return Document(
-        document_id, text, row.type, title, created_at, row.is_restricted, identity="key"
-    )
+    fields = document_id, text, row.type, title, created_at, row.is_restricted
+    return Document(*fields, identity="key", row_hash=row_hash)
 
 
 def decode_json(text: str) -> Any:

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
-from typing import BinaryIO, TextIO, cast
+from typing import TYPE_CHECKING, BinaryIO, TextIO, cast
 
 import msgspec
 
@@ -16,6 +16,9 @@ from fedanswer.common.protocol.document import MAX_DOCUMENT_LENGTH, Change, Docu
 from fedanswer.member.importers.identity import IdRegistry
 from fedanswer.member.importers.markings import UNMARKED, Marking
 from fedanswer.member.importers.options import ImportOptions
+
+if TYPE_CHECKING:
+    from fedanswer.member.importers.known_rows import KnownRows
 
 # JSON may escape one character as a surrogate pair of 12 characters.
 MAX_LINE_LENGTH = 16 * MAX_DOCUMENT_LENGTH
@@ -125,7 +128,10 @@ class Source:
     skipped_formats: Collection[str] = ()
     report_notice: ReportNotice = lambda notice: None
     find_known_ids: FindKnownIds | None = None  # Of the silo that will store the documents.
+    known_rows: "KnownRows | None" = None  # The same.
     reread_content: Callable[[], BinaryIO] = io.BytesIO
+    is_reread_incomplete: bool = False
+    notice_count: int = 0
     table_number: int = 0  # Distinguishes two readings of one path.
     section: str = ""  # Names the table or array, in a file that has several.
     reported_columns: set[str] = field(default_factory=set)
@@ -183,6 +189,7 @@ class Source:
             yield error.restriction
 
     def add_notice(self, code: str, cause: str) -> None:
+        self.notice_count += 1
         self.report_notice(self.reject_row(None, InputError(code, cause)))
 
     def add_notice_once(self, code: str, cause: str) -> None:

@@ -2,8 +2,9 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, islice, takewhile, zip_longest
+from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from fedanswer.common.protocol.document import Change, Document, Restriction
 from fedanswer.member.importers.attached_tables import read_attached_table
@@ -19,6 +20,7 @@ from fedanswer.member.importers.headers import (
     merge_subheadings,
 )
 from fedanswer.member.importers.keys import report_replacement
+from fedanswer.member.importers.known_rows import create_full_read_error
 from fedanswer.member.importers.marking_cells import read_cell_marking
 from fedanswer.member.importers.marking_columns import ImpliedValue, is_flag_value, unwrap_value
 from fedanswer.member.importers.markings import (
@@ -31,6 +33,7 @@ from fedanswer.member.importers.markings import (
     read_footer_marking,
     read_row_marking,
 )
+from fedanswer.member.importers.row_filter import HashedRow, RowFilter
 from fedanswer.member.importers.rows import (
     RowLayout,
     convert_row,
@@ -68,8 +71,9 @@ def read_table(
     preamble: Iterable[Cells] = (),
     reread_rows: Iterable[NumberedRow] = (),
     check_header: CheckHeader = lambda header: None,
+    row_filter: RowFilter[Any] | None = None,
 ) -> Rows:
-    """Convert the `rows` below `header`. `reread_rows` repeats them.
+    """Convert the `rows` below `header`. `reread_rows` repeats them, and `row_filter` feeds both.
 
     `check_header` raises if the table below a header cannot be imported.
     A legend among those, or in the `preamble` above the header, marks every record.
@@ -81,14 +85,21 @@ def read_table(
     titles = [" ".join(str(cell) for cell in cells if cell) for cells in preamble]
     layout = find_layout(header, source.options.column_map)
     check_header(header)
+    side_marking, rows = _read_side_legend(header, rows)
+    title_marking = side_marking.combine(label_marking, *map(read_row_marking, preamble))
+    has_records = "text" in layout.indexes or layout.labels
+    if row_filter and has_records and not _list_group_indexes(header):
+        row_filter.activate(
+            [(cell, getattr(cell, "__dict__", None)) for cell in header], title_marking
+        )
     tracker = HeaderTracker(layout, source.options.column_map)
     legend_numbers = {legend: n for n, _, legend in _find_legends(tracker, reread_rows)}
     if tracker.layout is not layout:  # The table has further headers.
         source.section = source.section or "table"
     legend_numbers.pop(UNMARKED, None)
-    side_marking, rows = _read_side_legend(header, rows)
-    title_marking = side_marking.combine(label_marking, *map(read_row_marking, preamble))
     marking = title_marking.combine(*legend_numbers)
+    if row_filter and (tracker.layout is not layout or marking != title_marking):
+        row_filter.deactivate(invalidates_preview=tracker.layout is not layout)
     if source.is_attachment:
         return mark_rows(read_attached_table(source, titles, header, rows), marking)
     if title_marking.is_sar:
@@ -99,8 +110,8 @@ def read_table(
             "marked_table", f"the legend in row {number} marks every record as {name}"
         )
     rows = _remove_legends(source, layout, rows, marking.combine(source.marking))
-    if "text" in layout.indexes or layout.labels:
-        records = mark_rows(_read_records(source, header, rows, check_header), marking)
+    if has_records:
+        records = mark_rows(_read_records(source, header, rows, check_header, row_filter), marking)
         return chain(_reject_skipped_table(source, preamble), records)
     return mark_rows(_read_transposed_records(source, header, rows), marking)
 
@@ -245,6 +256,7 @@ def _read_records(
     header: Cells,
     rows: Iterable[NumberedRow],
     check_header: CheckHeader = lambda header: None,
+    row_filter: RowFilter[Any] | None = None,
 ) -> Rows:
     """Skip empty rows and repetitions of the header. A further header replaces it."""
     column_map, remaining_rows = source.options.column_map, iter(rows)
@@ -263,10 +275,13 @@ def _read_records(
                 yield source.reject_row(row_number, row)
                 yield from _list_restrictions(source, columns, getattr(row, "rows", ()))
             elif tracker.advance_to_row(cells := _trim_cells(row)) and cells != names:
+                if row_filter and row_filter.is_active:  # The file changed after its preview.
+                    raise create_full_read_error("the table has a further header")
                 check_header(header := row)
                 source.add_notice("further_header", f"row {row_number} is read as a header")
                 break
             elif cells and cells != names:
+                notice_count = source.notice_count
                 if unnamed_indexes:
                     _report_unnamed_columns(source, unnamed_indexes, cells)
                 try:
@@ -278,6 +293,14 @@ def _read_records(
                     if group:
                         group.fill_markings(cells)
                     change = _convert_row(source, columns, cells)
+                    if (
+                        type(row) is HashedRow
+                        and type(change) is Document
+                        and source.notice_count == notice_count
+                        and (len(names) == 1 or not tracker.is_at_gap)
+                        and not (group and group.is_continued(cells))
+                    ):
+                        force_setattr(change, "row_hash", row.row_hash)
                     yield from report_replacement(source, row_number, change)
                 except InputError as error:
                     yield from source.report_rejection(row_number, error)
@@ -305,8 +328,11 @@ class _MarkedGroup:
     def __bool__(self) -> bool:
         return bool(self._indexes) and self._first_index not in self._indexes
 
+    def is_continued(self, cells: list[object]) -> bool:
+        return is_blank(cells[self._first_index])
+
     def fill_markings(self, cells: list[object]) -> None:
-        if not is_blank(cells[self._first_index]):
+        if not self.is_continued(cells):
             self._first_row = cells
         elif self._first_row and all(_is_empty(cells[index]) for index in self._indexes):
             markings = self._layout.markings

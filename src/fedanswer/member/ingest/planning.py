@@ -52,6 +52,7 @@ class BatchPlan(NamedTuple):
     `marking_indexes` raises a stored record's marking. `write` has the records that `is_written`.
     `earlier_pairs` are the keys and digests of the versions that the batch itself replaces.
     Without a recovery or a tombstone, an unchanged record is the change that repeats it.
+    `own_versions` are the references and digests of the changes' stored forms.
     """
 
     ids: list[str]
@@ -68,6 +69,7 @@ class BatchPlan(NamedTuple):
     earlier_pairs: tuple[Array, Array]
     candidates: Candidates | None
     write: WritePlan
+    own_versions: tuple[Array, Array]
 
 
 def plan_batch(
@@ -250,6 +252,7 @@ class _Planner:
             (get_prefixes(earlier_keys), earlier_digests),
             candidates,
             write,
+            (self._references, self._digests),
         )
 
 

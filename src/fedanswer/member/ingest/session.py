@@ -17,6 +17,7 @@ from fedanswer.common.protocol.sources import (
     DEFAULT_SOURCE,
     LEGACY_SOURCE,
 )
+from fedanswer.member.importers.known_rows import KNOWN_ROW_DTYPE
 from fedanswer.member.index.arrays import find_sorted
 from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.types import ImportCounts
@@ -25,6 +26,7 @@ from fedanswer.member.ingest.commands import list_source_keys, split_deletions
 from fedanswer.member.ingest.keyless import KeylessReview, count_keyless_rows
 from fedanswer.member.ingest.planning import BatchPlan
 from fedanswer.member.ingest.recovery import Origin
+from fedanswer.member.ingest.row_cache import RowCache
 from fedanswer.member.ingest.snapshot_age import SnapshotReview
 from fedanswer.member.ingest.sources import SourceState, merge_settings
 from fedanswer.member.ingest.spool import Spool
@@ -111,6 +113,16 @@ class ImportSession:
     def __exit__(self, *_: object) -> None:
         self._resources.close()
 
+    def load_known_rows(self) -> Array | None:
+        """Return the rows that the readers may skip, or None if their hashes are of no use."""
+        if self._mode != "snapshot":
+            return None
+        self._writer.row_cache = cache = RowCache(self._tracker, self._source)
+        is_complete = self._tracker.is_complete and not self._writer.recovery
+        if self._command.row_cache == "use" and is_complete and len(self._source_keys):
+            return cache.load_known_rows()
+        return np.empty(0, KNOWN_ROW_DTYPE)
+
     def import_batches(self, batches: Iterable[Sequence[Document]]) -> None:
         """Return once each change is committed, or waits for `finish_import`."""
         self._writer.write_plans(map(self._defer_changes, batches))
@@ -124,9 +136,20 @@ class ImportSession:
         if self._mode != "snapshot" and not self._command.is_dry_run:
             self._tracker.sources.update_state(self._source, updated_at_s=time.time())
 
-    def finish_import(self, rejected_count: int) -> None:
-        """Call this after the whole input, of which the readers rejected `rejected_count` rows."""
+    def finish_import(self, rejected_count: int, skipped: tuple[bytes, int] = (b"", 0)) -> None:
+        """Call this after the whole input, of which the readers rejected `rejected_count` rows.
+
+        `skipped` has a bit for each result of `load_known_rows`, and the number of skipped rows.
+        """
         writer, keyless = self._writer, self._keyless
+        if cache := writer.row_cache:
+            writer.row_cache = None
+            bitmap, skipped_count = skipped
+            self._seen_keys.append(cache.skip_rows(bitmap))
+            if skipped_count:
+                writer.report_counts(ImportCounts(unchanged_count=skipped_count))
+            if not self._command.is_dry_run:
+                cache.save_entries()
         rejected_count += writer.counts.rejected_count
         seen_keys = np.sort(np.concatenate([self._source_keys[:0], *self._seen_keys]))
         source_keys = np.sort(self._source_keys)

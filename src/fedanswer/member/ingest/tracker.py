@@ -186,7 +186,7 @@ class ImportTracker:
             is_blocked = np.zeros(len(keys), np.bool_)
             is_blocked[plan.is_written] = blocked
             is_lost = find_sorted(self._lost_keys, keys)[0]
-            is_recorded = plan.is_written | is_lost | find_sorted(self._unlabeled_keys, keys)[0]
+            is_recorded = plan.is_written | self.find_unrecorded(keys)
             if self.recovery:
                 is_recorded |= self.recovery.find_unconfirmed(keys, digests)
                 # Recovering an accepted version does not make it newer than the lost one.
@@ -200,6 +200,11 @@ class ImportTracker:
             keys, digests = keys[is_recorded], digests[is_recorded]
             self._record_versions(keys, digests, origin, records, earlier_pairs, token)
         return selection, is_blocked
+
+    def find_unrecorded(self, keys: Array) -> Array:
+        """Return which of `keys` an import must record even if it leaves them unchanged."""
+        is_lost = find_sorted(self._lost_keys, keys)[0]
+        return np.asarray(is_lost | find_sorted(self._unlabeled_keys, keys)[0])
 
     def follow_replay(self, documents: Sequence[Document]) -> None:
         """Note that an import has committed `documents`."""

@@ -14,6 +14,7 @@ from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.ingest.changes import UNMARKED, Outcome, Rules, get_marking_level
 from fedanswer.member.ingest.planning import BatchPlan, plan_batch
 from fedanswer.member.ingest.recovery import Origin, Recovery, Selection
+from fedanswer.member.ingest.row_cache import RowCache
 from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS, BatchResult
 from fedanswer.member.storage.store import WritePlan
@@ -59,6 +60,7 @@ class ImportWriter:
     ) -> None:
         self.tracker, self.rules, self.origin, self.is_dry_run = tracker, rules, origin, is_dry_run
         self.recovery: Recovery | None = None
+        self.row_cache: RowCache | None = None
         self.counts = ImportCounts()
         self.unconfirmed_ids: dict[str, bool] = {}
         self.replaced_row_count = self.new_marked_count = 0
@@ -66,7 +68,10 @@ class ImportWriter:
         self._batch_count, self._lock = 0, threading.Lock()
 
     def plan_changes(self, changes: Sequence[Document]) -> BatchPlan:
-        return plan_batch(self.tracker.collection.store, changes, self.rules, self.recovery)
+        plan = plan_batch(self.tracker.collection.store, changes, self.rules, self.recovery)
+        if self.row_cache:
+            self.row_cache.add_plan(changes, plan)
+        return plan
 
     def write_batches(self, batches: Iterable[Sequence[Document]]) -> None:
         self.write_plans((changes, None) for changes in batches)

@@ -295,14 +295,19 @@ class DocumentStore:
 
     def find_withheld_parties(self, references: Array) -> Array:
         """Return whether all the parties of each of `references` occur in withheld text."""
+        return np.asarray(self.find_digests_and_flags(references)[1] & WITHHELD_PARTIES_FLAG != 0)
+
+    def find_digests_and_flags(self, references: Array) -> tuple[Array, Array]:
+        """Return the digest of each of `references` or NO_VERSION, and its `document_types`."""
         snapshot = self.snapshot
-        locations, _ = self.find_documents(snapshot, references)
-        flags = np.zeros(len(locations), np.uint8)
-        for index in set((locations[locations != ABSENT] >> 32).tolist()):
-            is_here = locations >> 32 == index
+        locations, digests = self.find_documents(snapshot, references)
+        digests[locations == ABSENT] = NO_VERSION
+        flags, indexes = np.zeros(len(locations), np.uint8), locations >> 32
+        for index in np.flatnonzero(np.bincount(indexes[locations != ABSENT])).tolist():
+            rows = np.flatnonzero(indexes == index)
             types = snapshot.views[index].segment.columns.document_types
-            flags[is_here] = types[locations[is_here] & INDEX_MASK] & WITHHELD_PARTIES_FLAG
-        return flags.astype(np.bool_)
+            flags[rows] = types[locations[rows] & INDEX_MASK]
+        return digests, flags
 
     def replace_segments(self, sources: Sequence[SegmentView], outputs: Sequence[Segment]) -> None:
         """Replace `sources` by `outputs`, which hold their live documents in the same order.

@@ -33,7 +33,7 @@ from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.call import open_call
 from fedanswer.member.silo.admin.control_changes import edit_controls, notify_silo
 from fedanswer.member.silo.admin.feed import Feed
-from fedanswer.member.silo.admin.importing import Reporters, run_import
+from fedanswer.member.silo.admin.importing import Reporters, import_rows_of_files, run_import
 from fedanswer.member.silo.admin.messages import MissingImport, RetractionResult, SiloStatus
 from fedanswer.member.silo.backup import identify_ancestor
 from fedanswer.member.silo.config import SiloConfig
@@ -43,6 +43,7 @@ from fedanswer.member.silo.trust import TrustDirectory
 
 if TYPE_CHECKING:
     from fedanswer.member.importers import ImportOptions, RejectedRow
+    from fedanswer.member.importers.known_rows import KnownRows
 
 T = TypeVar("T")
 DocumentLike = Document | Mapping[str, Any]
@@ -202,16 +203,20 @@ class SiloAdmin:
         command = messages.StartImport(
             label, source, settings, confirms_new_rows, process_count, is_dry_run
         )
-        rows = read_rows(
-            paths,
-            lambda files: read_files(
-                files, options, report_progress, report_notice, find_known_ids=self.find_known_ids
-            ),
-        )
+
+        def read_all_rows(
+            known_rows: "KnownRows | None", progress: Callable[[int], object], reporters: Reporters
+        ) -> Iterator[Any]:
+            arguments = progress, reporters.report_notice, (), self.find_known_ids, known_rows
+            return read_rows(paths, lambda files: read_files(files, options, *arguments))
+
         reporters = Reporters(
             report_rejection, report_notice, report_blocked, report_withheld_parties
         )
-        return run_import(self.config, command, rows, reporters, is_stream)
+        if is_stream:
+            rows = read_all_rows(None, report_progress, reporters)
+            return run_import(self.config, command, rows, reporters, is_stream)
+        return import_rows_of_files(self.config, command, read_all_rows, reporters, report_progress)
 
     def get_reader_options(self, source: str) -> "ImportOptions":
         """Return the options that `source` remembers, or the defaults."""

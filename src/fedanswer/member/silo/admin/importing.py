@@ -1,11 +1,13 @@
 """The client's side of an import."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from queue import SimpleQueue
-from typing import TYPE_CHECKING, Any, NamedTuple, cast
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.document import Change, Document
@@ -19,6 +21,7 @@ from fedanswer.member.silo.config import SiloConfig
 
 if TYPE_CHECKING:
     from fedanswer.member.importers import RejectedRow
+    from fedanswer.member.importers.known_rows import KnownRows
 
 _INCOMPLETE_CODES = (
     "confirmation_required",
@@ -54,14 +57,68 @@ class Reporters(NamedTuple):
     report_withheld_parties: Callable[[str], object]
 
 
+class _RepeatedReporter:
+    """Passes `report` the items of a repeated import that its first attempt did not have."""
+
+    def __init__(self, report: Callable[[Any], object]) -> None:
+        self.is_repeated = False
+        self._report, self._counts = report, Counter[int]()
+
+    def __call__(self, item: object) -> None:
+        self._counts[hash(item)] += -1 if self.is_repeated else 1
+        if not self.is_repeated or self._counts[hash(item)] < 0:
+            self._report(item)
+
+
+def import_rows_of_files(
+    config: SiloConfig,
+    command: StartImport,
+    read_rows: Callable[["KnownRows", Callable[[int], object], Reporters], Iterable[Any]],
+    reporters: Reporters,
+    report_progress: Callable[[int], object],
+) -> ImportCounts:
+    """Import regular files without their known rows, and then whole if that proves necessary."""
+    from fedanswer.member.importers.known_rows import FULL_READ_REQUIRED, KnownRows
+
+    repeated = [_RepeatedReporter(report) for report in reporters]
+    reporters, reported_bytes = Reporters(*repeated), 0
+
+    def run_attempt(row_cache: Literal["use", "rebuild"]) -> ImportCounts:
+        known_rows = KnownRows()
+        read_bytes = 0
+
+        def add_progress(byte_count: int) -> None:
+            nonlocal read_bytes, reported_bytes
+            read_bytes += byte_count
+            report_progress(max(read_bytes - reported_bytes, 0))
+            reported_bytes = max(read_bytes, reported_bytes)
+
+        rows = read_rows(known_rows, add_progress, reporters)
+        attempt = replace(command, row_cache=row_cache)
+        return run_import(config, attempt, rows, reporters, False, known_rows)
+
+    try:
+        return run_attempt("use")
+    except FedanswerError as error:
+        if error.code != FULL_READ_REQUIRED:
+            raise
+    for reporter in repeated:
+        reporter.is_repeated = True
+    return run_attempt("rebuild")
+
+
 def run_import(
     config: SiloConfig,
     command: StartImport,
     rows: Iterable["Change | RejectedRow"],
     reporters: Reporters,
     is_stream: bool,
+    known_rows: "KnownRows | None" = None,
 ) -> ImportCounts:
-    """Send `rows`. If reading them raises, those that were read are imported, but none deleted."""
+    """Send `rows`. If reading them raises, those that were read are imported, but none deleted.
+
+    `known_rows`, which the readers of `rows` share, is loaded if `command` has a `row_cache`.
+    """
     from fedanswer.member.importers import RejectedRow
 
     try:
@@ -93,6 +150,8 @@ def run_import(
                 reporters.report_withheld_parties(name)
 
     with open_call(config, command, None) as call, ThreadPoolExecutor(1, "import") as executor:
+        if known_rows is not None and call.receive_result(bool):
+            known_rows.load_rows(iter(lambda: call.receive_result(bytes), b""))
         receiver = executor.submit(receive_results)
         receiver.add_done_callback(lambda _: results.put(BatchResult(ImportCounts())))
         try:
@@ -114,6 +173,8 @@ def run_import(
                     receiver.exception()
                     raise
                 batcher.flush_changes()
+            if known_rows:
+                call.send_message(known_rows.encode_skipped_rows())
             call.send_message(rejected_count)
             receiver.exception()  # Waits for the last result.
         finally:

@@ -102,6 +102,9 @@ class StartImport(Command, frozen=True):
     The client follows this with DocumentBatch frames, and then the number of rejected rows, or None
     if it cannot read the rest. The silo sends a BatchResult for each batch that it has committed,
     or would if `is_dry_run`.
+
+    With `row_cache`, the silo first sends whether the readers should hash rows, and if so the parts
+    of its known rows and an empty one. After its last batch, the client names those it skipped.
     """
 
     label: Annotated[str, msgspec.Meta(max_length=MAX_SOURCE_LENGTH)]
@@ -110,6 +113,7 @@ class StartImport(Command, frozen=True):
     confirms_new_rows: bool = False
     process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
     is_dry_run: bool = False
+    row_cache: Literal["use", "rebuild"] | None = None
 
 
 class AcceptLoss(Command, frozen=True):

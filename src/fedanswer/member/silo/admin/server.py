@@ -87,6 +87,7 @@ class _RequestHandler:
         self._import_order = import_order
         self._append: Future[None] | None = None
         self._has_results = False
+        self._skipped_rows = b"", 0
         self._rejected_count: int | None = None  # Until an import's client has sent all its rows.
 
     def handle_request(self) -> None:
@@ -246,13 +247,22 @@ class _RequestHandler:
         report_result = partial(self._report_batch, command=command)
         try:
             with ImportSession(silo.imports, command, report_result, process_count) as session:
+                if command.row_cache:
+                    self._send_known_rows(session)
                 session.import_batches(self._receive_batches(session))
                 if self._rejected_count is not None:
-                    session.finish_import(self._rejected_count)
+                    session.finish_import(self._rejected_count, self._skipped_rows)
         finally:
             if not command.is_dry_run:
                 self._run_on_loop(silo.record_imports())
                 self._end_first_import()
+
+    def _send_known_rows(self, session: ImportSession) -> None:
+        self._send_result((rows := session.load_known_rows()) is not None)
+        if rows is not None:
+            for start in range(0, len(rows), messages.MAX_REQUEST_IDS):
+                self._send_result(rows[start : start + messages.MAX_REQUEST_IDS].tobytes())
+            self._send_result(b"")
 
     def _end_first_import(self) -> None:
         silo, is_finished = self._silo, self._rejected_count is not None
@@ -284,7 +294,7 @@ class _RequestHandler:
             self._send_result(result)
 
     def _receive_batches(self, session: ImportSession) -> Iterator[list[Document]]:
-        frame_type = cast(Any, messages.DocumentBatch | int | None)
+        frame_type = cast(Any, messages.DocumentBatch | tuple[bytes, int] | int | None)
         payloads = receive_frames(self._connection)
         while isinstance(
             frame := decode_message(next(payloads), frame_type), messages.DocumentBatch
@@ -292,4 +302,6 @@ class _RequestHandler:
             if frame.is_delayed:
                 session.handle_pause()
             yield decode_documents(frame.documents)
+        if isinstance(frame, tuple):
+            self._skipped_rows, frame = frame, decode_message(next(payloads), int)
         self._rejected_count = frame

@@ -1,0 +1,117 @@
+"""Which document each row of a source's last snapshot became, by the hash of the unconverted row.
+
+The file is derived data. A row counts as known only while the store has that very version.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from operator import attrgetter
+
+import numpy as np
+from xxhash import xxh3_64_digest
+
+from fedanswer.common.config import PRIVATE_MODE, write_file
+from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.document import Document
+from fedanswer.member.importers.known_rows import (
+    HASH_DTYPE,
+    KNOWN_ROW_DTYPE,
+    compute_release_digest,
+    create_full_read_error,
+)
+from fedanswer.member.index.arrays import find_sorted, get_prefixes
+from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.types import RESTRICTED_FLAG, WITHHELD_PARTIES_FLAG
+from fedanswer.member.ingest.planning import BatchPlan
+from fedanswer.member.ingest.tracker import ImportTracker
+
+DIRECTORY_NAME = "row-cache"
+_ENTRY_DTYPE = np.dtype([*HASH_DTYPE.descr, ("digest", "<u8"), ("reference", "<u4", 3)])
+_NO_HASH = bytes(HASH_DTYPE.itemsize)
+_CHECKSUM_BYTES = 8
+
+
+class RowCache:
+    """Of one snapshot. It has only rows whose key no other row of their snapshot had.
+
+    Rows with one key affect each other in the readers, which therefore must see all of them.
+    """
+
+    def __init__(self, tracker: ImportTracker, source: str) -> None:
+        self._tracker, self._store = tracker, tracker.collection.store
+        directory = self._store.builder.directory.parent / DIRECTORY_NAME
+        self._path = directory / self._store.get_reference(source).hex()
+        self._known = self._skipped = np.empty(0, _ENTRY_DTYPE)
+        self._planned = [self._known]
+        self._stored_count = 0
+
+    def load_known_rows(self) -> Array:
+        """Return the KNOWN_ROW_DTYPE of the rows whose import would write and report nothing."""
+        entries, store = self._read_entries(), self._store
+        self._stored_count = len(entries)
+        references = np.ascontiguousarray(entries["reference"])
+        digests, flags = store.find_digests_and_flags(references)
+        is_known = (digests == entries["digest"]) & (flags & WITHHELD_PARTIES_FLAG == 0)
+        is_known &= ~self._tracker.find_unrecorded(get_prefixes(references))
+        self._known = _select_entries(entries, is_known)
+        rows = np.empty(len(self._known), KNOWN_ROW_DTYPE)
+        rows["prefix"], rows["suffix"] = self._known["prefix"], self._known["suffix"]
+        rows["is_restricted"] = flags[is_known] & RESTRICTED_FLAG
+        return rows
+
+    def add_plan(self, changes: Sequence[Document], plan: BatchPlan) -> None:
+        """Thread-safe. A change may be planned several times."""
+        hashes = b"".join(item or _NO_HASH for item in map(attrgetter("row_hash"), changes))
+        if len(hashes) != len(changes) * HASH_DTYPE.itemsize:
+            raise ProtocolError("malformed_message", "A document's row_hash has a wrong size")
+        entries, rows = np.empty(len(changes), _ENTRY_DTYPE), np.frombuffer(hashes, HASH_DTYPE)
+        entries["prefix"], entries["suffix"] = rows["prefix"], rows["suffix"]
+        entries["reference"], entries["digest"] = plan.own_versions
+        self._planned.append(entries)
+
+    def skip_rows(self, bitmap: bytes) -> Array:
+        """Return the keys of the known rows that `bitmap` selects, after the last plan."""
+        is_skipped = np.unpackbits(np.frombuffer(bitmap, np.uint8), count=len(self._known))
+        self._skipped = _select_entries(self._known, is_skipped.view(np.bool_))
+        keys = np.sort(get_prefixes(self._skipped["reference"]))
+        planned = np.concatenate(self._planned)
+        is_repetition = find_sorted(self._skipped["prefix"].copy(), planned["prefix"])[0]
+        self._planned = [planned := _select_entries(planned, ~is_repetition)]
+        if find_sorted(keys, get_prefixes(planned["reference"]))[0].any():
+            raise create_full_read_error("another row has the key of a skipped one")
+        return keys
+
+    def save_entries(self) -> None:
+        """Replace the file by the skipped and the planned rows. Call this after `skip_rows`."""
+        [planned] = self._planned
+        keys = get_prefixes(planned["reference"])
+        order = np.argsort(keys)
+        keys, prefixes = keys[order], planned["prefix"][order]
+        is_repeated = keys[1:] == keys[:-1]
+        shared_keys = keys[1:][is_repeated & (prefixes[1:] != prefixes[:-1])]
+        is_kept = (prefixes != 0) & ~find_sorted(shared_keys, keys)[0]
+        is_kept[1:] &= ~is_repeated
+        added = planned.take(order[is_kept])
+        is_known = find_sorted(self._known["prefix"].copy(), added["prefix"])[0]
+        if is_known.all() and len(added) + len(self._skipped) == self._stored_count:
+            return
+        entries = np.concatenate([self._skipped, added])
+        content = entries.take(np.argsort(entries["prefix"])).data
+        with suppress(OSError):  # The next snapshot then converts more rows.
+            write_file(self._path, _compute_checksum(content) + content, PRIVATE_MODE)
+
+    def _read_entries(self) -> Array:
+        with suppress(OSError):
+            content = memoryview(self._path.read_bytes())
+            if content[:_CHECKSUM_BYTES] == _compute_checksum(content[_CHECKSUM_BYTES:]):
+                return np.frombuffer(content[_CHECKSUM_BYTES:], _ENTRY_DTYPE)
+        return np.empty(0, _ENTRY_DTYPE)
+
+
+def _select_entries(entries: Array, is_selected: Array) -> Array:
+    """A mask would copy each field separately."""
+    return entries if is_selected.all() else entries.take(np.flatnonzero(is_selected))
+
+
+def _compute_checksum(content: memoryview) -> bytes:
+    return xxh3_64_digest(content, compute_release_digest())
