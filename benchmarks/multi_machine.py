@@ -8,16 +8,16 @@ import json
 import signal
 import time
 from collections import defaultdict
+from itertools import chain
 from pathlib import Path
 from threading import Event, Timer
 from typing import Annotated
 
 from typer import Option
 
-from benchmarks.main_job import faults
+from benchmarks.main_job import faults, stages
 from benchmarks.main_job.cluster import Node as RunningNode
 from benchmarks.main_job.machine import Machine
-from benchmarks.main_job.stages import print_aggregator_stages
 from benchmarks.national import genesis
 from fedanswer import Client
 from fedanswer.cli.application import create_app
@@ -96,7 +96,8 @@ def wait_until_ready(directory: Path, timeout_s: float = 180) -> None:
 @app.command("stages")
 def print_stages(directory: Path) -> None:
     """Print the running aggregators' batches since their boot, by stage and duration."""
-    print_aggregator_stages(Machine(directory))
+    addresses = LocalCluster(directory).topology.aggregator_addresses
+    stages.print_stages(stages.read_aggregator_counts(chain.from_iterable(addresses)))
 
 
 @app.command("examine")

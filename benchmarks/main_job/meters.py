@@ -31,6 +31,16 @@ def _read_sockets(role_by_pid: dict[int, str]) -> Readings:
     return readings
 
 
+def list_roles(nodes: Iterable[Node]) -> Iterator[tuple[str, int, psutil.Process]]:
+    """Yield each process with its role, and the ID of the process that its time counts for."""
+    for node, process in list_processes(nodes):
+        if node.role in ("replica", "aggregator"):
+            is_store = node.role == "replica" and process.pid == node.pids[0]
+            yield "store" if is_store else "aggregator", process.pid, process
+        else:
+            yield node.role, node.pids[0], process
+
+
 class RoleMeter:
     """Counts from its creation. A process or socket that ends counts up to its last reading."""
 
@@ -42,11 +52,7 @@ class RoleMeter:
 
     def read_counters(self) -> None:
         role_by_pid, cpu_s = {}, Counter[tuple[str, str, int]]()
-        for node, process in list_processes(self._list_nodes()):
-            role, pid = node.role, node.pids[0]
-            if role in ("replica", "aggregator"):
-                is_store = role == "replica" and process.pid == pid
-                role, pid = "store" if is_store else "aggregator", process.pid
+        for role, pid, process in list_roles(self._list_nodes()):
             role_by_pid[process.pid] = role
             with suppress(psutil.NoSuchProcess):
                 cpu_s[role, "cpu", pid] += sum(process.cpu_times()[: 4 if role == "silo" else 2])

@@ -19,7 +19,7 @@ from benchmarks.main_job.preparation import (
     prepare_cluster,
     start_cluster,
 )
-from benchmarks.main_job.stages import print_aggregator_stages, print_silo_stages
+from benchmarks.main_job.time_breakdown import print_breakdowns
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import read_history
 from fedanswer.workload.national import create_national_consortium
@@ -60,9 +60,8 @@ def main() -> None:
         parent = options.history_directory or stack.enter_context(tempfile.TemporaryDirectory())
         history_directory = Path(parent, str(options.stream_seed))
         machine = Machine(cluster.directory)
-        run_machine(machine, consortium, consortium.silo_names, options, history_directory)
-        print_aggregator_stages(machine)
-        print_silo_stages(machine)
+        arguments = consortium.silo_names, options, history_directory
+        print_breakdowns({"localhost": run_machine(machine, consortium, *arguments)})
         is_kept = print_figures(read_history(history_directory), consortium, options.duration_s)
         sys.exit(0 if is_kept else 1)
 

@@ -74,8 +74,8 @@ class FaultInjector:
     outages: list[Outage] = field(default_factory=list)
     _stop: Flag = field(default_factory=Flag)
 
-    def run_faults(self, duration_s: float) -> None:
-        """Return after `duration_s`, once every fault but the offline silos is undone."""
+    def run_faults(self, duration_s: float, handle_end: Callable[[], None]) -> None:
+        """Call `handle_end` after `duration_s`. Undo all faults but the offline silos."""
         actions: dict[str, Callable[[float], None]] = {
             "aggregator-pause": self._pause_aggregator,
             "aggregator-death": self._kill_aggregator,
@@ -92,6 +92,7 @@ class FaultInjector:
             futures = [pool.submit(job) for job in jobs]
             try:
                 self._wait_for_offset(duration_s)
+                handle_end()
                 self.meter.read_counters()
             finally:
                 self._stop.set()

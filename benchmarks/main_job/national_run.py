@@ -11,6 +11,7 @@ from pathlib import Path
 from benchmarks.main_job.machine import Machine
 from benchmarks.main_job.meters import RoleMeter
 from benchmarks.main_job.national_faults import ALL_EVENTS, FaultInjector, parse_event, plan_faults
+from benchmarks.main_job.time_breakdown import TimeBreakdown, TimeMeter
 from benchmarks.timeline import print_timeline
 from fedanswer.workload.clocks import read_clock, sample_clock_in_background
 from fedanswer.workload.corpus import Consortium
@@ -58,7 +59,7 @@ def run_machine(
     wait_for_start: Callable[[], object] = lambda: None,
     clock_url: str | None = None,
     create_traffic: Callable[..., NationalTraffic] = NationalTraffic,
-) -> None:
+) -> TimeBreakdown:
     """Ask as `asking_members`, write at the local silos, and inject the local nodes' faults."""
     roster = consortium.silo_names
     plan = plan_faults(roster, consortium.seed, options.events, not options.no_background_faults)
@@ -90,6 +91,7 @@ def run_machine(
     def prepare_start() -> None:
         wait_for_start()
         meters.append(RoleMeter(machine.list_running_nodes))
+        time_meter.start_clock()
         wait_for_start()
 
     with ExitStack() as stack:
@@ -98,12 +100,14 @@ def run_machine(
         samples = stack.enter_context(sample_clock_in_background(clock_url)) if clock_url else []
         machine.stop_nodes(plan.offline_silos)
         stack.callback(machine.start_nodes, plan.offline_silos)
+        time_meter = TimeMeter(machine)
         with run_load(load, history_directory, wait_for_start=prepare_start):
             injector = FaultInjector(machine, plan, meters[0], read_clock())
-            injector.run_faults(options.duration_s)
+            injector.run_faults(options.duration_s, time_meter.stop_clock)
         for event in (*injector.outages, *meters[0].list_events(), *samples):
             record(event)
         wait_for_start()  # No offline silo returns while another machine's question is open.
+        return time_meter.create_breakdown()
 
 
 def _omit_interrupted_writes(history: Sequence[Event]) -> list[Event]:

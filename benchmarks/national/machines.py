@@ -10,7 +10,6 @@ import os
 import shutil
 import sys
 import time
-from collections import Counter
 from collections.abc import Callable
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -20,7 +19,7 @@ import msgspec
 from benchmarks.main_job.machine import Machine
 from benchmarks.main_job.national_run import add_run_options, print_figures, run_machine
 from benchmarks.main_job.preparation import read_manifest, wait_until_idle, write_manifest
-from benchmarks.main_job.stages import print_aggregator_stages, print_silo_stages
+from benchmarks.main_job.time_breakdown import TimeBreakdown, print_breakdowns
 from benchmarks.national import genesis
 from benchmarks.national.collective import Collective
 from fedanswer import AsyncClient
@@ -29,12 +28,11 @@ from fedanswer.common.config import read_json, write_json
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.silo.membership import join_service
 from fedanswer.member.vectors.model import HUB_DIGEST
-from fedanswer.workload.history import FILE_SUFFIX, CpuTime, read_history, select_events
+from fedanswer.workload.history import FILE_SUFFIX, read_history
 from fedanswer.workload.national import NationalTraffic, create_national_consortium
 from fedanswer.workload.operations import ask_question
 from fedanswer.workload.population import populate_silos
 from fedanswer.workload.questions import Question
-from fedanswer.workload.report import format_figures
 
 ASSIGNMENTS_NAME = "machines.json"
 
@@ -172,21 +170,19 @@ class Participant:
         history_directory.mkdir(parents=True)  # A repeated seed would mix two runs.
         arguments = self.assignment.asking_members, options, history_directory
         clock_url = machine.topology.coordinator_urls[0]
-        run_machine(machine, self.consortium, *arguments, self.peers.wait_for_all, clock_url)
-        print_silo_stages(machine)
-        cpu_s = Counter[str]()
-        for event in select_events(read_history(history_directory), CpuTime):
-            cpu_s[event.role] += event.cpu_s
+        breakdown = run_machine(
+            machine, self.consortium, *arguments, self.peers.wait_for_all, clock_url
+        )
         files = {path.name: path.read_bytes() for path in history_directory.glob(f"*{FILE_SUFFIX}")}
-        result = options.host, round(cpu_s.total() / options.duration_s, 1), files
-        busy_cores = {}
+        result, breakdowns = (options.host, breakdown, files), {}
         for content in self.peers.gather_bytes(msgspec.msgpack.encode(result)):
-            host, busy_cores[host], files = msgspec.msgpack.decode(content)
+            host, breakdowns[host], files = msgspec.msgpack.decode(
+                content, type=tuple[str, TimeBreakdown, dict[str, bytes]]
+            )
             for name, history in files.items():
                 (history_directory / Path(name).name).write_bytes(history)
         if self.peers.is_first:
-            print(format_figures({"busy_cores_by_host": busy_cores}))
-            print_aggregator_stages(machine)
+            print_breakdowns(breakdowns)
             history = read_history(history_directory)
             sys.exit(0 if print_figures(history, self.consortium, options.duration_s) else 1)
 

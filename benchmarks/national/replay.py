@@ -25,7 +25,7 @@ from benchmarks import reply_recording
 from benchmarks.main_job.cluster import Node
 from benchmarks.main_job.machine import READY_POLL_INTERVAL_S, READY_TIMEOUT_S, Machine
 from benchmarks.main_job.national_run import add_run_options, print_figures, run_machine
-from benchmarks.main_job.stages import print_aggregator_stages
+from benchmarks.main_job.time_breakdown import print_breakdowns
 from benchmarks.national import genesis
 from benchmarks.national.replayed_silos import RecordedReplies, serve_silos
 from fedanswer.cluster.local import LocalCluster
@@ -184,8 +184,8 @@ def main() -> None:
         machine = stack.enter_context(start_cluster(directory.resolve(), consortium, options))
         create_traffic = partial(RecordedTraffic, questions=tuple(questions[:-1]))
         arguments = consortium.silo_names, options, directory / "history"
-        run_machine(machine, consortium, *arguments, create_traffic=create_traffic)
-        print_aggregator_stages(machine)
+        breakdown = run_machine(machine, consortium, *arguments, create_traffic=create_traffic)
+        print_breakdowns({"localhost": breakdown})
         history = read_history(directory / "history")
     sys.exit(0 if print_figures(history, consortium, options.duration_s) else 1)
 

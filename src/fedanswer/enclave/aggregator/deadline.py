@@ -199,6 +199,10 @@ class Collector:
         self._min_partial_count = int((self._partial_counts + self._declined_counts).min())
 
     @property
+    def replied_share(self) -> float:
+        return self._reply_count / len(self._sizes)
+
+    @property
     def served_count(self) -> int:
         """The number of replies that count toward `has_quorum`.
 

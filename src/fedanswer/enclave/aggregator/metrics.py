@@ -10,7 +10,12 @@ from numpy.typing import NDArray
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.host import STAGE_BUCKETS_S
 
-STAGES = ("queue", "quorum", "remaining_silos", "composition", "save")
+# The stages that run from a batch's send until this share of the roster has replied.
+REPLY_STAGES = (("first_reply", 0.0), ("half_replied", 0.5), ("most_replied", 0.9))
+STAGES = (
+    *("queue", "first_reply", "half_replied", "quorum", "most_replied", "remaining_silos"),
+    *("composition", "save", "total"),
+)
 LATENCY_BOUNDS_MS = (100, 250, 500, 3000)
 RESULT_CODES = (
     "answered",
@@ -49,11 +54,18 @@ class Metrics:
     def count_stage(self, stage: str, duration_s: float) -> None:
         self.stage_counts[stage][bisect_left(STAGE_BUCKETS_S, duration_s)] += 1
 
+    def count_replies(self, previous_share: float, share: float, duration_s: float) -> None:
+        """Count each of REPLY_STAGES that ends as the share of replies grows to `share`."""
+        for stage, threshold in REPLY_STAGES:
+            if previous_share <= threshold < share:
+                self.count_stage(stage, duration_s)
+
     def count_refusal(self, code: str) -> None:
         self._result_counts[code if code in RESULT_CODES else "rejected"] += 1
 
     def count_answer(self, latency_s: float) -> None:
         self._result_counts["answered"] += 1
+        self.count_stage("total", latency_s)
         for bound_ms in LATENCY_BOUNDS_MS:
             self._slow_counts[bound_ms] += 1000 * latency_s > bound_ms
 

@@ -120,7 +120,10 @@ class Root:
         if kind == PeerKind.REPORT:
             report = decode_message(payload, LeafReport)
             if batch := self.batches.get(report.batch_id):
-                batch.record_report(leaf.number, report, time.monotonic())
+                previous_share, now_s = batch.collector.replied_share, time.monotonic()
+                batch.record_report(leaf.number, report, now_s)
+                share = batch.collector.replied_share
+                self._metrics.count_replies(previous_share, share, now_s - batch.sent_at_s)
                 self._update_batch(batch)
         elif kind == PeerKind.PING:
             self.router.record_ping_response(leaf, time.monotonic())
