@@ -58,3 +58,8 @@ Commit `019b5552`, one run of each, in this order. 30 machines ran the silos, an
 - One question of the first column lacked a holder in both of its answers, and also without overload. The generator had planted the pattern in a record that mentions a subpoena, in a sentence that starts with "The casino memo",
   and the `back_reference` rule withheld that sentence. So the checker expects a sentence that the disclosure rules deny. The first run's four such answers may have had this cause.
 - Two answers of the first column, 4 of the second and 12 of the third had an irrelevant excerpt. The one that was read listed only possible matches.
+
+## The question for the third run
+
+No run has a profile, and one machine's system calls are too cheap to predict these machines'. **Where does the time of a query, and of each process, go at full size?**
+The code is unchanged but for its histograms and [a sampler](experiments/service_profile.py). The operator's 96 cores are now 11 replicas with four aggregators each, which also shows what more aggregators on a machine gain.
