@@ -1,4 +1,4 @@
-"""Profile running aggregators, stores and coordinators, to which no profiler can attach.
+"""Profile running services on any number of machines. No profiler can attach to an enclave.
 
 `instrument` adds a sampler to a scratch copy of the source, which then has another measurement.
 Its services log their sampled stacks. `report` sums those of log files, by role and function.
@@ -14,8 +14,9 @@ SAMPLER = f"""
 
 def _start_sampler(serve):
     import collections, os, time
-    role = next((r for r in ("aggregator", "store", "coordinator") if r in repr(serve)
-                 or r in repr([c.cell_contents for c in serve.__closure__ or ()])), None)
+    role = getattr(serve, "func", serve).__qualname__
+    if "boot_enclave" in role:
+        role = next(c.cell_contents for c in serve.__closure__ if isinstance(c.cell_contents, str))
     stacks, state = collections.Counter(), [time.time(), time.process_time()]
 
     def record_sample(_, frame):
@@ -29,13 +30,13 @@ def _start_sampler(serve):
         if time.time() > state[0] + {LOG_INTERVAL_S}:
             names = collections.Counter()
             for codes, cpu_s in stacks.items():
-                path = ";".join(f"{{c.co_filename.rpartition('/')[2]}}:{{c.co_name}}" for c in codes)
+                path = ";".join(os.path.basename(c.co_filename) + ":" + c.co_name for c in codes)
                 names[path] += round(cpu_s, 4)
             log_event("profile", role=role, pid=os.getpid(), since_s=state[0], stacks=names)
             stacks.clear()
             state[0] = time.time()
 
-    if role:
+    if "silo" not in role or os.getpid() % 32 == 0:
         signal.signal(signal.SIGPROF, record_sample)
         signal.setitimer(signal.ITIMER_PROF, {SAMPLE_INTERVAL_S}, {SAMPLE_INTERVAL_S})
 """
