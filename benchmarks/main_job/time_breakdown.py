@@ -35,11 +35,11 @@ class TimeBreakdown(msgspec.Struct):
 
 def _read_process_times(machine: Machine) -> dict[tuple[str, int], np.ndarray]:
     """Return the seconds in PROCESS_STATES, by role and process ID."""
-    times_s = {}
-    for role, _, process in list_roles(machine.list_running_nodes()):
+    times_s = defaultdict(float)
+    for role, pid, process in list_roles(machine.list_running_nodes()):
         with suppress(psutil.NoSuchProcess, OSError):
             waiting_ns = int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[1])
-            times_s[role, process.pid] = np.array([*process.cpu_times()[:2], waiting_ns / 1e9])
+            times_s[role, pid] += np.array([*process.cpu_times()[:2], waiting_ns / 1e9])
     return times_s
 
 
