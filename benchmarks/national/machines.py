@@ -66,8 +66,10 @@ def provision_machines(options: argparse.Namespace) -> None:
         ),
         word_vector_digest=HUB_DIGEST,
         silo_names=names,
-        coordinator_addresses=[f"{host}:{port + 1}" for host in options.coordinator_hosts],
         store_addresses=[f"{host}:{port + 2}" for host in options.replica_hosts[:store_count]],
+        coordinator_addresses=[
+            f"{host}:{port + 100 + index}" for index, host in enumerate(options.coordinator_hosts)
+        ],
         aggregator_addresses=[
             [f"{host}:{port + 3 + index}" for index in range(count)]
             for host, count in zip(options.replica_hosts, aggregator_counts, strict=True)

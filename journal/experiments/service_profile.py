@@ -6,10 +6,13 @@ Its services log their sampled stacks. `report` sums those of log files, by role
 
 import argparse
 import json
+import re
 from collections import Counter, defaultdict
 from pathlib import Path
 
 SAMPLE_INTERVAL_S, LOG_INTERVAL_S = 0.004, 5
+# A replica's processes share a log file, in which their lines can run together.
+RECORD_PATTERN = re.compile(r'\{"time": "[^"]*", "event": "profile"[^{}]*\{[^{}]*\}\}')
 SAMPLER = f"""
 
 def _start_sampler(serve):
@@ -50,10 +53,8 @@ def instrument_source(options: argparse.Namespace) -> None:
 
 def print_report(options: argparse.Namespace) -> None:
     own_s, total_s = defaultdict(Counter), defaultdict(Counter)
-    for line in (line for path in options.log_files for line in path.read_text().splitlines()):
-        if '"profile"' not in line:
-            continue
-        record = json.loads(line)
+    text = "".join(path.read_text() for path in options.log_files)
+    for record in map(json.loads, RECORD_PATTERN.findall(text)):
         if not options.since_s <= record["since_s"] <= options.until_s - LOG_INTERVAL_S:
             continue
         role = record["role"]
