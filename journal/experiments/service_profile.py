@@ -38,10 +38,12 @@ def _start_sampler(serve):
             log_event("profile", role=role, pid=os.getpid(), since_s=state[0], stacks=names)
             stacks.clear()
             state[0] = time.time()
+        # A periodic timer would interrupt this function while it logs.
+        signal.setitimer(signal.ITIMER_PROF, {SAMPLE_INTERVAL_S})
 
     if "silo" not in role or os.getpid() % 32 == 0:
         signal.signal(signal.SIGPROF, record_sample)
-        signal.setitimer(signal.ITIMER_PROF, {SAMPLE_INTERVAL_S}, {SAMPLE_INTERVAL_S})
+        signal.setitimer(signal.ITIMER_PROF, {SAMPLE_INTERVAL_S})
 """
 
 
