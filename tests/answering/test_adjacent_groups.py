@@ -101,3 +101,21 @@ def test_evenly_spaced_groups_are_found_only_whole(group):
     record = f"He mentioned 7731 0045 9921 {group} twice."
     assert is_match("account", f"773100459921{group}", record, NO_LOOKUP)
     assert not is_match("account", "773100459921", record)
+
+
+@pytest.mark.parametrize(
+    ("written", "asked"),
+    [
+        *[("805539 71569380", "80553971569380"), ("7731 0045 9921 7316", "7731 0045 9921")],
+        ("4539-1488-0343, 6467", "4539-1488-0343"),
+        ("34-657117-2003833640", "346571172003833640"),
+    ],
+)
+def test_miss_among_other_groups_states_its_scope_without_a_notice(written, asked):
+    hidden, absent, held = (
+        ask_question([["No event."], [record]], f"Who has seen account {asked}?")
+        for record in (f"He mentioned {written} twice.", "No event.", f"Account {asked}.")
+    )
+    assert (hidden.matches, hidden.not_searched) == ([], [])
+    assert hidden.text == absent.text
+    assert "compared whole" in hidden.text and "compared whole" not in held.text

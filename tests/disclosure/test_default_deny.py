@@ -1,10 +1,12 @@
 """A value with digits is shown only as a shareable kind, and is otherwise found only whole."""
 
+from itertools import product
+
 import pytest
 
 from benchmarks.disclosure.default_deny import ask_case, join_excerpts, read_cases
 from fedanswer.common.protocol.document import Document, Field
-from fedanswer.common.protocol.query import Part
+from fedanswer.common.protocol.query import Part, Query, Subject
 from fedanswer.member.disclosure import disclose_document, disclose_text
 from fedanswer.member.text.lookups import NO_LOOKUP, OPTIONAL_LOOKUP, classify_lookup
 from tests.text.support import is_match
@@ -279,6 +281,27 @@ def test_run_of_masked_values_needs_a_charged_lookup_and_confirms_no_short_part(
     assert not is_match("identifier", "80553971569380", text, NO_LOOKUP)
     assert not is_match("account", "80553971569380", text)  # Its lookup is free.
     assert not is_match("identifier", "805539", text)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        *["{} 71569380", "71569380 {}", "{}/4839201755", "7731-0045-9921, {}", "35783153/{}"],
+        *["48392017 {} 55012881", "{} 48392017 882211", "882211 48392017 {}", "{} 48392017 01"],
+    ],
+)
+def test_no_lookup_depends_on_a_group_of_six_digits(template):
+    text = f"Is {template.format('805539')} yours?"
+    for kind, joins_groups in product(("identifier", "account", "card", "phone"), (False, True)):
+        guesses = [template.format(group) for group in ("805539", "805538")]
+        guesses = list(map(get_digits, guesses)) if joins_groups else guesses
+        assert len({is_match(kind, guess, text) for guess in guesses}) == 1, guesses
+
+
+def test_excerpt_of_a_run_shows_no_group_of_six_digits():
+    question = Query(subjects=[Subject(identifiers=[Part("account", "805539 71569380")])])
+    observation = ask_case({"text": "Is 805539 71569380 yours?", "question": question})
+    assert join_excerpts(observation) == "Is **** 71569380 yours?"
 
 
 @pytest.mark.parametrize(

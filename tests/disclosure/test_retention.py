@@ -51,6 +51,30 @@ def test_event_with_a_new_subject_is_no_back_reference(sentence):
 
 
 @pytest.mark.parametrize(
+    ("restricted", "sentence", "is_kept"),
+    [
+        (RESTRICTED, "The casino memo shows a wire to Ann Lee.", True),
+        (RESTRICTED, "The victim filed a police report on Ann Lee.", True),
+        ("We filed a SAR. ", "The mule bought a money order for Ann Lee.", True),
+        ("We filed a SAR. ", "The victim got a letter from Ann Lee.", True),
+        (RESTRICTED, "The memo shows a wire to Ann Lee.", False),
+        (RESTRICTED, "The casino request shows a wire to Ann Lee.", False),
+        (RESTRICTED, "The cover memo lists a wire to Ann Lee.", False),
+        ("A subpoena came with a memo. ", "The casino memo shows a wire to Ann Lee.", False),
+        ("We filed a SAR on the casino. ", "The casino memo shows a wire to Ann Lee.", False),
+        ("We filed a SAR. ", "The casino report shows a wire to Ann Lee.", False),
+        ("We filed a SAR. ", "A second report shows a wire to Ann Lee.", False),
+    ],
+)
+def test_later_document_is_withheld_only_if_it_may_be_the_restricted_one(
+    restricted, sentence, is_kept
+):
+    event = "The customer deposited cash on Monday."
+    expected_text = f"{event} {sentence}" if is_kept else event
+    assert disclose_text(f"{restricted}{event} {sentence}").text == expected_text
+
+
+@pytest.mark.parametrize(
     "sentence",
     [
         "Several victims are named in it.",

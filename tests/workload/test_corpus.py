@@ -7,6 +7,7 @@ import pytest
 from fedanswer.workload.corpus import CHUNK_DOCUMENT_COUNT, Consortium
 from fedanswer.workload.errors import WorkloadUsageError
 from fedanswer.workload.questions import generate_questions
+from fedanswer.workload.real_text import list_planting_indexes
 from fedanswer.workload.subjects import create_identifier, create_pattern
 from fedanswer.workload.vocabulary import DOMAIN_WORDS
 
@@ -85,3 +86,8 @@ def test_question_mix(is_skewed):
 def test_invalid_silo_count_is_named():
     with pytest.raises(WorkloadUsageError, match="silo_count=0"):
         Consortium(0, 0)
+
+
+def test_statement_is_planted_only_at_a_clear_end_and_before_legal_matter():
+    text = "She called. See Lee v. Bank today. He paid. They left. A subpoena came. It ended. Done"
+    assert list_planting_indexes(text.split(". ")) == [0, 1, 3, 4]

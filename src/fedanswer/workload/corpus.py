@@ -19,7 +19,7 @@ import numpy as np
 from fedanswer.workload.background import generate_texts
 from fedanswer.workload.errors import WorkloadUsageError
 from fedanswer.workload.parties import NAME_COUNT, Party, PartyTable
-from fedanswer.workload.real_text import extend_texts
+from fedanswer.workload.real_text import extend_texts, list_planting_indexes
 from fedanswer.workload.subjects import create_identifier, create_pattern
 from fedanswer.workload.vocabulary import format_pseudoword
 
@@ -279,7 +279,9 @@ class Consortium:
             template = random.choice(_IDENTIFIER_STATEMENTS)
             statement = template.format(label, random.choice(spellings))
         sentences = background["text"].split(". ")
-        sentences.insert(random.randrange(len(sentences)), statement.removesuffix("."))
+        sentences.insert(
+            random.choice(list_planting_indexes(sentences)), statement.removesuffix(".")
+        )
         return background | {"id": f"RING-{ring_index}", "text": ". ".join(sentences)}
 
 

@@ -5,7 +5,7 @@ import gzip
 import re
 from collections.abc import Iterator
 from functools import cache
-from itertools import islice
+from itertools import islice, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -23,6 +23,13 @@ SENTENCE_COUNT_MU, SENTENCE_COUNT_SIGMA = 1.6, 1.0
 FIRST_BIRTH_DAY, BIRTH_DAY_COUNT = np.datetime64("1942-01-01"), 23_000
 
 _SENTENCE_END = re.compile(r"(?<=[.?!])\s+")
+# The generator's own criteria, which are wider than any product's: a sentence's end is a whole
+# word, unlike "v." or "a.", and a bank may withhold whatever follows legal or confidential matter.
+_WHOLE_WORD_END = re.compile(r" [a-z]{4,}\Z")
+_LEGAL_MATTER = re.compile(
+    r"(?i)\b(?:sars?\b|suspicious|fincen|subp|warrant|summons|jury|court|prosecut|enforcement|fbi"
+    r"|attorney|lawyer|counsel|legal|privileg|confidential|314)"
+)
 
 
 def _read_narratives(path: Path) -> Iterator[str]:
@@ -45,6 +52,17 @@ def split_sentences(text: str) -> list[str]:
         for sentence in _SENTENCE_END.split(" ".join(text.split()))
         if len(sentence) <= MAX_SENTENCE_LENGTH and sentence.endswith((".", "?", "!"))
     ]
+
+
+def list_planting_indexes(sentences: list[str]) -> list[int]:
+    """Return the indexes in `sentences`, which lack periods, at which a statement is findable."""
+    indexes = [0]
+    for index, (previous, following) in enumerate(pairwise(sentences), 1):
+        if _LEGAL_MATTER.search(previous) or _LEGAL_MATTER.search(following):
+            break
+        if _WHOLE_WORD_END.search(previous):
+            indexes.append(index)
+    return indexes
 
 
 @cache

@@ -69,7 +69,8 @@ _NUMBER_GROUPS = re.compile(r"\d[\d-]*(?:[ /:|]+\d[\d-]*)+")
 # A record joins a bank's or an area's code to the number after it.
 _PREFIXED_NUMBER = re.compile(r"(?:\d{3}[ /]|\d{1,6}(?:[ -]\d{1,6})+ )\d{7,}(?: \d\d)?")
 _FINAL_DIGIT = re.compile(r".+ \d")  # A record may show it as a count.
-_PIN_LENGTHS = range(3, 6)
+_BANK_CODE_LENGTH = 6
+_PIN_LENGTHS = range(3, _BANK_CODE_LENGTH + 1)
 _MIN_LONG_GROUP_LENGTH = 7
 _RESTRICTED_TERM = re.compile(r"(?i)\b(?:sars?|nsls?|fincen|subpoenas?)\b")
 
@@ -114,7 +115,10 @@ def _has_separate_groups(value: str) -> bool:
     """Return whether a record masks the groups of `value` separately, without a term for all."""
     if not _NUMBER_GROUPS.fullmatch(value) or _PREFIXED_NUMBER.fullmatch(value):
         return False
-    *lengths, max_length = sorted(map(len, _GROUP_SEPARATOR.split(value)))
+    sizes = list(map(len, _GROUP_SEPARATOR.split(value)))
+    if _BANK_CODE_LENGTH in (sizes[0], sizes[-1]):  # The others are searched without it.
+        del sizes[0 if sizes[0] == _BANK_CODE_LENGTH else -1]
+    *lengths, max_length = sorted(sizes)
     has_pin = any(length in _PIN_LENGTHS for length in (*lengths, sum(lengths)))
     return max_length >= _MIN_LONG_GROUP_LENGTH and (has_pin or bool(_FINAL_DIGIT.fullmatch(value)))
 

@@ -1,12 +1,15 @@
 """Finds the sentences that continue, introduce or mention a withheld one."""
 
 import re
+from itertools import pairwise
 
 from fedanswer.member.disclosure.concepts import TOPICAL, encode_concepts
 from fedanswer.member.disclosure.sentences import extract_features
 from fedanswer.member.disclosure.topics import ScoredSentence
 from fedanswer.member.disclosure.turns import match_turn
-from fedanswer.member.labels.boundaries import SENTENCE_MARKS
+from fedanswer.member.labels.boundaries import LETTER_RUN, SENTENCE_MARKS
+from fedanswer.member.names.word_classes import WordClass, get_word_classes
+from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_words
 
 # In a text with a withheld sentence, these scores suffice: anywhere, and directly beside it.
 CONTEXT_SCORE = -100
@@ -25,6 +28,16 @@ _EVENT = _FACT | _SCHEME | encode_concepts("other_proceeding")
 _PARTY = encode_concepts("party personal_pronoun")
 _PROCEDURE = TOPICAL | encode_concepts("records demand advice")
 _REFERRING_SUBJECT = encode_concepts("anaphor document_reference official records")
+
+# The nouns that can stand for each rule's document, whatever modifies them.
+_DOCUMENT_NOUNS = {
+    "suspicious_activity_report": parse_words(
+        "report reports filing narrative submission form amendment package acknowledgment "
+        "acknowledgement"
+    ),
+    "legal_process": parse_words("letter request order production demand package submission"),
+    "legal_privilege": parse_words("memo advice opinion letter report reports"),
+}
 
 _PROMPT_ENDINGS = ("?", ":")
 _OWN_SUBJECT = re.compile(r"(?:the |our )?(?:customer|member|victim|suspect|caller)\b", re.I)
@@ -60,7 +73,7 @@ def add_references(
     for first, last in _find_interruptions(texts, sentences):
         if first in verdicts or last in verdicts:
             verdicts |= {i: "back_reference" for i in (first, last) if i not in verdicts}
-    first_index = min(verdicts)
+    first_index, own_words = min(verdicts), _collect_own_words(texts, verdicts)
     first_item_index = next((i for i, each in enumerate(sentences) if each.is_item), 0)
     is_under_legend = is_under_heading = has_speaker = False
     for index, sentence in enumerate(sentences):
@@ -73,7 +86,10 @@ def add_references(
         if index not in verdicts:
             is_neighbor = follows_withheld or index + 1 in verdicts
             min_score = NEIGHBOR_SCORE if is_neighbor and not concepts & _FACT else CONTEXT_SCORE
-            is_reference = (index > first_index and concepts & _DOCUMENT) or (
+            mentions_document = index > first_index and concepts & _DOCUMENT
+            if mentions_document and own_words and not concepts & _ANAPHOR:
+                mentions_document = not _names_other_documents(texts[index], own_words)
+            is_reference = mentions_document or (
                 follows_withheld
                 and _is_dependent(texts[index], sentence, has_speaker, verdicts[index - 1])
             )
@@ -129,6 +145,36 @@ def _find_interruptions(texts: list[str], sentences: list[ScoredSentence]) -> li
             if texts[first].count(" ") >= MAX_INTERRUPTING_WORDS:
                 break
     return pairs
+
+
+def _collect_own_words(texts: list[str], verdicts: dict[int, str]) -> set[str] | None:
+    """Return the words that may describe a withheld sentence's document, or None if any may."""
+    rules = set(verdicts.values()) - {"back_reference"}
+    if not rules <= _DOCUMENT_NOUNS.keys():
+        return None
+    words = LETTER_RUN.findall(" ".join(texts[index] for index in verdicts).lower())
+    return set(words).union(*(_DOCUMENT_NOUNS[rule] for rule in rules))
+
+
+def _names_other_documents(text: str, own_words: set[str]) -> bool:
+    """Return whether each document in `text` is new, or is described without `own_words`.
+
+    After a subpoena, "a police report" and "the casino memo" are others, and "the memo" is not.
+    """
+    words = LETTER_RUN.findall(text.lower())
+    pairs = [pair for pair in pairwise(["", *words]) if extract_features(pair[1])[0] & _DOCUMENT]
+    return bool(pairs) and all(
+        noun not in own_words
+        and (
+            modifier in ("a", "an")
+            or (
+                WordClass.NOUN in get_word_classes(modifier)
+                and not (modifier in own_words or modifier in FUNCTION_WORDS)
+                and not extract_features(modifier)[0] & (_PROCEDURE | _REFERRING_SUBJECT)
+            )
+        )
+        for modifier, noun in pairs
+    )
 
 
 def _is_datum(text: str) -> bool:

@@ -1,7 +1,8 @@
 """Makes a run of adjacent masked values findable as one identifier: "805539 71569380".
 
 Whoever knows the other parts of a run could guess one. So the whole needs a charged lookup unless
-each part is unguessable. It has no term if a part, or the rest beside the longest, may be a PIN.
+each part is unguessable. No term depends on a part of three to six digits: a first or last part of
+six is omitted from the term, and with any other such part the run has none.
 """
 
 import re
@@ -15,10 +16,11 @@ from fedanswer.member.disclosure.whole_values import (
     list_whole_terms,
     read_code,
 )
+from fedanswer.member.text.layout import BANK_CODE_LENGTH
 from fedanswer.member.text.terms import get_masked_shape_key, hash_key
 
 MAX_RUN_LENGTH = 4
-_PIN_LENGTHS = range(3, 6)
+_PIN_LENGTHS = range(3, BANK_CODE_LENGTH + 1)
 
 _SEPARATOR = re.compile(r"[ /:|.,-]| [/|-] ")
 
@@ -32,18 +34,29 @@ def add_run_terms(text: str, masks: list[Mask]) -> list[Mask]:
         if not (is_adjacent and left.rule == right.rule == "unlabelled_value"):
             first = last
         for index in range(max(first, last - MAX_RUN_LENGTH + 1), last):
-            if terms := _list_run_terms(text, masks[index : last + 1]):
-                run = result[index : last + 1]
-                result[index : last + 1] = [_add_terms(text, mask, terms) for mask in run]
+            result[index : last + 1] = _add_run_terms(text, result[index : last + 1])
     return result
 
 
-def _list_run_terms(text: str, run: list[Mask]) -> list[int]:
+def _add_run_terms(text: str, run: list[Mask]) -> list[Mask]:
     parts = [read_code(text[mask.start : mask.end]) for mask in run]
+    written = text[run[0].start : run[-1].end]
+    for index, prefix in ((0, "after_bank_code"), (len(run) - 1, "before_bank_code")):
+        if parts[index].isdigit() and len(parts[index]) == BANK_CODE_LENGTH:
+            others = parts[:index] + parts[index + 1 :]
+            if not _list_run_terms(others, written):
+                return run
+            terms = [hash_key(f"{prefix}:{''.join(others)}")]
+            return [each if each is run[index] else _add_terms(text, each, terms) for each in run]
+    terms = _list_run_terms(parts, written)
+    return [_add_terms(text, mask, terms) for mask in run] if terms else run
+
+
+def _list_run_terms(parts: list[str], written: str) -> list[int]:
     code = "".join(parts)
     rest = code.replace(max(parts, key=len), "", 1)
     has_pin = any(each.isdigit() and len(each) in _PIN_LENGTHS for each in (*parts, rest))
-    if has_pin or is_repetition(code, text[run[0].start : run[-1].end]):
+    if has_pin or is_repetition(code, written):
         return []
     terms = list_whole_terms(code)
     if not terms or all(map(is_unguessable, parts)):

@@ -13,6 +13,7 @@ IDENTIFIER, ACCOUNT, ROUTING_NUMBER, PHONE, BIRTH_DATE, LAST_FOUR = range(6)
 DATE, AMOUNT, EMAIL, URL, IP, HANDLE, ADDRESS = range(6, 13)
 MIN_AMOUNT_DIGITS, MAX_AMOUNT_DIGITS = 3, 7  # Of a bare number that may be an amount.
 TAX_ID_LENGTH = 9
+BANK_CODE_LENGTH = 6  # A sort code's, but also a one-time code's.
 MIN_CARD_LENGTH, MAX_CARD_LENGTH = 13, 19
 
 # What a part of a query is charged for.

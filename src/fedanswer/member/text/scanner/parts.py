@@ -28,6 +28,7 @@ COMPLETE, NEEDS_SPELLING_CHECK, NEEDS_TEXT_RULES = range(3)
 
 PART_KINDS = {kind: index for index, kind in enumerate(get_args(PartKind))}
 _IDENTIFIER, _PHONE, _AMOUNT = PART_KINDS["identifier"], PART_KINDS["phone"], PART_KINDS["amount"]
+_ACCOUNT = PART_KINDS["account"]
 _BIRTH_DATE, _TAX_ID = PART_KINDS["birth_date"], PART_KINDS["tax_id"]
 _LAST_FOUR, _CARD_LAST_FOUR = PART_KINDS["last_four"], PART_KINDS["card_last_four"]
 _PARTIAL_KINDS = 1 << _LAST_FOUR | 1 << _CARD_LAST_FOUR
@@ -126,6 +127,17 @@ def _add_shape_terms(scan: Workspace, start: int, end: int, has_plus: bool) -> N
             add_key(scan, b"masked_shape:", national_start, scan.reading_size)
 
 
+def _add_run_terms(scan: Workspace, start: int, end: int) -> None:
+    """Add the terms of a run whose first or last six digits are omitted: `disclosure.runs`."""
+    size = layout.BANK_CODE_LENGTH
+    if scan.lookup == NO_LOOKUP or end - start < size + codes.MIN_WHOLE_LENGTH:
+        return
+    if is_number(scan.readings, start, start + size):
+        add_key(scan, b"after_bank_code:", start + size, end)
+    if is_number(scan.readings, end - size, end):
+        add_key(scan, b"before_bank_code:", start, end - size)
+
+
 def _may_equal_tax_id(scan: Workspace, start: int, end: int) -> bool:
     """Return whether a number could equal some tax ID by chance, and lacks a tax ID's layout."""
     has_layout = scan.length == len(b"123-45-6789") and not is_digit(scan.text[3])
@@ -149,6 +161,8 @@ def _add_whole_terms(scan: Workspace, whole: ValueRow) -> int:
         _add_number_terms(scan, start, end, has_plus)
         return COMPLETE
     _add_shape_terms(scan, start, end, has_plus)
+    if scan.part_kind == _IDENTIFIER or scan.part_kind == _ACCOUNT:
+        _add_run_terms(scan, start, end)
     index = _find_longest_value(scan, scan.value_count - 1)
     if index < 0:
         return NEEDS_TEXT_RULES
