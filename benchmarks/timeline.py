@@ -36,6 +36,17 @@ def print_timeline(history: Sequence[Event], window_s: int) -> None:
         print(offset_s, format_figures(summarize_window(window, incomplete_ids)))
 
 
+def print_event_windows(
+    history: Sequence[Event], events: Sequence[tuple[str, float]], window_s: int
+) -> None:
+    """Summarize the `window_s` after each event, which is a name and an offset in seconds."""
+    asks, incomplete_ids = select_events(history, Ask), set(map(id, list_incomplete_asks(history)))
+    started_at = min((ask.scheduled_at for ask in asks), default=0)
+    for name, offset_s in events:
+        if window := [a for a in asks if 0 <= a.scheduled_at - started_at - offset_s < window_s]:
+            print(f"{name}@{offset_s:g}", format_figures(summarize_window(window, incomplete_ids)))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_directories", type=Path, nargs="+")

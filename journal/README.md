@@ -83,6 +83,7 @@ In each area, entries about replaced designs come last.
 | | [archive](archive.md) | Moving answers to two archives, and listing them for auditors |
 | | [lost-answers](lost-answers.md) | Reading the archives back, and telling an auditor what is lost |
 | | [national-runs](national-runs.md) | 2,700 real silos on separate machines |
+| | [time-breakdown](time-breakdown.md) | Where the time of those runs goes, beside the hardware's limit |
 | | [follow-up](follow-up.md) | Requests between members that hide their recipient |
 | | [spare-replicas](spare-replicas.md) | Replacing a replica without a vote, restarting an aggregator alone, and consent to an empty majority |
 | | [full-store-disk](full-store-disk.md) | Recovering a store while a peer's disk is full |

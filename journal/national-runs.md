@@ -63,3 +63,8 @@ Commit `019b5552`, one run of each, in this order. 30 machines ran the silos, an
 
 No run has a profile, and one machine's system calls are too cheap to predict these machines'. **Where does the time of a query, and of each process, go at full size?**
 The code is unchanged but for its histograms and [a sampler](experiments/service_profile.py). The operator's 96 cores are now 11 replicas with four aggregators each, which also shows what more aggregators on a machine gain.
+
+## The third run
+
+[The breakdown](time-breakdown.md#before-this-round-of-changes) has the results. The guess that more aggregators would help was wrong: 44 collapsed at 500 queries/s, which 30 had carried, although the hosts were also noisier.
+The first attempt failed to start, because the sampler interrupted itself while it logged. That was a fault of the instrument, which a rehearsal with 12 silos had not shown.

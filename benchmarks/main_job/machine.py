@@ -48,6 +48,13 @@ class Machine:
             if (pids := self.supervisor.get_pids(node))
         ]
 
+    def find_aggregators(self, replica: str) -> dict[str, int]:
+        """Return the process ID at each aggregator address of `replica`, or none if one is down."""
+        addresses = self.topology.aggregator_addresses[int(replica.rpartition("-")[2])]
+        pids = self.supervisor.get_pids(node := self.nodes[replica])
+        is_complete = len(pids) == len(node.addresses)
+        return dict(zip(addresses, pids[-len(addresses) :], strict=True)) if is_complete else {}
+
     @contextmanager
     def open_fork_server(self) -> Iterator[None]:
         """In this context, silos start by forking a process that loads their code only once."""

@@ -62,7 +62,7 @@ def main() -> None:
         machine = Machine(cluster.directory)
         arguments = consortium.silo_names, options, history_directory
         print_breakdowns({"localhost": run_machine(machine, consortium, *arguments)})
-        is_kept = print_figures(read_history(history_directory), consortium, options.duration_s)
+        is_kept = print_figures(read_history(history_directory), consortium, options)
         sys.exit(0 if is_kept else 1)
 
 

@@ -24,9 +24,13 @@ AGGREGATOR_PAUSE_S = 5
 OUTAGE_S = 10
 METER_LEAD_S = 1  # The counters of a process are read this long before it is killed.
 
-EVENT_KINDS = ("aggregator-pause", "aggregator-death", "wide-account", "provider-outage")
 # The faults start 2 s into a burst.
-ALL_EVENTS = ("aggregator-pause@12", "aggregator-death@32", "wide-account@50", "provider-outage@72")
+ALL_EVENTS = (
+    *("root-pause@12", "leaf-pause@32", "root-death@52", "leaf-death@72"),
+    *("wide-account@90", "provider-outage@112"),
+)
+EVENT_KINDS = tuple(event.partition("@")[0] for event in ALL_EVENTS)
+LEAF_INDEX, ROOT_INDEX = 0, -1  # Among a replica's aggregators. On a small roster, each is both.
 
 
 class TimedEvent(NamedTuple):
@@ -77,8 +81,10 @@ class FaultInjector:
     def run_faults(self, duration_s: float, handle_end: Callable[[], None]) -> None:
         """Call `handle_end` after `duration_s`. Undo all faults but the offline silos."""
         actions: dict[str, Callable[[float], None]] = {
-            "aggregator-pause": self._pause_aggregator,
-            "aggregator-death": self._kill_aggregator,
+            "root-pause": partial(self._pause_aggregator, "replica-2", ROOT_INDEX),
+            "leaf-pause": partial(self._pause_aggregator, "replica-1", LEAF_INDEX),
+            "root-death": partial(self._kill_aggregator, "replica-1", ROOT_INDEX),
+            "leaf-death": partial(self._kill_aggregator, "replica-2", LEAF_INDEX),
             "provider-outage": self._fail_provider,
         }
         jobs = [partial(actions[kind], at_s) for kind, at_s in self.plan.events if kind in actions]
@@ -112,13 +118,12 @@ class FaultInjector:
             self.machine.signal_nodes([name], signal.SIGCONT)
             offset_s += PAUSE_PERIOD_S
 
-    def _find_aggregator(self, replica: str) -> int | None:
-        node = self.machine.nodes.get(replica)
-        return self.machine.supervisor.get_pids(node)[-1] if node else None
+    def _find_aggregator(self, replica: str, index: int) -> int:
+        return list(self.machine.find_aggregators(replica).values())[index]
 
-    def _pause_aggregator(self, offset_s: float) -> None:
-        if self._wait_for_offset(offset_s) and (pid := self._find_aggregator("replica-2")):
-            os.kill(pid, signal.SIGSTOP)
+    def _pause_aggregator(self, replica: str, index: int, offset_s: float) -> None:
+        if replica in self.machine.nodes and self._wait_for_offset(offset_s):
+            os.kill(pid := self._find_aggregator(replica, index), signal.SIGSTOP)
             self._wait_for_offset(offset_s + AGGREGATOR_PAUSE_S)
             os.kill(pid, signal.SIGCONT)
 
@@ -127,11 +132,11 @@ class FaultInjector:
             self.meter.read_counters()
         return self._wait_for_offset(offset_s)
 
-    def _kill_aggregator(self, offset_s: float) -> None:
-        if "replica-1" in self.machine.nodes and self._wait_for_crash(offset_s):
-            os.kill(self._find_aggregator("replica-1"), signal.SIGKILL)
+    def _kill_aggregator(self, replica: str, index: int, offset_s: float) -> None:
+        if replica in self.machine.nodes and self._wait_for_crash(offset_s):
+            os.kill(self._find_aggregator(replica, index), signal.SIGKILL)
             self._wait_for_offset(offset_s + OUTAGE_S)
-            self.machine.start_nodes(["replica-1"])
+            self.machine.start_nodes([replica])
 
     def _fail_provider(self, offset_s: float) -> None:
         silos = self.machine.select_names(self.plan.provider_silos)

@@ -12,7 +12,7 @@ from benchmarks.main_job.machine import Machine
 from benchmarks.main_job.meters import RoleMeter
 from benchmarks.main_job.national_faults import ALL_EVENTS, FaultInjector, parse_event, plan_faults
 from benchmarks.main_job.time_breakdown import TimeBreakdown, TimeMeter
-from benchmarks.timeline import print_timeline
+from benchmarks.timeline import print_event_windows, print_timeline
 from fedanswer.workload.clocks import read_clock, sample_clock_in_background
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.history import (
@@ -32,7 +32,7 @@ from fedanswer.workload.promises import Contract, check_history
 from fedanswer.workload.report import format_figures, summarize_history
 
 DAILY_LIMIT = 100_000  # The silos' default.
-TIMELINE_WINDOW_S = 5
+TIMELINE_WINDOW_S, EVENT_WINDOW_S = 5, 10
 KILL_DURATION_S = 1  # An outage is recorded from when all of its processes have ended.
 
 
@@ -124,9 +124,11 @@ def _omit_interrupted_writes(history: Sequence[Event]) -> list[Event]:
     ]
 
 
-def print_figures(history: Sequence[Event], consortium: Consortium, duration_s: float) -> bool:
+def print_figures(
+    history: Sequence[Event], consortium: Consortium, options: argparse.Namespace
+) -> bool:
     """Print all figures, a timeline and then the key figures. Return whether every promise held."""
-    roster = consortium.silo_names
+    roster, duration_s = consortium.silo_names, options.duration_s
     verdicts = check_history(history, Contract(roster, -(-2 * len(roster) // 3), DAILY_LIMIT))
     violations = [violation for verdict in verdicts.values() for violation in verdict.violations]
     for violation in violations[:10]:
@@ -134,6 +136,7 @@ def print_figures(history: Sequence[Event], consortium: Consortium, duration_s: 
     report = summarize_history(_omit_interrupted_writes(history))
     print(report.format_line(), end="\n\n")
     print_timeline(history, TIMELINE_WINDOW_S)
+    print_event_windows(history, options.events, EVENT_WINDOW_S)
     cpu_ms = report.cpu_ms_per_query_by_role
     figures = {
         "silo_count": len(roster),

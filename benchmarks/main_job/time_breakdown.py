@@ -1,5 +1,6 @@
 """Where a run's time went: each machine's CPUs, each process's waits, and each stage's duration."""
 
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
@@ -13,6 +14,7 @@ import psutil
 from benchmarks.main_job.machine import Machine
 from benchmarks.main_job.meters import list_roles
 from benchmarks.main_job.stages import (
+    NO_BOUND,
     Counts,
     compute_percentiles_ms,
     print_stages,
@@ -23,6 +25,7 @@ from benchmarks.main_job.stages import (
 CPU_STATES = ("user", "system", "softirq", "steal", "iowait", "idle")
 PROCESS_STATES = ("user", "system", "run_queue")
 SLOWEST_HOST_COUNT = 3
+SAMPLE_INTERVAL_S = 5
 
 
 class TimeBreakdown(msgspec.Struct):
@@ -31,6 +34,7 @@ class TimeBreakdown(msgspec.Struct):
     cpu_shares: list[float]  # In the order of CPU_STATES.
     process_shares: dict[str, list[list[float]]]  # By role, in the order of PROCESS_STATES.
     counts: dict[tuple[str, str, float], int]
+    cpu_samples: list[list[float]]  # `cpu_shares` for each SAMPLE_INTERVAL_S.
 
 
 def _read_process_times(machine: Machine) -> dict[tuple[str, int], np.ndarray]:
@@ -59,20 +63,39 @@ class TimeMeter:
         self._started_at_s = time.monotonic()
         self._cpu_times_s = _read_cpu_times()
         self._process_times_s = _read_process_times(self._machine)
+        self._samples, self._stop = [], threading.Event()
+        threading.Thread(target=self._sample_cpu_times, daemon=True).start()
 
     def stop_clock(self) -> None:
         duration_s = time.monotonic() - self._started_at_s
         cpu_times_s = _read_cpu_times() - self._cpu_times_s
         self._cpu_shares = (cpu_times_s / cpu_times_s.sum()).tolist()
-        self._process_shares = defaultdict(list)
-        for key, times_s in _read_process_times(self._machine).items():
-            if key in self._process_times_s and key[0] != "platform":
-                shares = (times_s - self._process_times_s[key]) / duration_s
-                self._process_shares[key[0]].append(shares.tolist())
+        self._process_shares = {
+            key: ((times_s - self._process_times_s[key]) / duration_s).tolist()
+            for key, times_s in _read_process_times(self._machine).items()
+            if key in self._process_times_s and key[0] != "platform"
+        }
+        self._stop.set()
 
     def create_breakdown(self) -> TimeBreakdown:
         counts = subtract_counts(read_counts(self._machine), self._initial_counts)
-        return TimeBreakdown(self._cpu_shares, dict(self._process_shares), dict(counts))
+        roles = {
+            pid: "root" if counts[address, "queries_answered_total", NO_BOUND] else "leaf"
+            for node in self._machine.nodes.values()
+            if node.role == "replica"
+            for address, pid in self._machine.find_aggregators(node.name).items()
+        }
+        shares_by_role = defaultdict(list)
+        for (role, pid), shares in self._process_shares.items():
+            shares_by_role[roles.get(pid, role)].append(shares)
+        return TimeBreakdown(self._cpu_shares, dict(shares_by_role), dict(counts), self._samples)
+
+    def _sample_cpu_times(self) -> None:
+        previous_s = self._cpu_times_s
+        while not self._stop.wait(SAMPLE_INTERVAL_S):
+            differences_s = (times_s := _read_cpu_times()) - previous_s
+            self._samples.append((differences_s / differences_s.sum()).round(3).tolist())
+            previous_s = times_s
 
 
 def _format_percentages(names: Iterable[str], shares: list[list[float]]) -> str:
@@ -86,11 +109,17 @@ def print_breakdowns(breakdowns: Mapping[str, TimeBreakdown]) -> None:
     print_stages(Counts({k: n for each in breakdowns.values() for k, n in each.counts.items()}))
     machines, processes = defaultdict(list), defaultdict(list)
     for breakdown in breakdowns.values():
-        machines["+".join(sorted(breakdown.process_shares)) or "client"] += [breakdown.cpu_shares]
+        machines["+".join(sorted(breakdown.process_shares)) or "client"].append(breakdown)
         for role, shares in breakdown.process_shares.items():
             processes[role] += shares
-    for roles, shares in machines.items():
-        print(f"{len(shares)} machines of {roles}, %:", _format_percentages(CPU_STATES, shares))
+    for roles, group in machines.items():
+        shares = [breakdown.cpu_shares for breakdown in group]
+        print(f"{len(group)} machines of {roles}, %:", _format_percentages(CPU_STATES, shares))
+        intervals = list(zip(*(breakdown.cpu_samples for breakdown in group), strict=False))
+        for state, select in (("steal", max), ("idle", min)):
+            index = CPU_STATES.index(state)
+            values = (round(100 * select(row[index] for row in each)) for each in intervals)
+            print(f"  {select.__name__} {state} in each {SAMPLE_INTERVAL_S} s, %:", *values)
     for role, shares in processes.items():
         print(f"{len(shares)} {role} processes, %:", _format_percentages(PROCESS_STATES, shares))
     by_host = {host: compute_percentiles_ms(Counts(b.counts)) for host, b in breakdowns.items()}

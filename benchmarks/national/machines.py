@@ -186,7 +186,7 @@ class Participant:
         if self.peers.is_first:
             print_breakdowns(breakdowns)
             history = read_history(history_directory)
-            sys.exit(0 if print_figures(history, self.consortium, options.duration_s) else 1)
+            sys.exit(0 if print_figures(history, self.consortium, options) else 1)
 
     async def _wait_for_complete_answer(self) -> None:
         consortium = self.consortium

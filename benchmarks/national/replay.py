@@ -187,7 +187,7 @@ def main() -> None:
         breakdown = run_machine(machine, consortium, *arguments, create_traffic=create_traffic)
         print_breakdowns({"localhost": breakdown})
         history = read_history(directory / "history")
-    sys.exit(0 if print_figures(history, consortium, options.duration_s) else 1)
+    sys.exit(0 if print_figures(history, consortium, options) else 1)
 
 
 if __name__ == "__main__":

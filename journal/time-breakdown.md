@@ -1,0 +1,60 @@
+# Where the time goes
+
+The main job at full size: 2,700 real silos on separate machines, 40 ms from an operator with 96 cores, under the national mix with its bursts, 13 offline and 22 pausing silos.
+The documents are a two-hundredth of the target's, 6.7M in all, because the full 1.3 billion would need terabytes of disk. So a large silo's search is understated. [The runs](national-runs.md) have the machines and the questions.
+
+## Method
+
+`benchmarks.national.machines run` prints every figure here but the profiles, which come from [a sampler](experiments/service_profile.py).
+
+- **Phases** are the roots' histograms, and those of a sample of the silos. Percentiles are interpolated within buckets. A reply counts when its leaf's report reaches the root.
+- **A machine's time** is from `/proc/stat`. *Steal* is time for which the host ran other tenants. Sending is kernel time: system calls, soft interrupts, and the tunnel that carries a machine's packets.
+- **A process's time** is its CPU time, and its wait for a CPU from `/proc/PID/schedstat`. For the rest it waits for a message or its disk.
+
+## The limit
+
+| Step | ms | How it was counted |
+|---|---|---|
+| Round trip to the silos | 40 | Given |
+| Client, coordinator, root, leaf and store: four round trips | 8 | The least that these machines have is 2 ms |
+| Two durable writes: release log and answer | 2 | Under 1 ms each |
+| Composition of one query | 2 | 1.1 ms on the development machine |
+| The wait for a tick, at p99 | 16 | A batch costs a silo 0.85 ms whatever it holds. With half of 288 cores for that, 2,700 silos afford one every 16 ms. |
+| The silos' search of that tick | 16 | The last silo of a machine waits for all the others |
+| **A first answer** | **84** | Half a tick less for the typical one |
+
+For throughput, a query needs 2,700 searches of 17 µs, so 1,500 queries/s need 69 of the silos' 288 cores, and 2 for composition. Replies of 303 bytes enter an operator's machine twice, at the leaf and at the root:
+1.6 MB a query, or 225 MB/s at each of 11 machines in a burst. Their tunnels have carried 125 MB/s each way, so **the bytes are the nearest limit**, at or below the target's rate.
+
+## Before this round of changes
+
+Commit `b89a4cd9`, with 44 aggregators and 11 stores on 11 machines, and 75 silos on each of 36. One run, at 1,000 queries/s for 30 s. **A first answer took 2,578 ms at p50, 31 times the limit, and 13.5% were refused.**
+
+| Phase, ms | p50 | p90 | p99 |
+|---|---|---|---|
+| In the root's queue | 82 | 397 | 1,555 |
+| From the send until the first silo has replied | 94 | 160 | 275 |
+| Until half have | 239 | 459 | 1,262 |
+| Until 90% have | 394 | 1,405 | over 2,000 |
+| From the quorum (279) until the last awaited silo has: the long tail | 429 | 988 | 1,960 |
+| Composition | 8 | 32 | 102 |
+| Save | 50 | 217 | 1,051 |
+| In the root, in all | 1,331 | over 2,000 | over 2,000 |
+| Within the above, a silo's work on a batch; its log's write | 6; 4 | 35; 25 | 854; 313 |
+
+| Median machine, % of its CPUs | Computing | Kernel and sending | Disk | Steal (worst machine) | Idle |
+|---|---|---|---|---|---|
+| Aggregators and a store | 38 | 27 | 1 | 8 (42) | 25 |
+| Silos | 39 | 16 | 4 | 6 (43) | 33 |
+| Coordinators | 15 | 17 | 0 | 30 | 39 |
+| Clients | 26 | 8 | 0 | 13 (26) | 52 |
+
+The median aggregator computed for 62% of the time, spent 14% in the kernel, and waited 7% for a CPU. Of its CPU time, receiving reports took 21%, sending them 13%, and composition only 7%.
+An idle one used 14% of a core for its links. The median silo used 5% of a core and waited 11% for one; the worst waited 82%. Only a fifth of a silo's CPU time was search.
+
+**Why the last were last: a slower machine, and then more work.** One to three of the 36 silo machines lost 40% of their CPUs to steal, and were under 17% idle. A batch took 444 ms at p50 on the worst, and 6 on the median one.
+Their silos are spread over all leaves, so every leaf's reports trickled, and every first answer waited. Roots took the silence for broken links, and made 11,503 resends for 7,982 batches.
+Silos thus got 2.8 times the frames that the ticks need, and the slow ones never caught up. At 500 queries/s the silos used the same 143 cores, and p50 was 0.6 to 0.9 s until the first burst and 1.4 to 2.5 s after it.
+
+So the machines were busy with work that the coordination made, and more aggregators added to it: 30 had carried 500 queries/s. The changes to try, in order, are no resend or wait for a silo that is slow but alive,
+one pass over all of a tick's reports, separate roots and leaves, fewer stores, cheaper idle links, and then fewer bytes.
