@@ -1,7 +1,7 @@
 # Where the time goes
 
 The main job at full size: 2,700 real silos on separate machines, 40 ms from an operator with 96 cores, under the national mix with its bursts, 13 offline and 22 pausing silos.
-The documents are a two-hundredth of the target's, 6.7M in all, because the full 1.3 billion would need terabytes of disk. So a large silo's search is understated. [The runs](national-runs.md) have the machines and the questions.
+The documents are a two-hundredth of the target's, 6.7M in all, because the full billion would need terabytes of disk. So a large silo's search is understated. [The runs](national-runs.md) have the machines and the questions.
 
 ## Method
 
