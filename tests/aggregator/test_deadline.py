@@ -37,7 +37,8 @@ def start_batch(monitor, batch_id=2, sent_at_s=0.0, sizes=(1, 1, 1), forwarded_c
 
 
 def record_acknowledgment(collector, silo, now_s):
-    collector.record_responses(np.array([silo]), collector.forwarded_at_s[silo], now_s)
+    forwarded_at_s = collector.forwarded_at_s[[silo]]
+    collector.record_responses(np.array([silo]), forwarded_at_s, now_s - forwarded_at_s, now_s)
 
 
 def record_reply(collector, silo, now_s, outcomes=CONTRIBUTED):
@@ -98,7 +99,7 @@ def test_wait_is_short_once_nearly_all_have_replied_by_count_and_by_size(
     pending_count, last_size, expected_limit
 ):
     collector = start_batch(SiloMonitor(1000), sizes=[100] * 994 + [1] * 5 + [last_size])
-    collector.record_responses(np.arange(1000), 0, 0.04)
+    collector.record_responses(np.arange(1000), np.zeros(1000), np.full(1000, 0.04), 0.04)
     replied = np.arange(1000 - pending_count)
     collector.record_replies(replied, np.ones((len(replied), 2), np.uint8), 0.1)
     assert [collector.get_wait_limit(now_s) for now_s in (0.1, 0.15)] == [expected_limit] * 2

@@ -375,7 +375,9 @@ async def test_added_message_kind_between_aggregators_is_ignored(harness):
 
 
 def test_first_report_waits_for_a_pause_in_the_responses_and_later_ones_for_a_fixed_delay():
-    request = Request(mock.Mock(), mock.Mock(size_classes=b"\0", askers=["a"]), 1, 10)
+    request = Request(
+        mock.Mock(), mock.Mock(size_classes=b"\0", askers=["a"], quoted_silos=b"\0"), 1, 10
+    )
     batch = MergedBatch(1, Roster(MemoryConsortium().chain.current), [request], 0)
     batch.awaited, times_s = {0}, [batch.report_at_s]
     for silo, now_s in ((0, 0.05), (1, 0.07), (0, 0.14), (None, 0.15), (1, 1), (0, 1), (0, 1.02)):

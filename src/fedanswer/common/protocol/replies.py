@@ -135,6 +135,29 @@ class ReplyTable:
             offset, shape = shape[0] * shape[1], (len(full_rows), self.extension_offsets[-1])
             self.extensions[full_rows] = np.ndarray(shape, np.uint8, content, offset)
 
+    def copy_replies(
+        self, row: int, query: int, source: "ReplyTable", start: int, stop: int
+    ) -> None:
+        """Copy the queries `start:stop` of the only row of `source` to `row`, from `query` on."""
+        cells = source.cells[0, source.cell_offsets[start] : source.cell_offsets[stop]]
+        self.cells[row, self.cell_offsets[query] :][: len(cells)] = cells
+        if self.has_full_excerpts[row]:
+            offsets, target = source.extension_offsets, self.extensions[self.extension_rows[row]]
+            extensions = source.extensions[0, offsets[start] : offsets[stop]]
+            target[self.extension_offsets[query] :][: len(extensions)] = extensions
+
+    def select_replies(self, start: int, stop: int, rows: NDArray[np.intp]) -> "ReplyTable":
+        """Return a copy of the replies of `rows` to the queries `start:stop`."""
+        table = ReplyTable(self.size_classes[start:stop], self.top_k, self.has_full_excerpts[rows])
+        table.store_section(None, self.encode_section(start, stop, rows))
+        return table
+
+    def view_items(self, dtype: np.dtype[Any]) -> Records:
+        """Return the item that starts at each byte of each row of `cells`, by offset and row."""
+        row_count, size = self.cells.shape
+        shape = size - dtype.itemsize + 1, row_count
+        return np.ndarray(shape, dtype, self.cells, strides=(1, size))
+
     def get_outcomes(self, rows: Rows = None) -> NDArray[np.uint8]:
         """Return a new array of the untrusted outcomes, by row and query."""
         offsets = self.cell_offsets[:-1]

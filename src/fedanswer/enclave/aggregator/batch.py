@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from contextlib import suppress
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.common.protocol.replies import PlanBatch, ReplyTable, compute_plan_padding
 from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S
 from fedanswer.enclave.aggregator.deadline import Collector
+from fedanswer.enclave.aggregator.excerpt_slots import ReportDecoder
 from fedanswer.enclave.aggregator.peer_messages import (
     BOOT_STAMP_DTYPE,
     SILO_INDEX_DTYPE,
@@ -34,6 +36,13 @@ from fedanswer.enclave.aggregator.roster import Indexes, Roster, pack_bitmap
 from fedanswer.enclave.aggregator.silo_states import SiloStates
 
 ENVELOPE_BYTES = 80 + MAX_BATCH_QUERIES  # A RootBatch's numbers, length prefixes and size classes.
+
+
+class _StoredReport(NamedTuple):
+    responded: Indexes
+    replied: Indexes  # Those whose first reply it holds.
+    age_s: float
+    received_at_s: float
 
 
 class Batch:
@@ -65,8 +74,11 @@ class Batch:
         plans = [create_plan(query.ask.query, query.ask.page) for query in queries]
         self.plans = PlanBatch(plans, self.policy.top_k)
         self.replies = self._create_table(slice(None))
+        self._decoder = ReportDecoder(self.replies, roster.count)
         self.boot_stamps = np.zeros(roster.count, BOOT_STAMP_DTYPE)  # Of those that replied.
-        is_excluded, self.is_lost, self._is_deferring = np.zeros((3, roster.count), np.bool_)
+        is_excluded, self.is_lost, self._is_deferring, self._is_stored = np.zeros(
+            (4, roster.count), np.bool_
+        )
         indexes = self.policy.member_indexes
         is_excluded[[indexes[n] for n in queries[0].ask.exclude_silos if n in indexes]] = True
         # Silos that would serve it, but for its exclusions. Their absence is no sign of load.
@@ -80,6 +92,8 @@ class Batch:
         self.collector = Collector(
             batch_id, roster, silos.monitor, absences, excludes_exhausted, self.sent_at_s
         )
+        self._reports: list[_StoredReport] = []
+        self.awaited_count = self._count_awaited()  # An estimate, while reports are unrecorded.
         self.outstanding_cost = sum(query.cost for query in queries)
         self.short_queries: dict[int, asyncio.Event] = {}  # Those without a quorum, by index.
         self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
@@ -144,42 +158,75 @@ class Batch:
         )
         if is_resent:
             message = replace(message, section=replace(message.section, is_resent=True))
-        capacity = ENVELOPE_BYTES + message.capacity + 3 * len(silos)
+        capacity = ENVELOPE_BYTES + message.capacity + (3 + len(self.queries)) * len(silos)
         return add_padding(encode_message(message), capacity)
 
-    def record_report(self, leaf_number: int, report: LeafReport, now_s: float) -> None:
-        """Any leaf's reply counts if it is the first. Only the latest leaf can give a silo up."""
+    def store_report(self, leaf_number: int, report: LeafReport, now_s: float) -> None:
+        """Any leaf's reply counts if it is the first. Only the latest leaf can give a silo up.
+
+        The collector learns of the responses in `record_reports`.
+        """
         collector, forwarded_at_s = self.collector, now_s - report.age_s
-        if report.replied:
-            silos = np.frombuffer(report.replied, SILO_INDEX_DTYPE).astype(np.intp)
-            collector.record_responses(silos, forwarded_at_s, now_s)
-            self._record_replies(silos, report, now_s)
-        if responded := report.acknowledged + report.deferred:
-            collector.record_responses(np.array(responded), forwarded_at_s, now_s)
+        responded = replied = np.frombuffer(report.replied, SILO_INDEX_DTYPE).astype(np.intp)
+        if len(replied):
+            replied = self._store_replies(replied, report)
+            self.awaited_count -= len(replied)
+        if others := report.acknowledged + report.deferred:
+            responded = np.append(responded, others)
+        if report.deferred:
             self._is_deferring[report.deferred] = True
+        if len(responded):
+            self._reports.append(_StoredReport(responded, replied, report.age_s, now_s))
         if report.silent:
             silos = np.array(report.silent)
             collector.record_forwarding(
                 silos[self.leaf_numbers[silos] == leaf_number], forwarded_at_s
             )
         if report.absences:
+            self.record_reports()
             silos, outcomes = np.array(report.absences).T
             is_owed = collector.is_pending[silos] & (self.leaf_numbers[silos] == leaf_number)
             is_lost = is_owed & (outcomes == Outcome.DISCONNECTED)
             self.is_lost[silos[is_lost]] = True
             collector.record_absences(silos[is_owed ^ is_lost], outcomes[is_owed ^ is_lost, None])
+            self.awaited_count = 0
 
-    def _record_replies(self, silos: Indexes, report: LeafReport, now_s: float) -> None:
-        content: bytes | memoryview = report.replies
+    def record_reports(self) -> float:
+        """Pass the stored reports to the collector as one. Return when the last came, or inf."""
+        (reports, self._reports), received_at_s = (self._reports[::-1], []), math.inf
+        if reports:  # Of a silo's several responses, the first is assigned last.
+            responded, replied, ages_s, times_s = zip(*reports, strict=True)
+            counts, received_at_s = list(map(len, responded)), times_s[0]
+            round_trips_s, forwarded_at_s = np.array([ages_s, times_s]).repeat(counts, axis=1)
+            forwarded_at_s -= round_trips_s
+            self.collector.record_responses(
+                np.concatenate(responded), forwarded_at_s, round_trips_s, received_at_s
+            )
+            if len(silos := np.concatenate(replied)):
+                self.replied_at_s = received_at_s
+                self.collector.record_replies(silos, self.replies.get_outcomes(silos), times_s[0])
+        self.awaited_count = self._count_awaited()
+        return received_at_s
+
+    def _count_awaited(self) -> int:
+        is_awaited = self.collector.is_pending & self.collector.monitor.get_keeping_up()
+        return int(np.count_nonzero(is_awaited))
+
+    def _store_replies(self, silos: Indexes, report: LeafReport) -> Indexes:
+        """Return those of `silos` that had not replied."""
         stamps = np.frombuffer(report.boot_stamps, BOOT_STAMP_DTYPE)
-        if not (is_new := self.collector.is_pending[silos]).all():
-            (table := self._create_table(silos)).store_section(None, content)
-            content = table.encode_section(0, len(self.queries), np.flatnonzero(is_new))
-            silos, stamps = silos[is_new], stamps[is_new]
-        if len(silos):
-            self.replies.store_section(silos, content)
-            self.boot_stamps[silos], self.replied_at_s = stamps, now_s
-            self.collector.record_replies(silos, self.replies.get_outcomes(silos), now_s)
+        is_new = self.collector.is_pending[silos] > self._is_stored[silos]
+        if np.count_nonzero(is_new) == len(silos):
+            self._decoder.store_rows(silos, report.replies)
+        else:
+            table, rows = self._create_table(silos), np.flatnonzero(is_new)
+            ReportDecoder(table, self.roster.count).store_rows(
+                np.arange(len(silos)), report.replies
+            )
+            silos, stamps = silos[rows], stamps[rows]
+            self.replies.store_section(silos, table.encode_section(0, len(self.queries), rows))
+        self.boot_stamps[silos], self._is_stored[silos] = stamps, True
+        return silos
 
     def _create_table(self, silos: Indexes | slice) -> ReplyTable:
         has_full_excerpts = self.roster.has_full_excerpts[silos]
@@ -196,6 +243,10 @@ class Batch:
         bulk_flags = bytes([ask.is_bulk for ask in asks])
         size = len(plans) + sum(map(len, map(encode_message, self.askers + purposes)))
         fixed_size = sum(map(len, (encode_message(section), call_ids, page_keys, bulk_flags)))
+        is_quoted = np.zeros((len(asks), self.roster.count), np.bool_)
+        for row, ask in zip(is_quoted, asks, strict=True):
+            if ask.excerpt_silos:
+                row[:] = [name in ask.excerpt_silos for name in self.policy.member_names]
         return RootBatch(
             batch_id=self.id,
             policy_version=self.policy.version,
@@ -212,4 +263,5 @@ class Batch:
             bulk_flags=bulk_flags,
             is_immediate=is_immediate,
             excluded_silos=excluded,
+            quoted_silos=pack_bitmap(is_quoted).tobytes(),
         )

@@ -22,6 +22,7 @@ MAX_AWAITED_COUNT_SHARE, MAX_AWAITED_SIZE_SHARE = 0.005, 0.001
 LEAF_FAILOVER_S = 0.5  # Beyond the grace period, for silos whose leaf has not reported.
 
 Outcomes = NDArray[np.uint8]
+Times = NDArray[np.float64]
 
 
 def _create_table(*outcomes: Outcome) -> Mask:
@@ -138,20 +139,22 @@ class Collector:
         self._full_count = self._reply_count = self._min_partial_count = 0
         self._partial_counts, self._declined_counts = np.zeros((2, len(excludes_exhausted)), int)
 
-    def record_forwarding(self, silos: Indexes, forwarded_at_s: float) -> None:
+    def record_forwarding(self, silos: Indexes, forwarded_at_s: float | Times) -> None:
         self.forwarded_at_s[silos] = forwarded_at_s
-        self._first_forwarded_at_s = min(self._first_forwarded_at_s, forwarded_at_s)
+        self._first_forwarded_at_s = min(self._first_forwarded_at_s, float(np.min(forwarded_at_s)))
 
-    def record_responses(self, silos: Indexes, forwarded_at_s: float, now_s: float) -> None:
-        """Record that `silos` acknowledged the batch, or replied to it."""
+    def record_responses(
+        self, silos: Indexes, forwarded_at_s: Times, round_trips_s: Times, now_s: float
+    ) -> None:
+        """Record that `silos`, which may repeat, acknowledged the batch or replied to it."""
         self.monitor.record_responses(silos, self._batch_id, now_s)
-        if len(silos := silos[~self.has_responded[silos]]):
+        if len(silos := silos[is_new := ~self.has_responded[silos]]):
             # A delay that a quorum shares is the service's or the network's, and not a silence.
             if self.responded_count < self._quorum:
                 self._progress_at_s = now_s
-            self.responded_count += len(silos)
-            self.has_responded[silos], self._round_trips_s[silos] = True, now_s - forwarded_at_s
-            self.record_forwarding(silos, forwarded_at_s)
+            self.has_responded[silos], self._round_trips_s[silos] = True, round_trips_s[is_new]
+            self.responded_count = int(np.count_nonzero(self.has_responded))
+            self.record_forwarding(silos, forwarded_at_s[is_new])
 
     def record_absences(self, silos: Indexes | Mask, outcome: int | Indexes) -> None:
         """Stop waiting for `silos`, which must be pending."""

@@ -135,8 +135,8 @@ class Leaf:
                     self._send_statuses()
                     self._refuse_silos(request, unreachable, Outcome.DISCONNECTED)
                     request.silos &= silos
-            for silos, included in partition_silos(requests):
-                self._send_batch(roster, silos, included)
+            if requests := [request for request in requests if request.silos]:
+                self._send_batch(roster, requests)
 
     def send_reports(self) -> None:
         """Report all that waits for a timer."""
@@ -196,24 +196,28 @@ class Leaf:
         report = LeafReport(request.batch.batch_id, absences=[(silo, outcome) for silo in indexes])
         request.link.send(PeerKind.REPORT, encode_message(report))
 
-    def _send_batch(self, roster: Roster, silos: int, requests: list[Request]) -> None:
+    def _send_batch(self, roster: Roster, requests: list[Request]) -> None:
         batch = MergedBatch(next(self._batch_ids), roster, requests, time.monotonic())
-        self._batches[batch.id], frame = batch, batch.encode_frame(time.time())
+        self._batches[batch.id] = batch
         names, connected, awaited = roster.policy.member_names, self._sessions.connected, 0
-        for silo in roster.list_indexes(silos):
-            session = connected[names[silo]]
-            if session.link.queued_bytes > MAX_QUEUED_PLAN_BYTES:
-                batch.absences.append((silo, Outcome.OVERLOADED))
-            else:
-                batch.pending[session] = silo
-                session.link.send(FanoutKind.BATCH, frame)
-        batch.silent = set(batch.pending)
+        for bits, included in partition_silos(requests):
+            frame, silos = batch.encode_frame(included, time.time()), roster.list_indexes(bits)
+            if len(included) < len(requests):
+                batch.partial_requests |= dict.fromkeys(silos, included)
+            for silo in silos:
+                session = connected[names[silo]]
+                if session.link.queued_bytes > MAX_QUEUED_PLAN_BYTES:
+                    batch.absences.append((silo, Outcome.OVERLOADED))
+                else:
+                    batch.pending[session] = silo
+                    session.link.send(FanoutKind.BATCH, frame)
+                    self.byte_count += len(frame)
         for request in requests:
-            awaited |= int.from_bytes(request.batch.awaited_silos, "little")
-        batch.awaited = set(roster.list_indexes(silos & awaited))
+            awaited |= request.silos & int.from_bytes(request.batch.awaited_silos, "little")
+        batch.silent = set(batch.pending)
+        batch.awaited = set(roster.list_indexes(awaited))
         batch.awaited.difference_update(silo for silo, _ in batch.absences)
         self.frame_count += len(batch.pending)
-        self.byte_count += len(frame) * len(batch.pending)
         (self._schedule_report if batch.pending else self._send_report)(batch)
 
     def _end_wait(self, batch: MergedBatch, session: SiloSession) -> None:

@@ -69,6 +69,7 @@ class RootBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     bulk_flags: bytes
     is_immediate: bool  # The service is idle, so the leaf does not wait for its tick.
     excluded_silos: bytes  # A bitmap, for the history of askers.
+    quoted_silos: bytes  # A bitmap for each query, of `Ask.excerpt_silos`.
     awaited_silos: bytes = b""  # A bitmap. The leaf delays no report for any other silo.
     silos: bytes = b""  # A bitmap of the recipients, which may be none.
 
@@ -94,7 +95,7 @@ class LeafReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     age_s: float = 0.0
     replied: bytes = b""  # Their indexes, as SILO_INDEX_DTYPE.
     boot_stamps: bytes = b""  # Of the same silos.
-    replies: memoryview = memoryview(b"")  # The same, from `ReplyTable.encode_section`.
+    replies: memoryview = memoryview(b"")  # The same, from a ReportEncoder.
     silent: list[int] = []
     acknowledged: list[int] = []
     deferred: list[int] = []

@@ -16,7 +16,13 @@ from fedanswer.enclave.aggregator.broken_links import BrokenLinkDetector
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.peer_messages import LeafReport, LeafStatus, PeerKind, PeerLink
 from fedanswer.enclave.aggregator.query import AdmittedQuery
-from fedanswer.enclave.aggregator.roster import Mask, get_roster, get_tick_s, pack_bitmap
+from fedanswer.enclave.aggregator.roster import (
+    MAX_SMALL_ROSTER,
+    Mask,
+    get_roster,
+    get_tick_s,
+    pack_bitmap,
+)
 from fedanswer.enclave.aggregator.routes import LeafState, Router, Routes
 from fedanswer.enclave.aggregator.sessions import SiloSessions
 from fedanswer.enclave.aggregator.silo_states import SiloStates
@@ -24,6 +30,7 @@ from fedanswer.enclave.aggregator.silo_states import SiloStates
 MAX_QUEUED_BATCH_BYTES = 8 * 2**20  # To one leaf.
 MAX_RESEND_COUNT = 3  # Of one batch to one silo.
 TIMER_RESOLUTION_S = 0.001
+RECORDING_DELAY_S = 0.03  # A silent silo is awaited for longer than this after the last report.
 
 
 class Root:
@@ -120,11 +127,7 @@ class Root:
         if kind == PeerKind.REPORT:
             report = decode_message(payload, LeafReport)
             if batch := self.batches.get(report.batch_id):
-                previous_share, now_s = batch.collector.replied_share, time.monotonic()
-                batch.record_report(leaf.number, report, now_s)
-                share = batch.collector.replied_share
-                self._metrics.count_replies(previous_share, share, now_s - batch.sent_at_s)
-                self._update_batch(batch)
+                self._handle_report(batch, leaf, report)
         elif kind == PeerKind.PING:
             self.router.record_ping_response(leaf, time.monotonic())
         elif kind == PeerKind.LEAF_STATUS:
@@ -137,6 +140,14 @@ class Root:
             self.router.remove_leaf(leaf)
             self._abandon_leaf(leaf)
             self._resend_batches()
+
+    def _handle_report(self, batch: Batch, leaf: LeafState, report: LeafReport) -> None:
+        """A large roster's reports are recorded together, unless one may complete the batch."""
+        batch.store_report(leaf.number, report, now_s := time.monotonic())
+        if batch.roster.count > MAX_SMALL_ROSTER and batch.awaited_count > 0:
+            self._schedule_update(batch, now_s + RECORDING_DELAY_S, now_s)
+        else:
+            self._update_batch(batch)
 
     def _get_routes(self, batch: Batch) -> Routes:
         """A leaf of other code gets a batch only if every asker's own silo has verified it."""
@@ -186,6 +197,7 @@ class Root:
             is_short = bool(batch.short_queries or not collector.has_quorum)
             if not (batch.is_lost.any() or (is_short and batch.is_unreached.any())):
                 continue
+            batch.record_reports()
             is_lost = batch.is_lost & collector.is_pending
             may_resend = self.silos.get_connected(batch.roster)
             may_resend &= batch.resend_counts < MAX_RESEND_COUNT
@@ -214,6 +226,14 @@ class Root:
         for link in self.router.leaves:
             link.send(PeerKind.ROOT_HELLO)
 
+    def _schedule_update(self, batch: Batch, due_at_s: float, now_s: float) -> None:
+        if due_at_s < batch.timer_due_at_s:
+            if batch.timer:
+                batch.timer.cancel()
+            delay_s = max(due_at_s - now_s, 0) + TIMER_RESOLUTION_S
+            batch.timer = call_after_reading(delay_s, self._handle_timeout, batch.id, due_at_s)
+            batch.timer_due_at_s = due_at_s
+
     def _handle_timeout(self, batch_id: int, due_at_s: float) -> None:
         if (batch := self.batches.get(batch_id)) and batch.timer_due_at_s == due_at_s:
             batch.timer_due_at_s = math.inf
@@ -222,6 +242,10 @@ class Root:
     def _update_batch(self, batch: Batch, read_until_s: float = -math.inf) -> None:
         """Only the timer passes `read_until_s`, so reports already received are never late."""
         collector, now_s = batch.collector, time.monotonic()
+        previous_share = collector.replied_share
+        reported_at_s = min(batch.record_reports(), now_s)
+        elapsed_s = reported_at_s - batch.sent_at_s
+        self._metrics.count_replies(previous_share, collector.replied_share, elapsed_s)
         is_closed = read_until_s >= batch.expires_at_s or not collector.pending_count
         if batch.outstanding_cost and (is_closed or batch.is_served):
             self.outstanding_cost -= batch.outstanding_cost
@@ -233,7 +257,7 @@ class Root:
         has_late_silos, due_at_s = collector.judge_silos(now_s, read_until_s)
         due_at_s = min(due_at_s, batch.expires_at_s)
         if not batch.is_answerable.is_set():
-            limit_s, rule = collector.get_wait_limit(now_s)
+            limit_s, rule = collector.get_wait_limit(reported_at_s)
             if read_until_s < limit_s and not is_closed:
                 due_at_s = min(due_at_s, limit_s)
             else:
@@ -241,16 +265,14 @@ class Root:
                 has_late_silos |= collector.record_first_answer(now_s)
                 self._metrics.count_stage("remaining_silos", now_s - collector.quorum_at_s)
                 batch.is_answerable.set()
-        if batch.timer and (is_closed or due_at_s < batch.timer_due_at_s):
-            batch.timer.cancel()
         if is_closed:
+            if batch.timer:
+                batch.timer.cancel()
             del self.batches[batch.id]
             collector.record_close(now_s)
             batch.is_closed.set()
-        elif due_at_s < batch.timer_due_at_s:
-            delay_s = max(due_at_s - now_s, 0) + TIMER_RESOLUTION_S
-            batch.timer = call_after_reading(delay_s, self._handle_timeout, batch.id, due_at_s)
-            batch.timer_due_at_s = due_at_s
+        else:
+            self._schedule_update(batch, due_at_s, now_s)
         batch.wake_short_queries()
         for other in list(self.batches.values()) if has_late_silos else ():
             if other.id in self.batches and not other.is_answerable.is_set():

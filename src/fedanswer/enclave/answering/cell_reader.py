@@ -30,7 +30,7 @@ class CellReader:
         self._layouts = list(map(list_cell_layouts(table.top_k).__getitem__, table.size_classes))
         self._offsets = np.array(table.cell_offsets[:-1])
         self._area_offsets = self._offsets + [each.area_offset for each in self._layouts]
-        words = self._view_items(_WORD)[self._offsets]
+        words = table.view_items(_WORD)[self._offsets]
         words *= self.is_contributed
         self.heads = np.ascontiguousarray(words).view(_PADDED_HEAD_DTYPE)
         self.slot_counts = np.minimum(self.heads["slot_counts"], self.top_k)
@@ -65,11 +65,5 @@ class CellReader:
 
     def _copy_items(self, dtype: np.dtype[Any], index: Any) -> Records:
         """numpy copies opaque items whole, and structured ones field by field."""
-        items: Records = self._view_items(np.dtype((np.void, dtype.itemsize)))[index]
+        items: Records = self.table.view_items(np.dtype((np.void, dtype.itemsize)))[index]
         return items.view(dtype)
-
-    def _view_items(self, dtype: np.dtype[Any]) -> Records:
-        """Return the item that starts at each byte of each reply, by offset and silo."""
-        silo_count, size = self.table.cells.shape
-        shape = size - dtype.itemsize + 1, silo_count
-        return np.ndarray(shape, dtype, self.table.cells, strides=(1, size))
