@@ -9,12 +9,13 @@ The figures are those of one aggregator for one tick of 100 ms.
 
 import argparse
 import asyncio
-import cProfile
 import gc
 import multiprocessing
 import os
-import pstats
+import signal
 import time
+import traceback
+from collections import Counter
 from functools import partial
 from itertools import chain, count
 from pathlib import Path
@@ -79,7 +80,7 @@ class Aggregator:
             enclave.chain, keys, RevocationSet(), FreshnessChecker(enclave.chain)
         )
         self.leaf = Leaf(enclave.chain, sessions, own)
-        self.root = Root(enclave.chain, sessions, own, stub, stub, stub)
+        self.root = Root(enclave.chain, sessions, own, stub, stub)
         self.inbound = InboundLinks(sessions, self.leaf, self.root, keys)
         connect_own_leaf(own, self.root, self.leaf)
 
@@ -201,6 +202,15 @@ async def run_roots(consortium, options):
         print(f"answerable_p50_ms={p50:.0f} p99_ms={p99:.0f} resends={roots[0].root.resend_count}")
 
 
+def add_sample(samples, times_s, _, frame):
+    """Charge the CPU time since the last sample to the line, and to each function above it."""
+    time_s = time.thread_time() - times_s[0]
+    samples[f"  {frame.f_code.co_name}:{frame.f_lineno}"] += time_s
+    for name in {each.f_code.co_qualname for each, _ in traceback.walk_stack(frame)}:
+        samples[name] += time_s
+    times_s[0] = time.thread_time()
+
+
 async def measure_aggregators(job, aggregators, options, run_load):
     def send_counted(link, kind, body=b""):
         counts[0] += 1
@@ -210,20 +220,21 @@ async def measure_aggregators(job, aggregators, options, run_load):
     tasks = [asyncio.create_task(each.tick_forever()) for each in aggregators]
     await asyncio.sleep(options.start_s - time.time())
     gc.freeze()
-    counts, send, profile = [0, 0], Link.send, cProfile.Profile(time.thread_time)
+    counts, send, samples = [0, 0], Link.send, Counter()
     Link.send = send_counted
     if options.profile and job == options.job:
-        profile.enable()
+        signal.signal(signal.SIGALRM, partial(add_sample, samples, [time.thread_time()]))
+        signal.setitimer(signal.ITIMER_REAL, 0.0007, 0.0007)
     started = os.times()
     await run_load(options.duration_s)
     ended, scale = os.times(), TICK_S / options.duration_s
-    profile.disable()
+    signal.setitimer(signal.ITIMER_REAL, 0)
     if job == options.job:
         user_ms, system_ms = (1000 * scale * (ended[n] - started[n]) for n in (0, 1))
         print(f"{job}: cpu_ms={user_ms + system_ms:.2f} system_ms={system_ms:.2f}", end=" ")
         print(f"sent_frames={scale * counts[0]:.1f} sent_kb={scale * counts[1] / 1000:.0f}")
-        if options.profile:
-            pstats.Stats(profile).sort_stats(options.profile).print_stats(45)
+        for name, time_s in samples.most_common(80)[10:]:
+            print(f"{1000 * scale * time_s:.2f} {name}")
     for task in tasks:
         task.cancel()
 
@@ -234,7 +245,7 @@ def main():
     parser.add_argument("job", choices=["leaf", "root"])
     parser.add_argument("--rate", type=float, default=1500)
     parser.add_argument("--duration-s", type=float, default=8)
-    parser.add_argument("--profile", choices=["tottime", "cumtime"])
+    parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
     is_leaf = options.job == "leaf"
     options.leaf_count, options.root_count = (1, ROOT_COUNT) if is_leaf else (LEAF_COUNT, 1)

@@ -158,13 +158,16 @@ class Harness:
                     link.handler.handle_message(link, kind, payload)
 
     def flush_leaves(self):
-        """Do at once what the leaves' timers would."""
+        """Do at once what the leaves' timers would, and the roots' timers for reports."""
         for method in (Leaf.send_sections, Leaf.send_reports):
             self.deliver_messages()
             for node in self.nodes:
                 if not node.is_paused:
                     method(node.leaf)
         self.deliver_messages()
+        for node in self.nodes:
+            for batch in [each for each in node.root.batches.values() if each._reports]:
+                node.root._update_batch(batch)
 
     def run_ticks(self, count=1):
         for _ in range(count):

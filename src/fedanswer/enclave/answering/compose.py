@@ -70,8 +70,7 @@ def compose_late_findings(
 
     They are graded on the scale of the other silos, whose composition has filled `totals`.
     """
-    table = ReplyTable(replies.size_classes, replies.top_k, replies.has_full_excerpts[silos])
-    table.store_section(None, replies.encode_section(0, len(queries), silos))
+    table = replies.select_replies(0, len(queries), silos)
     cells = CellReader(table, outcomes[silos] == Outcome.CONTRIBUTED.value)
     graded = GradedBatch(queries, batch.plans, cells, has_word_vectors, dict(totals))
     requested = {q: np.isin(silos, each).nonzero()[0].tolist() for q, each in excerpt_silos.items()}
