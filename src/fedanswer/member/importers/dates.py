@@ -3,6 +3,7 @@
 import re
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta, tzinfo
+from functools import lru_cache
 
 from dateutil import parser, tz
 
@@ -10,6 +11,9 @@ from fedanswer.member.importers.options import RecordDateOrder
 from fedanswer.member.importers.source import InputError, Source
 
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d(?:$|[T ]\d\d:\d\d:)")
+_CLOCK_TIME = re.compile(
+    r"(\d{4}-\d\d-\d\d) (\d\d?):(\d\d)(?::(\d\d))?(?: ?([ap])m)?", re.I | re.ASCII
+)
 _YEAR_LAST = re.compile(r"(\d{1,2})[-/.](\d{1,2})[-/.](\d{4})(?!\d)")
 _YEAR_FIRST = re.compile(r"^(?:[A-Za-z]{3,9},? )?\d{4}")  # After any weekday.
 SPREADSHEET_SERIAL = re.compile(r"[2-6]\d{4}(\.\d+)?")  # Up to 2091.
@@ -101,6 +105,17 @@ def _parse_text(text: str, date_order: RecordDateOrder | None) -> datetime:
         text = f"{match[3]}-{month:02}-{day:02}{text[match.end() :]}"
     with suppress(ValueError):
         return datetime.fromisoformat(text)
+    if match := _CLOCK_TIME.fullmatch(text):
+        day_text, hour, minute, second, half = match.groups()
+        if not half or 1 <= int(hour) <= 12:
+            hour = int(hour) % 12 + 12 * (half.lower() == "p") if half else int(hour)
+            return datetime.fromisoformat(f"{day_text}T{hour:02}:{minute}:{second or '00'}")
+    return _parse_free_text(text, date_order)
+
+
+@lru_cache(maxsize=4096)
+def _parse_free_text(text: str, date_order: RecordDateOrder | None) -> datetime:
+    """dateutil takes about 150 microseconds, and a column of days has few distinct values."""
     if _YEAR_FIRST.search(text) and not _SHORT_DATE.match(text):
         date_order = "mdy"
     # The two results differ if `text` omits a component or depends on the order of day and month.

@@ -56,6 +56,7 @@ _QUALIFIERS = re.compile(
     re.I,
 )
 _DATED_QUALIFIERS = re.compile(f"{_PRINT_DETAILS.pattern}|{_QUALIFIERS.pattern}", re.I)
+_LONG_WORD = re.compile(r"[^\W\d]{3}")
 _LEGEND_SEPARATOR = re.compile(r" [-\u2013\u2014] |[|\u2022]|//")
 _MARGIN_SENTENCE_END = re.compile(r"[\r\n]|\.(?: |$)")
 _CELL_SEPARATOR = re.compile(r"[\t;:]|  ")
@@ -207,6 +208,7 @@ def is_restricting_legend(text: str) -> bool:
     """Return whether a cell that has `text` is only a legend, and not an account's status."""
     return bool(
         len(text) <= MAX_LEGEND_LENGTH
+        and _LONG_WORD.search(text)  # This rules out a time at far less cost.
         and RESTRICTED_VALUE.search(_STATUS_WORD.sub("", text))
         and read_whole_marking(text).is_restricted
     )

@@ -3,7 +3,8 @@
 import copy
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import chain
+from functools import partial
+from itertools import chain, islice
 from typing import Any
 
 import pyarrow  # type: ignore[import-untyped]
@@ -18,6 +19,8 @@ from fedanswer.member.importers.tables import read_table
 
 BATCH_ROW_COUNT = 1024
 _VALUE_BYTES = 8  # The least memory that a decoded value takes.
+_BUFFER_BYTES = 2**20
+_MAX_EXPANDED_VALUE_BYTES = 2**16
 _UNFILTERED_ROW_COUNT = MAX_HEADER_ROW + 1
 _BYTES = pyarrow.large_binary()
 _STRING_TYPES = _BYTES, pyarrow.binary(), pyarrow.string(), pyarrow.large_string()
@@ -43,7 +46,11 @@ def read_rows(source: Source) -> Rows:
         )
         # A dictionary keeps one copy of a repeated value, until its expansion has been charged.
         paths = {chunk.path_in_schema for chunk in chunks if chunk.has_dictionary_page}
-        file = ParquetFile(stream, metadata=metadata, read_dictionary=sorted(paths))
+        open_file = partial(
+            ParquetFile, stream, metadata=metadata, buffer_size=_BUFFER_BYTES, pre_buffer=False
+        )
+        paths -= _find_short_columns(open_file(read_dictionary=sorted(paths)), paths)
+        file = open_file(read_dictionary=sorted(paths))
         header = file.schema_arrow.names
         find_header([[header]], source)
         copy_source = replace(source, budget=copy.copy(source.budget))
@@ -51,6 +58,25 @@ def read_rows(source: Source) -> Rows:
         rows = _read_cells(source, file, row_filter, is_preview=False)
         reread_rows = _read_cells(copy_source, file, row_filter, is_preview=True)
         yield from read_table(source, header, rows, (), reread_rows, row_filter=row_filter)
+
+
+def _find_short_columns(file: Any, paths: set[str]) -> set[str]:
+    """Return the columns of `paths` whose stored dictionaries cannot make a batch large.
+
+    Reading one as a dictionary would collect all of a row group's texts in memory.
+    """
+    names = [name for name in file.schema_arrow.names if name in paths]
+    short_names = set(names)
+    for index in range(file.num_row_groups if names else 0):
+        for batch in islice(file.iter_batches(1, [index], names, use_threads=False), 1):
+            for name, column in zip(batch.schema.names, batch.columns, strict=True):
+                if types.is_dictionary(column.type) and column.type.value_type in _STRING_TYPES:
+                    lengths = pyarrow.compute.binary_length(column.dictionary)
+                    # After a null, the reader may not have loaded the dictionary.
+                    length = pyarrow.compute.max(lengths).as_py()
+                    if length is None or length > _MAX_EXPANDED_VALUE_BYTES:
+                        short_names.discard(name)
+    return short_names
 
 
 def _read_cells(
@@ -122,7 +148,9 @@ def _encode_column(column: Any) -> Any:
 
 
 def _measure_expansion(column: Any) -> int:
-    """Return the bytes of the values to which the dictionaries of `column` expand."""
+    """Return the bytes of the values to which the dictionaries of `column` may have expanded."""
+    if column.type in _STRING_TYPES:
+        return int(column.nbytes)
     if types.is_dictionary(column.type) and not types.is_primitive(column.type.value_type):
         lengths = pyarrow.compute.binary_length(column.dictionary).take(column.indices)
         return int(pyarrow.compute.sum(lengths).as_py() or 0)
