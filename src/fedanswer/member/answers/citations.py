@@ -1,7 +1,9 @@
 """A record's citations as columns, so that no Python code runs for one that is not quoted."""
 
 import struct
+from collections import deque
 from collections.abc import Sequence
+from itertools import repeat
 from typing import NamedTuple
 
 from fedanswer.common.errors import ProtocolError
@@ -24,7 +26,7 @@ from fedanswer.common.protocol.grades import (
     create_finding_reference,
 )
 from fedanswer.common.protocol.requests import AnswerRecord
-from fedanswer.member.answers.grade_columns import find_silos, unpack_column
+from fedanswer.member.answers.grade_columns import find_silos, select_items, unpack_column
 from fedanswer.member.answers.late_findings import get_query_id
 
 # Tables for `bytes.translate`, from a packed citation's flags to one of their values.
@@ -36,6 +38,7 @@ _SILO_BYTES, _, _MONTH_BYTES, _FLAG_BYTES, _EXCERPT_BYTES, _RECORD_FLAG_BYTES = 
     struct.calcsize, CITATION_FIELD_FORMATS
 )
 _MATCH = Grade.MATCH.value
+_IS_NO_MATCH = bytes(grade != _MATCH for grade in range(256))
 _INTEGER_BYTES = 8  # Enough for a bitmap of a query's subjects or terms.
 
 
@@ -79,32 +82,35 @@ def read_citations(findings: Findings, details: Details, format_version: int) ->
 
 def add_derived_citations(columns: CitationColumns, record: AnswerRecord) -> CitationColumns:
     """Cite each listed silo that has no citation by a finding reference, full matches first."""
-    grades, cited = unpack_column(record, 0), set(columns.silos)
-    slots = record.findings.citations.first_slots if record.findings.citations else b""
-    listed = find_silos(grades, _MATCH) + find_silos(grades, Grade.POSSIBLE)
-    indexes_by_silo = {
-        silo: FIRST_SLOT_INDEX + (slots[silo // 2] >> silo % 2 * 4 & 15) if slots else None
-        for silo in listed
-        if silo not in cited
-    }
+    grades, uncited = unpack_column(record, 0), unpack_column(record, 0)
+    deque(map(uncited.__setitem__, columns.silos, repeat(0)), 0)
+    silos = find_silos(uncited, _MATCH) + find_silos(uncited, Grade.POSSIBLE)
+    indexes: list[int | None] = [None] * len(silos)
+    if slots := record.findings.citations.first_slots if record.findings.citations else b"":
+        indexes = [FIRST_SLOT_INDEX + (slots[silo // 2] >> silo % 2 * 4 & 15) for silo in silos]
     for index in reversed(range(len(record.query.subjects))):
-        if cells := unpack_column(record, 1 + index):
-            indexes_by_silo |= {s: index for s in indexes_by_silo if cells[s] == grades[s]}
-    silos = [silo for silo, index in indexes_by_silo.items() if index is not None]
-    indexes = [index for index in indexes_by_silo.values() if index is not None]
-    references = {i: create_finding_reference(record.query_id, i).hex() for i in set(indexes)}
-    derived = list(map(references.__getitem__, indexes))
+        if (cells := unpack_column(record, 1 + index)) == grades:
+            indexes = [index] * len(silos)
+        elif cells:
+            pairs = zip(silos, indexes, strict=True)
+            indexes = [index if cells[silo] == grades[silo] else other for silo, other in pairs]
+    known = [index for index in indexes if index is not None]
+    if len(known) < len(silos):
+        silos = [silo for silo, index in zip(silos, indexes, strict=True) if index is not None]
+    references = {i: create_finding_reference(record.query_id, i).hex() for i in set(known)}
+    derived = select_items(references, known)
     if record.late and record.late.query_id != record.query_id:
         query_ids = [get_query_id(record, silo) for silo in silos]
-        derived = [each.hex() for each in map(create_finding_reference, query_ids, indexes)]
+        derived = [each.hex() for each in map(create_finding_reference, query_ids, known)]
+    bitmaps = {index: (index < FIRST_SLOT_INDEX) << index for index in references}
     zeros = bytes(len(silos))
     return CitationColumns(
         [*columns.silos, *silos],
         [*columns.references, *derived],
         [*columns.months, *zeros],
         columns.kinds + zeros,
-        columns.is_partial + bytes([grades[silo] != _MATCH for silo in silos]),
-        [*columns.subjects, *[(index < FIRST_SLOT_INDEX) << index for index in indexes]],
+        columns.is_partial + bytes(select_items(grades, silos)).translate(_IS_NO_MATCH),
+        [*columns.subjects, *select_items(bitmaps, known)],
         [*columns.record_counts, *zeros],
         [*columns.missing_terms, *zeros],
         columns.excerpts + bytes([NO_EXCERPT]) * len(silos),

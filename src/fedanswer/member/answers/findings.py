@@ -32,7 +32,7 @@ from fedanswer.member.answers.citations import (
     add_derived_citations,
     read_citations,
 )
-from fedanswer.member.answers.grade_columns import unpack_column
+from fedanswer.member.answers.grade_columns import select_items, unpack_column
 from fedanswer.member.answers.late_findings import merge_late_findings
 from fedanswer.member.answers.matches import list_matches
 from fedanswer.member.answers.notices import list_flagged_silos, list_notices
@@ -200,20 +200,18 @@ def _list_citations(columns: CitationColumns, texts: list[str], policy: Policy) 
             originals[row], reasons[row] = first_row + 1, "duplicate"
     names, flags = policy.member_names, columns.record_flags
     months = {month: _format_month(month) for month in set(columns.months)}
+    subjects = {each: _list_bits(each).copy() for each in set(columns.subjects)}
     stored_count = len(columns.silos) - columns.derived_count
     fields = (
         count(1),
-        [names[silo] for silo in columns.silos],
+        select_items(names, columns.silos),
         columns.references,
         excerpts,
         reasons,
         originals,
         chain_items(map(months.get, columns.months[:stored_count]), repeat(UNSET)),
         map(bool, columns.is_partial),
-        [_list_bits(each).copy() if each else [] for each in columns.subjects],
-        *(
-            repeat(UNSET) if flags is None else map(each.__getitem__, flags)
-            for each in _FLAG_VALUES
-        ),
+        select_items(subjects, columns.subjects),
+        *(repeat(UNSET) if flags is None else select_items(each, flags) for each in _FLAG_VALUES),
     )
     return list(map(Citation, *fields))

@@ -1,8 +1,17 @@
 """Reads `Findings.grades`. No Python code runs for a silo whose cell is zero."""
 
+from collections.abc import Mapping, Sequence
+from functools import cache
+from itertools import compress
+from operator import itemgetter
+from typing import TypeVar
+
 from fedanswer.common.protocol.requests import AnswerRecord
 
+T = TypeVar("T")
+
 _CELLS_PER_BYTE = 4
+_MAX_SPARSE_SHARE = 0.1  # Of the cells that are searched for one by one.
 _TABLES = [bytes(byte >> 2 * index & 3 for byte in range(256)) for index in range(_CELLS_PER_BYTE)]
 
 
@@ -19,8 +28,19 @@ def unpack_column(record: AnswerRecord, column: int) -> bytearray:
     return cells[offset : offset + silo_count]
 
 
+def select_items(items: Sequence[T] | Mapping[int, T], indexes: Sequence[int]) -> Sequence[T]:
+    return itemgetter(*indexes)(items) if len(indexes) > 1 else [items[each] for each in indexes]
+
+
+@cache
+def _create_table(values: tuple[int, ...]) -> bytes:
+    return bytes(each in values for each in range(256))
+
+
 def find_silos(cells: bytes | bytearray, *values: int) -> list[int]:
     """Return the silos whose cell is one of the non-zero `values`, in roster order."""
+    if sum(map(cells.count, values)) > _MAX_SPARSE_SHARE * len(cells):
+        return list(compress(range(len(cells)), cells.translate(_create_table(values))))
     silos = []
     for value in values:
         silo = -1

@@ -4,6 +4,7 @@ Every fetch of an answer returns the same bytes (P2), so new wording needs a new
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 
@@ -113,6 +114,8 @@ def _write_ranking(query: Query) -> Iterator[str]:
 
 
 def _format_source(silo: str, numbers: Sequence[int]) -> str:
+    if len(numbers) == 1:
+        return f"{silo} [{numbers[0]}]"
     return f"{silo} [{']['.join(map(str, numbers))}]" if numbers else silo
 
 
@@ -196,14 +199,16 @@ def _write_members(query: Query, full: list[Match], possible: list[Match]) -> It
 def _write_subjects(answer: Answer, query: Query, is_page_only: bool, scope: str) -> Iterator[str]:
     if not query.subjects:
         return
-    holders: dict[tuple[int, bool], list[str]] = {}
+    holders = defaultdict[tuple[int, bool], list[str]](list)
     common_subjects = set()
     for match in answer.matches:
         for each in match.subjects or ():
-            key = each.subject, each.is_partial
-            holders.setdefault(key, []).append(_describe_holder(match.silo, each))
-            if "common_name" in each.reasons:
-                common_subjects.add(each.subject)
+            text = match.silo
+            has_notes = each.spelling or each.reasons or each.not_found or not each.citations
+            if has_notes or (each.record_count or 0) > 1:
+                text = _describe_holder(text, each)
+                common_subjects.update([each.subject] * ("common_name" in each.reasons))
+            holders[each.subject, each.is_partial].append(text)
     absence = f"in no searched record {scope}" if scope else "at no searched member"
     absence = "no record on this page" if is_page_only else absence
     yield "Subjects:"
