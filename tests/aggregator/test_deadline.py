@@ -91,8 +91,11 @@ def test_delay_of_a_leaf_is_neither_a_silence_nor_lag_of_its_silos():
     ("pending_count", "last_size", "expected_limit"),
     [
         (5, 1, (0.16, "nearly_all_replied")),
-        (6, 1, (0.35, "grace_period")),
-        (1, 200, (0.35, "grace_period")),
+        (6, 1, (0.25, "grace_period")),
+        (1, 200, (0.25, "grace_period")),
+        (100, 1, (0.25, "grace_period")),
+        (101, 1, (0.35, "grace_period")),
+        (1, 20_000, (0.35, "grace_period")),
     ],
 )
 def test_wait_is_short_once_nearly_all_have_replied_by_count_and_by_size(
@@ -103,6 +106,16 @@ def test_wait_is_short_once_nearly_all_have_replied_by_count_and_by_size(
     replied = np.arange(1000 - pending_count)
     collector.record_replies(replied, np.ones((len(replied), 2), np.uint8), 0.1)
     assert [collector.get_wait_limit(now_s) for now_s in (0.1, 0.15)] == [expected_limit] * 2
+
+
+@pytest.mark.parametrize(("silo_count", "expected_limit_s"), [(250, 1.15), (1000, 0.43)])
+def test_large_roster_waits_briefly_for_its_slowest_tenth(silo_count, expected_limit_s):
+    replied = np.arange(silo_count - 20)  # The others' leaf has not reported.
+    collector = start_batch(SiloMonitor(silo_count), sizes=[1] * silo_count, forwarded_count=0)
+    collector.record_forwarding(replied, 0.0)
+    collector.record_replies(replied, np.ones((len(replied), 2), np.uint8), 0.4)
+    for now_s in (0.4, 0.42):
+        assert collector.get_wait_limit(now_s) == (pytest.approx(expected_limit_s), "grace_period")
 
 
 @pytest.mark.parametrize(("sizes", "is_late"), [((1, 1, 1), True), ((1, 1, 10), False)])

@@ -67,3 +67,12 @@ async def test_withheld_policy_or_wrong_clock_is_not_confirmed(checker, state):
         MockLink(checker, f"bank-{index}", **state)
     with expect_error("unavailable"):
         await checker.wait_for_confirmation("bank-0")
+
+
+@pytest.mark.parametrize("member", ["bank-0", "absent"])
+async def test_later_batch_spares_a_large_roster_the_challenge(checker, monkeypatch, member):
+    monkeypatch.setattr(freshness, "MAX_CHALLENGES_PER_S", 0.01)
+    links = [MockLink(checker, f"bank-{index}") for index in range(3)]
+    links[0].is_withheld = True
+    assert await checker.wait_for_confirmation(member, iter([0, 0, 0, 12.5]).__next__) == 12.5
+    assert [link.challenge_count for link in links[1:]] == [0, 0]

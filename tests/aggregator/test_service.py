@@ -1,6 +1,7 @@
 """An aggregator's handling of one question, with its links, stores and keys replaced."""
 
 import asyncio
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -129,7 +130,8 @@ async def test_second_answer_needs_a_challenge_or_a_later_batch_with_a_quorum(
     is_sent_after_call, replied_count, is_challenged
 ):
     aggregator = create_aggregator(harness := Harness())
-    aggregator._prepare_read = mock.AsyncMock()
+    aggregator._prepare_read = partial(Aggregator._prepare_read, aggregator)
+    aggregator._freshness = harness.nodes[0].sessions.freshness
     aggregator._late_replies.wait_for_second = mock.AsyncMock()
     batch, responder = harness.send_batch(), mock.Mock()
     [query], responder.host_request.payload = batch.queries, b""
@@ -141,5 +143,8 @@ async def test_second_answer_needs_a_challenge_or_a_later_batch_with_a_quorum(
     await asyncio.sleep(0)
     harness.send_replies(other or harness.send_batch(), *range(replied_count))
     harness.send_replies(batch, 0, 1, 2)
+    for _ in range(10):
+        await asyncio.sleep(0)
+    assert asking.done() is not is_challenged
+    harness.confirm_challenges(harness.links[0])
     await asking
-    assert aggregator._prepare_read.called is is_challenged

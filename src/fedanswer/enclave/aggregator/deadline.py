@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
-from fedanswer.enclave.aggregator.roster import Indexes, Mask, Roster
+from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER, Indexes, Mask, Roster
 
 INITIAL_ROUND_TRIP_S = 0.1
 MAX_SAMPLE_EXCESS_S = 0.1  # Over the estimate, so that a pause is not taken for distance.
@@ -19,6 +19,9 @@ TIMELY_CREDIT = 0.25  # For a timely batch, or 1 for each second since the last 
 LAGGING_GRACE_S = 0.01  # So a silo that has caught up is rarely missed while its score falls.
 # Nearly all have replied once the awaited silos are at most these shares of those that were asked.
 MAX_AWAITED_COUNT_SHARE, MAX_AWAITED_SIZE_SHARE = 0.005, 0.001
+# A large roster always has slow machines. Its grace period counts from the send, once the awaited
+# silos are at most this share of those that were asked, by count and by size.
+MAX_SLOW_SHARE = 0.1
 LEAF_FAILOVER_S = 0.5  # Beyond the grace period, for silos whose leaf has not reported.
 
 Outcomes = NDArray[np.uint8]
@@ -133,6 +136,7 @@ class Collector:
         self._margin_s = roster.policy.silence_margin_ms / 1000
         self._sent_at_s = self._progress_at_s = sent_at_s
         self._first_forwarded_at_s = self._late_from_s = self._nearly_all_at_s = math.inf
+        self._most_at_s = math.inf
         self._outcomes = np.repeat(absences[:, None], len(excludes_exhausted), axis=1)
         self._excludes_exhausted = excludes_exhausted  # `Ask.exclude_exhausted` of each query.
         # Query q has _full_count + _partial_counts[q] contributors.
@@ -230,21 +234,20 @@ class Collector:
             return limit_s, "responsive_replied"
         forwarded_at_s = self.forwarded_at_s[awaited]
         delay_s = float(forwarded_at_s.max()) - self._first_forwarded_at_s
-        grace_ends_at_s = self.quorum_at_s + self._policy.grace_period_ms / 1000
-        limits: list[tuple[float, DeadlineRule]] = [
-            (
-                grace_ends_at_s + (LEAF_FAILOVER_S if math.isnan(delay_s) else delay_s),
-                "grace_period",
-            )
-        ]
+        grace_s = self._policy.grace_period_ms / 1000
+        limit_s = self.quorum_at_s + grace_s + (LEAF_FAILOVER_S if math.isnan(delay_s) else delay_s)
+        limits: list[tuple[float, DeadlineRule]] = [(limit_s, "grace_period")]
         if not (math.isnan(delay_s) or self.has_responded[awaited].any()):
             due_at_s = float((forwarded_at_s + self.monitor.round_trips_s[awaited]).max())
             limit_s = max(due_at_s, self._progress_at_s) + self._margin_s
             limits.append((limit_s, "responsive_replied"))
-        if (
-            len(awaited) <= MAX_AWAITED_COUNT_SHARE * self._asked_count
-            and self._sizes[awaited].sum() <= MAX_AWAITED_SIZE_SHARE * self._asked_size
-        ):
+        count_share = len(awaited) / max(self._asked_count, 1)  # A resend can await more.
+        size_share = self._sizes[awaited].sum() / max(self._asked_size, 1)
+        if len(self._sizes) > MAX_SMALL_ROSTER and max(count_share, size_share) <= MAX_SLOW_SHARE:
+            self._most_at_s = min(self._most_at_s, now_s)
+            limit_s = max(self._sent_at_s + grace_s, self._most_at_s + self._margin_s / 2)
+            limits.append((limit_s, "grace_period"))
+        if count_share <= MAX_AWAITED_COUNT_SHARE and size_share <= MAX_AWAITED_SIZE_SHARE:
             self._nearly_all_at_s = min(self._nearly_all_at_s, now_s)
             limits.append((self._nearly_all_at_s + self._margin_s, "nearly_all_replied"))
         return min(limits)

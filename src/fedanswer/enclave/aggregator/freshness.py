@@ -8,6 +8,7 @@ the leaf forwards the revocations ahead of the reply.
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -74,14 +75,19 @@ class FreshnessChecker:
         self._challenge += 1
         self._silos[member].send_challenge(self._challenge)
 
-    async def wait_for_confirmation(self, member: str = "") -> float:
+    async def wait_for_confirmation(
+        self, member: str = "", get_batch_time_s: Callable[[], float] | None = None
+    ) -> float:
         """Return a time that a quorum of silos confirmed after this call, or raise RefusalError.
 
-        For access to the answers of `member` alone, that member's own silo suffices.
+        For access to the answers of `member` alone, that member's own silo suffices. So does a
+        later batch: `get_batch_time_s` returns its time once it has a quorum, and 0 until then.
         """
         challenge = self._challenge = self._challenge + 1
         own_silo_until_s = time.monotonic() + len(self._silos) / MAX_CHALLENGES_PER_S
         for _ in range(MAX_BROADCASTS):
+            if get_batch_time_s and (time_s := get_batch_time_s()):
+                return time_s
             if own_silo := self._silos.get(member):
                 own_silo.send_challenge(self._challenge)
                 with suppress(TimeoutError):
@@ -93,7 +99,9 @@ class FreshnessChecker:
                     continue
                 self._broadcast_challenge()
             elif len(self._silos) >= self._chain.current.quorum:
-                self._broadcast_challenge()
+                can_wait = time.monotonic() + BROADCAST_INTERVAL_S < own_silo_until_s
+                if not (get_batch_time_s and can_wait):
+                    self._broadcast_challenge()
                 await asyncio.sleep(BROADCAST_INTERVAL_S)
             else:
                 break

@@ -70,9 +70,10 @@ class Metrics:
             self._slow_counts[bound_ms] += 1000 * latency_s > bound_ms
 
     def count_outcomes(self, names: Sequence[str], outcomes: NDArray[np.uint8]) -> None:
-        counts = _IS_MISSED[outcomes].sum(axis=1)
+        cells = np.flatnonzero(outcomes != Outcome.CONTRIBUTED.value)
+        counts = np.bincount(cells[_IS_MISSED[outcomes.take(cells)]] // outcomes.shape[1])
         for silo in np.flatnonzero(counts).tolist():
-            self.missed_counts[names[silo]] += int(counts[silo])
+            self.missed_counts[names[silo]] += counts.item(silo)
 
     def get_values(self) -> dict[str, float]:
         return {

@@ -40,7 +40,7 @@ from fedanswer.enclave.answering.patterns import GroupTotals
 
 AUDIT_BYTES = 512  # An AnswerRecord's field names and fixed-size fields.
 # More late silos would shift the term statistics, so all are composed again.
-MAX_LATE_SHARE = 0.05
+MAX_LATE_SHARE = 0.15
 
 
 @dataclass(slots=True, repr=False, eq=False)

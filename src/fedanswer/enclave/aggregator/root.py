@@ -45,7 +45,8 @@ class Root:
         record_duration: Callable[[float, int], None],
     ) -> None:
         self.batch_count = self.resend_count = 0
-        self.confirmed_batch_id = 0  # The newest that has reached a quorum.
+        self.confirmed_batch_id = 0  # The newest that has reached a quorum, and its `timestamp_s`.
+        self.confirmed_time_s = 0.0
         self.outstanding_cost = 0  # Of the batches that have yet to reach a quorum.
         self.batches: dict[int, Batch] = {}
         self.router = Router(own)
@@ -252,8 +253,8 @@ class Root:
             self._record_duration(now_s - batch.sent_at_s, batch.outstanding_cost)
             batch.outstanding_cost = 0
             self._metrics.count_stage("quorum", now_s - batch.sent_at_s)
-        if collector.has_quorum:
-            self.confirmed_batch_id = max(self.confirmed_batch_id, batch.id)
+        if collector.has_quorum and batch.id > self.confirmed_batch_id:
+            self.confirmed_batch_id, self.confirmed_time_s = batch.id, batch.timestamp_s
         has_late_silos, due_at_s = collector.judge_silos(now_s, read_until_s)
         due_at_s = min(due_at_s, batch.expires_at_s)
         if not batch.is_answerable.is_set():

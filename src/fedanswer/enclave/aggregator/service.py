@@ -46,6 +46,7 @@ from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute
 from fedanswer.enclave.aggregator.records import Completion, compute_record_capacity
 from fedanswer.enclave.aggregator.refusals import convert_error, create_quorum_refusal
 from fedanswer.enclave.aggregator.root import Root
+from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER
 from fedanswer.enclave.aggregator.routes import REVIEW_INTERVAL_S
 from fedanswer.enclave.aggregator.scheduler import BatchScheduler
 from fedanswer.enclave.aggregator.sessions import SiloSessions
@@ -392,18 +393,29 @@ class Aggregator:
         if answer is None:
             return NOT_HELD, 0
         _check_reader(credential, investigator, request, answer.first.query)
-        # A later batch is a challenge to all silos, and a busy root sends one in every tick.
         last_batch_id = self._root.batch_count
         await answer.first.batch.wait_for_replies(time.monotonic() + CONFIRMATION_WAIT_S, True)
-        if self._root.confirmed_batch_id <= last_batch_id:
-            await self._prepare_read(credential.member)
+        await self._prepare_read(credential.member, last_batch_id)
         second = await self._late_replies.wait_for_second(answer)
         return answer.pad_result(second, request.has_record)
 
-    async def _prepare_read(self, member: str) -> None:
+    async def _prepare_read(self, member: str, last_batch_id: int | None = None) -> None:
+        """A batch after `last_batch_id` is a challenge to all silos that costs no further frame.
+
+        On a large roster, a busy root uses those for every read.
+        """
+
+        def get_batch_time_s() -> float:
+            return root.confirmed_time_s * (root.confirmed_batch_id > (last_batch_id or 0))
+
+        root = self._root
+        if last_batch_id is None and root.batches and len(root.silos.absences) > MAX_SMALL_ROSTER:
+            last_batch_id = root.batch_count
         if not self._key_manager.keys:
             raise RefusalError("unavailable", "The service is waiting for the storage key")
-        confirmed_time_s = await self._freshness.wait_for_confirmation(member)
+        confirmed_time_s = await self._freshness.wait_for_confirmation(
+            member, None if last_batch_id is None else get_batch_time_s
+        )
         self._authenticator.record_confirmed_time(confirmed_time_s)
 
     async def _list_answers(self, credential: Credential, request: ListAnswers) -> PaddedResult:
