@@ -30,7 +30,6 @@ from fedanswer.member.client.calls import (
     classify_refusal,
 )
 from fedanswer.member.client.routes import Link, RouteTable
-from fedanswer.member.client.transport import IDLE_TICK_INTERVAL_S
 from fedanswer.operator.coordinator import health
 from fedanswer.operator.coordinator.read_window import ReadWindow
 
@@ -278,9 +277,12 @@ class Coordinator(Node):
         self.run_task(0, self._send_pings, self._world.now_s)
 
     def _send_pings(self, due_at_s: float) -> None:
-        self._tracker.update_report(due_at_s, self._world.now_s)
+        for name in self._tracker.update_report(due_at_s, self._world.now_s):
+            for client in self._world.clients:
+                for link in client.list_awaiting_links(self._name, name)[:1]:
+                    self.send_response(client, client.handle_report, link)
         probed = self._tracker.choose_probed_aggregator(self._world.random)
-        for name in self._windows:
+        for name in self._tracker.list_pinged_aggregators(probed):
             self._send_ping(name, name == probed)
 
     def _send_ping(self, name: str, is_probe: bool) -> None:
@@ -326,9 +328,9 @@ class Client:
         self._questions: dict[Call, Question] = {}
         self._pending: dict[Attempt, None] = {}
         self._pinged_at_s: dict[Link, float] = {}
-        self._is_ticking = False
+        self._tick_due_s = first_tick_s = random.random()
         world.clients.append(self)
-        world.schedule_event(random.random(), self._handle_idle_tick)
+        world.schedule_event(first_tick_s, self._handle_tick, first_tick_s)
         for link in self._table.links:
             world.schedule_event(0.25, self._connect_link, link)
 
@@ -342,9 +344,7 @@ class Client:
         self._questions[question] = question
         if self._scheduler.add_call(question, self._now_s):
             self._admit_call(question)
-        if not self._is_ticking:
-            self._is_ticking = True
-            self._world.schedule_event(2 * TICK_INTERVAL_S, self._handle_tick)
+        self._advance_tick()
 
     def ask_questions(self, investigator: str, rate: float, cost: int = 1) -> None:
         at_s = 2 * TICK_INTERVAL_S
@@ -358,11 +358,12 @@ class Client:
             return
         del self._pending[attempt]
         if report is not attempt.link.report:
-            self._table.record_report(attempt.link, report)
+            self.handle_report(report, attempt.link)
         self._table.record_response(attempt.link, attempt.sent_at_s, self._now_s)
         if refusal:
             cause = Cause.LOST if refusal is TIMED_OUT else classify_refusal(refusal)
             self._scheduler.handle_failure(attempt, cause, refusal, self._now_s)
+            self._advance_tick()
         else:
             self._finish_call(attempt.call, None)
 
@@ -375,6 +376,17 @@ class Client:
             if node in (attempt.aggregator, attempt.link.url):
                 del self._pending[attempt]
                 self._scheduler.handle_failure(attempt, Cause.LOST, TIMED_OUT, self._now_s)
+        self._advance_tick()
+
+    def handle_report(self, report: HealthReport, link: Link) -> None:
+        if link.report.states:
+            has_changed = report.states != link.report.states
+            self._table.record_report(link, report)
+            if has_changed:
+                self._update_calls()
+
+    def list_awaiting_links(self, url: str, aggregator: str) -> list[Link]:
+        return [a.link for a in self._pending if (a.link.url, a.aggregator) == (url, aggregator)]
 
     def _sample_delay_s(self) -> float:
         return self.delay_s + self._world.random.expovariate(1000)
@@ -412,6 +424,7 @@ class Client:
     def _start_call(self, call: Call) -> None:
         if call in self._questions:
             self._scheduler.start_call(call, self._now_s)
+            self._advance_tick()
 
     def _send_attempt(self, attempt: Attempt, unverified: str | None) -> None:
         if not (question := self._questions.get(attempt.call)):
@@ -441,15 +454,15 @@ class Client:
             arguments = call, not refusal, self._now_s
             self._world.schedule_event(0, self._scheduler.remove_call, *arguments)
 
-    def _handle_tick(self) -> None:
-        self._is_ticking = bool(self._questions)
-        if self._is_ticking:
-            self._world.schedule_event(TICK_INTERVAL_S, self._handle_tick)
-        self._update_calls()
+    def _advance_tick(self) -> None:
+        if (due_s := self._scheduler.tick_due_s - self._clock_error_s) < self._tick_due_s:
+            self._tick_due_s = due_s
+            self._world.schedule_event(max(due_s - self._world.now_s, 0), self._handle_tick, due_s)
 
-    def _handle_idle_tick(self) -> None:
-        self._world.schedule_event(IDLE_TICK_INTERVAL_S, self._handle_idle_tick)
-        self._update_calls()
+    def _handle_tick(self, due_s: float) -> None:
+        if due_s == self._tick_due_s:
+            self._tick_due_s = math.inf
+            self._update_calls()
 
     def _update_calls(self) -> None:
         world, now_s = self._world, self._now_s
@@ -459,3 +472,4 @@ class Client:
             world.ping_count += WARM_UP_S < world.now_s < END_S
             self._pinged_at_s[link] = now_s
             world.schedule_event(self._sample_delay_s(), self._deliver_ping, link)
+        self._advance_tick()

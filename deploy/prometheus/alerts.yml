@@ -96,7 +96,7 @@ groups:
 
       - alert: FedanswerSiloMissed
         expr: >
-          sum by (silo) (max by (silo, address) (rate(fedanswer_aggregator_silo_missed_total[5m])))
+          max by (silo) (rate(fedanswer_aggregator_silo_missed_total[5m]))
           / scalar(fedanswer:queries:rate5m) > 0.05
         for: 15m
         labels: {severity: warning}

@@ -23,6 +23,7 @@ BELOW_QUORUM = Refusal("quorum_not_met", "", is_retryable=True)
 class Harness:
     def __init__(self, aggregators="abc"):
         self.now_s, self.attempts, self.refused, self.ping_count = 0.0, deque(), [], 0
+        self.tick_count = 0
         self.states, self.flags = dict.fromkeys(aggregators, State.READY), {}
         self.verified, self.paused_links = set(aggregators), set()
         self.table = RouteTable(["first", "second"], self.verified, Random(0))
@@ -54,6 +55,8 @@ class Harness:
         if link not in self.paused_links:
             link.pinged_at_s = self.now_s
             report = HealthReport(dict(self.states), **self.flags)
+            if report.states != link.report.states:  # A connection then ticks.
+                self.scheduler.tick_due_s = self.now_s
             self.table.record_pong(link, report, self.now_s)
 
     def send_reports(self, state=None, **states):
@@ -76,9 +79,11 @@ class Harness:
     def advance_time(self, duration_s=TICK_INTERVAL_S):
         for _ in range(round(duration_s / TICK_INTERVAL_S)):
             self.now_s += TICK_INTERVAL_S
-            for link in self.scheduler.handle_tick(self.now_s):
-                self.ping_count += 1
-                self.send_pong(link)
+            if self.now_s >= self.scheduler.tick_due_s:
+                self.tick_count += 1
+                for link in self.scheduler.handle_tick(self.now_s):
+                    self.ping_count += 1
+                    self.send_pong(link)
             self.run_callers()
 
     def answer_attempts(self, count):

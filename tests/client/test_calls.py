@@ -311,3 +311,26 @@ def test_call_that_an_outage_delayed_is_not_overloaded(harness, outage_s, expect
     harness.send_reports()
     harness.fail_until_refused(OVERLOADED)
     assert harness.list_refusal_codes() == [expected_code]
+
+
+def test_calls_that_take_their_usual_time_need_few_ticks_and_pings(harness):
+    for _ in range(2):
+        harness.tick_count = harness.ping_count = 0
+        harness.add_calls(1)
+        harness.advance_time(0.4)
+        harness.answer_attempts(1)
+    assert harness.ping_count == 0
+    harness.add_calls(1, aggregator="a", **FOLLOW_UP)
+    harness.advance_time(2)
+    assert (harness.ping_count, harness.tick_count <= 6) == (1, True)
+
+
+@pytest.mark.parametrize("paused_at_s", [0, 0.5, 1.1, 1.6, 2.1, 2.4])
+def test_follow_up_leaves_a_paused_coordinator_in_time(harness, paused_at_s):
+    harness.add_calls(1, aggregator="a", **FOLLOW_UP)
+    harness.advance_time(paused_at_s)
+    harness.paused_links.add((first := harness.attempts.pop()).link)
+    while not (harness.attempts or harness.refused):
+        harness.advance_time()
+    [retry] = harness.attempts
+    assert (retry.link is first.link, retry.aggregator) == (False, "a")

@@ -1,6 +1,7 @@
 """The coordinator's grades of aggregators, and what it relays."""
 
 import math
+from collections import Counter
 from random import Random
 from types import SimpleNamespace
 from unittest import mock
@@ -9,11 +10,13 @@ import pytest
 
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.host import REQUEST_ID, Health, HostKind
-from fedanswer.common.protocol.relay import UNSOLICITED_ID, HealthReport, RelayRequest
+from fedanswer.common.protocol.relay import PING_ID, UNSOLICITED_ID, HealthReport, RelayRequest
 from fedanswer.common.protocol.relay import AggregatorState as State
-from fedanswer.operator.coordinator.health import PING_INTERVAL_S, HealthTracker
+from fedanswer.operator.coordinator.health import PING_INTERVAL_S, HealthTracker, PingHistory
 from fedanswer.operator.coordinator.read_window import MAX_WAIT_S, ReadWindow
 from fedanswer.operator.coordinator.relay import Relay
+from fedanswer.operator.coordinator.silo_metrics import SiloMetricTotals
+from fedanswer.operator.coordinator.upstreams import Upstream
 
 
 def track_aggregators(round_trips_s=None, fields=({}, {}, {}), tick_count=20):
@@ -156,7 +159,15 @@ def test_light_requests_overtake_those_that_an_aggregator_has_yet_to_read():
 def create_relay():
     health = SimpleNamespace(report=HealthReport(dict.fromkeys("ab", State.READY)))
     upstreams = SimpleNamespace(health=health, by_address={"a": mock.Mock()})
-    return Relay(None, upstreams, 8, None, mock.Mock()), upstreams
+    relay = Relay(None, upstreams, 8, None, mock.Mock())
+    assert send_ping(relay) == encode_message(health.report)
+    return relay, upstreams
+
+
+def send_ping(relay):
+    header = bytes([HostKind.PING]) + REQUEST_ID.pack(PING_ID)
+    relay._handle_request(header + encode_message(RelayRequest("", b"")))
+    return relay._responses.get_nowait()[len(header) :]
 
 
 def send_request(relay, **fields):
@@ -181,3 +192,62 @@ def test_changed_report_precedes_only_the_next_response():
         upstreams.by_address["a"].relay_request.call_args.args[1](HostKind.RESPONSE, b"")
     messages = [relay._responses.get_nowait() for _ in range(relay._responses.qsize())]
     assert [REQUEST_ID.unpack_from(each, 1)[0] for each in messages] == [7, UNSOLICITED_ID, 7, 7]
+
+
+def test_pong_is_empty_while_the_report_is_unchanged():
+    relay, upstreams = create_relay()
+    assert send_ping(relay) == b""
+    upstreams.health.report = HealthReport({"a": State.DOWN})
+    assert send_ping(relay) == encode_message(upstreams.health.report)
+
+
+def test_leaves_are_neither_reported_nor_compared_and_seldom_pinged():
+    fields = [{"is_root": index >= 40} for index in range(70)]
+    tracker = track_aggregators([0] * 40 + [0.06] * 30, fields)
+    assert tracker.report == HealthReport({str(n): State.READY for n in range(40, 70)}, lag_s=0)
+    counts = Counter(name for _ in range(40) for name in tracker.list_pinged_aggregators(None))
+    assert [counts[name] for name in tracker.histories] == [1] * 40 + [20] * 30
+
+
+def test_each_step_of_a_failure_is_returned_once():
+    tracker, failures = track_aggregators(), []
+    tracker.histories["01"].pinged_at_s = 1
+    for tick in range(21, 60):
+        failed = tracker.update_report(tick * PING_INTERVAL_S, tick * PING_INTERVAL_S)
+        failures += [(name, tracker.report.get_state(name)) for name in failed]
+    assert failures == [("01", State.SUSPECT), ("01", State.DOWN)]
+
+
+def test_only_clients_that_await_an_aggregator_get_its_failure_at_once():
+    upstream, clients = Upstream("a", PingHistory()), [mock.Mock(number=n) for n in range(2)]
+    upstream._connection = mock.Mock(queued_bytes=0)
+    for client in clients:
+        upstream.relay_request(b"", mock.Mock(), client, False)
+    upstream._handle_message(bytes([HostKind.RESPONSE]) + next(iter(upstream._pending)))
+    upstream.notify_clients()
+    assert [client.send_report.called for client in clients] == [False, True]
+
+
+def test_aggregator_that_is_still_slow_is_passed_over_in_a_busy_service():
+    fields = [{"is_saturated": True}] * 3
+    assert grade_aggregators((0.002, 0.06, 0.005), fields) == "READY DEGRADED READY"
+
+
+def test_aggregator_that_was_slow_replaces_one_that_fails():
+    tracker = track_aggregators((0, 0.2, 0))
+    for tick in range(21, 60):
+        for name, history in tracker.histories.items():
+            history.pinged_at_s = now_s = tick * PING_INTERVAL_S
+            history.record_health(Health(can_finish=name != "02" or tick < 59), now_s)
+        assert tracker.report.get_state("01") is State.DEGRADED
+        tracker.update_report(now_s, now_s)
+    assert [*tracker.report.states.values()] == [State.READY, State.READY, State.SUSPECT]
+
+
+def test_silo_metrics_are_summed_and_counters_outlast_a_restart():
+    metrics = SiloMetricTotals()
+    for address, count in [("a", 5), ("b", 2), ("b", None), ("b", 3), ("a", 1), ("b", None)]:
+        values = {"silo_connected": {"bank": 1}, "silo_missed_total": {"bank": count}}
+        metrics.record_values(address, values if count else {})
+    assert metrics.totals == {"silo_connected": {"bank": 1}, "silo_missed_total": {"bank": 9}}
+    assert metrics.connected_counts == {"a": 1, "b": 0}

@@ -55,10 +55,14 @@ async def call_enclave(
     return response
 
 
-async def fetch_enclave_status(address: str, timeout_s: float = 2) -> EnclaveStatus:
+async def fetch_enclave_status(
+    address: str, timeout_s: float = 2, has_silo_metrics: bool = True
+) -> EnclaveStatus:
     """Return the enclave's status, with the state `unreachable` if it does not respond."""
     try:
-        response = await call_enclave(address, HostKind.STATUS, b"\x01", timeout_s)
+        response = await call_enclave(
+            address, HostKind.STATUS, b"\x01" * has_silo_metrics, timeout_s
+        )
         return decode_message(response, EnclaveStatus)
     except FedanswerError:
         return EnclaveStatus(state="unreachable")

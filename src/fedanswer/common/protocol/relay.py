@@ -1,8 +1,9 @@
 """Messages on a client's WebSocket to a coordinator, which reaches every aggregator.
 
 A message is a HostKind byte, REQUEST_ID, and a RelayRequest or the response's payload. The
-coordinator itself answers GET_VETOES, and PING with a HealthReport. A changed report also precedes
-the next response, with UNSOLICITED_ID. Nothing here is trusted.
+coordinator itself answers GET_VETOES, and PING with a HealthReport, or with nothing if that is
+unchanged. A changed report also precedes the next response, with UNSOLICITED_ID, and is sent at
+once if an aggregator fails while it has a request of the client. Nothing here is trusted.
 """
 
 from enum import IntEnum

@@ -7,16 +7,23 @@ from enum import IntEnum, auto
 
 from fedanswer.common.protocol.relay import AggregatorState
 from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, SHORT_TIMEOUT_S, Refusal
-from fedanswer.member.client.routes import MAX_BACKLOG_S, PING_INTERVAL_S, Link, RouteTable
+from fedanswer.member.client.routes import (
+    MAX_BACKLOG_S,
+    PING_INTERVAL_S,
+    SILENCE_S,
+    Link,
+    RouteTable,
+)
 from fedanswer.member.client.window import DEADLINE_S, CallWindow, WindowEntry
 
-TICK_INTERVAL_S, MAX_TICK_GAP_S = 0.05, 0.15
+TICK_INTERVAL_S, MAX_TICK_DELAY_S, IDLE_TICK_INTERVAL_S = 0.05, 0.1, 5.0
 MAX_SILO_WAIT_S = 2.5  # The upper bound of a policy's `max_deadline_ms`.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after MAX_SILO_WAIT_S.
 MIN_SAVE_S = 0.02
 HEDGE_DELAY_S, BUSY_HEDGE_DELAY_S = 1.0, 1.7
-# How long a call waits before its link is pinged. In an overload, every client has such a call.
-PING_DELAY_S, BUSY_PING_DELAY_S = PING_INTERVAL_S / 2, 1.0
+# A call's link is pinged once it is later than usual, as by TCP's tail loss probe.
+MIN_PING_DELAY_S, MAX_PING_DELAY_S, PING_DELAY_FACTOR = PING_INTERVAL_S / 2, 0.6, 1.5
+LONG_PING_DELAY_S = 1.0  # In an overload, and for follow-ups, every client has a call that waits.
 MIN_OUTAGE_S = DEADLINE_S / 4  # A call that has lacked a route for so long lacked no capacity.
 RETRY_DELAY_S = 0.1  # Times the number of earlier retries.
 MAX_SEARCH_COUNT = 4  # Silos waive the charge of three repeats.
@@ -117,20 +124,25 @@ class CallScheduler:
         refuse_call: Callable[[Call, Refusal], None],
     ) -> None:
         self.window: CallWindow[Call] = CallWindow()
+        self.tick_due_s = math.inf  # Most methods can move it forward.
         self._table = table
         self._admit_call, self._start_attempt = admit_call, start_attempt
         self._refuse_call = refuse_call
         self._started: dict[Call, None] = {}  # An ordered set, so the oldest retry first.
         self._outage_refusal: Refusal | None = None
         self._outage_s = 0.0  # The total time for which calls have waited without a serving route.
-        self._ticked_at_s = math.inf
+        self._unserved_at_s = math.inf
+        self._usual_latency_s = 0.0
         self._answered_s: dict[str, float] = {}  # The newest answered send, by aggregator.
 
     def add_call(self, call: Call, now_s: float) -> bool:
         """Return whether `call` is admitted at once. Otherwise `admit_call` may follow."""
         call.deadline_s = now_s + DEADLINE_S + WAIT_EXTENSION_S * call.waits_for_all - call.spent_s
         call.earlier_outage_s = self._outage_s
-        return not call.cost or self.window.add_entry(call, now_s)
+        is_admitted = not call.cost or self.window.add_entry(call, now_s)
+        if call.uses_thread or not is_admitted:
+            self._request_tick(now_s, now_s)
+        return is_admitted
 
     def start_call(self, call: Call, now_s: float) -> None:
         is_serving = self._table.links[0].best_state <= AggregatorState.DEGRADED
@@ -141,11 +153,15 @@ class CallScheduler:
         self._update_call(call, now_s)
         self.window.set_preparing(call, False)
         self._admit_held_calls(now_s)
+        self._request_tick(self._get_review_time(call), now_s)
 
     def remove_call(self, call: Call, is_answered: bool, now_s: float) -> None:
         """Forget a call that was answered, refused or cancelled."""
         if is_answered and call.cost and len(call.attempts) == 1 and not call.is_light:
             self._answered_s[call.attempts[0].aggregator] = call.attempts[0].sent_at_s
+        if is_answered and call.attempts and not call.waits_for_all:
+            latency_s, usual_s = now_s - call.attempts[-1].sent_at_s, self._usual_latency_s
+            self._usual_latency_s = usual_s + (latency_s - usual_s) / (8 if usual_s else 1)
         is_answered |= call.cause is Cause.FINAL
         self._started.pop(call, None)
         if call.cost:
@@ -169,29 +185,70 @@ class CallScheduler:
             if cause > call.cause:
                 call.cause, call.refusal = cause, refusal
             self._update_call(call, now_s)
+            self._request_tick(now_s, now_s)
 
     def handle_tick(self, now_s: float) -> list[Link]:
-        """Return the links to ping. Call it every TICK_INTERVAL_S while there are calls."""
-        if now_s - self._ticked_at_s > MAX_TICK_GAP_S and self._table.report.is_busy:
+        """Return the links to ping. Call it at `tick_due_s`, and when a report changes."""
+        table, due_s = self._table, now_s + IDLE_TICK_INTERVAL_S
+        if now_s > self.tick_due_s + MAX_TICK_DELAY_S and self._started and table.report.is_busy:
             self.window.record_lag(now_s)
-        if self._table.links[0].best_state > AggregatorState.DEGRADED:
-            self._outage_s += max(now_s - self._ticked_at_s, 0)
-        self._ticked_at_s = now_s if self._started else math.inf
+        self._outage_s += max(now_s - self._unserved_at_s, 0)
+        is_unserved = self._started and table.links[0].best_state > AggregatorState.DEGRADED
+        self._unserved_at_s = now_s if is_unserved else math.inf
         awaited: set[Link] = set()
-        ping_delay_s = BUSY_PING_DELAY_S if self._table.report.is_busy else PING_DELAY_S
+        reviewed = []
         for call in list(self._started):
+            if (review_at_s := self._get_review_time(call)) > now_s:
+                due_s = min(due_s, review_at_s)
+                continue
+            reviewed.append(call)
             last = call.attempts[-1] if call.attempts else None
             if not last or last.failure or now_s - last.sent_at_s > TICK_INTERVAL_S:
                 self._update_call(call, now_s)
             if not last or last.failure or self._is_overdue(last, now_s):
-                awaited.update(self._table.links)
-            elif now_s - last.sent_at_s > ping_delay_s:
+                awaited.update(table.links)
+            elif now_s >= self._get_ping_time(last, last.link.heard_at_s):
                 awaited.add(last.link)
-        for call in self.window.pop_expired(now_s, self._table.report.has_recent_outage):
+        for call in self.window.pop_expired(now_s, table.report.has_recent_outage):
             call.cause = Cause.OVERLOADED
             self._refuse_call(call, self._explain_overload(call))
         self._admit_held_calls(now_s)
-        return self._table.start_pings(awaited, now_s)
+        pinged, self.tick_due_s = table.start_pings(awaited, now_s), math.inf
+        self._request_tick(min([due_s, *map(self._get_review_time, reviewed)]), now_s)
+        return pinged
+
+    def _request_tick(self, due_s: float, now_s: float) -> None:
+        if due_s < now_s + TICK_INTERVAL_S or not self.window.is_idle:
+            due_s = now_s + TICK_INTERVAL_S
+        self.tick_due_s = min(self.tick_due_s, due_s)
+
+    def _get_ping_time(self, attempt: Attempt, heard_at_s: float) -> float:
+        """Return the time from which `attempt` needs its link pinged, if that stays quiet."""
+        call, sent_at_s = attempt.call, attempt.sent_at_s
+        if call.is_follow_up:  # It needs little time on another link, but a pong before it ends.
+            ping_at_s = max(sent_at_s, heard_at_s) + LONG_PING_DELAY_S
+            return min(ping_at_s, call.deadline_s - MAX_BACKLOG_S + TICK_INTERVAL_S)
+        if self._table.report.is_busy:
+            return sent_at_s + LONG_PING_DELAY_S
+        delay_s = max(PING_DELAY_FACTOR * self._usual_latency_s, MIN_PING_DELAY_S)
+        return sent_at_s + min(delay_s, MAX_PING_DELAY_S)
+
+    def _get_review_time(self, call: Call) -> float:
+        """Return the time before which only a response or a report can affect `call`."""
+        if len(call.attempts) != 1 or (attempt := call.attempts[0]).failure:
+            return -math.inf
+        link, is_waiting = attempt.link, call.waits_for_all and attempt.is_sent
+        if link.is_silent or link.report.get_state(attempt.aggregator) > AggregatorState.DEGRADED:
+            return -math.inf
+        heard_at_s = link.pinged_at_s if link.pinged_at_s < math.inf else link.heard_at_s
+        ping_at_s = self._get_ping_time(attempt, heard_at_s)
+        return min(
+            max(ping_at_s, heard_at_s + PING_INTERVAL_S),
+            link.pinged_at_s + SILENCE_S,
+            attempt.sent_at_s + (MAX_SILO_WAIT_S if is_waiting else HEDGE_DELAY_S),
+            call.called_at_s + DEADLINE_S if call.cost else math.inf,
+            call.deadline_s,
+        )
 
     def _admit_held_calls(self, now_s: float) -> None:
         for call in self.window.pop_admitted(now_s):
@@ -245,7 +302,8 @@ class CallScheduler:
         # Even a busy aggregator answers a client's calls of one class in about their order.
         answered_s = self._answered_s.get(attempt.aggregator, -math.inf)
         is_overtaken = answered_s > attempt.sent_at_s + BUSY_HEDGE_DELAY_S
-        is_queued = link.report.is_busy and not (call.is_light or is_overtaken)
+        is_outlier = state is AggregatorState.DEGRADED and link.best_state < state
+        is_queued = link.report.is_busy and not (call.is_light or is_overtaken or is_outlier)
         if state is AggregatorState.STALLED or is_queued:
             return False
         if call.waits_for_all and attempt.is_sent:  # Too little time remains to await a pong.

@@ -144,7 +144,8 @@ class Connection:
                 self._restart_timeout()
             entry[0](error or payload)
         elif request_id <= UNSOLICITED_ID:
-            previous, report = link.report, decode_message(payload, HealthReport)
+            previous = link.report
+            report = decode_message(payload, HealthReport) if payload else previous
             if request_id == PING_ID and link.pinged_at_s <= now_s:
                 self._table.record_pong(link, report, now_s)
                 if not self._timeout.expired():

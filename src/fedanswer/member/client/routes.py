@@ -8,7 +8,7 @@ from random import Random
 from fedanswer.common.protocol.relay import AggregatorState, HealthReport, is_far_slower
 
 PING_INTERVAL_S = 0.25  # Of a quiet coordinator on which a call waits.
-KEEPALIVE_INTERVAL_S = 10.0
+KEEPALIVE_INTERVAL_S = 15.0  # A coordinator closes a connection that is idle for 30 s.
 SILENCE_S, MAX_BACKLOG_S = 0.3, 0.6
 CALLS_PER_VERIFICATION = 8  # So a client that seldom asks verifies only one aggregator.
 
@@ -44,9 +44,10 @@ class RouteTable:
         self._call_count = 0  # Since a verification was last requested.
 
     def record_report(self, link: Link, report: HealthReport) -> None:
+        if report.states != link.report.states:
+            best = link.best_state = min(report.states.values(), default=AggregatorState.DOWN)
+            link.best_aggregators = [name for name, each in report.states.items() if each is best]
         link.report = report
-        link.best_state = min(report.states.values(), default=AggregatorState.DOWN)
-        link.best_aggregators = [a for a, each in report.states.items() if each is link.best_state]
         self._sort_links()
 
     def record_response(self, link: Link, sent_at_s: float, now_s: float) -> None:

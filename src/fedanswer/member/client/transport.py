@@ -28,6 +28,7 @@ from fedanswer.common.protocol.requests import (
 )
 from fedanswer.common.tasks import start_supervised_task
 from fedanswer.member.client.calls import (
+    IDLE_TICK_INTERVAL_S,
     MAX_SEARCH_COUNT,
     TICK_INTERVAL_S,
     TIMED_OUT,
@@ -41,11 +42,10 @@ from fedanswer.member.client.connection import Connection
 from fedanswer.member.client.connector import create_session
 from fedanswer.member.client.loop_clock import LoopClock
 from fedanswer.member.client.profile import Profile
-from fedanswer.member.client.routes import PING_INTERVAL_S, Link, RouteTable
+from fedanswer.member.client.routes import Link, RouteTable
 from fedanswer.member.client.session import RequestSession
 from fedanswer.member.client.verification import AggregatorVerifier, VerifiedAggregator
 
-IDLE_TICK_INTERVAL_S = 5.0
 CLOSED = Refusal("unavailable", "The client was closed")
 _ALTERED = Refusal("unavailable", "A coordinator altered or withheld the response")
 _HOST_ERRORS = {
@@ -99,13 +99,13 @@ class Transport:
         self._clock = LoopClock()
         self._connections = {
             link: Connection(
-                self._http_session, self._table, link, self._clock.read_time, self._update_calls
+                self._http_session, self._table, link, self._clock.read_time, self._handle_change
             )
             for link in self._table.links
         }
         connections = self._connections.values()
         self._tasks = [start_supervised_task(each.reconnect_forever) for each in connections]
-        self._schedule_tick(IDLE_TICK_INTERVAL_S)
+        self._schedule_tick(self._clock.read_time() + IDLE_TICK_INTERVAL_S)
 
     async def close(self) -> None:
         self._timer.cancel()
@@ -123,15 +123,14 @@ class Transport:
         A callable `operation` runs only if the call is admitted, so shedding costs no parsing.
         """
         caller = self._callers[call] = _Caller(self._loop.create_future())
-        if self._tick_interval_s == IDLE_TICK_INTERVAL_S:
-            self._timer.cancel()
-            self._schedule_tick(PING_INTERVAL_S / 2)  # No earlier tick would do anything.
         try:
             if not self._scheduler.add_call(call, self._clock.read_time()):
+                self._advance_tick()
                 await caller.wakeup
             while not (outcome := caller.outcome):
                 if callable(operation) and call.uses_thread:
                     self._scheduler.window.set_preparing(call, True)
+                    self._advance_tick()
                     async with self._parser_lock:
                         operation = await asyncio.to_thread(operation)
                     continue
@@ -139,6 +138,7 @@ class Transport:
                     caller.wakeup = self._loop.create_future()
                 caller.operation = operation = operation() if callable(operation) else operation
                 self._scheduler.start_call(call, self._clock.read_time())
+                self._advance_tick()
                 await caller.wakeup
         finally:
             for connection, request_id in self._callers.pop(call).requests:
@@ -151,22 +151,34 @@ class Transport:
             raise outcome
         return outcome
 
-    def _schedule_tick(self, interval_s: float) -> None:
-        self._tick_interval_s = interval_s
-        self._clock.record_tick(interval_s)
-        self._timer = self._loop.call_later(interval_s, self._handle_tick)
+    def _schedule_tick(self, due_s: float) -> None:
+        self._tick_due_s, delay_s = due_s, max(due_s - self._clock.read_time(), 0)
+        self._clock.record_tick(delay_s)
+        self._timer = self._loop.call_later(delay_s, self._handle_tick)
+
+    def _advance_tick(self) -> None:
+        if self._scheduler.tick_due_s < self._tick_due_s - TICK_INTERVAL_S / 2:
+            self._timer.cancel()
+            self._schedule_tick(self._scheduler.tick_due_s)
 
     def _handle_tick(self) -> None:
-        self._schedule_tick(TICK_INTERVAL_S if self._callers else IDLE_TICK_INTERVAL_S)
+        try:
+            self._update_calls()
+        finally:
+            earliest_s = self._clock.read_time() + TICK_INTERVAL_S
+            self._schedule_tick(max(self._scheduler.tick_due_s, earliest_s))
+
+    def _handle_change(self) -> None:
         self._update_calls()
-        now_s, report = time.time(), self._table.report
-        for address, each in list(self._verified.items()):  # Its next boot has other keys.
-            if report.get_state(address) is AggregatorState.DOWN or now_s >= each.expires_at_s:
-                del self._verified[address]
+        self._advance_tick()
 
     def _update_calls(self) -> None:
         for link in self._scheduler.handle_tick(self._clock.read_time()):
             self._connections[link].send_ping()
+        now_s, report = time.time(), self._table.report
+        for address, each in list(self._verified.items()):  # Its next boot has other keys.
+            if report.get_state(address) is AggregatorState.DOWN or now_s >= each.expires_at_s:
+                del self._verified[address]
 
     def _notify_caller(
         self, call: Call, outcome: Result | Refusal | Exception | None = None
@@ -304,3 +316,4 @@ class Transport:
 
     def _fail_attempt(self, attempt: Attempt, cause: Cause, refusal: Refusal) -> None:
         self._scheduler.handle_failure(attempt, cause, refusal, self._clock.read_time())
+        self._advance_tick()

@@ -73,6 +73,13 @@ class CallWindow(Generic[E]):
         self._answered_at_s = self._refused_at_s = self._shed_at_s = -math.inf
         self._infrequent_refused_at_s = -math.inf
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether `pop_expired` can wait: no entry is held, and no limit or backlog applies."""
+        return self._size == MAX_WINDOW_SIZE and not (
+            any(self._held) or self._backlogs or self._preparing
+        )
+
     def add_entry(self, entry: E, now_s: float) -> bool:
         """Return whether `entry` is admitted at once. Otherwise it is held."""
         is_shedding = now_s < self._shed_at_s + DEADLINE_S

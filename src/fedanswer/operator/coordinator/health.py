@@ -9,6 +9,8 @@ from fedanswer.common.protocol.host import Health
 from fedanswer.common.protocol.relay import AggregatorState, HealthReport, is_far_slower
 
 PING_INTERVAL_S = 0.05
+MAX_PINGS_PER_INTERVAL = 20  # More roots take turns.
+LEAF_PING_PERIOD = 40  # In intervals. Such a ping only tells whether the leaf has become a root.
 SUSPECT_EXCESS_S = 0.15  # Of one ping, beyond three times the median round trip.
 DOWN_TIMEOUT_S = 0.75
 MAX_ISOLATED_COUNT = 2  # When silos resume, some aggregators hear it first.
@@ -27,6 +29,8 @@ def sample_ping_interval_s(random: Random) -> float:
 
 def is_misdirected(aggregator: str, last_sent: HealthReport, current: HealthReport) -> bool:
     """Whether a client would choose another aggregator if it had `current`."""
+    if last_sent is current:
+        return False
     old_state, new_state = last_sent.get_state(aggregator), current.get_state(aggregator)
     return (
         old_state is AggregatorState.READY
@@ -42,11 +46,11 @@ class LagMeter:
     """
 
     def __init__(self) -> None:
-        self._recent_s = self.peak_s = 0.0
+        self.recent_s = self.peak_s = 0.0
 
     def add_sample(self, delay_s: float) -> None:
-        self._recent_s = LAG_DECAY * self._recent_s + min(max(delay_s, 0), 2 * PING_INTERVAL_S)
-        self.peak_s = max(PEAK_LAG_DECAY * self.peak_s, self._recent_s)
+        self.recent_s = LAG_DECAY * self.recent_s + min(max(delay_s, 0), 2 * PING_INTERVAL_S)
+        self.peak_s = max(PEAK_LAG_DECAY * self.peak_s, self.recent_s)
 
 
 class PingHistory:
@@ -54,6 +58,7 @@ class PingHistory:
 
     def __init__(self) -> None:
         self.health: Health | None = None  # None while disconnected.
+        self.is_root = True  # As it last reported.
         self.pinged_at_s = math.inf  # Finite while a ping is outstanding.
         self.isolated_count = 0  # Reports in a row in which only others heard from the silos.
         self.lag = LagMeter()  # Of its round trip beyond the median of all aggregators.
@@ -61,7 +66,7 @@ class PingHistory:
 
     def record_health(self, health: Health, now_s: float) -> None:
         self.health, self._round_trip_s = health, now_s - self.pinged_at_s
-        self.pinged_at_s = math.inf
+        self.pinged_at_s, self.is_root = math.inf, health.is_root
 
     def get_round_trip_s(self, now_s: float) -> float:
         return max(self._round_trip_s, now_s - self.pinged_at_s)
@@ -71,29 +76,49 @@ class PingHistory:
 
 
 class HealthTracker:
-    """`report` is what clients receive, and stays one object while it is unchanged."""
+    """`report` is what clients receive, and stays one object while it is unchanged.
+
+    It omits the aggregators that are only leaves.
+    """
 
     def __init__(self, addresses: Iterable[str], spare_count: int = 0) -> None:
         self.histories = {address: PingHistory() for address in sorted(addresses)}
         self.report = HealthReport(dict.fromkeys(self.histories, AggregatorState.DOWN))
-        self._expected_count = len(self.histories) - spare_count
+        self._roots = self.histories
+        self._spare_count, self._round = spare_count, 0
         self._has_served = False
         self._lag = LagMeter()
         self._outage_at_s = self._busy_at_s = -math.inf
 
+    def list_pinged_aggregators(self, probed: str | None) -> list[str]:
+        """Return those to ping after `update_report`."""
+        period = math.ceil(len(self._roots) / MAX_PINGS_PER_INTERVAL)
+        self._round += 1
+        return [
+            name
+            for index, (name, each) in enumerate(self.histories.items(), self._round)
+            if not (each.health and index % (period if each.is_root else LEAF_PING_PERIOD))
+            or name == probed
+        ]
+
     def choose_probed_aggregator(self, random: Random) -> str | None:
         """Return an idle one that should test its links, to tell slow silos from a partition."""
-        live = {name: each.health for name, each in self.histories.items() if each.health}
+        live = {name: each.health for name, each in self._roots.items() if each.health}
         idle = [name for name, health in live.items() if not health.is_stalled]
         is_needed = 0 < len(idle) < len(live) and not _has_witness(live.values())
         return random.choice(idle) if is_needed else None
 
-    def update_report(self, due_at_s: float, now_s: float) -> None:
-        """Call it once every PING_INTERVAL_S. The caller's timer was due at `due_at_s`."""
+    def update_report(self, due_at_s: float, now_s: float) -> list[str]:
+        """Return the aggregators that have just failed, or have gone from SUSPECT to DOWN.
+
+        Call it once every PING_INTERVAL_S. The caller's timer was due at `due_at_s`.
+        """
         self._lag.add_sample(now_s - due_at_s)
+        roots = {name: each for name, each in self.histories.items() if each.is_root}
+        self._roots = roots or self.histories
         live = {
             each: each.health
-            for each in self.histories.values()
+            for each in self._roots.values()
             if each.health and now_s - each.pinged_at_s < DOWN_TIMEOUT_S
         }
         healths = live.values()
@@ -103,28 +128,37 @@ class HealthTracker:
         is_stalled = any(health.is_stalled for health in healths) and not _has_witness(healths)
         self._busy_at_s = now_s if is_stalled or 2 * busy_count > len(live) else self._busy_at_s
         is_busy = now_s < self._busy_at_s + BUSY_LIFETIME_S
-        states = _grade_aggregators(live, is_busy, now_s) if live else {}
+        expected_count = len(self._roots) - self._spare_count
+        states = _grade_aggregators(live, is_busy, expected_count, now_s) if live else {}
         serving_count = sum(state <= AggregatorState.DEGRADED for state in states.values())
-        if 2 * serving_count > self._expected_count:
+        if 2 * serving_count > expected_count:
             self._has_served = True
         elif self._has_served:
             self._outage_at_s = now_s
         report = HealthReport(
-            {name: states.get(each, AggregatorState.DOWN) for name, each in self.histories.items()},
+            {name: states.get(each, AggregatorState.DOWN) for name, each in self._roots.items()},
             is_busy,
             has_recent_outage=now_s < self._outage_at_s + OUTAGE_BACKLOG_S,
             lag_s=round(self._lag.peak_s, 2),
         )
-        self.report = self.report if report == self.report else report
+        if report == self.report:
+            return []
+        previous, self.report = self.report, report
+        return [
+            name
+            for name, state in report.states.items()
+            if state >= AggregatorState.SUSPECT and state > previous.get_state(name)
+        ]
 
 
 def _has_witness(healths: Iterable[Health]) -> bool:
     return any(health.has_heard_quorum and not health.is_stalled for health in healths)
 
 
-def _find_degraded(live: Mapping[PingHistory, Health], is_busy: bool) -> set[PingHistory]:
-    """Return the outliers. While the service is busy, it needs all that have spare capacity."""
-    usual_lag_s = max(median_high(each.lag.peak_s for each in live), MIN_USUAL_LAG_S)
+def _find_degraded(live: Mapping[PingHistory, Health], lacks_capacity: bool) -> set[PingHistory]:
+    """Return the outliers. At most a third lag, and past lag counts only with spare capacity."""
+    lags_s = {each: each.lag.recent_s if lacks_capacity else each.lag.peak_s for each in live}
+    usual_lag_s = max(sorted(lags_s.values())[-1 - len(live) // 3], MIN_USUAL_LAG_S)
     usual_wait_s = median_high(health.queue_wait_s for health in live.values())
     # A starved silo is silent on some links and lags on the rest, so both shares must be greater.
     shares = {
@@ -136,13 +170,13 @@ def _find_degraded(live: Mapping[PingHistory, Health], is_busy: bool) -> set[Pin
         each
         for each, health in live.items()
         if health.queue_wait_s > 2 * usual_wait_s + BUSY_WAIT_S
-        or (not is_busy and is_far_slower(each.lag.peak_s, usual_lag_s))
+        or is_far_slower(lags_s[each], usual_lag_s)
         or all(a > b + UNREACHABLE_SHARE_MARGIN for a, b in zip(shares[each], limits, strict=True))
     }
 
 
 def _grade_aggregators(
-    live: Mapping[PingHistory, Health], is_busy: bool, now_s: float
+    live: Mapping[PingHistory, Health], is_busy: bool, expected_count: int, now_s: float
 ) -> dict[PingHistory, AggregatorState]:
     usual_s = median_low(each.get_round_trip_s(now_s) for each in live)
     has_witness = _has_witness(live.values())
@@ -169,4 +203,8 @@ def _grade_aggregators(
             return AggregatorState.STALLED
         return AggregatorState.DEGRADED if each in degraded else AggregatorState.READY
 
-    return {each: grade_aggregator(each, health) for each, health in live.items()}
+    states = {each: grade_aggregator(each, health) for each, health in live.items()}
+    if degraded and 2 * [*states.values()].count(AggregatorState.READY) <= expected_count:
+        degraded = _find_degraded(accepting, lacks_capacity=True)
+        states = {each: grade_aggregator(each, health) for each, health in live.items()}
+    return states

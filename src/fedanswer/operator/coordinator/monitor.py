@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import math
+import random
 import time
+from collections import Counter
 from collections.abc import Iterator
 from functools import partial
 from itertools import accumulate
@@ -32,10 +34,12 @@ from fedanswer.common.protocol.launch import EnclaveRole
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.policy_exchange import PolicyPage, exchange_policies, get_page
 from fedanswer.operator.coordinator.config import CoordinatorConfig
+from fedanswer.operator.coordinator.silo_metrics import SiloMetricTotals
 
 POLL_INTERVAL_S = 0.25
 READY_POLL_INTERVAL_S = 1.0
 POLL_TIMEOUT_S = 2.0
+SILO_POLLS_PER_S = 10_000  # The pairs of enclave and member whose metrics are refreshed.
 MAX_STATUS_AGE_S = READY_POLL_INTERVAL_S + POLL_TIMEOUT_S
 
 
@@ -44,6 +48,7 @@ class Monitor(Collector):
 
     def __init__(self, config: CoordinatorConfig) -> None:
         self.chain: PolicyChain | None = None
+        self.request_counts: Counter[int] = Counter()  # Of clients' messages, by HostKind.
         self._roles: dict[str, EnclaveRole] = {
             **dict.fromkeys(config.aggregator_addresses, "aggregator"),
             **dict.fromkeys(config.store_addresses, "store"),
@@ -54,6 +59,7 @@ class Monitor(Collector):
         }
         self._reached_at_s = dict.fromkeys(self._roles, -math.inf)
         self._statuses: dict[str, EnclaveStatus] = {}
+        self._silo_metrics = SiloMetricTotals()
         self._entries: dict[str, DirectoryEntry] = {}
         for address in self._roles:
             self._set_status(address, EnclaveStatus(state="unreachable"))
@@ -97,10 +103,15 @@ class Monitor(Collector):
             add_sample("enclave_policy_version", status.policy_version, role=role, address=address)
             for name, value in status.metrics.items():
                 add_sample(f"{role}_{name}", value, address=address)
-            for name, values in status.silo_metrics.items():
-                for silo, value in values.items():
-                    add_sample(f"{role}_{name}", value, address=address, silo=silo)
+            if role == "aggregator":
+                silo_count = self._silo_metrics.connected_counts.get(address, 0)
+                add_sample("aggregator_connected_silos", silo_count, address=address)
+        for kind, count in self.request_counts.items():
+            add_sample("coordinator_requests_total", count, kind=HostKind(kind).name.lower())
         if self.chain:
+            for name, values in self._silo_metrics.totals.items():
+                for silo in self.chain.current.member_names:
+                    add_sample(f"aggregator_{name}", values.get(silo, 0), silo=silo)
             add_sample("policy_expiry_timestamp_seconds", self.chain.current.expires_at_s)
         yield from families.values()
         yield self._collect_stages()
@@ -156,8 +167,15 @@ class Monitor(Collector):
         await exchange_policies(self.chain, version, send_page)
 
     async def _poll_enclave(self, address: str) -> None:
+        silo_metrics_due_s = 0.0
         while True:
-            status = await fetch_enclave_status(address, POLL_TIMEOUT_S)
+            is_due = time.monotonic() >= silo_metrics_due_s
+            status = await fetch_enclave_status(address, POLL_TIMEOUT_S, is_due)
+            if is_due or status.state == "unreachable":
+                self._silo_metrics.record_values(address, status.silo_metrics)
+                silo_count = max(map(len, status.silo_metrics.values()), default=0)
+                interval_s = silo_count * len(self._roles) / SILO_POLLS_PER_S
+                silo_metrics_due_s = time.monotonic() + interval_s * random.uniform(0.5, 1.5)
             if status.policy_version not in (0, self.chain.version if self.chain else 0):
                 with contextlib.suppress(FedanswerError):
                     await self._exchange_policies(address)

@@ -13,7 +13,12 @@ from fedanswer.common.protocol.credentials import VetoRegistry
 from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
 from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
 from fedanswer.common.protocol.host import REQUEST_ID, HostError, HostKind
-from fedanswer.common.protocol.relay import RELAY_HEADER_BYTES, UNSOLICITED_ID, RelayRequest
+from fedanswer.common.protocol.relay import (
+    RELAY_HEADER_BYTES,
+    UNSOLICITED_ID,
+    HealthReport,
+    RelayRequest,
+)
 from fedanswer.common.tasks import start_task
 from fedanswer.operator.coordinator.health import is_misdirected
 from fedanswer.operator.coordinator.upstreams import UNREACHABLE, Upstreams
@@ -39,12 +44,12 @@ class Relay:
         record_request: Callable[[int], None],
     ) -> None:
         self._websocket = websocket
-        self._client_number = next(_CLIENT_NUMBERS)
+        self.number = next(_CLIENT_NUMBERS)
         self._upstreams = upstreams
         self._max_pending_requests = max_pending_requests
         self._vetoes = vetoes
         self._record_request = record_request
-        self._sent_report = upstreams.health.report
+        self._sent_report: HealthReport | None = None
         self._is_draining = False
         self._pending_count = self._request_bytes = self._response_bytes = 0
         self._responses: asyncio.Queue[bytes | None] = asyncio.Queue()
@@ -65,6 +70,14 @@ class Relay:
         while self._pending_count and self._tasks:
             await asyncio.sleep(0.02)
         self._responses.put_nowait(None)
+
+    def send_report(self) -> None:
+        """Queue the current report if it has changed. The first one answers the client's ping."""
+        report = self._upstreams.health.report
+        if self._sent_report and self._sent_report is not report:
+            self._sent_report = report
+            self._pending_count += 1
+            self._queue_response(_REPORT_ID, 0, HostKind.RESPONSE, encode_message(report))
 
     def _cancel_tasks(self) -> None:
         while self._tasks:
@@ -89,8 +102,9 @@ class Relay:
         self._pending_count += 1
         self._request_bytes += len(payload)
         if kind == HostKind.PING:
-            self._sent_report = self._upstreams.health.report
-            respond(HostKind.RESPONSE, encode_message(self._sent_report))
+            previous, self._sent_report = self._sent_report, self._upstreams.health.report
+            is_changed = previous is not self._sent_report
+            respond(HostKind.RESPONSE, encode_message(self._sent_report) if is_changed else b"")
         elif kind == HostKind.GET_VETOES:
             veto_list = self._vetoes.signed_lists.get(payload.decode(errors="replace"))
             respond(HostKind.RESPONSE, encode_message(veto_list))
@@ -102,11 +116,12 @@ class Relay:
         ):
             respond(HostKind.ERROR, _FULL)
         elif kind == HostKind.ENCRYPTED_REQUEST:
-            reports = self._sent_report, self._upstreams.health.report
+            current = self._upstreams.health.report
+            reports = self._sent_report or current, current
             if not request.is_last_attempt and is_misdirected(request.aggregator, *reports):
                 respond(HostKind.ERROR, _MISDIRECTED)
             else:
-                upstream.relay_request(payload, respond, self._client_number, request.is_light)
+                upstream.relay_request(payload, respond, self, request.is_light)
         elif kind == HostKind.STATUS:
             upstream.request_status(respond)
         elif kind == HostKind.EXCHANGE_POLICIES:
@@ -119,10 +134,7 @@ class Relay:
     def _queue_response(
         self, request_id: bytes, request_size: int, kind: int, payload: Buffer
     ) -> None:
-        if (report := self._upstreams.health.report) is not self._sent_report:
-            self._sent_report = report
-            self._pending_count += 1
-            self._queue_response(_REPORT_ID, 0, HostKind.RESPONSE, encode_message(report))
+        self.send_report()
         self._responses.put_nowait(response := b"".join((bytes((kind,)), request_id, payload)))
         self._request_bytes -= request_size
         self._response_bytes += len(response)

@@ -5,13 +5,13 @@ import contextlib
 import sys
 import time
 from collections.abc import Callable
-from functools import cache, partial
+from functools import partial
 from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector
+from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from fedanswer.common.config import parse_address
@@ -65,12 +65,6 @@ class Coordinator:
         self._proposals = ProposalRegistry()
         self._tunnel_count = 0
         self._tunnel_writers: set[asyncio.StreamWriter] = set()  # To the enclaves.
-        self._request_counter = Counter(
-            "fedanswer_coordinator_requests", "Clients' messages", ["kind"], registry=None
-        )
-        self._get_request_counter = cache(
-            lambda kind: self._request_counter.labels(HostKind(kind).name.lower())
-        )
         self._bodies = BodyBuffers()
         self._pacer = WorkPacer()
         self._exchange_slots = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
@@ -107,7 +101,6 @@ class Coordinator:
     def _create_application(self) -> web.Application:
         registry = CollectorRegistry()
         registry.register(self._monitor)
-        registry.register(self._request_counter)
         ProcessCollector(registry=registry)
         connections = Gauge("fedanswer_coordinator_connections", "Open relays", registry=registry)
         connections.set_function(lambda: len(self._relays))
@@ -178,7 +171,7 @@ class Coordinator:
 
         def record_request(kind: int) -> None:
             self._pool.mark_active(request.transport)
-            self._get_request_counter(kind).inc()
+            self._monitor.request_counts[kind] += 1
 
         relay = Relay(
             websocket,

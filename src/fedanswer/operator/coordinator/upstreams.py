@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable, Iterable
 from random import Random
+from typing import Protocol
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
@@ -34,7 +35,13 @@ MAX_POLICY_CONNECTIONS = 8  # To each aggregator.
 UNREACHABLE = encode_message(HostError("unavailable", "The aggregator is unreachable"))
 _BACKLOGGED = encode_message(HostError("overloaded", "The aggregator reads too slowly"))
 
-Respond = Callable[[int, bytes], None]  # Takes the kind and the payload of a response.
+Respond = Callable[[int, Buffer], None]  # Takes the kind and the payload of a response.
+
+
+class Client(Protocol):
+    number: int
+
+    def send_report(self) -> None: ...
 
 
 class Upstream:
@@ -45,8 +52,8 @@ class Upstream:
         self._address = address
         self._connection = HostConnection(self._handle_message)
         self._request_ids = itertools.count()
-        self._pending: dict[bytes, Respond] = {}
-        self._window = ReadWindow[tuple[bytes, Respond, int]]()
+        self._pending: dict[bytes, tuple[Respond, Client | None]] = {}
+        self._window = ReadWindow[tuple[bytes, Respond, Client]]()
         self._status_waiters: list[Respond] = []
         self._policy_slots = asyncio.Semaphore(MAX_POLICY_CONNECTIONS)
 
@@ -68,33 +75,40 @@ class Upstream:
             self.send_request(HostKind.PING, bytes(is_probe), self._handle_pong)
 
     def relay_request(
-        self, payload: bytes, respond: Respond, client_number: int, is_light: bool
+        self, payload: bytes, respond: Respond, client: Client, is_light: bool
     ) -> None:
         """Send an encrypted request once the aggregator has read enough of the earlier ones."""
-        request, now_s = (payload, respond, client_number), time.monotonic()
+        request, now_s = (payload, respond, client), time.monotonic()
         if not self._connection.is_open:
             respond(HostKind.ERROR, UNREACHABLE)
-        elif self._window.add_request(request, client_number, is_light, now_s):
+        elif self._window.add_request(request, client.number, is_light, now_s):
             self.send_request(HostKind.ENCRYPTED_REQUEST, *request)
         else:
             self.send_ping(False, now_s)
 
     def send_request(
-        self, kind: int, payload: Buffer, respond: Respond, client_number: int = 0
+        self, kind: int, payload: Buffer, respond: Respond, client: Client | None = None
     ) -> None:
         """Call `respond` exactly once. Requests without a credential take turns by client."""
         if self._connection.is_open and self._connection.queued_bytes < MAX_FRAME_BYTES:
-            prefix = (client_number % 256**CLIENT_NUMBER_BYTES).to_bytes(CLIENT_NUMBER_BYTES)
+            number = client.number % 256**CLIENT_NUMBER_BYTES if client else 0
+            prefix = number.to_bytes(CLIENT_NUMBER_BYTES)
             request_id = prefix + REQUEST_ID.pack(next(self._request_ids))[CLIENT_NUMBER_BYTES:]
-            self._pending[request_id] = respond
+            self._pending[request_id] = respond, client
             self._connection.send_frame(kind, request_id + payload)
         else:
             respond(HostKind.ERROR, UNREACHABLE)
 
+    def notify_clients(self) -> None:
+        """Send the current report to the clients that await this aggregator."""
+        for _, client in self._pending.values():
+            if client:
+                client.send_report()
+
     def request_status(self, respond: Respond) -> None:
         """Clients that ask together, as after a restart, share one request."""
 
-        def respond_to_all(kind: int, payload: bytes) -> None:
+        def respond_to_all(kind: int, payload: Buffer) -> None:
             while self._status_waiters:
                 self._status_waiters.pop()(kind, payload)
 
@@ -114,7 +128,7 @@ class Upstream:
         else:
             respond(HostKind.RESPONSE, response)
 
-    def _handle_pong(self, kind: int, payload: bytes) -> None:
+    def _handle_pong(self, kind: int, payload: Buffer) -> None:
         if kind == HostKind.RESPONSE:
             self._history.record_health(decode_message(payload, Health), now_s := time.monotonic())
             for _, respond, _ in self._window.pop_excess(now_s):
@@ -133,9 +147,9 @@ class Upstream:
             for _, respond, _ in window.pop_excess(math.inf):
                 respond(HostKind.ERROR, UNREACHABLE)
             while self._pending:
-                self._pending.popitem()[1](HostKind.ERROR, UNREACHABLE)
+                self._pending.popitem()[1][0](HostKind.ERROR, UNREACHABLE)
         elif (request_id := message[1:RELAY_HEADER_BYTES]) in self._pending:
-            self._pending.pop(request_id)(message[0], message[RELAY_HEADER_BYTES:])
+            self._pending.pop(request_id)[0](message[0], memoryview(message)[RELAY_HEADER_BYTES:])
 
 
 class Upstreams:
@@ -153,7 +167,8 @@ class Upstreams:
             while True:
                 due_at_s = time.monotonic() + (delay_s := sample_ping_interval_s(random))
                 await asyncio.sleep(delay_s)
-                self.health.update_report(due_at_s, now_s := time.monotonic())
+                for address in self.health.update_report(due_at_s, now_s := time.monotonic()):
+                    self.by_address[address].notify_clients()
                 probed = self.health.choose_probed_aggregator(random)
-                for address, upstream in self.by_address.items():
-                    upstream.send_ping(address == probed, now_s)
+                for address in self.health.list_pinged_aggregators(probed):
+                    self.by_address[address].send_ping(address == probed, now_s)
