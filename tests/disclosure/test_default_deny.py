@@ -205,8 +205,9 @@ def test_short_number_that_is_said_twice_is_never_confirmed(template, secret):
     assert not is_match("account", get_digits(secret), template.format(secret))
 
 
-def test_token_of_a_link_is_masked_and_found_only_whole():
-    url = "https://login.example.net/reset?t=c81f0a77d2e94b65&acct=55012881704"
+@pytest.mark.parametrize("token_part", ["?t=c81f0a77d2e94b65&", "/c81f0a77d2e94b65?"])
+def test_token_of_a_link_is_masked_and_found_only_whole(token_part):
+    url = f"https://login.example.net/reset{token_part}acct=55012881704"
     text = f"She forwarded {url} to him."
     assert disclose_text(text).text == text.replace("c81f0a77d2e94b65", "*" * 16)
     for value in (url, "c81f0a77d2e94b65", "login.example.net", "55012881704"):
@@ -376,6 +377,7 @@ def test_number_without_a_word_for_money_is_masked(secret):
             "We noted {} last week.",
         ],
         *["The guard waves through whoever murmurs {}.", "{} is what her nephew guessed."],
+        "The fob showed {} and he read it out.",
     ],
 )
 @pytest.mark.parametrize(

@@ -53,7 +53,9 @@ _PAUSE = re.compile(
 )
 _LONG_PAUSE = re.compile(r"[.;]\s?|\n| (?:left|right),? (?:then )?")
 _URL_MARK = re.compile(r"[/:?]")
-_URL_TOKEN = re.compile(r"[?&#][\w-]{1,32}=([\w.~-]*\w)(?![^&#])")
+_URL_TOKEN = re.compile(  # A parameter's value, or a path's segment that mixes letters and digits.
+    r"[?&#][\w-]{1,32}=([\w.~-]*\w)(?![^&#])|(?<!/)/((?:[A-Za-z]*\d+(?=[A-Za-z])){2}\w+)(?![^/?#])"
+)
 _ACCOUNT_AND_PIN = re.compile(
     r"\d[\d-]{6,}[ /:|]+(?![A-Z]\d\d\Z)\S{3,}|\d{3,6}[ /:|]+(?:\d{7,}|\d[\d-]{11,})"
 )
@@ -115,17 +117,19 @@ def _overlaps_mask(mask: Mask, masks: list[Mask]) -> bool:
 
 
 def _find_url_masks(scan: Scan) -> Iterator[Mask]:
-    """Mask each long, unlabelled token in the query of a URL, which may be a sign-in link.
+    """Mask each long, unlabelled token of a URL, which may be a sign-in link.
 
     The URL is still found whole, so a guessable value counts as a part of the address.
     """
     text = scan.text
     for url in read_hints(scan, is_strict=False):
         for match in _URL_TOKEN.finditer(text, url.start, url.end) if url.kind == "url" else ():
-            (start, end), value = match.span(1), match[1]
+            start, end = match.span(match.lastindex or 0)
+            value = text[start:end]
             if is_unguessable(read_code(value)) and not (
                 any(each.kind in ("url", "ip") for each in find_values(value))
-                or shareable.find_labelled_kind(text, start, value)
+                or shareable.EVIDENT_VALUE.fullmatch(value)
+                or shareable.find_labelled_kind(text, start - (text[start - 1] == "/"), value)
             ):
                 mask, terms = create_denied_mask(text, start, end, value, []), url.terms[:1]
                 own_terms = mask.own_terms and (*mask.own_terms, *terms)

@@ -233,6 +233,8 @@ def is_money(text: str, start: int, end: int) -> bool:
     """Return whether the sentence around `text[start:end]` has a word for money."""
     before, after = get_sentence_sides(text, start, end, MAX_PAYMENT_DISTANCE)
     words = LETTER_RUN.findall(f"{before} {after}".lower().replace("w/d", "wd"))
+    if before.lower().removesuffix(" ").rpartition(" ")[2] in _TABLES["words"]["money_prefix"]:
+        return True
     return "$" in before + after or not _MONEY_WORDS.isdisjoint(words)
 
 
