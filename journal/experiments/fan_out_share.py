@@ -10,6 +10,7 @@ The figures are those of one aggregator for one tick of 100 ms.
 import argparse
 import asyncio
 import gc
+import math
 import multiprocessing
 import os
 import signal
@@ -55,6 +56,7 @@ from tests.consortium import MEASUREMENT, MemoryConsortium
 LEAF_COUNT, ROOT_COUNT, TICK_S, FIRST_PORT = 22, 33, 0.1, 24_100
 ROUND_TRIP_S, SMALL_SEARCH_S, LARGE_SEARCH_S, LARGE_SILO_COUNT = 0.04, 0.02, 0.06, 120
 PAUSE_S, PAUSE_PERIOD_S, SILOS_PER_PAUSING_SILO = 2, 8, 121
+MACHINE_COUNT, SLOW_MACHINE_COUNT = 37, 2  # The silos of a slow one are 0.2 to 2 s behind.
 HELLO = encode_message(SiloHello(Boot(1, b"key"), [], False))
 
 
@@ -119,8 +121,10 @@ class Silo:
         )
         if self._index % SILOS_PER_PAUSING_SILO == SILOS_PER_PAUSING_SILO - 1 or self._index == 132:
             delay_s += max(PAUSE_S - (time.time() + self._index) % PAUSE_PERIOD_S, 0)
+        if (machine := self._index % MACHINE_COUNT) >= MACHINE_COUNT - SLOW_MACHINE_COUNT:
+            delay_s += 1.1 + 0.9 * math.sin(time.time() + machine)
         is_large = self._index < LARGE_SILO_COUNT
-        if is_large or delay_s > ROUND_TRIP_S:
+        if is_large:
             call_later(delay_s, link.send, FanoutKind.ACKNOWLEDGMENT, header)
         search_s = LARGE_SEARCH_S if is_large else SMALL_SEARCH_S
         items = chain.from_iterable(map(self._create_selector(batch.plans), self._parts))

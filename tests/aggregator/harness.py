@@ -166,7 +166,7 @@ class Harness:
                     method(node.leaf)
         self.deliver_messages()
         for node in self.nodes:
-            for batch in [each for each in node.root.batches.values() if each._reports]:
+            for batch in [each for each in node.root.batches.values() if each.reports.entries]:
                 node.root._update_batch(batch)
 
     def run_ticks(self, count=1):

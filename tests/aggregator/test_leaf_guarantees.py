@@ -10,7 +10,7 @@ from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.credentials import Revocation
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
-from fedanswer.enclave.aggregator import merged_batch
+from fedanswer.enclave.aggregator import reports
 from fedanswer.enclave.aggregator.leaf import SILO_SILENCE_S
 from fedanswer.enclave.aggregator.peer_messages import BOOT_STAMP_DTYPE
 from tests.aggregator.harness import Harness, create_query, encode_reply, list_outcomes
@@ -76,12 +76,12 @@ async def test_sections_of_two_rosters_reach_their_own_silos_and_rows():
         assert list_outcomes(batch) == list(expected.values())
 
 
-@pytest.mark.parametrize("max_report_bytes", [1, merged_batch.MAX_REPORT_BYTES])
+@pytest.mark.parametrize("max_report_bytes", [1, reports.MAX_REPORT_BYTES])
 async def test_each_reply_keeps_its_own_boot_in_split_and_partly_repeated_reports(
     monkeypatch, max_report_bytes
 ):
     """P4: the root checks that boot against the silo's fence."""
-    monkeypatch.setattr(merged_batch, "MAX_REPORT_BYTES", max_report_bytes)
+    monkeypatch.setattr(reports, "MAX_REPORT_BYTES", max_report_bytes)
     harness = Harness(SILO_COUNT, ["code"] * 3)
     for node in harness.nodes:
         node.silo_links = [harness.open_link(f"bank-{n}", 2 + n, node) for n in SILOS]

@@ -18,11 +18,12 @@ from fedanswer.common.protocol.credentials import Revocation
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import MAX_BATCH_QUERIES, SECONDS_PER_DAY, FanoutKind
 from fedanswer.common.protocol.query import Query, Subject
-from fedanswer.enclave.aggregator import merged_batch, routes
+from fedanswer.enclave.aggregator import reports, routes
 from fedanswer.enclave.aggregator.broken_links import BROKEN_LINK_DELAY_S
 from fedanswer.enclave.aggregator.leaf import SILO_SILENCE_S
-from fedanswer.enclave.aggregator.merged_batch import MergedBatch, Request
+from fedanswer.enclave.aggregator.merged_batch import MergedBatch
 from fedanswer.enclave.aggregator.peer_messages import PeerKind
+from fedanswer.enclave.aggregator.reports import Event, Request
 from fedanswer.enclave.aggregator.roster import Roster
 from fedanswer.enclave.answering.compose import compose_findings
 from fedanswer.member.silo.release.gate import Gate
@@ -129,7 +130,7 @@ async def test_leaf_reports_by_its_timer_while_an_awaited_silo_is_left(harness):
 
 
 async def test_large_report_is_split(harness, monkeypatch):
-    monkeypatch.setattr(merged_batch, "MAX_REPORT_BYTES", 1)
+    monkeypatch.setattr(reports, "MAX_REPORT_BYTES", 1)
     harness.send_replies(batch := harness.send_batch(), *SILOS)
     sent = [harness.peer_links[harness.nodes[0], node].other.sent for node in harness.nodes]
     assert sum(kind == PeerKind.REPORT for each in sent for kind, _ in each) >= SILO_COUNT
@@ -374,17 +375,25 @@ async def test_added_message_kind_between_aggregators_is_ignored(harness):
     assert set(list_outcomes(batch)) == {"CONTRIBUTED"}
 
 
-def test_first_report_waits_for_a_pause_in_the_responses_and_later_ones_for_a_fixed_delay():
+def test_first_report_waits_for_a_pause_in_the_responses_and_later_ones_for_an_interval():
     request = Request(
         mock.Mock(), mock.Mock(size_classes=b"\0", askers=["a"], quoted_silos=b"\0"), 1, 10
     )
     batch = MergedBatch(1, Roster(MemoryConsortium().chain.current), [request], 0)
     batch.awaited, times_s = {0}, [batch.report_at_s]
-    for silo, now_s in ((0, 0.05), (1, 0.07), (0, 0.14), (None, 0.15), (1, 1), (0, 1), (0, 1.02)):
+    for silo, now_s in (
+        (0, 0.05),
+        (1, 0.07),
+        (0, 0.14),
+        (None, 0.15),
+        (1, 1.01),
+        (0, 1.01),
+        (0, 1.02),
+    ):
         if silo is None:
-            list(batch.pop_reports("", now_s))
+            list(batch.pop_reports(bool, "", now_s))
         else:
-            batch.record_response(silo, now_s)
+            batch.add_event(Event(silo, None, FanoutKind.ACKNOWLEDGMENT), now_s)
         times_s.append(batch.report_at_s)
     assert times_s == pytest.approx([0.06, 0.075, 0.095, 0.15, math.inf, 1.1, 1.025, 1.025])
 

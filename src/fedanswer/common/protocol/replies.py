@@ -66,6 +66,11 @@ def _list_sizes(top_k: int) -> tuple[list[int], list[int]]:
     return [each.size for each in layouts], [each.extension_size for each in layouts]
 
 
+def compute_reply_size(size_classes: bytes, top_k: int) -> int:
+    """Return the size of a reply with full excerpts."""
+    return sum(sum(map(sizes.__getitem__, size_classes)) for sizes in _list_sizes(top_k))
+
+
 class ReplyTable:
     """The replies of many silos to one batch, a row each. A row of zeros is a TIMEOUT.
 

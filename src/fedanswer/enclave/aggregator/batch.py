@@ -4,7 +4,6 @@ import asyncio
 import math
 import time
 from contextlib import suppress
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -24,25 +23,18 @@ from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.common.protocol.replies import PlanBatch, ReplyTable, compute_plan_padding
 from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S
 from fedanswer.enclave.aggregator.deadline import Collector
-from fedanswer.enclave.aggregator.excerpt_slots import ReportDecoder
 from fedanswer.enclave.aggregator.peer_messages import (
-    BOOT_STAMP_DTYPE,
-    SILO_INDEX_DTYPE,
+    URGENT_BATCH_BYTES,
     LeafReport,
     RootBatch,
 )
 from fedanswer.enclave.aggregator.query import AdmittedQuery
+from fedanswer.enclave.aggregator.report_buffer import ReportBuffer
 from fedanswer.enclave.aggregator.roster import Indexes, Roster, pack_bitmap
 from fedanswer.enclave.aggregator.silo_states import SiloStates
 
-ENVELOPE_BYTES = 80 + MAX_BATCH_QUERIES  # A RootBatch's numbers, length prefixes and size classes.
-
-
-class _StoredReport(NamedTuple):
-    responded: Indexes
-    replied: Indexes  # Those whose first reply it holds.
-    age_s: float
-    received_at_s: float
+# A RootBatch's numbers, length prefixes, size classes and `urgent_batches`.
+ENVELOPE_BYTES = 88 + MAX_BATCH_QUERIES + URGENT_BATCH_BYTES
 
 
 class Batch:
@@ -73,12 +65,10 @@ class Batch:
         self.expires_at_s = max(query.deadline_s for query in queries)
         plans = [create_plan(query.ask.query, query.ask.page) for query in queries]
         self.plans = PlanBatch(plans, self.policy.top_k)
-        self.replies = self._create_table(slice(None))
-        self._decoder = ReportDecoder(self.replies, roster.count)
-        self.boot_stamps = np.zeros(roster.count, BOOT_STAMP_DTYPE)  # Of those that replied.
-        is_excluded, self.is_lost, self._is_deferring, self._is_stored = np.zeros(
-            (4, roster.count), np.bool_
+        self.replies = ReplyTable(
+            self.plans.size_classes, self.policy.top_k, roster.has_full_excerpts
         )
+        is_excluded, self.is_lost = np.zeros((2, roster.count), np.bool_)
         indexes = self.policy.member_indexes
         is_excluded[[indexes[n] for n in queries[0].ask.exclude_silos if n in indexes]] = True
         # Silos that would serve it, but for its exclusions. Their absence is no sign of load.
@@ -92,13 +82,16 @@ class Batch:
         self.collector = Collector(
             batch_id, roster, silos.monitor, absences, excludes_exhausted, self.sent_at_s
         )
-        self._reports: list[_StoredReport] = []
-        self.awaited_count = self._count_awaited()  # An estimate, while reports are unrecorded.
+        self.reports = ReportBuffer(self.replies, self.collector)
+        self.boot_stamps = self.reports.boot_stamps
+        self.is_resent = False
+        self._waits_for_all = any(query.ask.wait_for_all for query in queries)
         self.outstanding_cost = sum(query.cost for query in queries)
         self.short_queries: dict[int, asyncio.Event] = {}  # Those without a quorum, by index.
         self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
         self.is_answerable = asyncio.Event()
         self.is_closed = asyncio.Event()
+        self.awaited_count = self._count_awaited()  # An estimate, while reports are unrecorded.
         self.timer: asyncio.TimerHandle | None = None
         self.timer_due_at_s = math.inf
         self._message = self._create_message(root, pack_bitmap(is_excluded).tobytes(), is_immediate)
@@ -111,8 +104,13 @@ class Batch:
         if count + collector.pending_count + np.count_nonzero(self.is_unreached) < required_count:
             return True
         # A deferred reply waits for the stores, not for a CPU.
-        deferred_count = np.count_nonzero(self._is_deferring & collector.is_pending)
+        deferred_count = np.count_nonzero(self.reports.is_deferring & collector.is_pending)
         return bool(count + deferred_count >= max(required_count, 1))
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether a reply may end a wait before the last one does."""
+        return self._waits_for_all or bool(self.short_queries) or not self.is_answerable.is_set()
 
     async def wait_for_query(self, query: AdmittedQuery, timeout_s: float) -> DeadlineRule:
         """Wait until `query`, whose client allows `timeout_s`, is due. Return why it is."""
@@ -148,13 +146,16 @@ class Batch:
             if self.is_closed.is_set() or self.collector.has_own_quorum(index):
                 self.short_queries.pop(index).set()
 
-    def encode_section(self, silos: bytes, awaited_silos: bytes, is_resent: bool) -> bytes:
+    def encode_section(
+        self, silos: bytes, awaited_silos: bytes, urgent_batches: bytes, is_resent: bool
+    ) -> bytes:
         """Return the padded RootBatch for the leaf that serves the bitmap `silos`."""
         message = replace(
             self._message,
             timeout_s=self.expires_at_s - time.monotonic(),
             silos=silos,
             awaited_silos=awaited_silos,
+            urgent_batches=urgent_batches,
         )
         if is_resent:
             message = replace(message, section=replace(message.section, is_resent=True))
@@ -162,26 +163,10 @@ class Batch:
         return add_padding(encode_message(message), capacity)
 
     def store_report(self, leaf_number: int, report: LeafReport, now_s: float) -> None:
-        """Any leaf's reply counts if it is the first. Only the latest leaf can give a silo up.
-
-        The collector learns of the responses in `record_reports`.
-        """
-        collector, forwarded_at_s = self.collector, now_s - report.age_s
-        responded = replied = np.frombuffer(report.replied, SILO_INDEX_DTYPE).astype(np.intp)
-        if len(replied):
-            replied = self._store_replies(replied, report)
-            self.awaited_count -= len(replied)
-        if others := report.acknowledged + report.deferred:
-            responded = np.append(responded, others)
-        if report.deferred:
-            self._is_deferring[report.deferred] = True
-        if len(responded):
-            self._reports.append(_StoredReport(responded, replied, report.age_s, now_s))
-        if report.silent:
-            silos = np.array(report.silent)
-            collector.record_forwarding(
-                silos[self.leaf_numbers[silos] == leaf_number], forwarded_at_s
-            )
+        """Only a silo's latest leaf can give it up. The rest takes effect in `record_reports`."""
+        collector = self.collector
+        if reply_count := self.reports.add_report(leaf_number, report, self.is_resent, now_s):
+            self.awaited_count, self.replied_at_s = self.awaited_count - reply_count, now_s
         if report.absences:
             self.record_reports()
             silos, outcomes = np.array(report.absences).T
@@ -192,45 +177,17 @@ class Batch:
             self.awaited_count = 0
 
     def record_reports(self) -> float:
-        """Pass the stored reports to the collector as one. Return when the last came, or inf."""
-        (reports, self._reports), received_at_s = (self._reports[::-1], []), math.inf
-        if reports:  # Of a silo's several responses, the first is assigned last.
-            responded, replied, ages_s, times_s = zip(*reports, strict=True)
-            counts, received_at_s = list(map(len, responded)), times_s[0]
-            round_trips_s, forwarded_at_s = np.array([ages_s, times_s]).repeat(counts, axis=1)
-            forwarded_at_s -= round_trips_s
-            self.collector.record_responses(
-                np.concatenate(responded), forwarded_at_s, round_trips_s, received_at_s
-            )
-            if len(silos := np.concatenate(replied)):
-                self.replied_at_s = received_at_s
-                self.collector.record_replies(silos, self.replies.get_outcomes(silos), times_s[0])
+        """Update the collector. Return when the last new report came, or infinity."""
+        received_at_s = self.reports.record_reports(self.leaf_numbers)
         self.awaited_count = self._count_awaited()
         return received_at_s
 
     def _count_awaited(self) -> int:
+        """Return the number of replies before which no wait ends."""
+        if self.is_answerable.is_set():
+            return 0 if self.short_queries else self.collector.pending_count
         is_awaited = self.collector.is_pending & self.collector.monitor.get_keeping_up()
         return int(np.count_nonzero(is_awaited))
-
-    def _store_replies(self, silos: Indexes, report: LeafReport) -> Indexes:
-        """Return those of `silos` that had not replied."""
-        stamps = np.frombuffer(report.boot_stamps, BOOT_STAMP_DTYPE)
-        is_new = self.collector.is_pending[silos] > self._is_stored[silos]
-        if np.count_nonzero(is_new) == len(silos):
-            self._decoder.store_rows(silos, report.replies)
-        else:
-            table, rows = self._create_table(silos), np.flatnonzero(is_new)
-            ReportDecoder(table, self.roster.count).store_rows(
-                np.arange(len(silos)), report.replies
-            )
-            silos, stamps = silos[rows], stamps[rows]
-            self.replies.store_section(silos, table.encode_section(0, len(self.queries), rows))
-        self.boot_stamps[silos], self._is_stored[silos] = stamps, True
-        return silos
-
-    def _create_table(self, silos: Indexes | slice) -> ReplyTable:
-        has_full_excerpts = self.roster.has_full_excerpts[silos]
-        return ReplyTable(self.plans.size_classes, self.policy.top_k, has_full_excerpts)
 
     def _create_message(
         self, root: VerifiedEnclave, excluded: bytes, is_immediate: bool

@@ -157,6 +157,10 @@ class ReportDecoder:
         self._table, self._member_count = table, member_count
         self._groups = _group_queries(table)
 
+    def has_whole_cells(self, row_count: int) -> bool:
+        """Whether every report of `row_count` rows has the encoding of `encode_section`."""
+        return row_count <= MAX_EXCERPTS + DESCRIBED_MEMBER_COUNT * row_count / self._member_count
+
     def store_rows(self, rows: Indexes, content: bytes | memoryview) -> None:
         table, position = self._table, 0
         slot_count = _count_slots(is_full := table.has_full_excerpts[rows], self._member_count)

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Iterable
 from itertools import count
 from statistics import median_high
@@ -16,7 +17,6 @@ from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.askers import AskerReport
 from fedanswer.enclave.aggregator.merged_batch import (
     MergedBatch,
-    Request,
     group_requests,
     partition_silos,
 )
@@ -28,21 +28,26 @@ from fedanswer.enclave.aggregator.peer_messages import (
     RootBatch,
     get_measurement,
 )
+from fedanswer.enclave.aggregator.reports import MAX_REPORT_BYTES, Event, Request
 from fedanswer.enclave.aggregator.roster import Roster, get_roster, get_tick_s
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
 
 TICK_MARGIN_SHARE = 0.25  # Roots send on the tick, and a leaf so much of a tick later.
 MAX_QUEUED_PLAN_BYTES = 2 * 2**20  # To one silo.
 MAX_QUEUED_QUERIES, MAX_OPEN_BATCHES = 4096, 2048
-SILO_SILENCE_S = 0.3  # After so long without a response, roots test the silo's link.
+# After both without a response, roots test the silo's link. On a large roster, some machine of
+# silos is always slow, and challenges would add to its load.
+SILO_SILENCE_S, SILO_SILENCE_TICKS = 0.3, 8
 VOTE_LIFETIME_S = 2.0
+TIMER_RESOLUTION_S = 0.001
+_REPLY = FanoutKind.REPLY.value
 
 
 class Leaf:
     """Its only state is what it has yet to forward, so nothing moves to a successor."""
 
     def __init__(self, chain: PolicyChain, sessions: SiloSessions, own: VerifiedEnclave) -> None:
-        self.frame_count = self.byte_count = 0
+        self.frame_count = self.byte_count = self.report_count = self.late_section_count = 0
         self._chain = chain
         self._sessions = sessions
         self._own_key, self._own_code = own.signing_key, own.measurement
@@ -55,6 +60,7 @@ class Leaf:
         self._silent_silos = 0  # A bitmap.
         self._votes: dict[PeerLink, tuple[float, float]] = {}  # Cast at, and slow until.
         self._slow_until_s = -math.inf
+        self._newest_batches: dict[PeerLink, RootBatch] = {}  # That have `urgent_batches`.
         self._queue: list[Request] = []
         self._queued_query_count = 0
         self._send_at_s = math.inf
@@ -68,7 +74,7 @@ class Leaf:
     @property
     def is_awaited(self) -> bool:
         """Whether a root's first answer still needs this leaf."""
-        return bool(self._queue) or any(b.awaited or b.replies for b in self._batches.values())
+        return bool(self._queue) or any(b.awaited or b.events for b in self._batches.values())
 
     def set_withdrawn(self, is_withdrawn: bool) -> None:
         """While it is set, the roots use other leaves."""
@@ -103,6 +109,7 @@ class Leaf:
         self._silos.pop(link, None)
         self._statuses.pop(link, None)
         self._votes.pop(link, None)
+        self._newest_batches.pop(link, None)
 
     def handle_silo_response(self, session: SiloSession, kind: int, payload: bytes) -> None:
         """Record an ACKNOWLEDGMENT, a DEFERRAL or a REPLY."""
@@ -112,13 +119,15 @@ class Leaf:
         batch = self._batches.get(REPLY_HEADER.unpack_from(payload)[0])
         if batch is None or (silo := batch.pending.get(session)) is None:
             return
-        batch.record_response(silo, now_s)
-        batch.silent.discard(session)
-        if kind == FanoutKind.REPLY:
-            batch.replies.append((session, silo, memoryview(payload)[REPLY_HEADER.size :]))
+        if kind == _REPLY:
+            self.byte_count += len(payload)
+            reply = memoryview(payload)[REPLY_HEADER.size :]
+            reply = reply if len(reply) <= batch.max_reply_size else memoryview(b"")  # It is held.
+            batch.add_event(Event(silo, session, kind, reply), now_s)
             self._end_wait(batch, session)
-        else:
-            (batch.deferred if kind == FanoutKind.DEFERRAL else batch.acknowledged).add(silo)
+        elif (silo, kind) not in batch.notices:
+            batch.notices.add((silo, kind))
+            batch.add_event(Event(silo, session, kind), now_s)
             self._schedule_report(batch)
 
     def send_sections(self) -> None:
@@ -140,8 +149,7 @@ class Leaf:
 
     def send_reports(self) -> None:
         """Report all that waits for a timer."""
-        for batch in [each for each in self._batches.values() if each.report_at_s < math.inf]:
-            self._send_report(batch)
+        self._send_reports([each for each in self._batches.values() if each.report_at_s < math.inf])
 
     def _answer_ping(self, link: PeerLink, slow_s: float) -> None:
         now_s = time.monotonic()
@@ -153,7 +161,8 @@ class Leaf:
         link.send(PeerKind.PING)
 
     def _find_silent_silos(self, now_s: float) -> int:
-        since_s, indexes = now_s - SILO_SILENCE_S, self._roster.policy.member_indexes
+        since_s = now_s - max(SILO_SILENCE_S, SILO_SILENCE_TICKS * get_tick_s(self._roster.count))
+        indexes = self._roster.policy.member_indexes
         members = {
             session.member
             for batch in self._batches.values()
@@ -172,6 +181,8 @@ class Leaf:
             excluded = frozenset(roster.policy.member_names[i] for i in roster.list_indexes(bits))
         askers = dict.fromkeys(batch.askers, excluded)
         self._sessions.askers.add_report(AskerReport(batch.timestamp_s, askers))
+        if batch.urgent_batches:
+            self._newest_batches[link] = batch
         if not (silos := int.from_bytes(batch.silos, "little")):
             return
         now_s = time.monotonic()
@@ -182,8 +193,11 @@ class Leaf:
         self._queue.append(request)
         self._queued_query_count += len(batch.askers)
         tick_s = get_tick_s(roster.count, is_shortest=True)
-        delay_s = 0 if batch.is_immediate else (TICK_MARGIN_SHARE * tick_s - time.time()) % tick_s
-        if now_s + delay_s < self._send_at_s - tick_s / 2 * bool(delay_s):
+        # Roots resend at slightly different times, and cannot wait for a whole tick.
+        interval_s = tick_s * (TICK_MARGIN_SHARE if batch.section.is_resent else 1)
+        delay_s = (TICK_MARGIN_SHARE * tick_s - time.time()) % interval_s * (not batch.is_immediate)
+        self.late_section_count += delay_s > tick_s / 2
+        if now_s + delay_s < self._send_at_s - TICK_MARGIN_SHARE * tick_s / 2 * bool(delay_s):
             self._send_at_s = now_s + delay_s
             call_after_reading(delay_s, self._handle_send_timer, self._send_at_s)
 
@@ -194,7 +208,7 @@ class Leaf:
     def _refuse_silos(self, request: Request, silos: int, outcome: Outcome) -> None:
         indexes = get_roster(self._chain, request.batch.policy_version).list_indexes(silos)
         report = LeafReport(request.batch.batch_id, absences=[(silo, outcome) for silo in indexes])
-        request.link.send(PeerKind.REPORT, encode_message(report))
+        request.link.send(PeerKind.REPORT, encode_message([report]))
 
     def _send_batch(self, roster: Roster, requests: list[Request]) -> None:
         batch = MergedBatch(next(self._batch_ids), roster, requests, time.monotonic())
@@ -207,7 +221,7 @@ class Leaf:
             for silo in silos:
                 session = connected[names[silo]]
                 if session.link.queued_bytes > MAX_QUEUED_PLAN_BYTES:
-                    batch.absences.append((silo, Outcome.OVERLOADED))
+                    batch.events.append(Event(silo, session, absence=Outcome.OVERLOADED))
                 else:
                     batch.pending[session] = silo
                     session.link.send(FanoutKind.BATCH, frame)
@@ -216,38 +230,61 @@ class Leaf:
             awaited |= request.silos & int.from_bytes(request.batch.awaited_silos, "little")
         batch.silent = set(batch.pending)
         batch.awaited = set(roster.list_indexes(awaited))
-        batch.awaited.difference_update(silo for silo, _ in batch.absences)
+        batch.awaited.difference_update(event.silo for event in batch.events)
         self.frame_count += len(batch.pending)
-        (self._schedule_report if batch.pending else self._send_report)(batch)
+        if batch.pending:
+            self._schedule_report(batch)
+        else:
+            self._send_reports([batch])
 
     def _end_wait(self, batch: MergedBatch, session: SiloSession) -> None:
         silo = batch.pending.pop(session)
-        batch.silent.discard(session)
-        is_last_awaited = silo in batch.awaited and len(batch.awaited) == 1
+        is_last = (silo in batch.awaited and len(batch.awaited) == 1) or not batch.pending
         batch.awaited.discard(silo)
-        if is_last_awaited or not batch.pending:
-            self._send_report(batch)
-        else:
+        if is_last and (not batch.is_reported or any(map(self._is_urgent, batch.requests))):
+            self._send_reports([batch])
+        elif batch.report_at_s < batch.timer_at_s:
             self._schedule_report(batch)
+
+    def _is_urgent(self, request: Request) -> bool:
+        newest = self._newest_batches.get(request.link, request.batch)
+        age, bitmap = newest.batch_id - request.batch.batch_id, newest.urgent_batches
+        return not 0 < age < 8 * len(bitmap) or bool(bitmap[age // 8] >> age % 8 & 1)
 
     def _schedule_report(self, batch: MergedBatch) -> None:
         if (due_at_s := batch.report_at_s) < batch.timer_at_s:
             batch.timer_at_s, delay_s = due_at_s, max(due_at_s - time.monotonic(), 0)
-            call_after_reading(delay_s, self._handle_report_timer, batch.id, due_at_s)
+            call_after_reading(
+                delay_s + TIMER_RESOLUTION_S, self._handle_report_timer, batch.id, due_at_s
+            )
 
     def _handle_report_timer(self, batch_id: int, due_at_s: float) -> None:
         if (batch := self._batches.get(batch_id)) and batch.timer_at_s == due_at_s:
-            batch.timer_at_s = math.inf
-            (self._schedule_report if batch.report_at_s > due_at_s else self._send_report)(batch)
+            batch.timer_at_s, until_s = math.inf, due_at_s + TIMER_RESOLUTION_S
+            self._send_reports([b for b in self._batches.values() if b.report_at_s < until_s])
+            self._schedule_report(batch)
 
-    def _send_report(self, batch: MergedBatch) -> None:
-        if batch.absences:  # A root then chooses another leaf for them.
-            self._send_statuses()
-        self.byte_count += sum([len(reply) for _, _, reply in batch.replies])
-        for link, report in batch.pop_reports(self._own_code, time.monotonic()):
-            link.send(PeerKind.REPORT, encode_message(report))
-        if not batch.pending:
-            del self._batches[batch.id]
+    def _send_reports(self, batches: list[MergedBatch]) -> None:
+        """Send each root one frame, unless that would be large. The newest batch is first."""
+        frames, sizes = defaultdict(list), defaultdict[PeerLink, int](int)
+        if any(event.absence for batch in batches for event in batch.events):
+            self._send_statuses()  # A root then chooses another leaf for them.
+        for batch in reversed(batches):
+            for link, report in batch.pop_reports(
+                self._is_urgent, self._own_code, time.monotonic()
+            ):
+                self.report_count += 1
+                frames[link].append(report)
+                sizes[link] += len(report.replies)
+                if sizes[link] > MAX_REPORT_BYTES or len(batches) == 1:
+                    link.send(PeerKind.REPORT, encode_message(frames.pop(link)))
+                    del sizes[link]
+            if batch.pending:
+                self._schedule_report(batch)
+            else:
+                del self._batches[batch.id]
+        for link, reports in frames.items():
+            link.send(PeerKind.REPORT, encode_message(reports))
 
     def _may_reach(self, link: PeerLink, session: SiloSession | None) -> bool:
         """P6: a silo has itself verified the code of every root that gets its replies."""
@@ -266,8 +303,8 @@ class Leaf:
 
     def _abandon_replies(self, session: SiloSession) -> None:
         for batch in [each for each in self._batches.values() if session in each.pending]:
-            batch.absences.append((silo := batch.pending[session], Outcome.DISCONNECTED))
-            batch.record_response(silo, time.monotonic())
+            event = Event(batch.pending[session], session, absence=Outcome.DISCONNECTED)
+            batch.add_event(event, time.monotonic())
             self._end_wait(batch, session)
 
     def _handle_policy_change(self) -> None:

@@ -1,47 +1,32 @@
-"""Several roots' batches as one frame for silos, and its replies as reports to each. Sans-IO."""
+"""Several roots' batches as one frame for silos, and when its replies are reported. Sans-IO."""
 
 import math
-from collections.abc import Iterator
-from dataclasses import dataclass
-from itertools import accumulate, compress, pairwise
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 
-import numpy as np
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import MAX_SILO_BATCH_QUERIES, SECONDS_PER_DAY, SearchBatch
-from fedanswer.common.protocol.replies import ReplyTable
-from fedanswer.enclave.aggregator.excerpt_slots import ReportEncoder
+from fedanswer.common.protocol.replies import compute_reply_size
 from fedanswer.enclave.aggregator.peer_messages import (
-    SILO_INDEX_DTYPE,
     LeafReport,
     PeerLink,
     RootBatch,
-    get_measurement,
 )
-from fedanswer.enclave.aggregator.roster import Indexes, Mask, Roster, get_tick_s, unpack_bitmap
+from fedanswer.enclave.aggregator.reports import Event, Layout, ReportBuilder, Request
+from fedanswer.enclave.aggregator.roster import Roster, get_tick_s
 from fedanswer.enclave.aggregator.sessions import SiloSession
 
 MAX_TIME_DIFFERENCE_S = 1.0  # A silo checks one timestamp, and a wrong clock must fail alone.
 # A report costs every root's process, so it leaves early only when no awaited silo is left.
 # Otherwise the first waits until responses pause for REPORT_DELAY_S, or none came in SILENCE_S or
-# SILENCE_TICKS. A later one waits REPORT_DELAY_S after an awaited silo's response. No response
-# waits over MAX_DELAY_S.
+# SILENCE_TICKS. Later ones leave at multiples of an interval, so that batches share a frame.
 REPORT_DELAY_S, SILENCE_S, SILENCE_TICKS, MAX_DELAY_S = 0.025, 0.06, 1.5, 0.1
-MAX_REPORT_BYTES = 4 * 2**20
+# A request that is not urgent gets one more report, after the last reply or so long before its end.
+DEADLINE_MARGIN_S = 0.5
 # A SearchBatch's other fields, and so much padding that its own length prefix has a constant size.
 ENVELOPE_BYTES = 80 + 256
-
-
-@dataclass(slots=True, eq=False)
-class Request:
-    """`silos` is the batch's bitmap as an integer, and `deadline_s` is on the monotonic clock."""
-
-    link: PeerLink
-    batch: RootBatch
-    silos: int
-    deadline_s: float
 
 
 def _get_group_key(batch: RootBatch) -> tuple[int, bool]:
@@ -83,8 +68,8 @@ def partition_silos(requests: list[Request]) -> list[tuple[int, list[Request]]]:
 
 
 class MergedBatch:
-    """`pending` has the index of each session that owes a reply. The other collections hold what
-    has yet to be reported.
+    """`pending` has the index of each session that owes a reply, and `silent` those of them that
+    have not responded at all.
 
     A root gets one report for all of its silos, even if some have only a part of the requests.
     """
@@ -92,23 +77,26 @@ class MergedBatch:
     def __init__(self, batch_id: int, roster: Roster, requests: list[Request], now_s: float):
         self.id = batch_id
         self.requests = requests
-        self.expires_at_s = max(request.deadline_s for request in requests)
-        self.partial_requests: dict[int, list[Request]] = {}  # By silo, unless it has all.
-        self.pending: dict[SiloSession, int] = {}
-        self.silent: set[SiloSession] = set()  # Those of `pending` that have not responded.
-        self.awaited: set[int] = set()
-        self.acknowledged: set[int] = set()
-        self.deferred: set[int] = set()
-        self.absences: list[tuple[int, int]] = []
-        self.replies: list[tuple[SiloSession, int, memoryview]] = []
-        self.report_at_s = now_s + max(SILENCE_S, SILENCE_TICKS * get_tick_s(roster.count))
-        self.timer_at_s = math.inf
-        self._max_report_at_s = math.inf
-        self._roster = roster
         self.sent_at_s = now_s
-        self._is_reported = False
-        bounds = accumulate([len(request.batch.askers) for request in requests], initial=0)
-        self._query_ranges = dict(zip(requests, pairwise(bounds), strict=True))
+        self.expires_at_s = max(request.deadline_s for request in requests)
+        self.partial_requests: dict[int, list[Request]] = {}
+        self.pending: dict[SiloSession, int] = {}
+        self.silent: set[SiloSession] = set()
+        self.awaited: set[int] = set()
+        self.notices: set[tuple[int, int]] = set()  # Each silo and kind of response but a reply.
+        self.events: list[Event] = []  # Those that some request has yet to get.
+        self.is_reported = False
+        tick_s = get_tick_s(roster.count)
+        self.report_at_s = now_s + max(SILENCE_S, SILENCE_TICKS * tick_s)
+        self.timer_at_s = self._max_report_at_s = math.inf
+        self._interval_s = max(REPORT_DELAY_S, tick_s / 2)
+        self._roster, query_count, silos = roster, 0, 0
+        for request in requests:
+            request.first_query, silos = query_count, silos | request.silos
+            query_count += len(request.batch.size_classes)
+        size_classes = b"".join([request.batch.size_classes for request in requests])
+        self.max_reply_size = compute_reply_size(size_classes, roster.policy.top_k)
+        self._layout = Layout(roster, requests, self.partial_requests, silos)
 
     def encode_frame(self, requests: list[Request], wall_time_s: float) -> bytes:
         """Return a SearchBatch whose size depends only on the sections' public capacities."""
@@ -133,116 +121,40 @@ class MergedBatch:
         padding = bytes(size - len(encode_message(search)))
         return encode_message(replace(search, padding=padding))
 
-    def record_response(self, silo: int, now_s: float) -> None:
-        """Update `report_at_s` for something that `silo` did."""
-        if self._is_reported:
-            delay_s = REPORT_DELAY_S if silo in self.awaited else MAX_DELAY_S
-            self.report_at_s = min(self.report_at_s, now_s + delay_s)
+    def add_event(self, event: Event, now_s: float) -> None:
+        """Record `event`, and update `report_at_s`."""
+        self.events.append(event)
+        self.silent.discard(event.session)
+        if self.is_reported:
+            interval_s = self._interval_s if event.silo in self.awaited else MAX_DELAY_S
+            self.report_at_s = min(self.report_at_s, (now_s // interval_s + 1) * interval_s)
         else:
             self._max_report_at_s = min(self._max_report_at_s, now_s + MAX_DELAY_S)
             self.report_at_s = min(self._max_report_at_s, now_s + REPORT_DELAY_S)
 
-    def pop_reports(self, own_code: str, now_s: float) -> Iterator[tuple[PeerLink, LeafReport]]:
-        """Yield each root's reports. Every session has verified the measurement `own_code`."""
-        table, sessions, silos = self._pop_replies()
-        stamps = np.array([session.boot_stamp for session in sessions], "V16")
-        pending = set(self.pending.values())
-        common = LeafReport(
-            batch_id=0,
-            age_s=now_s - self.sent_at_s,
-            replied=silos.astype(SILO_INDEX_DTYPE).tobytes(),
-            boot_stamps=stamps.tobytes(),
-            silent=[] if self._is_reported else list(pending - self.acknowledged - self.deferred),
-            acknowledged=list(pending & self.acknowledged),
-            deferred=list(pending & self.deferred),
-            absences=self.absences,
-        )
-        self._is_reported, self.report_at_s = True, math.inf
-        self.acknowledged, self.deferred, self.absences = set(), set(), []
-        quoted = b"".join([request.batch.quoted_silos for request in self.requests])
-        encoder, all_silos = ReportEncoder(table, silos, quoted, self._roster.count), 0
+    def pop_reports(
+        self, is_urgent: Callable[[Request], bool], own_code: str, now_s: float
+    ) -> Iterator[tuple[PeerLink, LeafReport]]:
+        """Yield the reports that are due. Every session has verified the measurement `own_code`."""
+        groups, self.report_at_s = defaultdict(list), math.inf
+        # A root asks a disconnected silo again, through another leaf.
+        is_due = not (self.is_reported and self.pending) or any(e.absence for e in self.events)
         for request in self.requests:
-            all_silos |= request.silos
-        for request, (start, stop) in self._query_ranges.items():
-            code, size = get_measurement(request.link), table.get_size(start, stop)
-            if request.silos == all_silos and code == own_code and size <= MAX_REPORT_BYTES:
-                replies = memoryview(encoder.encode_queries(start, stop))
-                yield (
-                    request.link,
-                    replace(common, batch_id=request.batch.batch_id, replies=replies),
-                )
-            else:
-                # P6: a silo may have vetoed a root since it got that root's section.
-                is_vetoing = np.array(
-                    [code not in (own_code, *s.other_code) for s in sessions], "?"
-                )
-                for report in self._select_reports(request, common, table, silos, is_vetoing):
+            if request.reported_count < len(self.events):
+                due_at_s = (request.deadline_s - DEADLINE_MARGIN_S) // MAX_DELAY_S * MAX_DELAY_S
+                if is_due or now_s >= due_at_s or is_urgent(request):
+                    groups[max(request.reported_count, 0)].append(request)
+                    request.reported_count = len(self.events)
+                else:
+                    self.report_at_s = min(self.report_at_s, due_at_s)
+        silent = [] if self.is_reported else [self.pending[each] for each in self.silent]
+        events, self.is_reported = self.events, True
+        if count := min(request.reported_count for request in self.requests):
+            self.events = events[count:]
+            for request in self.requests:
+                request.reported_count -= count
+        for start, requests in groups.items():
+            builder = ReportBuilder(self._layout, events[start:], silent, now_s - self.sent_at_s)
+            for request in requests:
+                for report in builder.create_reports(request, own_code):
                     yield request.link, report
-
-    def _select_reports(
-        self,
-        request: Request,
-        common: LeafReport,
-        table: ReplyTable,
-        silos: Indexes,
-        is_vetoing: Mask,
-    ) -> Iterator[LeafReport]:
-        """Yield the part of `common` that is for `request`, in reports of a bounded size."""
-        batch, (start, stop), roster = request.batch, self._query_ranges[request], self._roster
-        is_asked = unpack_bitmap(request.silos.to_bytes(roster.bitmap_size, "little"), roster.count)
-        rows = np.flatnonzero(is_asked[silos] & ~is_vetoing)
-        vetoes = [(silo, Outcome.DISCONNECTED) for silo in silos[is_vetoing].tolist()]
-        empty = LeafReport(batch.batch_id, common.age_s)
-        last = replace(
-            empty,
-            silent=[silo for silo in common.silent if is_asked[silo]],
-            acknowledged=[silo for silo in common.acknowledged if is_asked[silo]],
-            deferred=[silo for silo in common.deferred if is_asked[silo]],
-            absences=[each for each in [*common.absences, *vetoes] if is_asked[each[0]]],
-        )
-        count = min(1 + table.get_size(start, stop, rows) // MAX_REPORT_BYTES, len(rows))
-        for index, chunk in enumerate(np.array_split(rows, count) if count else (), 1):
-            selected = table.select_replies(start, stop, chunk)
-            encoder = ReportEncoder(selected, silos[chunk], batch.quoted_silos, roster.count)
-            yield replace(
-                last if index == count else empty,
-                replied=silos[chunk].astype(SILO_INDEX_DTYPE).tobytes(),
-                boot_stamps=np.frombuffer(common.boot_stamps, "V16")[chunk].tobytes(),
-                replies=memoryview(encoder.encode_queries(0, stop - start)),
-            )
-        if not count and last != empty:
-            yield last
-
-    def _pop_replies(self) -> tuple[ReplyTable, list[SiloSession], Indexes]:
-        """Return the replies that have a valid size, with the session and silo of each row."""
-        replies, self.replies = self.replies, []
-        silos = np.array([silo for _, silo, _ in replies], np.intp)
-        table = self._create_table(self.requests, silos)
-        is_valid = [
-            self._store_partial_reply(table, row, silo, reply)
-            if silo in self.partial_requests
-            else table.store_reply(row, reply)
-            for row, (_, silo, reply) in enumerate(replies)
-        ]
-        if not all(is_valid):
-            rows = np.flatnonzero(is_valid)
-            self.absences += [(s, Outcome.MALFORMED_REPLY) for s in np.delete(silos, rows).tolist()]
-            table, silos = table.select_replies(0, len(table.size_classes), rows), silos[rows]
-        return table, [session for session, _, _ in compress(replies, is_valid)], silos
-
-    def _store_partial_reply(
-        self, table: ReplyTable, row: int, silo: int, reply: memoryview
-    ) -> bool:
-        """Store it as a reply to all requests, with zeros for those that `silo` did not get."""
-        requests = self.partial_requests[silo]
-        if not (partial := self._create_table(requests, np.array([silo]))).store_reply(0, reply):
-            return False
-        first = 0
-        for start, stop in map(self._query_ranges.__getitem__, requests):
-            table.copy_replies(row, start, partial, first, first := first + stop - start)
-        return True
-
-    def _create_table(self, requests: list[Request], silos: Indexes) -> ReplyTable:
-        size_classes = b"".join([request.batch.size_classes for request in requests])
-        roster = self._roster
-        return ReplyTable(size_classes, roster.policy.top_k, roster.has_full_excerpts[silos])

@@ -16,6 +16,7 @@ from fedanswer.common.protocol.encoding import Buffer
 from fedanswer.common.protocol.fanout import Section
 
 SILO_INDEX_DTYPE = np.dtype("<u2")
+URGENT_BATCH_BYTES = 16
 BOOT_STAMP_DTYPE = np.dtype("S16")  # From `create_boot_stamp`.
 
 
@@ -29,7 +30,7 @@ class PeerKind(IntEnum):
     BATCH = 5  # Root: padded RootBatch.
     PING = 6  # Root: for how many seconds it votes to avoid the leaf. Leaf: empty, in response.
     LEAF_STATUS = 7  # Leaf: LeafStatus, after ROOT_HELLO and whenever it changes.
-    REPORT = 8  # Leaf: LeafReport.
+    REPORT = 8  # Leaf: list[LeafReport].
     REVOCATIONS = 9  # Leaf: list[Signed]; all after ROOT_HELLO, and then each before later reports.
     CANCELLATION = 10  # Root: empty. It has sent the batches that are still queued to other leaves.
 
@@ -71,6 +72,8 @@ class RootBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     excluded_silos: bytes  # A bitmap, for the history of askers.
     quoted_silos: bytes  # A bitmap for each query, of `Ask.excerpt_silos`.
     awaited_silos: bytes = b""  # A bitmap. The leaf delays no report for any other silo.
+    # Bit i says that batch `batch_id - i` needs its replies at once. If it is empty, all do.
+    urgent_batches: bytes = b""
     silos: bytes = b""  # A bitmap of the recipients, which may be none.
 
 
@@ -96,7 +99,7 @@ class LeafReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replied: bytes = b""  # Their indexes, as SILO_INDEX_DTYPE.
     boot_stamps: bytes = b""  # Of the same silos.
     replies: memoryview = memoryview(b"")  # The same, from a ReportEncoder.
-    silent: list[int] = []
-    acknowledged: list[int] = []
-    deferred: list[int] = []
+    silent: bytes = b""  # Indexes, as are the next two.
+    acknowledged: bytes = b""
+    deferred: bytes = b""
     absences: list[tuple[int, int]] = []  # Each index with its Outcome.

@@ -14,7 +14,13 @@ from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.broken_links import BrokenLinkDetector
 from fedanswer.enclave.aggregator.metrics import Metrics
-from fedanswer.enclave.aggregator.peer_messages import LeafReport, LeafStatus, PeerKind, PeerLink
+from fedanswer.enclave.aggregator.peer_messages import (
+    URGENT_BATCH_BYTES,
+    LeafReport,
+    LeafStatus,
+    PeerKind,
+    PeerLink,
+)
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 from fedanswer.enclave.aggregator.roster import (
     MAX_SMALL_ROSTER,
@@ -31,6 +37,7 @@ MAX_QUEUED_BATCH_BYTES = 8 * 2**20  # To one leaf.
 MAX_RESEND_COUNT = 3  # Of one batch to one silo.
 TIMER_RESOLUTION_S = 0.001
 RECORDING_DELAY_S = 0.03  # A silent silo is awaited for longer than this after the last report.
+LATE_RECORDING_DELAY_S = 0.5
 
 
 class Root:
@@ -126,9 +133,9 @@ class Root:
             return
         leaf.silence_s, leaf.heard_at_s = 0.0, time.monotonic()
         if kind == PeerKind.REPORT:
-            report = decode_message(payload, LeafReport)
-            if batch := self.batches.get(report.batch_id):
-                self._handle_report(batch, leaf, report)
+            for report in decode_message(payload, list[LeafReport]):
+                if batch := self.batches.get(report.batch_id):
+                    self._handle_report(batch, leaf, report)
         elif kind == PeerKind.PING:
             self.router.record_ping_response(leaf, time.monotonic())
         elif kind == PeerKind.LEAF_STATUS:
@@ -146,7 +153,8 @@ class Root:
         """A large roster's reports are recorded together, unless one may complete the batch."""
         batch.store_report(leaf.number, report, now_s := time.monotonic())
         if batch.roster.count > MAX_SMALL_ROSTER and batch.awaited_count > 0:
-            self._schedule_update(batch, now_s + RECORDING_DELAY_S, now_s)
+            delay_s = RECORDING_DELAY_S if batch.is_urgent else LATE_RECORDING_DELAY_S
+            self._schedule_update(batch, now_s + delay_s, now_s)
         else:
             self._update_batch(batch)
 
@@ -167,6 +175,7 @@ class Root:
         monitor, now_s = batch.collector.monitor, time.monotonic()
         monitor.record_send(silos, batch.id, now_s)
         awaited = pack_bitmap(monitor.get_recovering()).tobytes()
+        urgent = b"" if is_resent else self._list_urgent_batches(batch)
         bitmaps = routes.bitmaps & pack_bitmap(silos)
         has_silos = bitmaps.max(axis=1).tolist()
         for leaf, row, is_used in zip(routes.leaves, bitmaps, has_silos, strict=True):
@@ -174,8 +183,16 @@ class Root:
             if leaf.link.queued_bytes > MAX_QUEUED_BATCH_BYTES:
                 leaf.link.close()  # The next link starts with all of today's askers.
             elif is_used or not is_resent:
-                section = batch.encode_section(row.tobytes(), awaited, is_resent)
+                section = batch.encode_section(row.tobytes(), awaited, urgent, is_resent)
                 leaf.link.send(PeerKind.BATCH, section)
+
+    def _list_urgent_batches(self, newest: Batch) -> bytes:
+        """On a large roster, slow silos' replies would otherwise cost a report in every tick."""
+        if newest.roster.count <= MAX_SMALL_ROSTER:
+            return b""
+        ages = [newest.id - each.id for each in self.batches.values() if each.is_urgent]
+        bits = sum(1 << age for age in ages if age < 8 * URGENT_BATCH_BYTES)
+        return bits.to_bytes(URGENT_BATCH_BYTES, "little")
 
     def _abandon_leaf(self, leaf: LeafState) -> None:
         for batch in self.batches.values():
@@ -207,7 +224,7 @@ class Root:
             batch.is_unreached = (batch.is_unreached | is_lost) & ~silos
             batch.is_lost[:] = False
             if silos.any():
-                self.resend_count += 1
+                self.resend_count, batch.is_resent = self.resend_count + 1, True
                 routes = self._get_routes(batch)
                 batch.resend_counts += silos
                 batch.leaf_numbers[silos] = routes.numbers[silos]

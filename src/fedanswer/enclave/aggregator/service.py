@@ -199,6 +199,8 @@ class Aggregator:
                 "resent_batches_total": self._root.resend_count,
                 "avoided_leaves": len(self._root.router.avoided),
                 "silo_batches_total": self._leaf.frame_count,
+                "reports_total": self._leaf.report_count,
+                "late_sections_total": self._leaf.late_section_count,
                 "batch_bytes_total": self._leaf.byte_count,
                 **self._metrics.get_values(),
             },

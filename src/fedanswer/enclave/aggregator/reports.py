@@ -1,0 +1,165 @@
+"""A leaf's reports to the roots, of what silos did with one merged batch. Sans-IO."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from itertools import compress
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.fanout import FanoutKind
+from fedanswer.common.protocol.replies import ReplyTable
+from fedanswer.enclave.aggregator.excerpt_slots import ReportEncoder
+from fedanswer.enclave.aggregator.peer_messages import (
+    SILO_INDEX_DTYPE,
+    LeafReport,
+    PeerLink,
+    RootBatch,
+    get_measurement,
+)
+from fedanswer.enclave.aggregator.roster import Indexes, Roster, unpack_bitmap
+from fedanswer.enclave.aggregator.sessions import SiloSession
+
+MAX_REPORT_BYTES = 4 * 2**20
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    """`silos` is the batch's bitmap as an integer, and `deadline_s` is on the monotonic clock."""
+
+    link: PeerLink
+    batch: RootBatch
+    silos: int
+    deadline_s: float
+    first_query: int = 0  # Its index in the merged batch.
+    reported_count: int = -1  # Of the merged batch's events, or -1 before its first report.
+
+    @property
+    def query_range(self) -> tuple[int, int]:
+        return self.first_query, self.first_query + len(self.batch.size_classes)
+
+
+class Event(NamedTuple):
+    """A silo's response of some `kind`, or else the `absence` that stands for it."""
+
+    silo: int
+    session: SiloSession
+    kind: int = 0
+    reply: memoryview = memoryview(b"")
+    absence: int = 0
+
+
+class Layout(NamedTuple):
+    """`partial_requests` has the requests of each silo that did not get all of `requests`."""
+
+    roster: Roster
+    requests: list[Request]
+    partial_requests: Mapping[int, list[Request]]
+    silos: int  # A bitmap of all recipients.
+
+
+def _encode_indexes(silos: list[int] | Indexes) -> bytes:
+    return np.array(silos, SILO_INDEX_DTYPE).tobytes() if len(silos) else b""
+
+
+class ReportBuilder:
+    """The reports of `events` and of the silos that are `silent`, for any request of `layout`."""
+
+    def __init__(self, layout: Layout, events: list[Event], silent: list[int], age_s: float):
+        self._layout, self._roster = layout, layout.roster
+        kinds = {event.silo: event.kind for event in events}  # Only the last counts.
+        absences = [(event.silo, event.absence) for event in events if event.absence]
+        replies = [event for event in events if event.kind == FanoutKind.REPLY]
+        self._silos = np.array([event.silo for event in replies], np.intp)
+        self._table = table = self._create_table(layout.requests, self._silos)
+        is_valid = [
+            self._store_partial_reply(row, event)
+            if event.silo in layout.partial_requests
+            else table.store_reply(row, event.reply)
+            for row, event in enumerate(replies)
+        ]
+        if not all(is_valid):
+            rows = np.flatnonzero(is_valid)
+            absences += [
+                (s, Outcome.MALFORMED_REPLY) for s in np.delete(self._silos, rows).tolist()
+            ]
+            self._table = table.select_replies(0, len(table.size_classes), rows)
+            self._silos = self._silos[rows]
+        self._sessions = [event.session for event in compress(replies, is_valid)]
+        self._report = LeafReport(
+            batch_id=0,
+            age_s=age_s,
+            replied=_encode_indexes(self._silos),
+            boot_stamps=b"".join([session.boot_stamp for session in self._sessions]),
+            silent=_encode_indexes(silent),
+            acknowledged=_encode_indexes(
+                [s for s in kinds if kinds[s] == FanoutKind.ACKNOWLEDGMENT]
+            ),
+            deferred=_encode_indexes([s for s in kinds if kinds[s] == FanoutKind.DEFERRAL]),
+            absences=absences,
+        )
+        quoted = b"".join([request.batch.quoted_silos for request in layout.requests])
+        self._encoder = ReportEncoder(self._table, self._silos, quoted, self._roster.count)
+        self._full_count = len(self._table.extensions)
+
+    def create_reports(self, request: Request, own_code: str) -> list[LeafReport]:
+        """Every session has verified the measurement `own_code`."""
+        (start, stop), table = request.query_range, self._table
+        size = len(table.cells) * (table.cell_offsets[stop] - table.cell_offsets[start])
+        size += self._full_count * (table.extension_offsets[stop] - table.extension_offsets[start])
+        code = get_measurement(request.link)
+        if request.silos == self._layout.silos and code == own_code and size <= MAX_REPORT_BYTES:
+            replies = memoryview(self._encoder.encode_queries(start, stop))
+            return [replace(self._report, batch_id=request.batch.batch_id, replies=replies)]
+        return list(self._select_reports(request, code, own_code))
+
+    def _select_reports(self, request: Request, code: str, own_code: str) -> Iterator[LeafReport]:
+        """Yield only what is for `request`, in reports of a bounded size."""
+        batch, (start, stop), roster = request.batch, request.query_range, self._roster
+        is_asked = unpack_bitmap(request.silos.to_bytes(roster.bitmap_size, "little"), roster.count)
+
+        def select_indexes(encoded: bytes) -> bytes:
+            indexes = np.frombuffer(encoded, SILO_INDEX_DTYPE)
+            return indexes[is_asked[indexes]].tobytes()
+
+        # P6: a silo may have vetoed a root since it got that root's section.
+        is_vetoing = np.array([code not in (own_code, *s.other_code) for s in self._sessions], bool)
+        vetoes = [(silo, Outcome.DISCONNECTED) for silo in self._silos[is_vetoing].tolist()]
+        common, empty = self._report, LeafReport(batch.batch_id, self._report.age_s)
+        last = replace(
+            empty,
+            silent=select_indexes(common.silent),
+            acknowledged=select_indexes(common.acknowledged),
+            deferred=select_indexes(common.deferred),
+            absences=[each for each in [*common.absences, *vetoes] if is_asked[each[0]]],
+        )
+        rows = np.flatnonzero(is_asked[self._silos] & ~is_vetoing)
+        count = min(1 + self._table.get_size(start, stop, rows) // MAX_REPORT_BYTES, len(rows))
+        for index, chunk in enumerate(np.array_split(rows, count) if count else (), 1):
+            table, silos = self._table.select_replies(start, stop, chunk), self._silos[chunk]
+            encoder = ReportEncoder(table, silos, batch.quoted_silos, roster.count)
+            yield replace(
+                last if index == count else empty,
+                replied=_encode_indexes(silos),
+                boot_stamps=np.frombuffer(common.boot_stamps, "V16")[chunk].tobytes(),
+                replies=memoryview(encoder.encode_queries(0, stop - start)),
+            )
+        if not count and last != empty:
+            yield last
+
+    def _store_partial_reply(self, row: int, event: Event) -> bool:
+        """Store it as a reply to all requests, with zeros for those that its silo did not get."""
+        requests = self._layout.partial_requests[event.silo]
+        partial, first = self._create_table(requests, np.array([event.silo])), 0
+        if not partial.store_reply(0, event.reply):
+            return False
+        for start, stop in (request.query_range for request in requests):
+            self._table.copy_replies(row, start, partial, first, first := first + stop - start)
+        return True
+
+    def _create_table(self, requests: list[Request], silos: Indexes) -> ReplyTable:
+        size_classes = b"".join([request.batch.size_classes for request in requests])
+        roster = self._roster
+        return ReplyTable(size_classes, roster.policy.top_k, roster.has_full_excerpts[silos])
