@@ -68,3 +68,8 @@ The code is unchanged but for its histograms and [a sampler](experiments/service
 
 [The breakdown](time-breakdown.md#before-this-round-of-changes) has the results. The guess that more aggregators would help was wrong: 44 collapsed at 500 queries/s, which 30 had carried, although the hosts were also noisier.
 The first attempt failed to start, because the sampler interrupted itself while it logged. That was a fault of the instrument, which a rehearsal with 12 silos had not shown.
+
+## The question for the fourth run
+
+Roots and leaves are now separate processes, slow silos cause no resends, second answers hold only the late replies, and three stores serve 11 machines. One machine has neither these machines' steal nor their network.
+**Does the service now carry 1,000 queries/s without collapsing, and which phase is then the longest?** The silos get 45 machines, so that a machine that loses 40% of its CPUs can still keep up.
