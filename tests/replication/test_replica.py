@@ -101,6 +101,14 @@ class ScriptedGroup:
         return output.replies[0]
 
 
+def test_recovering_store_keeps_an_answer_without_a_vote():
+    group = ScriptedGroup(3)
+    group.wipe_store(0)
+    _, key, append = group.save_answer([0, 1])
+    assert group.list_holders(key) == [0, 1]
+    assert (list(append.voters), append.refusals) == ([1], {0: "recovering"})
+
+
 @pytest.mark.parametrize(
     ("mutation", "expected_holders"), [(None, [0, 1]), ("no-incarnation-vectors", [1])]
 )

@@ -56,6 +56,11 @@ class MemoryLog:
             if self.frames[position] is not None:
                 yield position, self.frames[position]
 
+    def iterate_intact_runs(self):
+        for position in range(len(self.frames)):
+            if self.frames[position] is not None:
+                yield range(position, position + 1), 1
+
     def _require_space(self):
         if self.is_full:
             raise OSError(errno.ENOSPC, "The simulated disk is full")

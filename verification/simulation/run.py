@@ -35,7 +35,7 @@ MUTATIONS = {
     "no-incarnation-vectors": (QuorumOperation, "_discard_superseded_votes", lambda *_: None),
     "single-pass-cold-start": (Synchronizer, "_discard_coverage", _discard_only_changed_coverage),
     "no-catch-up": (Synchronizer, "is_caught_up", lambda *_: True),
-    "no-verification": (replica.Replica, "scrub_records", lambda *_, **__: iter(())),
+    "no-verification": (replica.Replica, "_verify_records", lambda *_, **__: iter(())),
     "no-retention": (Storage, "retain_records", lambda *_: None),
     "no-consent": (Synchronizer, "has_new_majority", lambda *_: False),
     "no-fencing": (replica.Replica, "_check_fence", lambda *_: None),

@@ -18,7 +18,7 @@ from verification.simulation.memory_log import MemoryLog
 
 TICK_INTERVAL_S = 0.1
 OPERATION_TIMEOUT_S = 4.0
-SNAPSHOT_INTERVAL_BYTES = 50_000
+SNAPSHOT_INTERVAL_BYTES = 200_000
 START_UNIX_TIME_S = 20_000 * 86_400 - 15  # Every run crosses midnight.
 
 

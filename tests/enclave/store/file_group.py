@@ -27,7 +27,7 @@ class FileGroup:
             self._resources.enter_context(closing(FileLog(self.directories[slot], 6000, prefix)))
             for prefix in ("", RETAINED_PREFIX)
         )
-        storage = Storage(self.logs[slot], len(SLOTS), 30_000, retained_log)
+        storage = Storage(self.logs[slot], len(SLOTS), 120_000, retained_log)
         self.replicas[slot] = Replica(
             slot, b"%08d" % next(self._boot_numbers), storage, lambda: True
         )

@@ -16,8 +16,10 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.replication.messages import LedgerHead
 from fedanswer.common.replication.streams import Record
+from fedanswer.enclave.store import file_log
 from fedanswer.enclave.store.file_log import SNAPSHOT_NAME, FileLog
 from fedanswer.enclave.store.storage import Storage
+from tests.damage import flip_bit
 
 RECORDS = [
     Record(stream, index, bytes(32), compute_digest(b"%s %d" % (stream, index)) * 4)
@@ -29,7 +31,7 @@ RECORDS = [
 @contextmanager
 def open_storage(directory, slot_count=3):
     with closing(FileLog(directory, segment_bytes=6000)) as log:
-        yield Storage(log, slot_count, snapshot_interval_bytes=30_000)
+        yield Storage(log, slot_count, snapshot_interval_bytes=120_000)
 
 
 def write_records(directory, records):
@@ -42,6 +44,22 @@ def write_records(directory, records):
 def read_records(directory, records):
     with open_storage(directory) as storage:
         return [storage.read_record(record.key) for record in records]
+
+
+def list_suspects(storage):
+    return {key for _, keys in storage.find_suspect_records() for key in keys}
+
+
+@pytest.mark.parametrize("step_bytes", [20, 500, 2**19])
+def test_verification_suspects_only_the_damaged_record(tmp_path, monkeypatch, step_bytes):
+    monkeypatch.setattr(file_log, "_SCAN_STEP_BYTES", step_bytes)
+    write_records(tmp_path, RECORDS)
+    with open_storage(tmp_path) as storage:
+        assert not list_suspects(storage)
+    path = min(tmp_path.iterdir())
+    flip_bit(path, path.read_bytes().index(RECORDS[3].payload))
+    with open_storage(tmp_path) as storage:
+        assert list_suspects(storage) == {RECORDS[3].key}
 
 
 @pytest.mark.parametrize("has_snapshot", [True, False])
@@ -82,6 +100,9 @@ def test_damaged_files_yield_no_wrong_record_and_accept_repair(choices):
                     file.truncate()
         intact = set(read_records(directory, RECORDS)) - {None}
         assert intact <= set(RECORDS)
+        with open_storage(directory) as storage:
+            unreadable = {r.key for r in RECORDS if r.key in storage.committed and r not in intact}
+            assert unreadable <= list_suspects(storage)
         write_records(directory, [record for record in RECORDS if record not in intact])
         assert read_records(directory, RECORDS) == RECORDS
 

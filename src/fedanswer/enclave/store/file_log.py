@@ -36,6 +36,8 @@ _CHECKSUM_SEED = 1  # Nonzero, so that a run of zero bytes is not a valid frame.
 _SEGMENT_PATTERN = r"(\d{10})-([0-9a-f]{16})\.log\.v1"
 _POSITIONS_PER_SEGMENT = 2**32
 _MAX_BODY_BYTES = 2**23
+_MAX_FOLIO_BYTES = 2**21  # The kernel keeps a cached unit that a range covers only in part.
+_SCAN_STEP_BYTES = 2**19  # Fits the CPU's cache.
 _RESERVED_FRAME_BYTES = 4096
 _RESERVED_OFFSETS = (0, _RESERVED_FRAME_BYTES)  # A torn write leaves one of two copies intact.
 
@@ -58,6 +60,22 @@ def _read_body(descriptor: int, offset: int, max_bytes: int = _MAX_BODY_BYTES) -
         if zlib.crc32(body, _CHECKSUM_SEED) == checksum:
             return body
     return None
+
+
+def _check_frames(content: bytes, marker: bytes) -> tuple[int, int, int]:
+    """Return the count and the size of the intact frames that start `content`, and the offset of
+    the next frame that could be intact. That may be incomplete, or beyond `content`.
+    """
+    view, offset, count = memoryview(content), 0, 0
+    while (start := offset + _HEADER.size) <= len(view):
+        _, length, checksum = _HEADER.unpack_from(view, offset)
+        if offset and start + length > len(view):
+            break
+        if zlib.crc32(view[start : start + length], _CHECKSUM_SEED) != checksum:
+            found = content.find(marker, offset + 1)
+            return count, offset, found if found > 0 else len(view)
+        offset, count = start + length, count + 1
+    return count, offset, offset or _HEADER.size
 
 
 class FileLog:
@@ -153,7 +171,7 @@ class FileLog:
         for number, size in self._sizes.items():
             start = snapshot.segment_sizes.get(self._get_path(number).name, 0) if snapshot else 0
             if start < size:
-                self._drop_cached_pages(number)
+                self._drop_cached_pages(number, start)
                 yield from self.scan_segment(number, start)
 
     def scan_segment(self, number: int, offset: int = 0) -> Iterator[tuple[int, Buffer]]:
@@ -168,6 +186,20 @@ class FileLog:
                 else:
                     yield number * _POSITIONS_PER_SEGMENT + offset, body
                     offset += _HEADER.size + len(body)
+
+    def iterate_intact_runs(self) -> Iterator[tuple[range, int]]:
+        for number, marker, size in [(n, self._markers[n], s) for n, s in self._sizes.items()]:
+            offset = 0
+            with suppress(OSError, KeyError, struct.error):  # The rest counts as damaged.
+                while offset < size:
+                    descriptor = self._open_segment(number)  # A new segment closes it.
+                    length = _HEADER.unpack(os.pread(descriptor, _HEADER.size, offset))[1]
+                    step = max(_SCAN_STEP_BYTES, _HEADER.size + min(length, _MAX_BODY_BYTES))
+                    content = os.pread(descriptor, min(step, size - offset), offset)
+                    count, intact_bytes, next_offset = _check_frames(content, marker)
+                    position = number * _POSITIONS_PER_SEGMENT + offset
+                    yield range(position, position + intact_bytes), count
+                    offset += next_offset
 
     def find_expired(self, max_age_s: float, max_bytes: int) -> int | None:
         """Return the oldest sealed segment's number, if it is missing or a limit is exceeded."""
@@ -227,8 +259,8 @@ class FileLog:
                 return snapshot
         return None
 
-    def _drop_cached_pages(self, number: int) -> None:
+    def _drop_cached_pages(self, number: int, offset: int) -> None:
         # The previous process may have crashed before its sync. If that sync failed instead, the
         # page cache holds frames that the disk lacks.
         os.fdatasync(descriptor := self._open_segment(number))
-        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        os.posix_fadvise(descriptor, offset - offset % _MAX_FOLIO_BYTES, 0, os.POSIX_FADV_DONTNEED)

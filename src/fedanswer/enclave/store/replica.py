@@ -8,7 +8,7 @@ acknowledgment carries every incarnation whose listing preceded the acknowledged
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from itertools import count, islice, takewhile
+from itertools import accumulate, count, islice, takewhile
 from typing import NamedTuple
 
 from fedanswer.common.protocol.boot import Boot
@@ -28,7 +28,7 @@ from fedanswer.enclave.store.manifests import MANIFEST_PREFIX, Manifest
 from fedanswer.enclave.store.storage import Storage
 from fedanswer.enclave.store.synchronizer import Synchronizer
 
-MAX_LISTED_EXTENTS = 4096
+MAX_LISTED_EXTENTS = 1024
 # Each gap is one outage of a correct silo. The limit keeps a listing within one frame.
 MAX_LEDGER_EXTENTS = 65_536
 MAX_DISCOVERED_EXTENTS = 65_536  # The same, whatever an archive claims.
@@ -61,7 +61,7 @@ def _list_summaries(*inventories: Inventory) -> list[Extent]:
 class Replica:
     """Votes only while `is_operational`, which never holds at boot, whatever is on the disk.
 
-    `is_verified` means that this boot has read every record. `is_repairing` means that one was
+    `is_verified` means that this boot has checked every record. `is_repairing` means that one was
     corrupt, and the peers' copies have not been collected yet. `has_consent` returns whether the
     members allow a majority of new disks, which can have lost acknowledged records.
     """
@@ -83,7 +83,7 @@ class Replica:
         self._rejoin_at_s: float | None = None
         self._rejoin_delay_s = 0.0
         self._synchronize_at_s = float("-inf")
-        self._boot_scrub = self.scrub_records(checks_chains=False)
+        self._verification = self._verify_records()
         self._start_incarnation()
 
     @property
@@ -114,7 +114,7 @@ class Replica:
         if not self.is_verified:
             record_count = VERIFIED_RECORDS_PER_BATCH + VERIFIED_RECORDS_PER_MESSAGE * len(batch)
             record_count = min(record_count, MAX_VERIFIED_RECORDS_PER_BATCH)
-            self.is_verified = len(list(islice(self._boot_scrub, record_count))) < record_count
+            self.is_verified = all(each < record_count for each in accumulate(self._verification))
         if self.is_superseded or now_s < self._synchronize_at_s:
             return BatchOutput(replies, [])
         requests = self.synchronizer.create_requests(now_s)
@@ -124,11 +124,8 @@ class Replica:
                 self.is_operational, self.is_repairing = True, False
         return BatchOutput(replies, requests)
 
-    def scrub_records(self, checks_chains: bool = True) -> Iterator[int]:
-        """Verify each record's checksum and hash link, yielding its size. Run between batches.
-
-        A broken link is only counted, so a boot leaves the hashes to the periodic pass.
-        """
+    def scrub_records(self) -> Iterator[int]:
+        """Verify each record's checksum and hash link, yielding its size. Run between batches."""
         inventories = (part.committed for part in (self.storage, self.storage.retained) if part)
         names = [(inventory, stream) for inventory in inventories for stream in inventory.streams]
         for extent in (each for inventory, name in names for each in inventory.list_extents(name)):
@@ -141,8 +138,7 @@ class Replica:
                     continue
                 if digest and record.previous_digest not in (digest, streams.FIRST_PREVIOUS_DIGEST):
                     self.counters["chain_breaks_total"] += 1
-                if checks_chains:
-                    digest = streams.compute_chain_digest(record.previous_digest, record.payload)
+                digest = streams.compute_chain_digest(record.previous_digest, record.payload)
                 yield len(record.payload)
 
     def record_manifest(self, manifest: Manifest) -> None:
@@ -164,6 +160,17 @@ class Replica:
             storage.retain_records([r for r in records if r.index < streams.FIRST_HEAD_INDEX])
             yield
         storage.restate_metadata()
+
+    def _verify_records(self) -> Iterator[int]:
+        """Find every unreadable record, yielding the work of each step in records.
+
+        A broken hash link is only counted, so a boot leaves the hashes to `scrub_records`.
+        """
+        for storage in filter(None, (self.storage, self.storage.retained)):
+            for record_count, suspects in storage.find_suspect_records():
+                for key in suspects:
+                    self._read_record(key)
+                yield max(record_count, 1)
 
     def _start_incarnation(self) -> None:
         vector = list(self.storage.vector)
@@ -211,10 +218,11 @@ class Replica:
         request: messages.AppendAnswers | messages.AppendLedger | messages.FenceAndRead,
         staged: dict[RecordKey, Record],
     ) -> Reply | None:
-        if not self.is_operational:
-            return Refused(request.request_id, "recovering")
+        # A recovering store keeps new answers without a vote, so that it need not copy them later.
         if isinstance(request, messages.AppendAnswers):
             stream = streams.get_answer_stream(sender.boot_key)
+        elif not self.is_operational:
+            return Refused(request.request_id, "recovering")
         else:
             self.storage.merge_head(sender.member, LedgerHead(request.boot))
             fenced = self._check_fence(sender.member, request)

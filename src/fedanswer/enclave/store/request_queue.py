@@ -19,6 +19,7 @@ MAX_MEMBER_REQUESTS_PER_BATCH = 128
 MAX_MEMBER_BYTES_PER_BATCH = 2 * 2**20
 MAX_MEMBER_REPLY_BYTES_PER_BATCH = 16 * 2**20
 MAX_MEMBER_RECORDS_PER_BATCH = 1024
+SHARE_BESIDE_SAVES = 0.25  # Of those limits, in a batch that also has an aggregator's message.
 
 # Estimates of the replies' sizes.
 _MIN_REPLY_BYTES = 2**10
@@ -70,9 +71,10 @@ class RequestQueue(Generic[Origin]):
     def pop_batch(self) -> list[tuple[Origin, Sender, Message]]:
         """Return the enclaves' messages, followed by each member's oldest request in turn."""
         batch, self._enclave_messages = self._enclave_messages, []
+        share = SHARE_BESIDE_SAVES if self._bytes_by_role["aggregator"] else 1
         self._bytes_by_role["aggregator"] = self._bytes_by_role["store"] = 0
         request_bytes = reply_bytes = record_count = 0
-        for _ in range(min(self.member_request_count, MAX_MEMBER_REQUESTS_PER_BATCH)):
+        for _ in range(min(self.member_request_count, int(share * MAX_MEMBER_REQUESTS_PER_BATCH))):
             member, requests = self._member_requests.popitem(last=False)
             origin, sender, request, size = requests.popleft()
             if requests:
@@ -86,9 +88,9 @@ class RequestQueue(Generic[Origin]):
             reply_bytes += _estimate_reply_bytes(request)
             record_count += _count_records(request)
             if (
-                record_count >= MAX_MEMBER_RECORDS_PER_BATCH
-                or request_bytes >= MAX_MEMBER_BYTES_PER_BATCH
-                or reply_bytes >= MAX_MEMBER_REPLY_BYTES_PER_BATCH
+                record_count >= share * MAX_MEMBER_RECORDS_PER_BATCH
+                or request_bytes >= share * MAX_MEMBER_BYTES_PER_BATCH
+                or reply_bytes >= share * MAX_MEMBER_REPLY_BYTES_PER_BATCH
             ):
                 break
         return batch

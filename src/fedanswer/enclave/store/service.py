@@ -5,6 +5,7 @@ sockets and form the next batch, which is what makes commits group under load.
 """
 
 import asyncio
+import math
 import shutil
 import time
 from collections.abc import Iterator
@@ -26,7 +27,7 @@ from fedanswer.enclave.store.archiver import Archiver
 from fedanswer.enclave.store.file_log import RETAINED_PREFIX, FileLog
 from fedanswer.enclave.store.replica import BatchOutput, Replica
 from fedanswer.enclave.store.request_queue import RequestQueue
-from fedanswer.enclave.store.storage import Storage
+from fedanswer.enclave.store.storage import SNAPSHOT_INTERVAL_BYTES, Storage
 from fedanswer.enclave.store.write_quota import WriteQuota
 
 TICK_INTERVAL_S = 0.05
@@ -61,7 +62,8 @@ class StoreService:
         self._archiver = archiver
         self._archive_reads: dict[tuple[Link, int], asyncio.Task[None]] = {}  # By request ID.
         self._data_directory = data_directory
-        self._aggregator_links: set[Link] = set()
+        self._heartbeats: dict[Link, bytes] = {}  # The last one on each aggregator's link.
+        self._served_links: set[Link] = set()  # Since the last heartbeats.
         self._heartbeat_at_s = 0.0
         self._slot_count = len(replica.storage.vector)
         self._dialed_slots: dict[Link, int] = {}
@@ -70,6 +72,7 @@ class StoreService:
         self._overloaded_count = 0
         self._wakeup = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
+        self._timer_at_s = math.inf
         self._scrubber: Iterator[object] = replica.scrub_records()
         self._scrub_at_s = time.monotonic() + SCRUB_PASS_INTERVAL_S
         self._causes = self._list_causes()
@@ -78,7 +81,7 @@ class StoreService:
         if link.dialed_role:
             self._dialed_slots[link] = _get_sender(link.peer).slot
         elif link.peer.role == "aggregator":
-            self._aggregator_links.add(link)
+            self._heartbeats[link] = b""
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind != messages.STORE_MESSAGE_KIND:
@@ -101,7 +104,7 @@ class StoreService:
 
     def handle_close(self, link: Link) -> None:
         self._dialed_slots.pop(link, None)
-        self._aggregator_links.discard(link)
+        self._heartbeats.pop(link, None)
 
     def get_status(self) -> EnclaveStatus:
         disk = shutil.disk_usage(self._data_directory)
@@ -164,17 +167,26 @@ class StoreService:
         self._scrubber, self._scrub_at_s = self._replica.scrub_records(), 0.0
 
     def _schedule_batch(self, delay_s: float) -> None:
-        if self._timer:
-            self._timer.cancel()
-        self._timer = asyncio.get_running_loop().call_later(delay_s, self._wakeup.set)
+        if (due_at_s := time.monotonic() + delay_s) < self._timer_at_s:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_at_s = due_at_s
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer_at_s = math.inf
+        self._wakeup.set()
 
     def _send_heartbeats(self) -> None:
         free_bytes = shutil.disk_usage(self._data_directory).free
         self._quota.update_quota(free_bytes, time.monotonic())
         has_free_space = free_bytes >= RESERVED_DISK_BYTES
         heartbeat = encode_message((self._replica.is_operational, has_free_space))
-        for link in self._aggregator_links:
-            link.send(messages.HEARTBEAT_KIND, heartbeat)
+        for link, previous in self._heartbeats.items():
+            if heartbeat != previous or link not in self._served_links:  # A reply is as good.
+                self._heartbeats[link] = heartbeat
+                link.send(messages.HEARTBEAT_KIND, heartbeat)
+        self._served_links.clear()
 
     def _advance_scrubber(self) -> None:
         started_at_s = time.monotonic()
@@ -197,6 +209,7 @@ class StoreService:
             ):
                 self._start_archive_read(link, self._archiver, message)
             elif reply:
+                self._served_links.add(link)
                 _send_message(link, reply)
         for slot, request in output.requests:
             for link, dialed_slot in self._dialed_slots.items():
@@ -292,7 +305,9 @@ async def serve_store(enclave: Enclave) -> None:
         closing(FileLog(data_directory, prefix=RETAINED_PREFIX)) as retained_log,
     ):
         slot_count = enclave.chain.current.store_slot_count
-        storage = await asyncio.to_thread(Storage, log, slot_count, retained_log=retained_log)
+        # The stores get the same writes, and must not all write their snapshots at the same time.
+        interval_bytes = SNAPSHOT_INTERVAL_BYTES * (16 + config.slot) // 16
+        storage = await asyncio.to_thread(Storage, log, slot_count, interval_bytes, retained_log)
         storage.bind_service(enclave.chain.service_id)
         with suppress(OSError):  # This reserves the space, unless the disk is full already.
             storage.write_reserved_vector()

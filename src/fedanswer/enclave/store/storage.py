@@ -6,7 +6,7 @@ reads the snapshot and at most one snapshot interval of the log. A node refers o
 positions, so deleting the start of the log leaves the trees of all later records whole.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
@@ -30,9 +30,9 @@ from fedanswer.common.replication.streams import (
 from fedanswer.enclave.store.inventory import ChangeHistory, Inventory, iterate_keys
 from fedanswer.enclave.store.manifests import MANIFEST_PREFIX, ManifestIndex
 
-SNAPSHOT_INTERVAL_BYTES = 64 * 2**20
+SNAPSHOT_INTERVAL_BYTES = 256 * 2**20
 # A frame counts as at least this much, which bounds the number of small frames to replay.
-MIN_FRAME_WEIGHT_BYTES = 2048
+MIN_FRAME_WEIGHT_BYTES = 8192
 # The interval is at least this multiple of the snapshot's size, which bounds write amplification.
 SNAPSHOT_AMORTIZATION = 16
 DIGIT_BITS = 8
@@ -41,7 +41,7 @@ CACHED_NODE_COUNT = 256
 # A snapshot updates the trees of this share of the streams, and of those with a full leaf. It holds
 # the other positions itself, because updating every member's tree stalls all commits.
 TREE_UPDATE_SHARE = 1 / 16
-TREE_UPDATES_PER_STEP = 32
+TREE_UPDATES_PER_STEP, TREE_POSITIONS_PER_STEP = 16, 2048  # About 2 ms, for which saves wait.
 
 Payloads = dict[bytes, dict[int, bytes]]  # By stream and index.
 
@@ -69,6 +69,9 @@ class Log(Protocol):
 
     def replay_frames(self) -> Iterator[tuple[int, Buffer]]:
         """Yield the intact ones of the reserved frame, the snapshot and the frames after it."""
+
+    def iterate_intact_runs(self) -> Iterator[tuple[range, int]]:
+        """Read the log in order. Yield the positions and the number of adjacent intact frames."""
 
 
 class _Owner(msgspec.Struct, array_like=True, kw_only=True):
@@ -249,6 +252,32 @@ class Storage:
             self.inventory.remove_extent(Extent(*key, key.record_index + 1))
         return record
 
+    def find_suspect_records(self) -> Iterator[tuple[int, list[RecordKey]]]:
+        """Check every frame, and then that each committed record's index leads to an intact one.
+
+        Each step yields its number of frames, and the records that must be read to be certain.
+        """
+        extents = self.committed.list_all_extents()
+        boundaries: list[int] = []  # Alternating starts and ends of intact positions.
+        for run, frame_count in self._log.iterate_intact_runs():
+            if boundaries[-1:] == [run.start]:
+                boundaries[-1] = run.stop
+            else:
+                boundaries += run.start, run.stop
+            yield frame_count, []
+        for stream, start, end in extents:
+            for first in range(start - start % LEAF_CAPACITY, end, LEAF_CAPACITY):
+                leaf, recent = {}, self._recent_positions.get(stream, {})
+                with suppress(OSError):
+                    leaf = self._find_leaf(stream, first)
+                suspects = [
+                    RecordKey(stream, index)
+                    for index in range(max(first, start), min(first + LEAF_CAPACITY, end))
+                    if not bisect_right(boundaries, recent.get(index, leaf.get(index - first, -1)))
+                    % 2
+                ]
+                yield INDEX_BITS // DIGIT_BITS + len(suspects), suspects
+
     def write_snapshot_if_due(self) -> None:
         """Update some trees, and after the last write the snapshot. Repeat it after an OSError."""
         if self._bytes_until_snapshot > 0:
@@ -259,11 +288,13 @@ class Storage:
             for rank, (stream, positions) in enumerate(recent.items())
             if rank < TREE_UPDATE_SHARE * len(recent) or len(positions) >= LEAF_CAPACITY
         ]
+        roots, position_count = {}, 0
         try:
-            roots = {
-                stream: self._stage_tree(self._roots.get(stream), sorted(recent[stream].items()))
-                for stream in self._due_streams[:TREE_UPDATES_PER_STEP]
-            }
+            for stream in self._due_streams[:TREE_UPDATES_PER_STEP]:
+                positions = sorted(recent[stream].items())
+                roots[stream] = self._stage_tree(self._roots.get(stream), positions)
+                if (position_count := position_count + len(positions)) >= TREE_POSITIONS_PER_STEP:
+                    break
         except OSError:
             self._log.discard_frames()
             raise
@@ -297,10 +328,14 @@ class Storage:
     def _find_position(self, stream: bytes, index: int) -> int | None:
         position = self._recent_positions.get(stream, {}).get(index)
         if position is None:
-            position = self._roots.get(stream)
-            for shift in reversed(range(0, INDEX_BITS, DIGIT_BITS)):
-                position = self._read_node(position).get(_get_digit(index, shift))
+            return self._find_leaf(stream, index).get(index % LEAF_CAPACITY)
         return position
+
+    def _find_leaf(self, stream: bytes, index: int) -> dict[int, int]:
+        node = self._read_node(self._roots.get(stream))
+        for shift in reversed(range(DIGIT_BITS, INDEX_BITS, DIGIT_BITS)):
+            node = self._read_node(node.get(_get_digit(index, shift)))
+        return node
 
     def _stage_tree(
         self, root: int | None, positions: list[tuple[int, int]], bit_count: int = INDEX_BITS

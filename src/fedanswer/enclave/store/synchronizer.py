@@ -26,7 +26,7 @@ from fedanswer.enclave.store.storage import Storage
 LIST_INTERVAL_S = 0.2
 REPAIR_INTERVAL_S = 1.0
 COPY_TIMEOUT_S = 3.0
-MAX_COPIES_PER_PEER = 3
+MAX_COPIES_PER_PEER = 2  # A longer queue would delay the other traffic of both machines.
 # Each record can cost the peer a disk read, during which it neither votes nor sends heartbeats.
 MAX_RECORDS_PER_COPY = 256
 # An answer counts as this many ledger entries, so that one request copies about 2 MB.
