@@ -13,9 +13,9 @@ from fedanswer.common.protocol.fanout import FanoutKind
 from fedanswer.common.protocol.saved_ranges import SavedRange
 from fedanswer.common.replication.streams import FIRST_SUMMARY_INDEX, Extent
 from fedanswer.common.replication.writer import Writer
-from fedanswer.enclave.aggregator import witnesses
+from fedanswer.enclave.aggregator import lost_answers, witnesses
 from fedanswer.enclave.aggregator.archive import save_records
-from fedanswer.enclave.aggregator.lost_answers import LossDetector
+from fedanswer.enclave.aggregator.lost_answers import LIVE_STREAM_S, LossDetector
 from fedanswer.enclave.store.inventory import Inventory
 from fedanswer.member.silo.links.saved_ranges import RangeKeeper
 from fedanswer.member.silo.trust import TrustDirectory
@@ -102,6 +102,19 @@ async def test_loss_is_dated_by_the_remaining_summaries(service, lost_numbers, e
     listing = await service.detector.list_extents("ash")
     assert listing.lost_periods == expected_periods
     assert listing.extents == service.create_extents(service.discovered)
+
+
+@pytest.mark.parametrize(("age_s", "expected_range_count"), [(1, 1), (LIVE_STREAM_S + 1, 2)])
+async def test_unannounced_saves_are_adopted_only_once_their_stream_has_ended(
+    service, monkeypatch, age_s, expected_range_count
+):
+    await service.save_batches(1)
+    await service.save_batches(2, is_witnessed=False)
+    monkeypatch.setattr(lost_answers, "time", SimpleNamespace(time=lambda: 1000 + age_s))
+    service.restart_aggregator()
+    listing = await service.detector.list_extents("ash")
+    assert listing.extents == service.create_extents(range(3))
+    assert len(service.keepers["elm"].get_known_ranges().ranges) == expected_range_count
 
 
 async def test_failed_save_is_no_loss(service):

@@ -32,4 +32,8 @@ def test_seed_determines_every_message():
 def test_simulation_detects_a_removed_safeguard(mutation, expected_invariant):
     with pytest.raises(InvariantError, match=f"^({expected_invariant}):"):
         for seed in range(300):
-            run_simulation(seed, mutation)
+            try:
+                run_simulation(seed, mutation)
+            except InvariantError as error:
+                if not str(error).startswith("liveness:"):  # That would not prove the checkers.
+                    raise

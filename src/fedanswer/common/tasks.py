@@ -3,10 +3,11 @@
 import asyncio
 import os
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 RESTART_DELAY_S = 1.0
+ITEMS_PER_STEP = 64
 _GOLDEN_RATIO = 1.618034  # Its multiples spread evenly over an interval.
 
 T = TypeVar("T")
@@ -52,6 +53,16 @@ def start_supervised_task(run: Callable[[], Awaitable[object]]) -> asyncio.Task[
                 return
 
     return asyncio.create_task(supervise_task())
+
+
+def call_in_steps(
+    function: Callable[[T], object], items: Sequence[T], step_size: int = ITEMS_PER_STEP
+) -> None:
+    """Call `function` for each item. The loop reads its sockets after each `step_size`."""
+    for item in items[:step_size]:
+        function(item)
+    if rest := items[step_size:]:
+        asyncio.get_running_loop().call_soon(call_in_steps, function, rest, step_size)
 
 
 def call_after_reading(

@@ -41,7 +41,8 @@ def test_large_requests_fill_only_the_members_queue_until_a_batch_frees_it():
     queue, append = RequestQueue(), messages.AppendLedger(0, 0, [], NO_BOOT)
     assert sum(add_request(queue, member, append, 2**20) for member in MEMBERS) == 128
     assert add_request(queue, AGGREGATOR, SAVE)
-    assert pop_senders(queue) == [AGGREGATOR, *MEMBERS[:2]]
+    assert pop_senders(queue) == [AGGREGATOR, MEMBERS[0]]
+    assert pop_senders(queue) == MEMBERS[1:3]
     assert add_request(queue, MEMBERS[-1], append, 2**20)
 
 

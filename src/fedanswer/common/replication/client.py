@@ -38,6 +38,7 @@ class StoreClient:
         self._timer: asyncio.TimerHandle | None = None
         self._expects_heartbeats = member is None
         self._silent_ticks: dict[Link, int] = {}
+        self._new_links: set[Link] = set()
         self._heartbeats: dict[int, tuple[bool, bool]] = {}
 
     @property
@@ -126,6 +127,7 @@ class StoreClient:
             raise ProtocolError("wrong_role", f"role={link.peer.role} may not vote as a store")
         slot = self._slots[link] = link.peer.slot
         self._silent_ticks[link] = 0
+        self._new_links.add(link)
         self._schedule_tick()
         for operation, _ in self._pending.values():
             operation.handle_reconnection(slot)
@@ -135,6 +137,11 @@ class StoreClient:
         slot, self._silent_ticks[link] = self._slots[link], 0
         if kind == messages.HEARTBEAT_KIND:
             self._heartbeats[slot] = decode_message(payload, tuple[bool, bool])
+            if self._heartbeats[slot][0] and link in self._new_links:
+                # The first acknowledgment has every member's fence. No answer should wait for it.
+                self._new_links.remove(link)
+                request = self.writer.create_fence_read().request
+                link.send(messages.STORE_MESSAGE_KIND, messages.encode_store_message(request))
         if kind != messages.STORE_MESSAGE_KIND:
             return
         sender = messages.Sender("store", slot=slot)
@@ -152,6 +159,7 @@ class StoreClient:
     def handle_close(self, link: Link) -> None:
         self._slots.pop(link, None)
         self._silent_ticks.pop(link, None)
+        self._new_links.discard(link)
 
     async def run_operation(self, operation: Operation, deadline_s: float) -> None:
         """Complete an operation of `writer` by the monotonic `deadline_s`, or raise its error."""

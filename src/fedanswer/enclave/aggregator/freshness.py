@@ -18,12 +18,12 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import Confirmation, FanoutKind
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
+from fedanswer.common.tasks import call_in_steps
 
 BROADCAST_INTERVAL_S = 0.1
 MAX_BROADCASTS = 20
 # A broadcast costs about as much as a batch, so on a large roster they are further apart.
 MAX_CHALLENGES_PER_S = 4000
-CHALLENGES_PER_STEP = 64  # Between two reads of the sockets.
 
 
 @dataclass(slots=True)
@@ -131,10 +131,5 @@ class FreshnessChecker:
         interval_s = max(BROADCAST_INTERVAL_S, len(self._silos) / MAX_CHALLENGES_PER_S)
         if (now_s := time.monotonic()) - self._broadcast_at_s >= interval_s:
             self._broadcast_at_s, self._last_broadcast_challenge = now_s, self._challenge
-            self._send_challenges(list(self._silos.values()))
-
-    def _send_challenges(self, silos: list[_Silo]) -> None:
-        for silo in silos[:CHALLENGES_PER_STEP]:
-            silo.send_challenge(self._challenge)
-        if rest := silos[CHALLENGES_PER_STEP:]:
-            asyncio.get_running_loop().call_soon(self._send_challenges, rest)
+            silos = list(self._silos.values())
+            call_in_steps(lambda silo: silo.send_challenge(self._challenge), silos)

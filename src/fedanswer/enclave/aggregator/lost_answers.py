@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from contextlib import suppress
 from datetime import UTC, datetime
 
@@ -17,6 +18,8 @@ from fedanswer.enclave.aggregator.witnesses import Witnesses
 from fedanswer.enclave.store.inventory import Inventory
 
 MAX_READ_EXTENTS = 32  # In one review, both to adopt them and to date their loss.
+# A stream with so recent a range still has its aggregator, which will announce the rest itself.
+LIVE_STREAM_S = 60
 MIN_REVIEW_INTERVAL_S, MAX_REVIEW_INTERVAL_S = 1.0, 600.0
 
 
@@ -33,6 +36,9 @@ class LossDetector:
         available = Inventory([*held, *discovered])
         saved = Inventory(each.extent for each in known.ranges)
         unknown = [part for e in available.list_all_extents() for part in saved.list_missing(e)]
+        live = {r.extent.stream for r in known.ranges if r.last_s > time.time() - LIVE_STREAM_S}
+        stored = Inventory(held)
+        unknown = [e for e in unknown if not (e.stream in live and stored.has_extent(e))]
         for adopted in await self._adopt_extents(unknown):
             saved.add_extent(adopted.extent)
         # Anybody who can write to an archive can have the stores discover an extent.

@@ -13,6 +13,7 @@ from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.saved_ranges import KnownRanges, RangeSet, SavedRange
 from fedanswer.common.replication.streams import TAG_BYTES, Extent
+from fedanswer.common.tasks import ITEMS_PER_STEP, call_in_steps
 from fedanswer.enclave.aggregator.keyring import Keyring
 
 # A broadcast costs a frame for each silo, so on a large roster it reaches the next
@@ -72,7 +73,8 @@ class Witnesses:
         members = list(islice(self._outdated, max_silo_count))
         for member in members:
             del self._outdated[member]
-        _send_ranges(filter(None, map(self._links.get, members)), tagged)
+        links = filter(None, map(self._links.get, members))
+        _send_ranges(links, tagged, is_last=max_silo_count is None)
         if self._outdated:
             self._saved.set()
 
@@ -124,7 +126,8 @@ class Witnesses:
         return hmac.digest(key, encode_message(saved[:-1]), "sha256")[:TAG_BYTES]
 
 
-def _send_ranges(links: Iterable[Link], ranges: list[SavedRange]) -> None:
-    payload = encode_message(ranges)
-    for link in list(links) if ranges else ():
-        link.send(FanoutKind.SAVED_RANGES, payload)
+def _send_ranges(links: Iterable[Link], ranges: list[SavedRange], is_last: bool = False) -> None:
+    """Before the process exits, the message `is_last`, and no later step would run."""
+    payload, recipients = encode_message(ranges), list(links) if ranges else []
+    step_size = len(recipients) if is_last else ITEMS_PER_STEP
+    call_in_steps(lambda link: link.send(FanoutKind.SAVED_RANGES, payload), recipients, step_size)

@@ -288,9 +288,8 @@ class Replica:
             case _ if not self.is_operational:
                 return Refused(request_id, "recovering")
             case messages.AppendAnswers():
-                heads = storage.get_changed_heads(message.head_versions.get(self._boot_key, 0))
-                fences = {member: head.fence for member, head in heads.items()}
-                version = storage.head_history.version
+                fences = storage.get_changed_fences(message.head_versions.get(self._boot_key, 0))
+                version = storage.fence_history.version
                 return messages.Acknowledgment(request_id, storage.vector, fences, version)
             case messages.AppendLedger():
                 acknowledgment = messages.Acknowledgment(request_id, storage.vector)

@@ -15,6 +15,7 @@ from typing import Any, Protocol, cast
 import msgspec
 
 from fedanswer.common.errors import ProtocolError
+from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import Buffer, decode_message, encode_message
 from fedanswer.common.replication.messages import NO_BOOT, LedgerHead, Vector, merge_vectors
 from fedanswer.common.replication.streams import (
@@ -141,6 +142,8 @@ class Storage:
             Storage(retained_log, slot_count, snapshot_interval_bytes) if retained_log else None
         )
         self.head_history = ChangeHistory[str]()
+        self.fence_history = ChangeHistory[str]()
+        self._fences: dict[str, Boot] = {}
         self._log = log
         self._service_id = ""
         self._heads: dict[str, LedgerHead] = {}
@@ -174,6 +177,12 @@ class Storage:
         changes = self.head_history.list_changes(after_version)
         return {member: self._heads[member] for member, _ in changes}
 
+    def get_changed_fences(self, after_version: int) -> dict[str, Boot]:
+        if not after_version:
+            return dict(self._fences)
+        changes = self.fence_history.list_changes(after_version)
+        return {member: self._fences[member] for member, _ in changes}
+
     def merge_head(self, member: str, head: LedgerHead) -> None:
         known = self.get_head(member)
         merged = LedgerHead(max(known.fence, head.fence), max(known.checkpoint, head.checkpoint))
@@ -181,6 +190,9 @@ class Storage:
             self._heads[member] = merged
             self._checkpoint_starts[get_ledger_prefix(member)] = merged.checkpoint.start
             self.head_history.record_change(member)
+        if merged.fence != known.fence:
+            self._fences[member] = merged.fence
+            self.fence_history.record_change(member)
 
     def merge_vector(self, vector: Vector) -> None:
         self.vector = merge_vectors(self.vector, vector)
