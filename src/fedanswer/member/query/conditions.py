@@ -15,6 +15,7 @@ _NUMBER = (
     r"(?:(?:[$\u20ac\u00a3]|(?:USD|EUR|GBP) )? ?\d(?:[\d,.]*\d)?[km]?(?![\w/@-])"
     rf"|\b(?:(?:an?|one) )?{_NUMBER_WORD})(?:[ -]{_NUMBER_WORD}){{0,6}}"
 )
+_SPELLED_NUMBER = re.compile(rf"(?i)\b{_NUMBER_WORD}")
 _COMPARISON = re.compile(
     r"(?i)(?:\b(?:over|under|above|below|exceed\w*|(?:\w+ )?than|at (?:least|most)|up to"
     rf"|in excess of|(?:min|max)(?:imum)?(?: of)?|around|approx\w*\.?) (?:the (?=\$))?"
@@ -40,7 +41,8 @@ _FRAGMENT = re.compile(
 
 def report_comparisons(question: Question, spans: list[Span]) -> list[Span]:
     """Give notice of each bound such as "over $20,000", and return `spans` without the bounds."""
-    for match in _COMPARISON.finditer(question.text):
+    has_number = question.has_digit or _SPELLED_NUMBER.search(question.text)
+    for match in _COMPARISON.finditer(question.text) if has_number else ():
         tokens = question.get_tokens(*match.span())
         start, end = match.span()
         inner = [span for span in spans if span.start < end and start < span.end]
@@ -91,8 +93,8 @@ def report_fragments(question: Question, spans: list[Span]) -> bool:
 
 def report_missing_referent(question: Question, spans: list[Span]) -> bool:
     """Give notice of a "him" or "this account" that nothing precedes, and return if any."""
-    reference = _find_opening_pronoun(question, spans)
-    if not (reference or spans or question.sentences[1:]):
+    reference = _find_opening_pronoun(question, spans) if question.keys & _PRONOUNS else []
+    if not (reference or spans or question.sentences[1:]) and question.keys & _DEMONSTRATIVES:
         reference = _find_demonstrative(question)
     if reference:
         question.add_notice(reference[0].start, reference[-1].end, Reason.NO_REFERENT)

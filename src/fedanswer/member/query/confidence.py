@@ -29,9 +29,10 @@ def list_locations(question: Question, spans: list[Span]) -> list[Span]:
         is_name = span.is_name and (span.confidence or span.noun)
         if is_name and role is Role.SETTING and weight > STATED_WEIGHT and not is_object:
             locations.append(span)
+    if not locations or locations != spans:
+        return locations
     covered = {token for span in locations for token in span.tokens}
-    is_all = locations == spans and covered.issuperset(list_content_tokens(question.sentences))
-    return [] if is_all else locations
+    return [] if covered.issuperset(list_content_tokens(question.sentences)) else locations
 
 
 def list_likely_spans(question: Question, spans: list[Span]) -> list[Span]:

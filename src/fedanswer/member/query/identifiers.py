@@ -57,6 +57,7 @@ _NAMED_STREET = re.compile(
 # Codes whose spaced groups the scanner reads as words. Only a label shows that they are one value.
 _FEDWIRE_ID = r"20\d\d[01]\d[0-3]\d [A-Z]{8} \d{6}(?![\w-])"
 _SHORT_WORD = "|".join(sorted(word.upper() for word in WORDS["grammar"] if len(word) == 3))
+_CODE_LABEL = re.compile("MAD|BIC |SWIFT |code ")
 _SPACED_CODE = re.compile(
     rf"(?:(?<=[IO]MAD )|(?<=[IO]MAD: )){_FEDWIRE_ID}|(?:(?<=BIC )|(?<=SWIFT )|(?<=code ))"
     rf"[A-Z]{{4}} [A-Z]{{2}} [A-Z\d]{{2}}(?: (?!{_SHORT_WORD})[A-Z\d]{{3}})?(?![\w-])"
@@ -75,17 +76,19 @@ _QUANTITY = re.compile(
 def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
     """Yield the spans of `values` other than dates, and the partial forms that contain them."""
     text, folded = question.text, question.text.lower()
-    for match in _NETWORK.finditer(text) if re.search(r"\.\d+\.", text) or "::" in text else ():
+    has_network = question.has_digit and (re.search(r"\.\d+\.", text) or "::" in text)
+    for match in _NETWORK.finditer(text) if has_network else ():
         with suppress(ValueError):
             yield question.create_span(*match.span(), "ip_range", *_list_networks(match))
     for match in _SORT_CODE.finditer(text) if "sort" in question.keys else ():
         yield question.create_span(*match.span(), "routing_number", match[1])
-    spans = list(_find_truncated_cards(question))
+    spans = list(_find_truncated_cards(question) if question.has_digit else ())
     for match in _PREFIX.finditer(text) if _PREFIX_MARKS.search(folded) else ():
         if all(span.start != match.start() for span in spans):  # "453914...6467"
             yield question.create_span(*match.span(), "prefix", match[match.lastindex or 0])
-    codes = [m for m in _SPACED_CODE.finditer(text) if not _starts_with_word(m[0])]
-    spans += [question.create_span(*match.span(), "identifier") for match in codes]
+    for match in _SPACED_CODE.finditer(text) if _CODE_LABEL.search(text) else ():
+        if not _starts_with_word(match[0]):
+            spans.append(question.create_span(*match.span(), "identifier"))
     values = [v for v in values if not any(s.start < v.end and v.start < s.end for s in spans)]
     spans += [span for value in values if (span := _convert_value(question, value))]
     spans.sort(key=lambda span: span.start)
@@ -102,18 +105,18 @@ def find_identifiers(question: Question, values: list[Value]) -> Iterator[Span]:
         if is_listed and (first.first_peer or first.get_key_before().endswith("s")):
             first.first_peer = second.first_peer = first.first_peer or first  # "accounts X and Y"
             second.kind = "account" if second.value.isdigit() else second.kind
-    joined_codes = {match.end(): match[0] for match in re.finditer(_FEDWIRE_ID, text)}
+    joined_codes = {m.end(): m[0] for m in re.finditer(_FEDWIRE_ID, text)} if spans else {}
     for span in spans:
         if joined_codes.get(span.end, span.value) != span.value:
             span.other_reading = Part("identifier", joined_codes[span.end])
     yield from spans
-    for match in _NAMED_STREET.finditer(text):
+    for match in _NAMED_STREET.finditer(text) if question.has_digit else ():
         span = question.create_span(*match.span(), "address")
         words = span.tokens[0].text, span.tokens[-1].text  # A record can add a direction.
         span.partial_reading = [Part("phrase", word) for word in words]
         if not any(t.gap == " " and t.word.is_plain and t.text.istitle() for t in span.after[:1]):
             yield span  # Unlike "3 Broadway Deli charges".
-    yield from () if question.is_narrative else _find_streets(question)
+    yield from _find_streets(question) if question.has_digit and not question.is_narrative else ()
     for match in _USER_NAME.finditer(text):
         if not (word := get_word(match[1])).frequencies.word and word.is_content:
             span = question.create_span(*match.span(1), "identifier")

@@ -165,6 +165,7 @@ def _list_deletions(key: str) -> list[str]:
     return [key[:index] + key[index + 1 :] for index in range(len(key) + 1)]
 
 
+@lru_cache(maxsize=256)
 def is_misspelling(key: str) -> bool:
     """Return whether about one edit turns `key` into a frequent English word."""
     return 5 < len(key) < 20 and any(_get_flags(form) & _DELETION for form in _list_deletions(key))

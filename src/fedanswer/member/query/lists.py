@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from fedanswer.member.disclosure import normalize_text
 
+_LIST_MARK = re.compile(r"[\t\r\n)]")  # Several items need one.
 _ROW_NUMBER = re.compile(r"(?m)^ ?(\d\d?)[\t ]+(?=[+(]|\d{3}\W\d{3}|\d{5})")
 _ITEM_NUMBER = re.compile(r"(?:^|\s)(\d\d?)\) (?=[+(]|\d{3})")
 _NAME_CELL = re.compile(r"[A-Z][\w.'-]*(?: [A-Z][\w.'-]*){1,4}")
@@ -15,6 +16,8 @@ _NUMERIC_CELL = re.compile(r"[ (+]*(?:\d[ ().-]*){5,}")
 
 def normalize_question(text: str) -> str:
     """Return the normalized `text`, with punctuation after row numbers and between cells."""
+    if not _LIST_MARK.search(text):
+        return normalize_text(text)
     for expression, replacement in (_ROW_NUMBER, r"\1. "), (_ITEM_NUMBER, r"\n\1. "):
         numbers = [int(row[1]) for row in expression.finditer(text)]
         if numbers[1:] and all(second == first + 1 for first, second in pairwise(numbers)):

@@ -159,9 +159,11 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             indexes.append(index)
         if token.is_consumed:
             symbol = _revise_value_symbol(symbol, symbols[-1], token, sentence[index - 1])
-        elif _is_title_divider(symbols, token, following):
+        elif token.text in _TITLE_DIVIDERS and _is_title_divider(symbols, following):
             symbol = "x"
-        elif _is_field_label(sentence, token, following) or len(token.text) == 1:
+        elif len(token.text) == 1 or (
+            following.gap != " " and _is_field_label(sentence, token, following)
+        ):
             symbol = _revise_symbol(symbol, symbols[-1], token, following)
         elif token.word.frequencies.given_name and symbol in "fFWQY":
             is_first = following.gap == " " and token.word.is_given_name_of(following.word)
@@ -176,9 +178,9 @@ def list_candidates(sentence: list[Token]) -> Iterator[tuple[Token, Token, str]]
             yield sentence[first], sentence[last], shape
 
 
-def _is_title_divider(symbols: list[str], token: Token, following: Token) -> bool:
-    """Return whether `token` is between the two names of an account's title: "A FBO B"."""
-    if token.text not in _TITLE_DIVIDERS or not following.index:
+def _is_title_divider(symbols: list[str], following: Token) -> bool:
+    """Return whether a divider is between the two names of an account's title: "A FBO B"."""
+    if not following.index:
         return False
     previous = "".join(symbols[-2:]).rstrip(".,(")[-1]
     is_suffix = following.word.is_legal_form or "business" in following.tags

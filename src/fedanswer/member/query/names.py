@@ -71,18 +71,22 @@ def _is_candidate(span: Span, shape: str, has_jargon: bool) -> bool:
         return bool(before and "honorific" in before.tags)
     if before and ("naming" in before.tags or before.key == "called"):
         return True
-    for left, right in product(([], span.before[:1]), ([], span.after[:1])):
-        if {token.word.stem for token in left + span.tokens + right} in load_typology_names():
-            return False
     may_be_jargon = has_jargon and span.tokens[-1].text.islower()
     if len(shape) == 1:
-        return shape in ("u" if may_be_jargon else "GNRHSKUgnru")
-    return not may_be_jargon or bool((before and before.noun) or {*shape} & {*"ghl"})
+        has_form = shape in ("u" if may_be_jargon else "GNRHSKUgnru")
+    else:
+        has_form = not may_be_jargon or bool((before and before.noun) or {*shape} & {*"ghl"})
+    return has_form and not any(
+        {token.word.stem for token in left + span.tokens + right} in load_typology_names()
+        for left, right in product(([], span.before[:1]), ([], span.after[:1]))
+    )
 
 
 def _is_own_name(span: Span, shape: str) -> bool:
     """Return whether a role makes a name of any word: "our customer Ponzi reported"."""
     before, after = span.before, span.after
+    if not (shape.isupper() or "our" in span.list_keys_before(2)):
+        return False
     # "Our customer's Zelle", "our customer wire logs were" and "Victim: Romance Scam" name nobody.
     is_modifier = after[1:] and after[0].key.endswith("s") and after[1].key in ("are", "were")
     is_thing = is_modifier or span.tokens[-1].tags & {"scheme", "offense", "abbreviation"}
@@ -91,7 +95,7 @@ def _is_own_name(span: Span, shape: str) -> bool:
     word, cue = span.tokens[0].word, max(list_cues(span), default=NO_CUE)
     is_named = bool(cue.is_binding or word.frequencies.name or not word.is_english)
     is_surname = word.frequencies.name > 0 and word.frequencies.word < _MAX_HEAD_FREQUENCY
-    is_marked = is_named if shape.isupper() else is_surname and "our" in span.list_keys_before(2)
+    is_marked = is_named if shape.isupper() else is_surname
     return is_marked and bool(span.noun or cue.is_binding) and cue.role >= Role.BYSTANDER
 
 

@@ -23,11 +23,13 @@ class OwnCues:
         # In a request, a noun counts only as the cue of its own name: "any customer complaints".
         tokens = [token for token in self.nouns if not token.is_request]
         tokens += [token for token in question.tokens if "own" in token.tags]
-        for match in _FIELD_NAME.finditer(question.text):
+        has_field = ":" in question.text or "=" in question.text
+        for match in _FIELD_NAME.finditer(question.text) if has_field else ():
             if _is_own_role(get_noun(match[1].lower())):
                 tokens += question.get_tokens(*match.span(1))
         tokens.sort(key=lambda token: -token.start)
         self._starts = {token.sentence_index: token.start for token in tokens}
+        self.has_own_word = bool(self.nouns or tokens)
         told_starts = (token.start for token in tokens if not token.is_request)
         self._told_start = min(told_starts, default=len(question.text))
         self._secret_indexes = {t.sentence_index for t in question.tokens if "secret" in t.tags}

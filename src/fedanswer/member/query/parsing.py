@@ -141,6 +141,8 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
         private_texts |= _list_masked_texts(query.question)
     if not is_parsed:
         private_texts |= _list_removed_values(query)
+    if not private_texts:
+        return query
     parts = [part for each in query.subjects for part in each.list_parts() + each.list_exclusions()]
     searched = {compact_text(part.value) for part in parts}
     private_texts = {text for text in private_texts if compact_text(text) not in searched}

@@ -33,11 +33,12 @@ _GENERALITY = {"date": 1, "identifier": 2}
 def propose_spans(question: Question, today: date | None) -> list[Span]:
     """Return the longest of overlapping proposals, in order, and consume the redacted tokens."""
     scan = scan_text(question.text)
-    for match in _BOILERPLATE.finditer(question.text):
+    for match in _BOILERPLATE.finditer(question.text) if question.has_digit else ():
         span = question.create_span(*match.span(), "identifier")
         if not (span.value.isalnum() and span.get_key_before() in _CODE_LABELS):  # "plate 7USC123"
             question.consume_range(*match.span())
-    text = re.sub(r"(?<=\w) \+ ", " ; ", question.text)  # "Ann Lee + 555-0188" has no country code.
+    if " + " in (text := question.text):  # "Ann Lee + 555-0188" has no country code.
+        text = re.sub(r"(?<=\w) \+ ", " ; ", text)
     scanned = list_values(scan if text == question.text else scan_text(text))
     values = [*find_identifiers(question, scanned), *find_dates(question, scanned, today)]
     values += mark_redactions(question, values, scan)

@@ -49,10 +49,13 @@ def _find_caseless_names(question: Question, selected: list[Span]) -> Iterator[S
 
 def find_remaining_names(question: Question, spans: list[Span], is_case: bool) -> Iterator[Span]:
     """Yield the names outside `spans` and notices. Unless `is_case`, one word is often a brand."""
+    sentences = question.sentences if is_case else [*filter(_may_name_party, question.sentences)]
+    if not sentences:
+        return
     covered = {token for span in spans for token in span.tokens}.union(question.noticed_tokens)
     known_keys = {token.key for token in covered}
     unknown_count = sum(t.word.word_class == "rare" and t.text.islower() for t in question.tokens)
-    for sentence in question.sentences:
+    for sentence in sentences:
         is_cased = has_marking_capitals(sentence) and not is_caseless(sentence)
         for run in _list_runs(sentence, covered, is_cased):
             is_unknown = all(t.text.islower() and t.word.word_class != "name" for t in run)
@@ -72,6 +75,21 @@ def find_remaining_names(question: Question, spans: list[Span], is_case: bool) -
                 span.values = (span.value.removesuffix("'s"),)
                 span.confidence = Confidence.DESCRIPTIVE
                 yield span
+
+
+def _may_name_party(sentence: list[Token]) -> bool:
+    """Return whether a run can start at a given name, or in a party's position."""
+    follows_preposition = False
+    for token in sentence:
+        word = token.word
+        if word.is_given_name:
+            return True
+        if follows_preposition and (word.is_capitalized or word.may_be_name):
+            return True
+        if follows_preposition and (word.word_class == "rare" or "business" in word.tags):
+            return True
+        follows_preposition = token.key in _PARTY_PREPOSITIONS
+    return False
 
 
 def _report_affiliation(question: Question, span: Span) -> None:
@@ -111,13 +129,13 @@ def _list_runs(sentence: list[Token], covered: set[Token], is_cased: bool) -> It
 
 def _is_name(question: Question, span: Span, is_cased: bool, is_case: bool) -> bool:
     words, key = [token.word for token in span.tokens], span.get_key_before()
-    unfamiliar = [token.word for token in span.tokens if _is_unfamiliar(token)]
     is_modifier = any(token.gap == " " and token.word.is_financial for token in span.after[:1])
     is_party_position = key in _PARTY_PREPOSITIONS and not is_modifier
     is_full_name = bool(words[1:]) and words[0].is_given_name and words[-1].may_be_name
     is_full_name &= words[0].is_capitalized or not words[0].is_verb  # "drew cash"
     if not (is_case or is_party_position or is_full_name):
         return False  # In a short question, it is a brand or jargon that describes the pattern.
+    unfamiliar = [token.word for token in span.tokens if _is_unfamiliar(token)]
     if is_cased and words[0].is_capitalized:
         is_label = all(word.is_financial or word.noun or not word.is_content for word in words)
         is_marked = span.before and (words[1:] or words[0].is_given_name or key == "as")

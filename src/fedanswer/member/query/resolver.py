@@ -36,9 +36,8 @@ from fedanswer.member.query.purposes import find_purpose_names
 from fedanswer.member.query.remaining_names import report_remaining_names
 from fedanswer.member.query.selection import (
     Mentions,
+    find_required_selection,
     group_mentions,
-    is_selection_required,
-    list_doubtful_spans,
     withhold_private_spans,
 )
 from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
@@ -87,13 +86,13 @@ def read_question(question: Question, today: date | None = None) -> Reading:
         if span.confidence == Confidence.CERTAIN or span in locations:
             question.consume_range(span.start, span.end)
     likely = select_alternatives(question, list_likely_spans(question, others), others)
-    doubtful = list_doubtful_spans(question, cues, spans, likely)
-    is_required = is_selection_required(question, cues, likely, doubtful, list(withheld))
+    doubtful = find_required_selection(question, cues, spans, likely, list(withheld))
+    is_required, doubtful = doubtful is not None, doubtful or []
     for span in locations:
-        if not (is_required and span in doubtful):
+        if span not in doubtful:
             _withhold_span(question, span, Reason.SETTING)
     question.is_case |= is_required
-    mentions = group_mentions(likely + doubtful * is_required)
+    mentions = group_mentions(likely + doubtful)
     candidates = [
         Candidate(number, _get_text(question, span), cast(PartKind, span.kind))
         for number, (span, *_) in enumerate(mentions, 1)

@@ -29,7 +29,7 @@ def withhold_private_spans(
     question: Question, cues: OwnCues, spans: list[Span]
 ) -> dict[Span, Reason]:
     """Return the spans that are no candidates, unless a short question has no other subject."""
-    unasked = set(_list_unasked(question, cues, spans))
+    unasked = set(_list_unasked(question, cues, spans) if any(map(_is_masked, spans)) else ())
     withheld = {}
     for span in spans:
         token = span.tokens[0]
@@ -66,12 +66,28 @@ def _list_unasked(question: Question, cues: OwnCues, spans: list[Span]) -> Itera
             yield span
 
 
-def list_doubtful_spans(
-    question: Question, cues: OwnCues, spans: list[Span], covered: list[Span]
+def find_required_selection(
+    question: Question, cues: OwnCues, spans: list[Span], subjects: list[Span], withheld: list[Span]
+) -> list[Span] | None:
+    """Return the candidates besides `subjects`, or None if no selection is required.
+
+    They are whatever may be a name or value, since an extra one costs only a checkbox.
+    """
+    doubtful = [span for span in spans if span not in subjects and _may_identify(span)]
+    # In one plain sentence, no word outside `spans` has a cue.
+    is_plain = not (question.is_narrative or question.sentences[1:] or cues.has_own_word)
+    if is_plain and not _may_mention_others(question, cues, subjects, doubtful, withheld):
+        return None
+    doubtful = _add_unproposed_names(question, cues, subjects, doubtful)
+    if len(subjects) == 1 and not doubtful and _is_object(question, subjects[0]):
+        return None
+    return doubtful if _may_mention_others(question, cues, subjects, doubtful, withheld) else None
+
+
+def _add_unproposed_names(
+    question: Question, cues: OwnCues, covered: list[Span], doubtful: list[Span]
 ) -> list[Span]:
-    """Return whatever may be a name or value, besides `covered`. An extra one costs a checkbox."""
-    doubtful = [span for span in spans if span not in covered and _may_identify(span)]
-    doubtful += find_remaining_names(question, [*covered, *doubtful], is_case=True)
+    doubtful = [*doubtful, *find_remaining_names(question, [*covered, *doubtful], is_case=True)]
     tokens = {token for span in (*covered, *doubtful) for token in span.tokens}
     for noun in cues.nouns:
         # Any word can be a surname: "our customers Kite and Born".
@@ -115,7 +131,7 @@ def _may_identify(span: Span) -> bool:
     return bool(span.confidence or span.noun or is_personal or is_proper or span.cue.is_binding)
 
 
-def is_selection_required(
+def _may_mention_others(
     question: Question,
     cues: OwnCues,
     subjects: list[Span],
@@ -123,8 +139,6 @@ def is_selection_required(
     withheld: list[Span],
 ) -> bool:
     """Return whether the text may mention someone whom it does not ask about."""
-    if len(subjects) == 1 and not doubtful and _is_object(question, subjects[0]):
-        return False
     if question.is_narrative or any(map(cues.has_cue, subjects + doubtful)):
         return bool(subjects or doubtful)
     told = [span for span in subjects if not span.tokens[0].is_request]

@@ -32,6 +32,7 @@ _TOKEN = re.compile(
     rf"|(?:[^\W\d]\.){{2,5}}(?:[^\W\d]\b)?|\d+(?:[.,]\d+){{1,8}}(?![.,]?\d|\w)|(?i:[adf]/[kb]/a\b)"
     rf"|{WORD.pattern}|&)"
 )
+_DIGIT = re.compile(r"\d")
 _MAIL_HEADER = re.compile(r"(?i)(?:(?:from|to|cc|sent|date):.*\n)+")
 # A closing phrase, or a line with a name before a job title.
 _SIGN_OFF = re.compile(
@@ -88,6 +89,7 @@ class Question:
             limits = f"{MAX_QUESTION_WORDS} words or {MAX_QUESTION_LENGTH} characters"
             raise RefusalError("question_too_long", f"The question has more than {limits}")
         self.text = normalize_question(text)
+        self.has_digit = bool(_DIGIT.search(self.text))  # Most expressions need one.
         self.private_terms: set[str] = set()  # Of the withheld spans.
         self._notices: list[tuple[int, NotSearched]] = []
         self.noticed_tokens: set[Token] = set()
