@@ -28,8 +28,9 @@ from fedanswer.member.index.types import ImportBatch
 from fedanswer.member.storage.collection import Collection
 from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
+from fedanswer.workload import national
 from fedanswer.workload.corpus import Consortium, count_chunks
-from fedanswer.workload.questions import Question, create_mix, generate_questions
+from fedanswer.workload.questions import Question, QuestionKind, create_mix, generate_questions
 from fedanswer.workload.report import format_figures
 
 SILO_COUNT = 120
@@ -70,6 +71,17 @@ def open_silo(options: argparse.Namespace, core_count: int) -> Iterator[Collecti
             yield collection
     finally:
         os.sched_setaffinity(0, cpus)
+
+
+def create_national_mix(consortium: Consortium) -> dict[QuestionKind, float]:
+    return {
+        kind: share * weight / sum(part.values())
+        for share, part in (
+            (national.LOOKUP_SHARE, national.LOOKUP_MIX),
+            (1 - national.LOOKUP_SHARE, create_mix(consortium, national.NARRATIVE_PERCENT)),
+        )
+        for kind, weight in part.items()
+    }
 
 
 def create_batches(questions: Iterator[Question], query_count: int, batch_size: int) -> list[Batch]:

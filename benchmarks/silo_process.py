@@ -11,9 +11,10 @@ import gc
 import secrets
 import socket
 import time
+from bisect import bisect
 from collections.abc import Iterator
 from contextlib import ExitStack
-from itertools import islice
+from itertools import accumulate, islice
 from pathlib import Path
 from random import Random
 
@@ -25,7 +26,13 @@ from benchmarks.main_job.preparation import read_manifest, start_cluster
 from benchmarks.reply_records import decode_reply
 from benchmarks.reply_timing import REPLICA, create_identity
 from benchmarks.retrieval.common import Batch, Query, count_failures, pack_batches
-from benchmarks.silo_load import SILO_NAME, WRITE_INTERVAL_S, create_batches, format_distribution
+from benchmarks.silo_load import (
+    SILO_NAME,
+    WRITE_INTERVAL_S,
+    create_batches,
+    create_national_mix,
+    format_distribution,
+)
 from fedanswer import AsyncSiloAdmin
 from fedanswer.cluster.local import LocalCluster
 from fedanswer.common.config import parse_address
@@ -44,6 +51,7 @@ from fedanswer.common.protocol.fanout import (
 from fedanswer.common.protocol.grades import CALL_ID_BYTES
 from fedanswer.common.protocol.plans import Plan, encode_plans
 from fedanswer.workload.corpus import Consortium
+from fedanswer.workload.national import LOOKUP_CALLER, NationalTraffic, create_national_consortium
 from fedanswer.workload.questions import (
     INVESTIGATOR_COUNT,
     create_mix,
@@ -103,12 +111,20 @@ class Probe:
 
 
 def create_messages(
-    batches: list[Batch], policy_version: int, section_size: int
+    batches: list[Batch], policy_version: int, options: argparse.Namespace
 ) -> Iterator[SearchBatch]:
-    random = Random()
+    random, section_size = Random(), options.section_size
+    traffic = NationalTraffic(create_national_consortium(0, 2700, None, 200), options.rate)
+    rate_sums = [list(accumulate(rates)) for rates in zip(*traffic.rates, strict=True)]
     for batch_id, batch in enumerate(batches):
         ranks = [sample_zipf(random, INVESTIGATOR_COUNT) for _ in batch.queries]
         askers = [f"bank-{rank % MEMBER_COUNT:03}/investigator-{rank}" for rank in ranks]
+        bulk_flags = bytes(options.national and not query.plan.terms for query in batch.queries)
+        for index, is_bulk in enumerate(bulk_flags if options.national else ()):
+            member = bisect(rate_sums[is_bulk], random.random() * rate_sums[is_bulk][-1])
+            number = int(traffic.investigator_counts[member] * random.random() ** 2)
+            caller = LOOKUP_CALLER if is_bulk else f"investigator-1234-{number}"
+            askers[index] = f"bank-{member:04}/{caller}"
         sizes = [min(section_size, count) for count in range(len(ranks), 0, -section_size)]
         yield SearchBatch(
             batch_id=batch_id,
@@ -123,6 +139,7 @@ def create_messages(
             page_keys=b"".join(map(create_page_key, askers, batch.plans.plans)),
             sections=[Section(OWN_ROOT_KEY, create_batch_key(time.time()), n) for n in sizes],
             padding=bytes(PADDING_BYTES_PER_QUERY * len(ranks)),
+            bulk_flags=bulk_flags,
         )
 
 
@@ -134,6 +151,7 @@ def generate_batches(consortium: Consortium, options: argparse.Namespace) -> lis
         terms = (Random(index).sample(words, options.pattern_words) for index in range(count))
         return pack_batches([Query(Plan(terms=tuple(item))) for item in terms], options.batch_size)
     mix, hot_share = create_mix(consortium, options.narrative_percent), options.hot_percent / 100
+    mix = create_national_mix(consortium) if options.national else mix
     questions = generate_questions(consortium, secrets.randbits(32), hot_share=hot_share, mix=mix)
     return create_batches(questions, count, options.batch_size)
 
@@ -165,7 +183,7 @@ async def print_figures(
     pids = [node.pids[0] for node in cluster.get_status().nodes if node.role == "silo"]
     batches, interval_s = generate_batches(consortium, options), options.batch_size / options.rate
     network, probe = Network(create_identity(cluster)), Probe(options.concurrency)
-    messages = list(create_messages(batches, network.identity.chain.version, options.section_size))
+    messages = list(create_messages(batches, network.identity.chain.version, options))
     if options.repeat:
         for index in range(1, len(batches), 2):
             batches[index] = batches[index - 1]
@@ -215,6 +233,7 @@ def main() -> None:
     add("--cores-per-silo", type=int, default=0, help="pin each silo to its own CPUs")
     add("--batch-size", type=int, default=10, help="queries")
     add("--section-size", type=int, default=MAX_BATCH_QUERIES, help="queries of one root")
+    add("--national", action="store_true", help="that mix, from 30,000 askers of 2,700 members")
     add("--repeat", action="store_true", help="send each batch twice, as after a leaf's failure")
     add("--duration-s", type=float, default=20, help="of the measurement")
     add("--warmup-s", type=float, default=5, help="before the measurement")

@@ -18,7 +18,7 @@ import numpy as np
 
 from benchmarks.retrieval.common import Batch, count_failures, open_collection, print_result
 from benchmarks.retrieval.large import measure_run_queue_wait_s
-from benchmarks.silo_load import SILO_COUNT, create_batches, import_corpus
+from benchmarks.silo_load import SILO_COUNT, create_batches, create_national_mix, import_corpus
 from fedanswer.common.protocol.plans import encode_plans
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
@@ -27,21 +27,14 @@ from fedanswer.member.vectors.model import HUB_DIGEST
 from fedanswer.member.vectors.table import load_word_table
 from fedanswer.workload import national
 from fedanswer.workload.corpus import Consortium
-from fedanswer.workload.questions import create_mix, generate_questions
+from fedanswer.workload.questions import generate_questions
 
 TICK_S = 0.05
 
 
 def create_schedule(consortium: Consortium, options: argparse.Namespace) -> list[Batch]:
     """Return one batch for each tick."""
-    mix = {
-        kind: share * weight / sum(part.values())
-        for share, part in (
-            (national.LOOKUP_SHARE, national.LOOKUP_MIX),
-            (1 - national.LOOKUP_SHARE, create_mix(consortium, national.NARRATIVE_PERCENT)),
-        )
-        for kind, weight in part.items()
-    }
+    mix = create_national_mix(consortium)
     seed = Random().getrandbits(32)
     questions = generate_questions(consortium, seed, hot_share=0, mix=mix)
     factors = [
