@@ -29,9 +29,8 @@ from fedanswer.common.protocol.fanout import (
     SearchBatch,
     Section,
     create_batch_key,
-    create_page_key,
 )
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.pages import SHORT_CALL_ID_BYTES
 from fedanswer.common.protocol.plans import Plan, create_plan, encode_plan
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.client.arguments import create_ask
@@ -75,8 +74,7 @@ class Probe:
             plans=encode_plan(plan),
             askers=[f"{self._member}/probe"],
             purposes=["fraud"],
-            call_ids=secrets.token_bytes(CALL_ID_BYTES),
-            page_keys=create_page_key(f"{self._member}/probe", plan),
+            call_ids=secrets.token_bytes(SHORT_CALL_ID_BYTES),
             sections=[Section(OWN_ROOT_KEY, create_batch_key(time.time()), 1)],
             padding=b"",
         )

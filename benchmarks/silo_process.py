@@ -46,9 +46,8 @@ from fedanswer.common.protocol.fanout import (
     SearchBatch,
     Section,
     create_batch_key,
-    create_page_key,
 )
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.pages import SHORT_CALL_ID_BYTES
 from fedanswer.common.protocol.plans import Plan, encode_plans
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.national import LOOKUP_CALLER, NationalTraffic, create_national_consortium
@@ -135,8 +134,7 @@ def create_messages(
             plans=encode_plans(batch.plans.plans),
             askers=askers,
             purposes=["fraud investigation"] * len(ranks),
-            call_ids=secrets.token_bytes(CALL_ID_BYTES * len(ranks)),
-            page_keys=b"".join(map(create_page_key, askers, batch.plans.plans)),
+            call_ids=secrets.token_bytes(SHORT_CALL_ID_BYTES * len(ranks)),
             sections=[Section(OWN_ROOT_KEY, create_batch_key(time.time()), n) for n in sizes],
             padding=bytes(PADDING_BYTES_PER_QUERY * len(ranks)),
             bulk_flags=bulk_flags,

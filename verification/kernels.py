@@ -188,10 +188,19 @@ def check_compact_reply(
     """A compact reply must lose nothing but text, which a write beyond its cell would change."""
     replies = []
     for has_full_excerpts in (True, False):
-        search = Search(encode_plans(plans), top_k)
-        search.set_full_excerpts(has_full_excerpts)
-        searcher.search_batch(snapshot, search, math.inf)
-        replies.append(decode_reply(search.plans, search.encode_reply(0)[REPLY_HEADER.size :]))
+        results = set()
+        for stale_byte in (0, 0x20, 0x80, 0xE2, 0xFF):  # No result may depend on an earlier batch.
+            earlier = Search(encode_plans(plans), top_k)
+            earlier.batch[:] = stale_byte
+            earlier.close()
+            search = Search(encode_plans(plans), top_k)
+            search.set_full_excerpts(has_full_excerpts)
+            searcher.search_batch(snapshot, search, math.inf)
+            payload = bytes(search.encode_reply(0)[REPLY_HEADER.size :])
+            digests = search.copy_bytes("text_digests") + search.copy_bytes("page_digests")
+            results.add((payload, bytes(search.copy_findings()), bytes(digests)))
+        np.testing.assert_equal(len(results), 1, f"Stale bytes changed the result of {plans}")
+        replies.append(decode_reply(search.plans, payload))
     full, compact = replies
     for name in set(full.dtype.names or ()) - {"texts", "text_ends", "kinds"}:
         np.testing.assert_array_equal(full[name], compact[name], f"{name} of {plans}")

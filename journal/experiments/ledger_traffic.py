@@ -56,6 +56,8 @@ class Silo:
             admission = quota.admit_batch(now_s, askers, counts := counts.copy(), *flags)
             if is_lookup := quota is self.quotas[1]:
                 counts[list(admission.refusals)] = 0
+                if IS_CURRENT:
+                    admission.entries["max_count"] = counts
             quota.charge_batch(admission, counts * is_lookup)
             is_delayed |= not quota.is_reserved(admission)
         is_urgent, entries = any(quota.is_top_up_due for quota in self.quotas), []

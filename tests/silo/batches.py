@@ -7,9 +7,8 @@ from fedanswer.common.protocol.fanout import (
     SearchBatch,
     Section,
     create_batch_key,
-    create_page_key,
 )
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.pages import SHORT_CALL_ID_BYTES
 from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.member.query import parse_question
 from fedanswer.member.silo.release.batches import decode_batch
@@ -38,9 +37,6 @@ def create_batch(*questions, batch_key=None, **fields):
         "sections": [Section(OWN_ROOT_KEY, batch_key, len(plans))],
         "askers": [ALICE] * len(plans),
         "purposes": ["fraud"] * len(plans),
-        "call_ids": secrets.token_bytes(CALL_ID_BYTES * len(plans)),
+        "call_ids": secrets.token_bytes(SHORT_CALL_ID_BYTES * len(plans)),
     }
-    defaults["page_keys"] = b"".join(map(create_page_key, defaults["askers"], plans))
-    if len(askers := fields.get("askers", ())) == len(plans):
-        defaults["page_keys"] = b"".join(map(create_page_key, askers, plans))
     return SearchBatch(**defaults | fields | {"plans": encode_plans(plans)})

@@ -38,7 +38,6 @@ def count_calls(harness, plans):  # noqa: F811
         harness.releaser.handle_batch(
             releasing.Recipient(harness, MEASUREMENT), {}, *receive_batch(batch)
         )
-        harness.releaser._run_inline_group()
     finally:
         sys.setprofile(None)
         gc.enable()
@@ -50,6 +49,7 @@ async def test_calls_do_not_grow_with_segments_candidates_or_queries(harness, mo
     monkeypatch.setattr(importing, "COMPRESSION_THRESHOLD_BYTES", 0)
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
     monkeypatch.setattr(releasing, "MAX_DURATION_S", math.inf)
+    monkeypatch.setattr(releasing, "BACKLOG_INTERVAL_S", -1)
     harness.releaser._inline_budget.admit_work = lambda *_: True
     harness.releaser._inline_budget.estimate_write_s = lambda elapsed_s: elapsed_s
     harness.send, random = lambda *_: None, Random(0)
@@ -63,7 +63,7 @@ async def test_calls_do_not_grow_with_segments_candidates_or_queries(harness, mo
         harness.collection.add_documents([Document(random.randbytes(8).hex(), t) for t in texts])
 
     add_segment(2)
-    count_calls(harness, PLANS)  # It opens the account and the log.
+    count_calls(harness, PLANS * 13)  # It opens the account and the log, and leaves its buffer.
     expected = count_calls(harness, PLANS)
     assert expected["pwrite"] == 1
     for _ in range(12):

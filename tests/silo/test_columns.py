@@ -5,15 +5,17 @@ from random import Random
 import numpy as np
 import pytest
 
-from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.pages import SHORT_CALL_ID_BYTES
 from fedanswer.member.index.kernels.accounts import MEMBER_TEMPLATE
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
-from fedanswer.member.silo.release.account_table import NO_COUNTS, AccountTable
+from fedanswer.member.silo.release import account_table
+from fedanswer.member.silo.release.account_table import AccountTable
 
 
 @pytest.mark.parametrize("multiplier", [0, 0x9E3779B97F4A7C1], ids=["colliding", "random"])
-def test_each_name_keeps_one_row_under_its_member_while_the_table_grows(multiplier):
+def test_each_name_keeps_one_row_under_its_member_while_the_table_grows(multiplier, monkeypatch):
+    for name in ("MIN_SLOT_ROWS", "MIN_ROW_CAPACITY", "MIN_NAME_CAPACITY"):
+        monkeypatch.setattr(account_table, name, 1)
     random, table, expected_rows = Random(0), AccountTable(), {}
     table.counts["key"], table.counts["free_count"][MEMBER_TEMPLATE] = multiplier, 10**6
     for _ in range(150):
@@ -21,7 +23,7 @@ def test_each_name_keeps_one_row_under_its_member_while_the_table_grows(multipli
             f"bank-{random.randrange(30)}/{'é' * random.choice([0, 20, 200])}{random.randrange(99)}"
             for _ in range(random.randint(1, 64))
         ]
-        rows, _ = table.find_rows(encode_message(names), len(names), NO_COUNTS)
+        rows = table.find_rows(names)
         assert [expected_rows.setdefault(*pair) for pair in zip(names, rows, strict=True)] == [
             *rows
         ]
@@ -42,7 +44,7 @@ def test_call_is_linked_to_its_latest_attempt_that_has_not_expired(multiplier):
             if latest_numbers.get(key, 0) >= oldest_number:
                 expected[index] = latest_numbers[key]
             latest_numbers[key] = number + index
-        call_ids = b"".join(key.to_bytes(8).ljust(CALL_ID_BYTES) for key in keys)
+        call_ids = b"".join(key.to_bytes(SHORT_CALL_ID_BYTES, "little") for key in keys)
         count = add_call_ids(table, call_ids, oldest_number, number)
         assert dict(table["repeats"][0, :count].tolist()) == expected
         number += len(keys)

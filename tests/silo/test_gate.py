@@ -132,7 +132,7 @@ def test_unknown_kind_of_part_is_never_searched_without_it():
     plan = encode_plan(Plan((subject,)))
     decode_batch(encode_message(replace(BATCH, plans=plan)))
     with pytest.raises(ProtocolError):
-        decode_batch(encode_message(replace(BATCH, plans=plan[:-4] + b"\x7f" + plan[-3:])))
+        decode_batch(encode_message(replace(BATCH, plans=plan[:-3] + b"\x7f" + plan[-2:])))
 
 
 def test_nothing_is_released_after_the_lease_ends(consortium):

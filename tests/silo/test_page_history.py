@@ -10,7 +10,7 @@ import pytest
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import create_batch_key
 from fedanswer.common.protocol.grades import CALL_ID_BYTES, PageState, SiloFlag
-from fedanswer.common.protocol.pages import NO_PAGE_TOKEN, attach_page_token, create_page_token
+from fedanswer.common.protocol.pages import NO_PAGE_TOKEN, create_page_token, shorten_call_id
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.silo.release.page_history import PageHistory
 from tests.index.support import create_plan, get_document_ids
@@ -32,9 +32,7 @@ def create_record(random, number):
 
 
 async def ask_page(silo, page, query=("", [f"phone:{HIT}"]), token=NO_PAGE_TOKEN, **fields):
-    fields.setdefault(
-        "call_ids", attach_page_token(secrets.token_bytes(CALL_ID_BYTES), page, token)
-    )
+    fields.setdefault("call_ids", shorten_call_id(secrets.token_bytes(CALL_ID_BYTES), page, token))
     reply = await silo.ask(plans=[create_plan(*query, page=page, is_ranking_only=False)], **fields)
     return get_document_ids(silo.collection, reply), PageState(reply["page_states"][0])
 
@@ -116,7 +114,7 @@ async def test_restart_after_a_notice_has_none(silo):
 async def test_repeated_attempt_reports_the_same_shift(silo):
     first_ids, _ = await ask_page(silo, 1)
     silo.collection.retract_documents(first_ids[:1])
-    call_id = attach_page_token(secrets.token_bytes(CALL_ID_BYTES), 2, NO_PAGE_TOKEN)
+    call_id = shorten_call_id(secrets.token_bytes(CALL_ID_BYTES), 2, NO_PAGE_TOKEN)
     await ask_page(silo, 2, call_ids=call_id)
     await ask_page(silo, 1)
     assert (await ask_page(silo, 2, call_ids=call_id))[1] == PageState.SHIFTED

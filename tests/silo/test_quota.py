@@ -114,7 +114,7 @@ def test_charge_of_a_reply_that_expired_during_its_top_up_leaves_the_ledger():
     boot.quota.charge_batch(admission, np.array([3] * 64))
     top_up = boot.quota.create_top_up()
     ledger.extend(top_up.entries)
-    boot.quota.refund_queries(admission, range(len(admission.rows)))
+    boot.quota.refund_queries(admission, range(len(admission.entries)))
     boot.quota.commit_top_up(top_up)
     boot.commit_top_up()
     assert SimulatedBoot(ledger, limit=60).spend_remainder() == 57
@@ -305,10 +305,10 @@ def count_releases_under_faults(seed, limit, is_fenced=True):
                 charges.append((quota, admission, names))
             if charges and generator.random() < 0.05:
                 quota, admission, _ = charges.pop(generator.randrange(len(charges)))
-                quota.refund_queries(admission, range(len(admission.rows)))
+                quota.refund_queries(admission, range(len(admission.entries)))
             if reserved := [i for i, item in enumerate(charges) if item[0].is_reserved(item[1])]:
                 _, admission, names = charges.pop(generator.choice(reserved))
-                released.update((admission.day_number, name) for name in names)
+                released.update((admission.day.number, name) for name in names)
         elif step < 0.87:
             if step < 0.78:
                 quota.review_accounts(MIDNIGHT_S - 40, 3)

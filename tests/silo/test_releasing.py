@@ -385,6 +385,22 @@ async def test_full_disk_releases_nothing_and_needs_no_restart(harness):
     assert len(harness.read_releases()) == 1
 
 
+@pytest.fixture
+def is_behind(monkeypatch):
+    monkeypatch.setattr(releasing, "BACKLOG_INTERVAL_S", math.inf)
+
+
+async def test_cheap_batch_is_logged_and_answered_at_once_by_an_idle_silo(harness):
+    harness.releaser._inline_budget.admit_work = lambda *_: True
+    reply = harness.ask(HIT).result()
+    assert reply["kinds"].all()
+    assert len(harness.read_releases()) == 1
+    assert (harness.sent_kinds, harness.get_usage()) == ([FanoutKind.REPLY], {ALICE: 3})
+    counts = harness.releaser.durations.count_durations()
+    assert [stage for stage in counts if sum(counts[stage]) != 1] == ["arrival", "reservation"]
+
+
+@pytest.mark.usefixtures("is_behind")
 async def test_backlog_shares_one_log_write_on_the_event_loop(harness):
     harness.releaser._inline_budget.admit_work = lambda *_: True
     with mock.patch.object(harness.log, "append_records", wraps=harness.log.append_records) as spy:
@@ -395,6 +411,7 @@ async def test_backlog_shares_one_log_write_on_the_event_loop(harness):
     assert harness.get_usage() == {ALICE: 3 * MAX_QUEUED_BATCHES}
 
 
+@pytest.mark.usefixtures("is_behind")
 async def test_backlog_moves_to_threads_even_if_the_inline_budget_returns_meanwhile(harness):
     harness.releaser._inline_queue = BatchQueue(MAX_QUEUED_BATCHES, max_group_work=0)
     verdicts = iter([True, True, True, False])
@@ -422,6 +439,7 @@ async def test_slow_search_counts_against_the_event_loop_only_if_it_read_the_dis
     assert (harness.releaser._inline_budget.last_duration_s > 9) == bool(major_fault_count)
 
 
+@pytest.mark.usefixtures("is_behind")
 async def test_failed_write_of_a_group_releases_and_costs_nothing(harness):
     harness.releaser._inline_budget.admit_work = lambda *_: True
     with mock.patch("os.pwrite", side_effect=OSError(errno.ENOSPC, "No space")):
@@ -430,6 +448,7 @@ async def test_failed_write_of_a_group_releases_and_costs_nothing(harness):
     assert harness.get_usage() == {}
 
 
+@pytest.mark.usefixtures("is_behind")
 async def test_failed_search_does_not_fail_its_group(harness):
     harness.releaser._inline_budget.admit_work = lambda *_: True
     search = harness.collection.run_search

@@ -110,6 +110,20 @@ async def test_section_of_a_vetoed_root_releases_nothing_and_spares_the_others(s
     assert set(silo.get_usage()) == set(silo.releaser.quota.get_lookup_usage(NOW_S)) == expected
 
 
+@pytest.mark.parametrize("is_deferred", [False, True])
+async def test_veto_also_stops_a_section_that_starts_on_the_event_loop(silo, is_deferred):
+    silo.releaser._inline_budget.admit_work = lambda *_: True
+    silo.set_limit(60 if is_deferred else 10**6)
+    silo.roots[ROOT_KEY].link.is_open = is_deferred
+    pending = silo.ask(HIT, HIT, sections=create_sections(1, 1))
+    assert pending.done() != is_deferred
+    silo.roots[ROOT_KEY].link.is_open = False
+    silo.commit_top_up()
+    reply = await pending
+    assert list(reply["outcomes"]) == [Outcome.CONTRIBUTED, Outcome.POLICY_MISMATCH]
+    assert list(reply["references"].any(axis=(1, 2))) == [True, False]
+
+
 def add_root(roots, key, measurement):
     link = mock.Mock(is_open=True, **{"peer.signing_key": key * 32})
     roots.add_link(link, measurement)

@@ -8,9 +8,7 @@ from typing import Annotated
 import msgspec
 
 from fedanswer.common.protocol.boot import Boot
-from fedanswer.common.protocol.encoding import compute_digest, encode_message
 from fedanswer.common.protocol.grades import BATCH_KEY_BYTES
-from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.policy_types import Measurement
 from fedanswer.common.protocol.signatures import Signed
 
@@ -20,7 +18,6 @@ MAX_VERIFIED_MEASUREMENTS = 256  # A silo has no more links.
 ROOT_KEY_PREFIX_BYTES = 8
 OWN_ROOT_KEY = b""  # A section's root is the aggregator at the other end of the link.
 MAX_CLOCK_DIFFERENCE_S = 60  # A silo rejects a batch whose timestamp is further from its clock.
-PAGE_KEY_BYTES = 8
 SECONDS_PER_DAY = 86_400
 
 REPLY_HEADER = struct.Struct("<Q")  # batch_id
@@ -101,8 +98,7 @@ class SearchBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     plans: bytes  # From `encode_plans`.
     askers: list[str]  # MEMBER/INVESTIGATOR
     purposes: list[str]
-    call_ids: bytes  # CALL_ID_BYTES for each query.
-    page_keys: bytes  # `create_page_key` of each query.
+    call_ids: bytes  # `shorten_call_id` of each query.
     sections: list[Section]
     padding: bytes  # Hides the lengths of the strings.
     bulk_flags: bytes = b""  # `Ask.is_bulk`, one byte for each query. Empty means all false.
@@ -118,9 +114,3 @@ def create_batch_key(timestamp_s: float) -> bytes:
     """Return a unique key, whose time locates the batch in a silo's release log."""
     random_part = secrets.token_bytes(BATCH_KEY_BYTES - BATCH_KEY_TIME.size)
     return BATCH_KEY_TIME.pack(int(timestamp_s)) + random_part
-
-
-def create_page_key(asker: str, plan: Plan) -> bytes:
-    """Return the page's number, and then a digest that all pages of this asker's query share."""
-    content = encode_message((asker, msgspec.structs.replace(plan, page=1)))
-    return bytes([plan.page]) + compute_digest(content)[: PAGE_KEY_BYTES - 1]

@@ -15,10 +15,11 @@ import msgspec
 from fedanswer.common.protocol.query import Part, PartKind, Query
 
 PART_KINDS: tuple[PartKind, ...] = get_args(PartKind)
-# The ordinals of `since` and `until`, or 0; `imported_since`; `page`; `is_ranking_only`;
-# `searches_masked_values`; and the numbers of terms, cues and subjects.
-PLAN_HEADER = struct.Struct("<IIIB??BBB")
-STRING_SIZE_BYTES = 2
+# `page`; the flags; and the numbers of terms, cues and subjects.
+PLAN_HEADER = struct.Struct("5B")
+IS_RANKING_ONLY, SEARCHES_MASKED_VALUES, HAS_FILTERS = 1, 2, 4
+PLAN_FILTERS = struct.Struct("<III")  # The ordinals of `since` and `until` or 0; `imported_since`.
+LONG_STRING = 0x80  # From this size on, a string's size has two bytes, of which the first has it.
 
 
 class SubjectPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -66,23 +67,19 @@ def create_plan(query: Query, page: int = 1) -> Plan:
 
 
 def encode_plan(plan: Plan) -> bytes:
-    """Return PLAN_HEADER, the terms, the cues and the subjects, which silos read in compiled code.
+    """Return PLAN_HEADER, any PLAN_FILTERS, the terms, the cues and the subjects.
 
     A subject is its numbers of parts and of exclusions, and then each one's kind and value. A
-    string is its size in STRING_SIZE_BYTES, and then its UTF-8.
+    string is its size, and then its UTF-8. Silos read all this in compiled code.
     """
-    header = PLAN_HEADER.pack(
-        plan.since.toordinal() if plan.since else 0,
-        plan.until.toordinal() if plan.until else 0,
-        plan.imported_since,
-        plan.page,
-        plan.is_ranking_only,
-        plan.searches_masked_values,
-        len(plan.terms),
-        len(plan.cues),
-        len(plan.subjects),
-    )
-    items = [header, *map(_encode_string, plan.terms + plan.cues)]
+    filters = b""
+    if plan.since or plan.until or plan.imported_since:
+        since, until = (day.toordinal() if day else 0 for day in (plan.since, plan.until))
+        filters = PLAN_FILTERS.pack(since, until, plan.imported_since)
+    flags = IS_RANKING_ONLY * plan.is_ranking_only | HAS_FILTERS * bool(filters)
+    flags |= SEARCHES_MASKED_VALUES * plan.searches_masked_values
+    header = PLAN_HEADER.pack(plan.page, flags, len(plan.terms), len(plan.cues), len(plan.subjects))
+    items = [header, filters, *map(_encode_string, plan.terms + plan.cues)]
     for subject in plan.subjects:
         items.append(bytes([len(subject.parts), len(subject.exclusions)]))
         for part in subject.parts + subject.exclusions:
@@ -100,21 +97,26 @@ def decode_plans(content: bytes) -> list[Plan]:
     read, plans = BytesIO(content).read, []
 
     def read_string() -> str:
-        return read(int.from_bytes(read(STRING_SIZE_BYTES), "little")).decode()
+        size = read(1)[0]
+        return read(size if size < LONG_STRING else size - LONG_STRING << 8 | read(1)[0]).decode()
 
     def read_parts(count: int) -> tuple[Part, ...]:
         return tuple([Part(PART_KINDS[read(1)[0]], read_string()) for _ in range(count)])
 
     while header := read(PLAN_HEADER.size):
-        *days, imported_since, page, is_ranking_only, is_masked = PLAN_HEADER.unpack(header)[:-3]
+        page, flags = header[:2]
+        filters = read(PLAN_FILTERS.size) if flags & HAS_FILTERS else bytes(PLAN_FILTERS.size)
+        *days, imported_since = PLAN_FILTERS.unpack(filters)
         since, until = (date.fromordinal(day) if day else None for day in days)
         terms, cues = (tuple([read_string() for _ in range(count)]) for count in header[-3:-1])
         subjects = tuple([SubjectPlan(*map(read_parts, read(2))) for _ in range(header[-1])])
-        options = page, cues, is_masked, imported_since
-        plans.append(Plan(subjects, terms, is_ranking_only, since, until, *options))
+        options = page, cues, bool(flags & SEARCHES_MASKED_VALUES), imported_since
+        plans.append(Plan(subjects, terms, bool(flags & IS_RANKING_ONLY), since, until, *options))
     return plans
 
 
 def _encode_string(text: str) -> bytes:
-    content = text.encode()
-    return len(content).to_bytes(STRING_SIZE_BYTES, "little") + content
+    size = len(content := text.encode())
+    return (
+        size.to_bytes() if size < LONG_STRING else (LONG_STRING << 8 | size).to_bytes(2)
+    ) + content

@@ -25,7 +25,7 @@ MIN_EXCESS_PLAN_BYTES = 128
 
 # What a plan of each size class usually needs, with its asker and its purpose.
 _PLAN_CAPACITIES = [
-    72 + 24 * capacity + 4 * terms.word_count + 7 * terms.term_count * terms.is_graded
+    56 + 20 * capacity + 3 * terms.word_count + 7 * terms.term_count * terms.is_graded
     for terms, capacity in SIZE_CLASSES
 ]
 

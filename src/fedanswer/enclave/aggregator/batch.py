@@ -16,9 +16,8 @@ from fedanswer.common.protocol.fanout import (
     ROOT_KEY_PREFIX_BYTES,
     Section,
     create_batch_key,
-    create_page_key,
 )
-from fedanswer.common.protocol.pages import attach_page_token
+from fedanswer.common.protocol.pages import shorten_call_id
 from fedanswer.common.protocol.plans import create_plan, encode_plans
 from fedanswer.common.protocol.replies import PlanBatch, ReplyTable, compute_plan_padding
 from fedanswer.common.protocol.requests import SHORT_TIMEOUT_S
@@ -195,11 +194,10 @@ class Batch:
         asks, size_classes = [query.ask for query in self.queries], self.plans.size_classes
         plans, purposes = encode_plans(self.plans.plans), [ask.purpose for ask in asks]
         section = Section(root.signing_key[:ROOT_KEY_PREFIX_BYTES], self.key, len(asks))
-        call_ids = b"".join([attach_page_token(a.call_id, a.page, a.page_token) for a in asks])
-        page_keys = b"".join(map(create_page_key, self.askers, self.plans.plans))
+        call_ids = b"".join([shorten_call_id(a.call_id, a.page, a.page_token) for a in asks])
         bulk_flags = bytes([ask.is_bulk for ask in asks])
         size = len(plans) + sum(map(len, map(encode_message, self.askers + purposes)))
-        fixed_size = sum(map(len, (encode_message(section), call_ids, page_keys, bulk_flags)))
+        fixed_size = sum(map(len, (encode_message(section), call_ids, bulk_flags)))
         is_quoted = np.zeros((len(asks), self.roster.count), np.bool_)
         for row, ask in zip(is_quoted, asks, strict=True):
             if ask.excerpt_silos:
@@ -216,7 +214,6 @@ class Batch:
             askers=self.askers,
             purposes=purposes,
             call_ids=call_ids,
-            page_keys=page_keys,
             bulk_flags=bulk_flags,
             is_immediate=is_immediate,
             excluded_silos=excluded,

@@ -111,7 +111,6 @@ class MergedBatch:
             askers=[asker for each in batches for asker in each.askers],
             purposes=[purpose for each in batches for purpose in each.purposes],
             call_ids=b"".join([each.call_ids for each in batches]),
-            page_keys=b"".join([each.page_keys for each in batches]),
             sections=[each.section for each in batches],
             padding=b"",
             bulk_flags=b"".join([each.bulk_flags for each in batches]),

@@ -66,7 +66,6 @@ class RootBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     askers: list[str]
     purposes: list[str]
     call_ids: bytes
-    page_keys: bytes
     bulk_flags: bytes
     is_immediate: bool  # The service is idle, so the leaf does not wait for its tick.
     excluded_silos: bytes  # A bitmap, for the history of askers.

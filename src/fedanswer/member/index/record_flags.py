@@ -67,7 +67,7 @@ def _has_party_subject(search: Search, query: int, slot: int) -> bool:
     grades = search.get_field("passage_grades")[slot, search.get_field("subject_offsets")[query] :]
     return any(
         grade and any(part.kind not in _NON_PARTY_KINDS for part in subject.parts)
-        for subject, grade in zip(search.plans.plans[query].subjects, grades, strict=False)
+        for subject, grade in zip(search.decode_plan(query).subjects, grades, strict=False)
     )
 
 

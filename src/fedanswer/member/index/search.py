@@ -2,15 +2,16 @@
 
 import math
 import struct
-from collections.abc import Iterable
+from collections import deque
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import REPLY_HEADER
-from fedanswer.common.protocol.plans import PART_KINDS, decode_plans
+from fedanswer.common.protocol.plans import PART_KINDS, Plan, decode_plans
 from fedanswer.common.protocol.query import Part
 from fedanswer.common.protocol.replies import Records
 from fedanswer.member.index.kernels.batch import (
@@ -23,6 +24,8 @@ from fedanswer.member.index.kernels.batch import (
 from fedanswer.member.index.kernels.cells import pack_cells
 from fedanswer.member.index.kernels.layout import ABSENT, MAX_TOP_K, Array
 from fedanswer.member.index.kernels.plans import (
+    HAS_OTHER_WORDS,
+    HAS_UNCLASSIFIED_PARTS,
     MALFORMED,
     UNCLASSIFIED,
     count_lookups,
@@ -42,61 +45,102 @@ from fedanswer.member.text.terms import hash_word
 # The work limit of each subject, in units of about a nanosecond. It grows with the silo.
 BASE_WORK_LIMIT, WORK_LIMIT_PER_PASSAGE = 6_000_000, 2
 
-_BYTE, _COUNT = np.dtype(np.uint8), np.dtype(np.int64)
+MAX_SPARE_BUFFER_BYTES = 2**21
+
+_BYTE = np.dtype(np.uint8)
 _OFFSET = struct.Struct("i")
 _NO_BUFFER = np.empty(0, _BYTE)
 _FIELD_AXES = {name: axes for name, _, axes in COLUMNS}
 _ITEM_SIZES = {name: dtype.itemsize for name, dtype in FIELD_DTYPES.items()}
+_PARAMETERS = struct.Struct("4q")  # `deadline_us`, `work_limit`, `population` and `is_quoting`.
+_PARAMETERS_OFFSET = 8 * HEADER_INDEXES["deadline_us"]
+_IS_COMPACT, _FINDINGS, _FINDINGS_SIZE = map(
+    HEADER_INDEXES.__getitem__, ("is_compact", "findings", "findings_size")
+)
 _MAX_DEADLINE = 1e12
 
 
+class _Buffer(NamedTuple):
+    """Three views of the same memory."""
+
+    content: bytearray
+    words: memoryview
+    array: Array
+
+
+def _create_buffer(size: int) -> _Buffer:
+    content = bytearray(size)
+    return _Buffer(content, memoryview(content).cast("q"), np.frombuffer(content, _BYTE))
+
+
+_EMPTY_BUFFER = _create_buffer(8)
+_spare_buffers = deque[_Buffer](maxlen=1)
+
+
 class Search:
-    """`batch` is the buffer that kernels take. Raises ProtocolError if a plan is not valid."""
+    """`batch` is the buffer that kernels take. Raises ProtocolError if a plan is not valid.
+
+    `flags` are those of `unpack_plans`, and `column_count` has the padded terms and subjects.
+    """
 
     snapshot: Snapshot
     deadline = -math.inf  # A value of `time.monotonic()`.
+    _is_started = False
 
     def __init__(self, encoded_plans: bytes, top_k: int) -> None:
+        try:
+            buffer = _spare_buffers.pop()
+        except IndexError:
+            buffer = _EMPTY_BUFFER
         is_valid = 1 <= top_k <= MAX_TOP_K
-        size = unpack_plans(_NO_BUFFER, encoded_plans, top_k) if is_valid else MALFORMED
-        if size == MALFORMED:
+        result = unpack_plans(buffer.array, encoded_plans, top_k) if is_valid else None
+        if not result or result[0] == MALFORMED:
             raise ProtocolError("malformed_plan", f"The plans, with top_k={top_k}, are not valid")
-        self._encoded_plans, self._content = encoded_plans, bytearray(size)
-        self._header = memoryview(self._content).cast("q")
+        if result[0] > len(buffer.content):
+            buffer = _create_buffer(result[0] + (result[0] // 32 * 8))  # Later batches differ.
+            result = unpack_plans(buffer.array, encoded_plans, top_k)
+        self._size, self.query_count, self.column_count, self.flags = result
+        self._content, self._header, self.batch = self._buffer = buffer
+        self.encoded_plans = encoded_plans
         self._fields: dict[str, Array] = {}
-        self._is_started = False
-        self.batch: Array = np.ndarray(size, _BYTE, self._content)
-        unpack_plans(self.batch, encoded_plans, top_k)
-        self.query_count = self._header[HEADER_INDEXES["query_count"]]
-        if other_count := self.get_scalar("other_word_count"):
-            for column in self.get_field("other_words")[:other_count].tolist():
+        if self.flags & HAS_OTHER_WORDS:
+            for column in self.get_field("other_words")[: self.get_field("other_word_count")]:
                 self.get_field("terms")[column] = hash_word(self._decode_string("word", column))
-        if self.get_scalar("unclassified_count"):
+        if self.flags & HAS_UNCLASSIFIED_PARTS:
             lookups = self.get_field("part_lookups")
             for index in np.flatnonzero(lookups == UNCLASSIFIED).tolist():
                 lookups[index] = classify_lookup(self.decode_part(index))
             count_lookups(self.batch)
 
+    def close(self) -> None:
+        """Let the next search reuse the buffer. No view of a field may be used afterwards."""
+        if len(self._content) <= MAX_SPARE_BUFFER_BYTES:
+            _spare_buffers.append(self._buffer)
+        del self._buffer, self._content, self._header, self.batch, self._fields
+
     @cached_property
     def plans(self) -> PlanColumns:
         """The plans as objects, which cost more than a small silo's whole search."""
-        return PlanColumns(decode_plans(self._encoded_plans), self.get_parameter("top_k"))
+        return PlanColumns(decode_plans(self.encoded_plans), self.get_parameter("top_k"))
+
+    def decode_plan(self, query_index: int) -> Plan:
+        start, stop = self.get_field("plan_offsets")[query_index : query_index + 2]
+        return decode_plans(self.encoded_plans[start:stop])[0]
 
     def start(self, snapshot: Snapshot, deadline: float, population: int, is_quoting: bool) -> None:
         """Set the parameters of a search, and discard the results of any earlier one."""
-        header = self._header
         if self._is_started:
-            self.batch[header[HEADER_INDEXES[FIRST_STATE_FIELD]] :] = 0
+            self.batch[self._header[HEADER_INDEXES[FIRST_STATE_FIELD]] : self._size] = 0
         self.snapshot, self.deadline, self._is_started = snapshot, deadline, True
-        header[HEADER_INDEXES["deadline_us"]] = int(min(deadline, _MAX_DEADLINE) * 1e6)
+        deadline_us = int(1e6 * (deadline if deadline < _MAX_DEADLINE else _MAX_DEADLINE))
         work_limit = BASE_WORK_LIMIT + WORK_LIMIT_PER_PASSAGE * snapshot.passage_count
-        header[HEADER_INDEXES["work_limit"]] = work_limit
-        header[HEADER_INDEXES["population"]] = population
-        header[HEADER_INDEXES["is_quoting"]] = is_quoting
+        _PARAMETERS.pack_into(
+            self._content, _PARAMETERS_OFFSET, deadline_us, work_limit, population, is_quoting
+        )
 
     def set_full_excerpts(self, has_full_excerpts: bool) -> None:
         """Call this before the search. By default the reply has full excerpts."""
-        self._header[HEADER_INDEXES["is_compact"]] = not has_full_excerpts
+        self._header[_IS_COMPACT] = not has_full_excerpts
 
     def decode_part(self, index: int) -> Part:
         """Return the part or exclusion with `index` on the part axis."""
@@ -120,29 +164,15 @@ class Search:
             self._fields[name] = np.ndarray(shape, FIELD_DTYPES[name], self._content, offset)
         return self._fields[name]
 
-    def copy_counts(self, name: str) -> Array:
-        """Return a copy of a field that has an int64 for each query."""
-        start, count = self._header[HEADER_INDEXES[name]], self.query_count
-        return np.ndarray(count, _COUNT, self._content[start : start + _COUNT.itemsize * count])
-
     def copy_findings(self) -> bytearray:
         """Return the findings of the active queries, in the format of `decode_findings`."""
-        start = self._header[HEADER_INDEXES["findings"]]
-        return self._content[start : start + self.get_scalar("findings_size")]
+        start, words = self._header[_FINDINGS], self._header
+        return self._content[start : start + words[words[_FINDINGS_SIZE] >> 3]]
 
     def copy_bytes(self, name: str) -> bytearray:
-        """Return a copy of a field that has one element for each query."""
+        """Return a copy of the first element for each query of a field."""
         start = self._header[HEADER_INDEXES[name]]
         return self._content[start : start + _ITEM_SIZES[name] * self.query_count]
-
-    def restrict_queries(self, refused_indexes: Iterable[int], shape_counts: Array) -> None:
-        """Deactivate refused queries. Only those with `shape_counts` search shape-masked values."""
-        for index in refused_indexes:
-            self.get_field("is_active")[index] = False
-        start = self._header[HEADER_INDEXES["shape_lookup_counts"]]
-        if not self._content.startswith(shape_counts.data, start):
-            is_paid = shape_counts == self.get_field("shape_lookup_counts")
-            self.get_field("searches_masked_values")[:] &= is_paid
 
     def clear_queries(self, outcomes: dict[int, Outcome]) -> None:
         """Erase all that the reply and the findings say about the queries with these indexes."""
@@ -153,12 +183,15 @@ class Search:
             self.get_field("is_active")[query_index] = False
             self.get_field("page_digests")[query_index] = 0
             self.get_field("outcomes")[query_index] = outcome
-        rows = self.get_field("findings")[: self.get_scalar("findings_size") // FINDING_BYTES]
+        rows = self.get_field("findings")[: self.get_field("findings_size") // FINDING_BYTES]
         kept = rows[self.get_field("is_active").view(np.bool_)[rows[:, 0]]]
         rows[: len(kept)], self.get_field("findings_size")[()] = kept, kept.size
 
     def get_reply(self) -> Records:
-        """Return a view of the reply's columns."""
+        """Return a view of the reply's columns, after zeroing the unused bytes of `texts`."""
+        offsets = self.get_field("text_offsets").tolist()
+        for index, size in enumerate(self.get_field("text_ends").max(1, initial=0).tolist()):
+            self.get_field("texts")[offsets[index] + size : offsets[index + 1]] = 0
         dtype = get_reply_dtype(BatchShape(*map(self.get_parameter, BatchShape._fields)))
         return np.ndarray(
             (), dtype, self._content, self._header[HEADER_INDEXES[REPLY_COLUMNS[0][0]]]
@@ -178,13 +211,9 @@ class Search:
         pack_cells(self.batch, np.frombuffer(payload, _BYTE, -1, REPLY_HEADER.size), blank_outcome)
         return memoryview(payload)
 
-    def get_scalar(self, name: str) -> int:
-        """Return the value of an int64 field without axes."""
-        return self._header[self._header[HEADER_INDEXES[name]] // _COUNT.itemsize]
-
     def _decode_string(self, axis: str, index: int) -> str:
         start, stop = (
             _OFFSET.unpack_from(self._content, self._header[HEADER_INDEXES[name]] + 4 * index)[0]
             for name in (f"{axis}_starts", f"{axis}_stops")
         )
-        return self._encoded_plans[start:stop].decode(errors="replace")
+        return self.encoded_plans[start:stop].decode(errors="replace")

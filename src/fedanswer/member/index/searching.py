@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.policy import DEFAULT_PEOPLE_PER_MEMBER
 from fedanswer.member.index.arrays import get_workspace
+from fedanswer.member.index.kernels.plans import HAS_IMPORTED_SINCE
 from fedanswer.member.index.kernels.search import (
     CORRUPT_SEGMENT,
     FROM_COSTLIEST,
@@ -39,18 +40,18 @@ class Searcher:
     def search_batch(self, snapshot: Snapshot, search: Search, deadline: float) -> None:
         """Fill the reply and the findings of the active queries of `search`."""
         search.start(snapshot, deadline, self.population, self._is_quoting)
-        lookups = encode_lookups(search) if search.get_parameter("part_count") else None
-        query_count = search.query_count
-        work = query_count * snapshot.passage_count
-        helper_count = min(work // PASSAGES_PER_THREAD, query_count - 1, self._helper_count)
-        if helper_count <= 0:
-            self._run_stages(search, PREPARE | SEARCH | LIST_FINDINGS)
-        else:
+        lookups = encode_lookups(search)
+        helper_count = search.query_count * snapshot.passage_count // PASSAGES_PER_THREAD
+        if helper_count and (
+            count := min(helper_count, search.query_count - 1, self._helper_count)
+        ):
             self._run_stages(search, PREPARE)
-            self._share_search(search, helper_count)
+            self._share_search(search, count)
             self._run_stages(search, LIST_FINDINGS)
+        else:
+            self._run_stages(search, PREPARE | SEARCH | LIST_FINDINGS)
         del lookups  # The kernel has read them by address.
-        if any(search.copy_bytes("imported_since")):
+        if search.flags & HAS_IMPORTED_SINCE:
             mark_edited_records(search)
         if self._sends_roles and any(search.copy_bytes("record_counts")):
             mark_party_attributes(search)

@@ -16,14 +16,19 @@ from fedanswer.member.disclosure.topics import map_topic_model
 from fedanswer.member.index.arrays import create_slots, get_workspace, pack_references
 from fedanswer.member.index.kernels.accounts import (
     ACCOUNT_DTYPE,
+    ENTRY_DTYPE,
     charge_accounts,
     find_accounts,
+    find_upcoming_rows,
 )
+from fedanswer.member.index.kernels.batch import HEADER_INDEXES
+from fedanswer.member.index.kernels.budgets import admit_queries, charge_passages
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, add_call_ids
 from fedanswer.member.index.kernels.compiler import fill_cache
 from fedanswer.member.index.kernels.deletions import subtract_passages
 from fedanswer.member.index.kernels.dictionary import fill_slots
 from fedanswer.member.index.kernels.page_faults import BLOCK_DTYPE, HANDLER_DTYPE, serve_page_faults
+from fedanswer.member.index.kernels.pages import PAGE_DTYPE, record_pages
 from fedanswer.member.index.kernels.plans import count_lookups
 from fedanswer.member.index.kernels.search import search_batch
 from fedanswer.member.index.kernels.strings import are_columns_ascii
@@ -78,9 +83,15 @@ def _load_admission_kernels() -> None:
     subtract_passages(Snapshot([]).table, counts, np.zeros(0, np.int32), get_workspace())
     are_columns_ascii(askers, askers, 0)
     add_call_ids(np.zeros(1, CALL_TABLE_DTYPE), b"", 1, 1)
-    flags = np.zeros(0, np.uint8)
-    find_accounts(accounts, slots, np.zeros(0, np.uint8), 1, askers, counts, counts, b"", flags)
-    charge_accounts(accounts, counts, counts, counts, counts, b"", flags)
+    accounts["row_count"], entries = 1, np.zeros((2, 0), ENTRY_DTYPE)
+    table = accounts, slots, np.zeros(0, np.uint8)
+    find_accounts(*table, askers, entries[0], b"")
+    charge_accounts(accounts, entries[0], b"", 1)
+    find_upcoming_rows(accounts, np.zeros(1, np.int64), False)
+    batch = np.zeros(8 * len(HEADER_INDEXES), np.uint8)  # It has no query.
+    admit_queries(batch, entries, askers, b"", 1, *table, *table)
+    charge_passages(batch, entries, b"", 1, accounts)
+    record_pages(batch, askers, b"", 1, np.zeros(0, np.uint64), np.zeros(0, PAGE_DTYPE), 0)
 
 
 _GROUPS = {

@@ -1,7 +1,6 @@
 """Finds, checks and charges a whole batch in one day's accounts (`member.silo.quota`).
 
-`rows` has the account of each query's investigator. `flags` gets EXHAUSTED and DUE for each query.
-`bulk_flags` is that of the batch.
+`entries` has an ENTRY_DTYPE record for each query, and `bulk_flags` is that of the batch.
 """
 
 import numpy as np
@@ -10,7 +9,8 @@ from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import get_first_slot
 from fedanswer.member.index.kernels.intrinsics import get_pointer, prefetch_line
 from fedanswer.member.index.kernels.layout import ABSENT, Array, Struct
-from fedanswer.member.index.kernels.strings import SLASH, locate_string, open_array
+from fedanswer.member.index.kernels.strings import SLASH, hash_string, locate_string, open_array
+from fedanswer.member.index.kernels.structs import define_struct
 
 # The first rows are the initial values of each kind of account. A member's investigators beyond its
 # `free_count` share the account `MEMBER/`, which refuses everything. The row after a member's is
@@ -18,7 +18,7 @@ from fedanswer.member.index.kernels.strings import SLASH, locate_string, open_ar
 INVESTIGATOR_TEMPLATE, MEMBER_TEMPLATE, BULK_TEMPLATE, OVERFLOW_TEMPLATE, TEMPLATE_COUNT = range(5)
 BULK_SUFFIX = "*"
 _BULK_SUFFIX_BYTE = ord(BULK_SUFFIX)
-EXHAUSTED, DUE = 1, 2
+EXHAUSTED, DUE, NO_ROOM = 1, 2, 4  # Flags that kernels return for a whole batch.
 
 ACCOUNT_DTYPE = np.dtype(
     [
@@ -36,7 +36,19 @@ ACCOUNT_DTYPE = np.dtype(
         ("allowance", "i8"),  # The limit, less the reservations of earlier boots.
         ("inherited_count", "i8"),  # What those certainly charged.
         ("free_count", "i8"),  # Of a member's investigator accounts.
+        ("row_count", "i8"),  # Of the table, in its first row.
+        ("padding", "i8"),  # A query reads only the first of an account's two cache lines.
     ]
+)
+ENTRY_DTYPE = define_struct(
+    row="i8",  # Of the investigator's account.
+    max_count="i4",
+    count="i4",  # What is charged.
+    optional_count="i4",  # See `charge_entries`.
+    refused_count="i4",  # The `max_count` that an account lacked, or 0.
+    sequence="i4",  # Of the first top-up after the charge. It is 0 before the charge.
+    is_due="u1",  # The charge made a top-up due.
+    is_exempt="u1",  # Its `count` is not charged.
 )
 
 Table = tuple[Array, Array, Array]  # The accounts, their hash table, and the bytes of their names.
@@ -79,17 +91,6 @@ def _charge_account(account: Struct, count: int, max_count: int) -> int:
 
 
 @subroutine
-def _hash_name(accounts: Array, content: bytes, start: int, stop: int) -> int:
-    key, multiplier = stop - start, accounts[0].key
-    for first in range(start, stop, 8):
-        for index in range(first, min(first + 8, stop)):
-            key ^= int(np.int64(content[np.uint64(index)])) << 8 * (index - first)
-        key *= multiplier
-        key = (key ^ key >> 32 & 0xFFFFFFFF) * multiplier
-    return int(key)
-
-
-@subroutine
 def _find_slot(table: Table, content: bytes, start: int, stop: int, key: int) -> int:
     """Return the slot that holds the row of a name, or else an empty slot."""
     accounts, slots, names = table
@@ -113,7 +114,7 @@ def _open_account(
 ) -> int:
     """Return the row of the range `name` of `content`. A new account gets row `row_count`."""
     (accounts, slots, names), (start, stop) = table, name
-    key = _hash_name(accounts, content, start, stop)
+    key = hash_string(content, start, stop, accounts[0].key)
     slot = _find_slot(table, content, start, stop, key)
     if slots[slot] == ABSENT:
         accounts[row_count] = accounts[template]
@@ -163,75 +164,106 @@ def _add_account(
     return row, max(row_count, row + 1)
 
 
+@subroutine
+def _check_entry(accounts: Array, entry: Struct, is_bulk: bool) -> int:
+    if entry.refused_count or not _is_exhausted(accounts, entry.row, entry.max_count, is_bulk):
+        return 0
+    entry.refused_count = entry.max_count
+    return EXHAUSTED
+
+
+@subroutine
+def has_room(table: Table, askers: bytes, count: int) -> bool:
+    """Each of `count` names can add its own account, and the two of its member."""
+    accounts, slots, names = table
+    name_size = accounts[accounts[0].row_count - 1].name_stop + 3 * len(askers)
+    row_count = accounts[0].row_count + 3 * count
+    return bool(row_count <= min(len(accounts), len(slots) // 2) and name_size <= len(names))
+
+
+@subroutine
+def admit_entries(table: Table, askers: bytes, entries: Array, bulk_flags: bytes) -> int:
+    """Find or create the accounts of a MessagePack array of names, for which `table` has room.
+
+    Return EXHAUSTED if any query's investigator or member has less than its `max_count` left. The
+    first three passes overlap the batch's cache misses.
+    """
+    (accounts, slots, names), flags = table, 0
+    stop = first_offset = open_array(askers)[0]
+    for entry in entries:
+        start, stop = locate_string(askers, stop)
+        entry.row = hash_string(askers, start, stop, accounts[0].key)
+        prefetch_line(get_pointer(slots, get_first_slot(entry.row, len(slots))))
+    for entry in entries:
+        prefetch_line(get_pointer(accounts, slots[get_first_slot(entry.row, len(slots))]))
+    for entry in entries:
+        account = accounts[max(slots[get_first_slot(entry.row, len(slots))], 0)]
+        prefetch_line(get_pointer(names, account.name_start))
+        prefetch_line(get_pointer(accounts, account.parent_row))
+        prefetch_line(get_pointer(accounts, account.parent_row + 1))
+    stop = first_offset
+    for index, entry in enumerate(entries):
+        start, stop = locate_string(askers, stop)
+        entry.row = slots[_find_slot(table, askers, start, stop, entry.row)]
+        if entry.row == ABSENT:
+            row_count = accounts[0].row_count
+            entry.row, accounts[0].row_count = _add_account(table, row_count, askers, start, stop)
+        flags |= _check_entry(accounts, entry, _is_bulk(bulk_flags, index))
+    return flags
+
+
+@subroutine
+def charge_entries(accounts: Array, entries: Array, bulk_flags: bytes, sequence: int) -> int:
+    """Charge each `count` in order, or make it zero. Return EXHAUSTED and DUE.
+
+    An `optional_count` is added to its `count` and `max_count` if over half of each limit remains,
+    and otherwise becomes zero.
+    """
+    flags = 0
+    for index, entry in enumerate(entries):
+        row, is_bulk = entry.row, _is_bulk(bulk_flags, index)
+        if entry.optional_count:
+            total = entry.max_count + entry.optional_count
+            entry.optional_count *= _keeps_half(accounts, row, total, is_bulk)
+            entry.count += entry.optional_count
+            entry.max_count += entry.optional_count
+        flags |= _check_entry(accounts, entry, is_bulk)
+        if entry.refused_count or entry.is_exempt:
+            entry.count = 0
+        count, max_count, parent_row = entry.count, entry.max_count, accounts[row].parent_row
+        due = _charge_account(accounts[row], count, max_count)
+        due |= _charge_account(accounts[parent_row], count, max_count)
+        if is_bulk:
+            due |= _charge_account(accounts[parent_row + 1], count, max_count)
+        entry.is_due, entry.sequence, flags = due != 0, sequence, flags | due
+    return flags
+
+
 @short_kernel
 def find_accounts(
-    accounts: Array,
-    slots: Array,
-    names: Array,
-    row_count: int,
-    askers: bytes,
-    rows: Array,
-    max_counts: Array,
-    bulk_flags: bytes,
-    flags: Array,
-) -> tuple[int, int, int]:
-    """Fill `rows` for a MessagePack array of names, and create the missing accounts.
-
-    Return the new numbers of rows and of name bytes, and whether any query's investigator or member
-    has less than its `max_counts` left. The first two passes overlap the batch's cache misses.
-    """
-    table, exhausted = (accounts, slots, names), 0
-    stop = first_offset = open_array(askers)[0]
-    for index in range(len(rows)):
-        start, stop = locate_string(askers, stop)
-        rows[index] = _hash_name(accounts, askers, start, stop)
-        prefetch_line(get_pointer(slots, get_first_slot(rows[index], len(slots))))
-    for key in rows:
-        account = accounts[max(slots[get_first_slot(key, len(slots))], 0)]
-        prefetch_line(get_pointer(names, account.name_start))
-    stop = first_offset
-    for index in range(len(rows)):
-        start, stop = locate_string(askers, stop)
-        rows[index] = slots[_find_slot(table, askers, start, stop, rows[index])]
-        if rows[index] == ABSENT:
-            rows[index], row_count = _add_account(table, row_count, askers, start, stop)
-    for index in range(len(max_counts)):
-        is_bulk = _is_bulk(bulk_flags, index)
-        flags[index] = EXHAUSTED * _is_exhausted(accounts, rows[index], max_counts[index], is_bulk)
-        exhausted |= flags[index]
-    return row_count, accounts[row_count - 1].name_stop, exhausted
+    accounts: Array, slots: Array, names: Array, askers: bytes, entries: Array, bulk_flags: bytes
+) -> int:
+    """Apply `admit_entries`, or change nothing and return NO_ROOM."""
+    if not has_room((accounts, slots, names), askers, len(entries)):
+        return NO_ROOM
+    return admit_entries((accounts, slots, names), askers, entries, bulk_flags)
 
 
 @short_kernel
-def charge_accounts(
-    accounts: Array,
-    rows: Array,
-    max_counts: Array,
-    counts: Array,
-    optional_counts: Array,
-    bulk_flags: bytes,
-    flags: Array,
-) -> int:
-    """Charge `counts` in order, and return the union of `flags`. DUE makes a top-up due.
+def charge_accounts(accounts: Array, entries: Array, bulk_flags: bytes, sequence: int) -> int:
+    return charge_entries(accounts, entries, bulk_flags, sequence)
 
-    `optional_counts` may be empty. Each is added to its query's `counts` and `max_counts` if over
-    half of each limit remains. Counts that are not charged become zero.
-    """
-    union = 0
-    for index in range(len(rows)):
-        row, is_bulk = rows[index], _is_bulk(bulk_flags, index)
-        if len(optional_counts) and optional_counts[index]:
-            total = max_counts[index] + optional_counts[index]
-            optional_counts[index] *= _keeps_half(accounts, row, total, is_bulk)
-            counts[index] += optional_counts[index]
-            max_counts[index] += optional_counts[index]
-        flags[index] = EXHAUSTED * _is_exhausted(accounts, row, max_counts[index], is_bulk)
-        if flags[index]:
-            counts[index] = 0
-        count, max_count, parent_row = counts[index], max_counts[index], accounts[row].parent_row
-        flags[index] |= _charge_account(accounts[row], count, max_count)
-        flags[index] |= _charge_account(accounts[parent_row], count, max_count)
-        if is_bulk:
-            flags[index] |= _charge_account(accounts[parent_row + 1], count, max_count)
-        union |= flags[index]
-    return union
+
+@short_kernel
+def find_upcoming_rows(accounts: Array, rows: Array, is_review: bool) -> int:
+    """List and count the accounts that pass half of their block by the next review."""
+    count = 0
+    for row in range(accounts[0].row_count):
+        account = accounts[row]
+        used_count = account.planned_count + account.block - account.covered_count
+        expected_count = used_count + account.planned_count - account.reviewed_count
+        if used_count > 0 and 2 * expected_count >= account.block:
+            rows[count], count = row, count + 1
+        if is_review and account.reviewed_count != account.planned_count:
+            account.reviewed_count = account.planned_count
+    return count

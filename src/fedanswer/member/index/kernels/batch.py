@@ -70,7 +70,6 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     ("unread_parts", "i4", ("part", 2)),  # The others, each with the lookup that was charged.
     # What a query can cost, which depends only on its plan.
     ("part_lookups", "u1", ("part",)),  # Values of `classify_lookup`.
-    ("unclassified_count", "i8", ()),  # Of the parts that only Python can classify.
     ("max_finding_counts", "i8", ("query",)),
     ("lookup_counts", "i8", ("query",)),
     ("shape_lookup_counts", "i8", ("query",)),  # Of values that are masked only for their shape.
@@ -78,6 +77,7 @@ COLUMNS: tuple[tuple[str, str, tuple[str | int, ...]], ...] = (
     # What the budgets allow.
     ("is_active", "u1", ("query",)),
     ("searches_masked_values", "u1", ("query",)),
+    ("page_keys", "u8", ("query",)),  # See `pages`.
     # The working state. A repeated search first zeroes everything from here on.
     ("order", "i8", ("query",)),  # The first `order_length` are the queries to search.
     ("order_length", "i8", ()),
@@ -111,6 +111,17 @@ FIELD_DTYPES = {name: np.dtype(element) for name, element, _ in COLUMNS}
 Fields = namedtuple("Fields", (*PARAMETER_NAMES, *FIELD_DTYPES))  # type: ignore[misc]
 # The buffer starts with an int64 for each of `Fields`: a parameter, or a field's byte offset.
 HEADER_INDEXES = {name: index for index, name in enumerate((*PARAMETER_NAMES, *FIELD_DTYPES))}
+
+# These are most of the buffer. Kernels read only what they have written there. The rest is zeroed.
+UNINITIALIZED_INDEXES = tuple(
+    sorted(
+        HEADER_INDEXES[name]
+        for name in (
+            *("compiled_lookups", "free_terms", "rankings"),
+            *("skipped_passages", "findings", "texts"),
+        )
+    )
+)
 
 # For each field: its alignment, its bytes for each cell of its axes, a bitmap of the parameters
 # that are those axes, and its number of further cells.

@@ -6,10 +6,11 @@ Attempts are numbered from 1. A chain ends at a number that has expired, so noth
 import numpy as np
 
 from fedanswer.common.protocol.fanout import MAX_SILO_BATCH_QUERIES
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.pages import SHORT_CALL_ID_BYTES
 from fedanswer.member.index.kernels.compiler import short_kernel
 from fedanswer.member.index.kernels.intrinsics import get_pointer, prefetch_line
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.kernels.strings import read_word
 
 RING_BITS = 14
 RING_SIZE = 1 << RING_BITS
@@ -29,11 +30,9 @@ CALL_TABLE_DTYPE = np.dtype(
 @short_kernel
 def add_call_ids(tables: Array, call_ids: bytes, oldest_number: int, first_number: int) -> int:
     """Add the next attempts, and return how many `repeats` have an earlier one's key."""
-    table, repeat_count, count = tables[0], 0, len(call_ids) // CALL_ID_BYTES
+    table, repeat_count, count = tables[0], 0, len(call_ids) // SHORT_CALL_ID_BYTES
     for index in range(count):
-        key = 0
-        for offset in range(index * CALL_ID_BYTES, index * CALL_ID_BYTES + 8):
-            key = key << 8 | np.int64(call_ids[offset])  # type: ignore[assignment]
+        key = read_word(call_ids, index * SHORT_CALL_ID_BYTES)
         table.keys[index] = key = key * table.multiplier
         prefetch_line(get_pointer(table.heads, key >> 64 - RING_BITS & RING_SIZE - 1))
     for index in range(count):

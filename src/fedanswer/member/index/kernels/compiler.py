@@ -23,7 +23,7 @@ from numba.core.codegen import JITCodeLibrary
 from numba.core.compiler import Compiler
 
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.protocol import cells, excerpt_code, fanout, grades, plans, query
+from fedanswer.common.protocol import cells, excerpt_code, fanout, grades, pages, plans, query
 from fedanswer.member.cache import find_cache_root
 from fedanswer.member.index import reply_columns
 from fedanswer.member.index import types as index_types
@@ -44,7 +44,7 @@ def _find_cache_directory() -> Path:
         for module in (checks, chunks, layout, grades, flags, query, cells, table)
     ]
     paths += [Path(str(module.__file__)) for module in (fanout, index_types, lexicon, plans, words)]
-    paths += [Path(str(module.__file__)) for module in (excerpt_code, reply_columns, tags)]
+    paths += [Path(str(module.__file__)) for module in (excerpt_code, pages, reply_columns, tags)]
     identity = (
         [(path.name, path.read_bytes()) for path in paths],
         (sys.version, numba.__version__, os.environ.get("NUMBA_CPU_NAME")),

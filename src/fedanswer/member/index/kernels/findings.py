@@ -102,9 +102,10 @@ def list_findings(batch: Array, segments: Array) -> bool:
         fields.finding_counts[query_index] = 0
         if fields.is_active[query_index]:
             _list_query_findings(batch, segments, query_index)
-            start, stop = fields.text_offsets[query_index], fields.text_offsets[query_index + 1]
-            texts = get_address(fields.texts, start)
-            fields.text_digests[query_index] = hash_bytes(texts, stop - start)
+            texts, text_size = get_address(fields.texts, fields.text_offsets[query_index]), 0
+            for row in range(query_index * fields.top_k, (query_index + 1) * fields.top_k):
+                text_size = max(text_size, fields.text_ends[row])
+            fields.text_digests[query_index] = hash_bytes(texts, text_size) if text_size else 0
             if fields.outcomes[query_index] == _CONTRIBUTED:
                 _compute_page_digests(batch, segments, query_index)
         is_accounted &= fields.finding_counts[query_index] <= fields.max_finding_counts[query_index]

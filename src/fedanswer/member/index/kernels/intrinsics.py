@@ -129,11 +129,11 @@ def cast_address(_: Any, address: Any, dtype: Any) -> Any:
 
 @intrinsic
 def get_pointer(_: Any, values: Any, index: Any) -> Any:
-    """Return a pointer to element `index` of a pointer or a contiguous array."""
+    """Return a pointer to element `index` of a pointer, a contiguous array or bytes."""
 
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         base = arguments[0]
-        if isinstance(values, types.Array):
+        if isinstance(values, types.Buffer):
             base = context.make_array(values)(context, builder, base).data
         return builder.gep(base, [arguments[1]])
 

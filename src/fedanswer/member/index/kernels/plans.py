@@ -10,7 +10,15 @@ from fedanswer.common.protocol.cells import (
     SUBJECT_EXCERPT_BYTES,
     TERM_CAPACITIES,
 )
-from fedanswer.common.protocol.plans import PART_KINDS, PLAN_HEADER, STRING_SIZE_BYTES
+from fedanswer.common.protocol.plans import (
+    HAS_FILTERS,
+    IS_RANKING_ONLY,
+    LONG_STRING,
+    PART_KINDS,
+    PLAN_FILTERS,
+    PLAN_HEADER,
+    SEARCHES_MASKED_VALUES,
+)
 from fedanswer.common.protocol.query import (
     MAX_PAGE,
     MAX_PART_LENGTH,
@@ -25,9 +33,16 @@ from fedanswer.member.index.kernels.batch import (
     HEADER_INDEXES,
     MAX_PART_TERMS,
     PARAMETER_NAMES,
+    UNINITIALIZED_INDEXES,
 )
 from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
-from fedanswer.member.index.kernels.intrinsics import cast_address, get_fields, get_pointer
+from fedanswer.member.index.kernels.intrinsics import (
+    cast_address,
+    copy_bytes,
+    find_lowest_bit,
+    get_fields,
+    get_pointer,
+)
 from fedanswer.member.index.kernels.layout import MAX_DAY, MIN_DAY, Array
 from fedanswer.member.index.kernels.parts import NEEDS_PYTHON, classify_part
 from fedanswer.member.index.kernels.words import is_alphanumeric
@@ -35,11 +50,12 @@ from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP
 
 MALFORMED = -1
 UNCLASSIFIED = 255
+# What any plan of a batch has that needs work in Python.
+HAS_OTHER_WORDS, HAS_UNCLASSIFIED_PARTS, HAS_IMPORTED_SINCE, HAS_LATER_PAGE = 1, 2, 4, 8
 
-_HEADER_BYTES = PLAN_HEADER.size
-# Byte offsets in PLAN_HEADER.
-_SINCE, _UNTIL, _IMPORTED_SINCE = 0, 4, 8
-_PAGE, _IS_RANKING_ONLY, _SEARCHES_MASKED_VALUES, _TERMS, _CUES, _SUBJECTS = range(12, 18)
+_HEADER_BYTES, _FILTER_BYTES = PLAN_HEADER.size, PLAN_FILTERS.size
+_PAGE, _FLAGS, _TERMS, _CUES, _SUBJECTS = range(_HEADER_BYTES)
+_SINCE, _UNTIL, _IMPORTED_SINCE = range(3)
 _EPOCH = date(1970, 1, 1).toordinal()
 _MAX_ORDINAL = date.max.toordinal()
 _KIND_COUNT = len(PART_KINDS)
@@ -57,12 +73,32 @@ def _read_integer(content: bytes, offset: int, size: int) -> int:
 
 
 @subroutine
+def _read_filter(content: bytes, start: int, index: int) -> int:
+    has_filters = content[start + _FLAGS] & HAS_FILTERS
+    return _read_integer(content, start + _HEADER_BYTES + 4 * index, 4) if has_filters else 0
+
+
+@subroutine
+def _skip_header(content: bytes, start: int) -> int:
+    return start + _HEADER_BYTES + _FILTER_BYTES * (content[start + _FLAGS] & HAS_FILTERS != 0)
+
+
+@subroutine
+def _locate_string(content: bytes, offset: int) -> tuple[int, int]:
+    size = _read_integer(content, offset, 1)
+    if size < LONG_STRING or offset + 1 == len(content):
+        return offset + 1, offset + 1 + size
+    return offset + 2, offset + 2 + (
+        size - LONG_STRING << 8 | _read_integer(content, offset + 1, 1)
+    )
+
+
+@subroutine
 def _skip_string(content: bytes, offset: int, max_length: int) -> int:
     """Return the end of the string at `offset`, if it is at most `max_length` whole characters."""
-    position = offset + STRING_SIZE_BYTES
-    if position > len(content):
+    if offset >= len(content):
         return _INVALID_OFFSET
-    stop = position + _read_integer(content, offset, STRING_SIZE_BYTES)
+    position, stop = _locate_string(content, offset)
     if stop > len(content):
         return _INVALID_OFFSET
     all_bits = 0
@@ -86,11 +122,14 @@ def _skip_string(content: bytes, offset: int, max_length: int) -> int:
 @subroutine
 def _skip_plan(content: bytes, start: int) -> tuple[int, int]:
     """Return the end of the plan at `start` if it is valid, and its number of parts."""
-    offset, part_count = start + _HEADER_BYTES, 0
+    if start + _HEADER_BYTES > len(content):
+        return _INVALID_OFFSET, 0
+    offset, part_count = _skip_header(content, start), 0
     if (
         offset > len(content)
-        or _read_integer(content, start + _SINCE, 4) > _MAX_ORDINAL
-        or _read_integer(content, start + _UNTIL, 4) > _MAX_ORDINAL
+        or content[start + _FLAGS] >= 2 * HAS_FILTERS
+        or _read_filter(content, start, _SINCE) > _MAX_ORDINAL
+        or _read_filter(content, start, _UNTIL) > _MAX_ORDINAL
         or not 1 <= content[start + _PAGE] <= MAX_PAGE
         or content[start + _TERMS] + content[start + _CUES] > MAX_PATTERN_TERMS
         or content[start + _SUBJECTS] > MAX_SUBJECTS
@@ -130,7 +169,7 @@ def _measure_slots(content: bytes, start: int, top_k: int) -> tuple[int, int, in
     """Return a plan's cells on the term, subject and text axes, as `PlanColumns` counts them."""
     subject_count = content[start + _SUBJECTS]
     text_size = max(MAX_EXCERPT_BYTES, top_k * SUBJECT_EXCERPT_BYTES if subject_count else 0)
-    if content[start + _TERMS] and not (subject_count or content[start + _IS_RANKING_ONLY]):
+    if content[start + _TERMS] and not (subject_count or content[start + _FLAGS] & IS_RANKING_ONLY):
         text_size += (top_k - 1) * SUBJECT_EXCERPT_BYTES
     return (
         _round_up(content[start + _TERMS] + content[start + _CUES], TERM_CAPACITIES),
@@ -145,7 +184,7 @@ def _find_size_class(content: bytes, start: int) -> int:
     word_count, index = content[start + _TERMS], 0
     if word_count:
         index = 1 + (word_count > TERM_CAPACITIES[0])
-        if not content[start + _IS_RANKING_ONLY]:
+        if not content[start + _FLAGS] & IS_RANKING_ONLY:
             index += 2 + (word_count + content[start + _CUES] > TERM_CAPACITIES[0])
     size_class = index * len(SUBJECT_CAPACITIES)
     for capacity in SUBJECT_CAPACITIES:
@@ -154,36 +193,51 @@ def _find_size_class(content: bytes, start: int) -> int:
 
 
 @subroutine
+def _clear_bytes(batch: Array, start: int, stop: int) -> None:
+    target = get_pointer(batch, start)
+    for index in range(stop - start):
+        target[index] = 0
+
+
+@subroutine
 def _lay_out_fields(batch: Array, lengths: tuple[int, ...]) -> int:
-    """Return the buffer's size for axes of `lengths`. Write its header, unless `batch` is empty."""
+    """Return the buffer's size for axes of `lengths`. If `batch` has it, initialize the fields."""
     header, size = cast_address(batch.ctypes.data, np.int64), 8 * _HEADER_LENGTH
+    has_header = len(batch) >= size
     for field in range(len(FIELD_LAYOUTS)):
-        cell_count = 1
-        for axis in range(len(lengths)):
-            cell_count *= lengths[axis] if FIELD_LAYOUTS[field, 2] >> axis & 1 else 1
+        cell_count, axes = 1, np.int64(FIELD_LAYOUTS[field, 2])
+        while axes:
+            cell_count, axes = cell_count * lengths[find_lowest_bit(axes)], axes & axes - 1
         size += -size & FIELD_LAYOUTS[field, 0] - 1
-        if len(batch):
+        if has_header:
             header[_PARAMETER_COUNT + field] = size
         size += FIELD_LAYOUTS[field, 1] * (cell_count + FIELD_LAYOUTS[field, 3])
-    for axis in range(len(lengths) if len(batch) else 0):
-        header[axis] = lengths[axis]
-    return size + -size % 8
+    size += 8 + -size % 8  # Kernels read strings a word at a time.
+    if len(batch) >= size:
+        for index in range(_PARAMETER_COUNT):
+            header[index] = lengths[index] if index < len(lengths) else 0
+        start = 8 * _HEADER_LENGTH
+        for index in UNINITIALIZED_INDEXES:
+            _clear_bytes(batch, start, header[index])
+            start = header[index + 1]
+        _clear_bytes(batch, start, size)
+    return size
 
 
 @subroutine
 def _unpack_options(batch: Array, content: bytes, query_index: int) -> None:
     fields = get_fields(batch)
     start = fields.plan_offsets[query_index]
-    since = _read_integer(content, start + _SINCE, 4)
-    until = _read_integer(content, start + _UNTIL, 4)
+    since, until = _read_filter(content, start, _SINCE), _read_filter(content, start, _UNTIL)
     # Any filter omits the undated documents, whose day is MIN_DAY.
     fields.day_ranges[2 * query_index] = since - _EPOCH if since else MIN_DAY + (until > 0)
     fields.day_ranges[2 * query_index + 1] = until - _EPOCH if until else MAX_DAY
-    fields.imported_since[query_index] = _read_integer(content, start + _IMPORTED_SINCE, 4)
+    fields.imported_since[query_index] = _read_filter(content, start, _IMPORTED_SINCE)
     fields.page_numbers[query_index] = page = content[start + _PAGE]
-    fields.is_ranking_only[query_index] = is_ranking_only = content[start + _IS_RANKING_ONLY] != 0
+    flags = content[start + _FLAGS]
+    fields.is_ranking_only[query_index] = is_ranking_only = flags & IS_RANKING_ONLY != 0
     fields.pages[query_index] = page * (content[start + _TERMS] > 0 and not is_ranking_only)
-    fields.searches_masked_values[query_index] = content[start + _SEARCHES_MASKED_VALUES] != 0
+    fields.searches_masked_values[query_index] = flags & SEARCHES_MASKED_VALUES != 0
     fields.subject_counts[query_index] = content[start + _SUBJECTS]
     fields.size_classes[query_index] = _find_size_class(content, start)
     fields.is_active[query_index] = True
@@ -194,11 +248,10 @@ def _unpack_strings(batch: Array, content: bytes, query_index: int) -> None:
     """Locate the words and parts of one plan, and its end."""
     fields = get_fields(batch)
     start, first_term = fields.plan_offsets[query_index], fields.term_offsets[query_index]
-    offset = start + _HEADER_BYTES
+    offset = _skip_header(content, start)
     fields.cue_starts[query_index] = first_term + content[start + _TERMS]
     for column in range(first_term, fields.cue_starts[query_index] + content[start + _CUES]):
-        fields.word_starts[column] = offset + STRING_SIZE_BYTES
-        offset += STRING_SIZE_BYTES + _read_integer(content, offset, STRING_SIZE_BYTES)
+        fields.word_starts[column], offset = _locate_string(content, offset)
         fields.word_stops[column] = offset
         word = get_pointer(fields.plan_bytes, fields.word_starts[column])
         if not is_alphanumeric(word, offset - fields.word_starts[column]):
@@ -213,8 +266,7 @@ def _unpack_strings(batch: Array, content: bytes, query_index: int) -> None:
         fields.exclusion_offsets[column], fields.part_offsets[column + 1] = first_exclusion, stop
         for part in range(first_part, stop):
             fields.part_kinds[part] = content[offset]
-            fields.part_starts[part] = offset + 1 + STRING_SIZE_BYTES
-            offset += 1 + STRING_SIZE_BYTES + _read_integer(content, offset + 1, STRING_SIZE_BYTES)
+            fields.part_starts[part], offset = _locate_string(content, offset + 1)
             fields.part_stops[part] = offset
     fields.plan_offsets[query_index + 1] = offset
 
@@ -254,13 +306,16 @@ def _sum_lookups(batch: Array) -> None:
 
 
 @short_kernel
-def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
-    """Return the buffer size for `content`, or MALFORMED. Fill a zeroed `batch` of that size."""
+def unpack_plans(batch: Array, content: bytes, top_k: int) -> tuple[int, int, int, int]:
+    """Fill `batch` if it has room for `content`, whatever it holds. Return that size or MALFORMED.
+
+    Then return the numbers of queries and of columns on the term and subject axes, and the flags.
+    """
     offset = query_count = term_count = subject_count = text_size = part_count = 0
     while offset < len(content):
         stop, plan_part_count = _skip_plan(content, offset)
         if stop > len(content):
-            return MALFORMED
+            return MALFORMED, 0, 0, 0
         terms, subjects, text = _measure_slots(content, offset, top_k)
         term_count, subject_count = term_count + terms, subject_count + subjects
         text_size, part_count = text_size + text, part_count + plan_part_count
@@ -268,11 +323,10 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
     shape = query_count, term_count, subject_count, text_size, top_k
     finding_capacity = query_count * MAX_PAGE * top_k + subject_count * (top_k + 2)
     size = _lay_out_fields(batch, (*shape, part_count, len(content), finding_capacity))
-    if not len(batch):
-        return size
-    fields = get_fields(batch)
-    for position in range(len(content)):
-        fields.plan_bytes[position] = content[position]
+    if len(batch) < size:
+        return size, 0, 0, 0
+    fields, flags = get_fields(batch), 0
+    copy_bytes(fields.plan_bytes, get_pointer(content, 0), len(content))
     for index in range(query_count):
         terms, subjects, text = _measure_slots(content, fields.plan_offsets[index], top_k)
         fields.term_offsets[index + 1] = fields.term_offsets[index] + terms
@@ -281,6 +335,8 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
         _unpack_options(batch, content, index)
         _unpack_strings(batch, content, index)
         fields.max_finding_counts[index] = _count_max_findings(batch, index)
+        flags |= HAS_IMPORTED_SINCE * (fields.imported_since[index] != 0)
+        flags |= HAS_LATER_PAGE * (fields.page_numbers[index] > 1)
     for part in range(part_count):
         start, stop = fields.part_starts[part], fields.part_stops[part]
         value = get_pointer(fields.plan_bytes, start)
@@ -288,9 +344,10 @@ def unpack_plans(batch: Array, content: bytes, top_k: int) -> int:
         lookup, count = classify_part(fields.part_kinds[part], value, stop - start, free_terms)
         fields.free_term_counts[part] = count
         fields.part_lookups[part] = UNCLASSIFIED if lookup == NEEDS_PYTHON else lookup
-        fields.unclassified_count[0] += lookup == NEEDS_PYTHON
+        flags |= HAS_UNCLASSIFIED_PARTS * (lookup == NEEDS_PYTHON)
     _sum_lookups(batch)
-    return size
+    flags |= HAS_OTHER_WORDS * (fields.other_word_count[0] > 0)
+    return size, query_count, term_count + subject_count, flags
 
 
 @short_kernel

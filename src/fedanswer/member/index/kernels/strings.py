@@ -3,6 +3,7 @@
 import numpy as np
 
 from fedanswer.member.index.kernels.compiler import short_kernel, subroutine
+from fedanswer.member.index.kernels.intrinsics import cast_address, get_address, get_pointer
 from fedanswer.member.index.kernels.layout import ABSENT
 
 SLASH = ord("/")
@@ -16,6 +17,27 @@ def _read_length(content: bytes, offset: int, size: int) -> tuple[int, int]:
     for index in range(offset, offset + size):
         length = length << 8 | np.int64(content[index])  # type: ignore[assignment]
     return offset + size, length
+
+
+@subroutine
+def read_word(content: bytes, offset: int) -> int:
+    """Return the eight bytes at `offset` as a little-endian integer."""
+    return int(cast_address(get_address(get_pointer(content, 0), offset), np.int64)[0])
+
+
+@subroutine
+def hash_string(content: bytes, start: int, stop: int, multiplier: int) -> int:
+    """Return a hash whose collisions nobody can choose without the odd `multiplier`."""
+    key = stop - start
+    for first in range(start, stop, 8):
+        if stop - start >= 8:  # The last word overlaps the one before it.
+            key ^= read_word(content, min(first, stop - 8))
+        else:
+            for index in range(first, stop):
+                key ^= int(np.int64(content[np.uint64(index)])) << 8 * (index - first)
+        key *= multiplier
+        key = (key ^ key >> 32 & 0xFFFFFFFF) * multiplier
+    return int(key)
 
 
 @subroutine

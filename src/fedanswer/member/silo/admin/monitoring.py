@@ -22,7 +22,7 @@ from fedanswer.common.config import parse_address
 from fedanswer.member.silo.admin.messages import SiloState, SiloStatus
 from fedanswer.member.silo.admin.status import find_blocker, get_status
 from fedanswer.member.silo.admin.threaded_server import serve_connections
-from fedanswer.member.silo.release.releasing import DURATION_BUCKETS_S
+from fedanswer.member.silo.release.durations import DURATION_BUCKETS_S
 from fedanswer.member.silo.service import Silo
 
 PREFIX = "fedanswer_silo"
@@ -84,7 +84,7 @@ class _SiloCollector:
         yield queries
         name, bounds = f"{PREFIX}_batch_stage_seconds", [*map(str, DURATION_BUCKETS_S), "+Inf"]
         durations = HistogramMetricFamily(name, "Time of a batch in each stage", labels=["stage"])
-        for stage, counts in silo.releaser.duration_counts.items():
+        for stage, counts in silo.releaser.durations.count_durations().items():
             # An exact sum would give the search time of a single batch.
             durations.add_metric([stage], list(zip(bounds, accumulate(counts), strict=True)), None)
         yield durations

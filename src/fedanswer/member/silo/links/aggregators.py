@@ -144,7 +144,7 @@ class AggregatorLinks:
         self._clock_offsets_s[link] = batch.timestamp_s - time.monotonic()
         previous_s = self._min_batch_ages_s.get(link, math.inf)
         self._min_batch_ages_s[link] = min(previous_s + MAX_CLOCK_DRIFT_PER_BATCH_S, age_s)
-        self._releaser.record_duration("arrival", age_s - previous_s)
+        self._releaser.durations.arrival_delays_s.append(age_s - previous_s)
 
     def _send_hello(self, link: Link) -> None:
         hello = SiloHello(

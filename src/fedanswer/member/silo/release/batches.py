@@ -8,11 +8,10 @@ from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.encoding import decode_message
 from fedanswer.common.protocol.fanout import (
     MAX_SILO_BATCH_QUERIES,
-    PAGE_KEY_BYTES,
     SearchBatch,
     Section,
 )
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.pages import SHORT_CALL_ID_BYTES
 from fedanswer.common.protocol.policy import MAX_TOP_K
 from fedanswer.member.index.kernels.strings import are_columns_ascii
 from fedanswer.member.index.search import Search
@@ -27,10 +26,6 @@ class ReceivedBatch(SearchBatch, frozen=True, gc=False):
 
     def list_askers(self) -> list[str]:
         return decode_message(memoryview(self.askers), list[str])
-
-    def is_resent(self, query_index: int) -> bool:
-        sections = locate_sections(self.sections)
-        return any(section.is_resent and query_index in indexes for section, indexes in sections)
 
 
 def locate_sections(sections: Sequence[Section]) -> Iterator[tuple[Section, range]]:
@@ -48,8 +43,7 @@ def decode_batch(payload: bytes) -> tuple[ReceivedBatch, Search]:
     if not (
         batch.top_k <= MAX_TOP_K
         and 0 < query_count <= MAX_SILO_BATCH_QUERIES
-        and len(batch.call_ids) == CALL_ID_BYTES * query_count
-        and len(batch.page_keys) == PAGE_KEY_BYTES * query_count
+        and len(batch.call_ids) == SHORT_CALL_ID_BYTES * query_count
         and len(batch.bulk_flags) in (0, query_count)
         and sum([section.query_count for section in batch.sections]) == query_count
         and (

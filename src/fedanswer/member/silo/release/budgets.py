@@ -1,5 +1,6 @@
 """A silo's two daily budgets: released passages, and lookups of masked values. Sans-IO."""
 
+import math
 import threading
 from collections.abc import Sequence
 from itertools import starmap
@@ -8,13 +9,15 @@ from typing import NamedTuple
 import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.kernels.accounts import NO_ROOM
+from fedanswer.member.index.kernels.budgets import PASSAGES, admit_queries, charge_passages
 from fedanswer.member.index.search import Search
 from fedanswer.member.silo.ledger.entries import Reservation
 from fedanswer.member.silo.release.batches import ReceivedBatch
-from fedanswer.member.silo.release.calls import Call, Charge, Payment, RecentCalls
-from fedanswer.member.silo.release.quota import Quota, TopUp
+from fedanswer.member.silo.release.calls import Call, Charge, Days, Payment, RecentCalls
+from fedanswer.member.silo.release.quota import NEXT_DAY_LEAD_S, Quota, TopUp
 
 _LOOKUP_REFUSALS = {Outcome.LIMIT_EXCEEDED: Outcome.LOOKUP_LIMIT_EXCEEDED}
 
@@ -44,7 +47,11 @@ class Budgets:
     ) -> None:
         self._boot_key = boot_key
         self._chain = chain
-        self._lock = threading.Lock()  # Of `_recent_calls`, and of the charges in it.
+        self._lock = threading.RLock()  # Of both quotas, `_recent_calls`, and the charges in it.
+        self._is_closed = False
+        # The latest batch's days apply to timestamps in this range, while the policy is the same.
+        self._days: Days
+        self._start_s, self._end_s, self._policy = math.inf, math.inf, chain.current
         self._recent_calls = RecentCalls()
         self._passages = Quota(
             boot_key,
@@ -53,6 +60,7 @@ class Budgets:
             member_limit=member_limit,
             top_k=chain.current.top_k,
             now_s=now_s,
+            lock=self._lock,
         )
         self._lookup_history = [entry for entry in history if entry.budget == "lookups"]
         self._unwritten_entries: list[Reservation] = []
@@ -71,8 +79,9 @@ class Budgets:
         """Apply `Quota.review_accounts` to both budgets."""
         with self._lock:
             self._review_lookup_limits(now_s)
-        for quota in (self._passages, self._lookups):
-            quota.review_accounts(now_s, interval_s)
+            self._start_s = math.inf  # A quota may forget the day.
+            for quota in (self._passages, self._lookups):
+                quota.review_accounts(now_s, interval_s)
 
     def is_forfeited(self, now_s: float) -> bool:
         return self._passages.is_forfeited(now_s, self._chain.current.top_k)
@@ -89,52 +98,51 @@ class Budgets:
         A query is refused unless its plan's worst case remains. A repeated call is checked only
         after its search, since it may be free. Return None if `Quota.admit_batch` does.
         """
-        max_counts = search.copy_counts("max_finding_counts")
-        lookup_counts = search.copy_counts("lookup_counts")
-        shape_counts = search.copy_counts("shape_lookup_counts")
         with self._lock:
-            self._review_lookup_limits(batch.timestamp_s)
-            charge = Charge(batch, monotonic_s, shape_counts)
+            is_known = self._start_s <= batch.timestamp_s < self._end_s
+            is_known = is_known and self._policy is self._chain.policies[-1]
+            if not (is_known or self._request_days(batch.timestamp_s)):
+                return None
+            _, passages, lookup_quota, lookups = days = self._days
+            charge = Charge(batch, search, days, monotonic_s)
             self._recent_calls.add_attempts(charge)
-            for index in charge.repeat_indexes:
-                max_counts[index] = lookup_counts[index] = shape_counts[index] = 0
-            passages = self._passages.admit_batch(
-                batch.timestamp_s, batch.askers, max_counts, batch.bulk_flags
-            )
-            if passages is None:
-                return None
-            charge.admissions = [(self._passages, passages)]
-            if not search.get_scalar("total_lookup_count"):
-                # Every batch opens the day, so that the day's first lookup causes no append.
-                self._lookups.request_days(batch.timestamp_s)
-            elif not self._charge_lookups(charge, lookup_counts):
-                return None
-            for index in charge.repeat_indexes:
-                shape_counts[index] = charge.calls[index].get_shape_count()
-        search.restrict_queries(passages.refusals, shape_counts)
+            askers, sequence = bytes(batch.askers), lookup_quota.next_sequence
+            arguments = search.batch, charge.entries, askers, batch.bulk_flags, sequence
+            while (
+                flags := admit_queries(*arguments, *passages.arrays, *lookups.arrays)
+            ) == NO_ROOM:
+                for day in (passages, lookups):
+                    day.reserve_room(askers, search.query_count)
+            if flags or charge.repeat_indexes or not (passages.is_open and lookups.is_open):
+                self._review_admission(charge, search)
         return charge
 
     def charge_findings(
         self, charge: Charge, search: Search, monotonic_s: float
     ) -> dict[int, Outcome]:
         """Charge a passage for each finding, and return the queries that must release nothing."""
-        counts, (quota, admission) = search.copy_counts("finding_counts"), charge.admissions[0]
         with self._lock:
             charge.findings = search.copy_findings()
             charge.text_digests = search.copy_bytes("text_digests")
-            calls = [item for item in charge.calls.items() if item[0] not in admission.refusals]
-            for index, _ in calls:  # The first attempt too, since another may have finished sooner.
-                charge.refund_queries([index])
-                counts[index] = admission.max_counts[index] = 0
-            refusals = quota.charge_batch(admission, counts)
-            for index, call in calls:
+            if self._is_closed:
+                return dict.fromkeys(range(charge.query_count), Outcome.RECOVERING)
+            indexes = self._exempt_queries(charge) if charge.refusals or charge.calls else ()
+            quota, day, _, _ = charge.days
+            bulk_flags, sequence = charge.batch.bulk_flags, quota.next_sequence
+            if charge_passages(search.batch, charge.entries, bulk_flags, sequence, day.counts):
+                charge.may_need_top_up = True
+                quota.review_entries(charge.admissions[PASSAGES][1])
+            for index in indexes:
+                call = charge.calls[index]
                 if refusal := self._charge_attempt(charge, search, index, call, monotonic_s):
-                    refusals[index] = refusal
+                    charge.refusals[index] = refusal
             charge.charged_at_s = monotonic_s
-        return refusals
+        return charge.refusals
 
     def is_reserved(self, charge: Charge) -> bool:
         """Return whether the ledger covers `charge`, so that its reply may leave."""
+        if not (charge.may_need_top_up or charge.payments):
+            return True
         admissions = list(charge.admissions)
         for payment in list(charge.payments.values()):
             admissions += payment.admissions
@@ -144,7 +152,7 @@ class Budgets:
         """Return the charges of a reply that will never be sent, unless a repeat relies on them."""
         with self._lock:
             charge.charged_at_s = None
-            indexes = range(len(charge.shape_counts))
+            indexes = range(charge.query_count)
             charge.refund_queries([index for index in indexes if index not in charge.payments])
             for payment in charge.payments.values():
                 payment.remove_attempt()
@@ -166,32 +174,59 @@ class Budgets:
 
     def close(self) -> list[Reservation]:
         """End all charging, and return the exact counts."""
-        return self._passages.close() + self._unwritten_entries + self._lookups.close()
+        with self._lock:
+            self._is_closed, self._start_s = True, math.inf
+            return self._passages.close() + self._unwritten_entries + self._lookups.close()
 
-    def _charge_lookups(self, charge: Charge, counts: Array) -> bool:
-        """Charge `counts` and the shape counts that fit. Return False if the day is not open."""
-        for index in charge.refusals:
-            counts[index] = charge.shape_counts[index] = 0
-        batch = charge.batch
-        admission = self._lookups.admit_batch(
-            batch.timestamp_s, batch.askers, counts, batch.bulk_flags
-        )
-        if admission is None:
+    def _request_days(self, timestamp_s: float) -> bool:
+        """Set `_days`, or return False if a quota has no such day.
+
+        Every batch opens the lookups' day, so that the day's first lookup causes no append.
+        """
+        self._review_lookup_limits(timestamp_s)
+        self._start_s, self._policy = math.inf, self._chain.current
+        passages = self._passages.request_days(timestamp_s)
+        if self._is_closed or not (
+            passages and (lookups := self._lookups.request_days(timestamp_s))
+        ):
             return False
-        for index in admission.refusals:  # They must not make a top-up due.
-            counts[index] = 0
-        refusals = self._lookups.charge_batch(admission, counts.copy(), charge.shape_counts)
-        for index, refusal in refusals.items():
-            charge.refusals[index] = _LOOKUP_REFUSALS.get(refusal, refusal)
-        charge.admissions = [*charge.admissions, (self._lookups, admission)]
+        self._days = Days(self._passages, passages, self._lookups, lookups)
+        self._start_s = passages.number * SECONDS_PER_DAY
+        self._end_s = self._start_s + SECONDS_PER_DAY - NEXT_DAY_LEAD_S
         return True
+
+    def _review_admission(self, charge: Charge, search: Search) -> None:
+        """Record the refusals and the due top-ups, and limit the searches of repeats."""
+        charge.may_need_top_up = True
+        for quota, admission in charge.admissions:
+            quota.review_entries(admission)
+        for _, lookups in charge.admissions[1:]:
+            for index, refusal in lookups.refusals.items():
+                charge.refusals[index] = _LOOKUP_REFUSALS.get(refusal, refusal)
+        if indexes := list(charge.repeat_indexes):
+            charge.shape_counts[indexes] = [charge.calls[i].get_shape_count() for i in indexes]
+            is_paid = charge.shape_counts == search.get_field("shape_lookup_counts")
+            search.get_field("searches_masked_values")[:] &= is_paid
+
+    def _exempt_queries(self, charge: Charge) -> list[int]:
+        """Keep `charge_passages` from charging refused queries, and those that this returns.
+
+        Those have several attempts. So does the first, if another may have finished sooner.
+        """
+        indexes = [index for index in charge.calls if index not in charge.refusals]
+        charge.refund_queries(indexes)
+        charge.entries[PASSAGES]["max_count"][indexes] = 0
+        charge.entries[PASSAGES]["is_exempt"][[*charge.refusals, *indexes]] = True
+        return indexes
 
     def _charge_attempt(
         self, charge: Charge, search: Search, index: int, call: Call, monotonic_s: float
     ) -> Outcome | None:
         """Waive or charge one of several attempts of `call`, or return why it is refused."""
         batch, result = charge.batch, charge.get_result(index)
-        if call.payment and call.payment.add_attempt(result, monotonic_s, batch.is_resent(index)):
+        if call.payment and call.payment.add_attempt(
+            result, monotonic_s, charge.resent_flags[index]
+        ):
             charge.payments[index] = call.payment
             charge.waived_indexes += bytes([index])
             return None
@@ -227,7 +262,7 @@ class Budgets:
         return policy.investigator_lookup_limit, policy.member_lookup_limit
 
     def _open_lookup_quota(self, now_s: float) -> None:
-        self._lookup_limits = self._get_lookup_limits()
+        self._lookup_limits, self._start_s = self._get_lookup_limits(), math.inf
         self._lookups = Quota(
             self._boot_key + self._chain.version.to_bytes(4),
             self._lookup_history,
@@ -235,4 +270,5 @@ class Budgets:
             investigator_limit=self._lookup_limits[0],
             member_limit=self._lookup_limits[1],
             now_s=now_s,
+            lock=self._lock,
         )

@@ -10,20 +10,22 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from operator import attrgetter
+from typing import NamedTuple
 
 import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
-from fedanswer.common.protocol.plans import Plan, decode_plans
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
+from fedanswer.member.index.kernels.accounts import ENTRY_DTYPE
+from fedanswer.member.index.kernels.budgets import LOOKUPS, PASSAGES
 from fedanswer.member.index.kernels.calls import CALL_TABLE_DTYPE, RING_SIZE, add_call_ids
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.search import Search
 from fedanswer.member.index.types import FINDING_BYTES
-from fedanswer.member.silo.ledger.entries import get_day
 from fedanswer.member.silo.release.batches import ReceivedBatch
-from fedanswer.member.silo.release.quota import Admission, Quota
+from fedanswer.member.silo.release.quota import Admission, Day, Quota
 
 MAX_WAIVER_COUNT = 3
 # Aggregators accept a request within MAX_CLOCK_SKEW_S on either side of its client's time, and a
@@ -77,32 +79,63 @@ class Call:
         return int(self.first_shape_counts[self.first_index])
 
 
-class Charge:
-    """What one batch costs. `calls` and `payments` have only queries with several attempts."""
+class Days(NamedTuple):
+    """One day of both budgets."""
 
-    admissions: Sequence[tuple[Quota, Admission]] = ()  # Of passages, and of lookups.
+    passage_quota: Quota
+    passage_day: Day
+    lookup_quota: Quota
+    lookup_day: Day
+
+
+class Charge:
+    """What one batch costs. `calls` and `payments` have only queries with several attempts.
+
+    Kernels fill `entries`. The cached properties describe them, and most batches need none.
+    """
+
     repeat_indexes: Sequence[int] = ()
     waived_indexes = b""
     charged_at_s: float | None = None  # None before the search, and after a refund.
     findings: bytes | bytearray = b""
     text_digests: bytes | bytearray = b""
+    first_number = 0  # Of its first query, among all attempts.
+    may_need_top_up = False
 
-    def __init__(self, batch: ReceivedBatch, monotonic_s: float, shape_counts: Array) -> None:
-        self.batch, self.admitted_at_s, self.shape_counts = batch, monotonic_s, shape_counts
-        self.first_number = 0  # Of its first query, among all attempts.
+    def __init__(self, batch: ReceivedBatch, search: Search, days: Days, monotonic_s: float):
+        self.batch, self.days, self.admitted_at_s = batch, days, monotonic_s
+        self.query_count, self._plan_starts = search.query_count, search.copy_bytes("plan_offsets")
+        self.entries = np.zeros((2, search.query_count), ENTRY_DTYPE)
+        # The queries that must release nothing, whichever budget or control refused them.
+        self.refusals: dict[int, Outcome] = {}
         self.calls: dict[int, Call] = {}
         self.payments: dict[int, Payment] = {}
 
-    @property
-    def refusals(self) -> dict[int, Outcome]:
-        """The queries that must release nothing, whichever budget or control refused them."""
-        return self.admissions[0][1].refusals
+    @cached_property
+    def admissions(self) -> list[tuple[Quota, Admission]]:
+        """Of passages and, if the batch has any, of lookups. Read it only after the admission."""
+        days, bulk_flags = self.days, self.batch.bulk_flags
+        passages = Admission(days.passage_day, self.entries[PASSAGES], bulk_flags, self.refusals)
+        lookups = Admission(days.lookup_day, self.entries[LOOKUPS], bulk_flags)
+        admissions = [(days.passage_quota, passages), (days.lookup_quota, lookups)]
+        return admissions if lookups.entries["sequence"][0] else admissions[:1]
 
-    def get_identity(self, index: int) -> tuple[object, ...]:
-        """Return what must be equal in all attempts of the call of query `index`."""
-        batch = self.batch
-        call_id = batch.call_ids[index * CALL_ID_BYTES : (index + 1) * CALL_ID_BYTES]
-        return call_id, self.askers[index], self._plans[index], get_day(batch.timestamp_s)
+    @cached_property
+    def shape_counts(self) -> Array:
+        """The lookups of values that are masked only for their shape, which each query may do."""
+        return self.entries["optional_count"][LOOKUPS, :]
+
+    @cached_property
+    def identities(self) -> list[tuple[object, ...]]:
+        """For each query, what must be equal in all attempts of its call, beside the call ID."""
+        plans, day_number = self.batch.plans, self.days.passage_day.number
+        bounds = pairwise([*memoryview(self._plan_starts).cast("q"), len(plans)])
+        pairs = zip(self.askers, bounds, strict=True)
+        return [(asker, plans[start:stop], day_number) for asker, (start, stop) in pairs]
+
+    @cached_property
+    def resent_flags(self) -> list[bool]:
+        return [each.is_resent for each in self.batch.sections for _ in range(each.query_count)]
 
     def get_result(self, index: int) -> Result:
         """Return what query `index` reveals about records."""
@@ -117,7 +150,7 @@ class Charge:
             call = self.calls[index] = Call(self.shape_counts, index)
             if self.charged_at_s is not None and index not in self.refusals:
                 call.payment = self.payments[index] = Payment(
-                    list(self.admissions), index, self.get_result(index), self.charged_at_s
+                    self.admissions, index, self.get_result(index), self.charged_at_s
                 )
         return self.calls[index]
 
@@ -129,13 +162,9 @@ class Charge:
     def askers(self) -> list[str]:
         return self.batch.list_askers()
 
-    @cached_property
-    def _plans(self) -> list[Plan]:
-        return decode_plans(self.batch.plans)
-
 
 class RecentCalls:
-    """The charges of the last WAIVER_INTERVAL_S, by the first bytes of their call IDs.
+    """The charges of the last WAIVER_INTERVAL_S, by their call IDs.
 
     It holds at most RING_SIZE calls. One that is forgotten is only charged again.
     """
@@ -149,7 +178,7 @@ class RecentCalls:
     def add_attempts(self, charge: Charge) -> None:
         """Remember `charge`, and fill its `repeat_indexes` and `calls`."""
         charges, charge.first_number = self._charges, self._next_number
-        self._next_number += len(charge.shape_counts)
+        self._next_number += charge.query_count
         charges.append(charge)
         while (
             self._next_number - charges[0].first_number > RING_SIZE
@@ -166,7 +195,8 @@ class RecentCalls:
             position = bisect_right(self._charges, number, key=attrgetter("first_number"))
             earlier = self._charges[position - 1]
             earlier_index = number - earlier.first_number
-            if earlier.get_identity(earlier_index) == charge.get_identity(index):
+            if earlier.identities[earlier_index] == charge.identities[index]:
                 charge.calls[index] = earlier.get_call(earlier_index)
                 repeat_indexes.append(index)
         charge.repeat_indexes = repeat_indexes
+        charge.entries[PASSAGES]["is_exempt"][repeat_indexes] = True

@@ -1,19 +1,21 @@
 """Detects that a query's order changed between two of its pages (journal/stable-pages.md)."""
 
+import secrets
 import threading
 from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from fedanswer.common.protocol.encoding import Buffer
-from fedanswer.common.protocol.fanout import PAGE_KEY_BYTES
-from fedanswer.common.protocol.grades import CALL_ID_BYTES, PageState
-from fedanswer.common.protocol.pages import PAGE_TOKEN_BYTES, create_page_token
+from fedanswer.common.protocol.grades import PageState
+from fedanswer.common.protocol.pages import PAGE_TOKEN_BYTES, SHORT_CALL_ID_BYTES, create_page_token
 from fedanswer.member.index.kernels.findings import EMPTY_DIGEST
+from fedanswer.member.index.kernels.layout import ABSENT
+from fedanswer.member.index.kernels.pages import PAGE_DTYPE, PAGE_MASK, record_pages
+from fedanswer.member.index.kernels.plans import HAS_LATER_PAGE
 from fedanswer.member.index.search import Search
 from fedanswer.member.silo.release.batches import ReceivedBatch
 
-CAPACITY = 2**20  # Queries. Each takes 17 bytes.
+CAPACITY = 2**20  # Queries. Each takes 20 bytes.
 
 
 class PageHistory:
@@ -23,14 +25,11 @@ class PageHistory:
     """
 
     def __init__(self, capacity: int = CAPACITY) -> None:
-        self._keys = np.zeros(capacity, "<u8")
-        self._digests = np.zeros(capacity, np.uint32)  # 0 if the query released nothing.
-        self._tokens = np.zeros(capacity, ">u4")
-        self._is_closed = np.zeros(capacity, np.bool_)  # It was continued, or had a notice.
-        # A write through these views costs a fraction of one through numpy.
-        columns = self._keys, self._digests, self._tokens, self._is_closed
-        self._views = [(column.view(np.uint8).data, column.itemsize) for column in columns]
-        self._end = 0
+        self._keys, pages = np.zeros(capacity, np.uint64), np.zeros(capacity, PAGE_DTYPE)
+        self._digests, self._tokens = pages["digest"], pages["token"]
+        self._is_closed = pages["is_closed"]
+        self._table = secrets.randbits(63) | 1, self._keys, pages
+        self._capacity, self._end = capacity, 0
         self._lock = threading.Lock()
 
     def add_pages(
@@ -40,31 +39,30 @@ class PageHistory:
 
         The queries with `repeat_indexes` are further attempts of calls that have been seen.
         """
-        count, tokens = search.query_count, b""
+        askers, tokens = bytes(batch.askers), b""
         for section in batch.sections:
             tokens += create_page_token(section.batch_key) * section.query_count
         with self._lock:
-            is_closed = bytearray(count)
-            if batch.page_keys[::PAGE_KEY_BYTES].strip(b"\1"):
-                for index in self._compare_pages(batch, search, repeat_indexes):
-                    is_closed[index] = True
-            start = self._end if self._end + count <= len(self._keys) else 0
-            if start < self._end:
-                self._digests[self._end :] = 0  # They would be older than those that are replaced.
-            self._end = end = start + count
-            digests = search.copy_bytes("page_digests")
-            columns: list[Buffer] = [batch.page_keys, digests, tokens, is_closed]
-            for (view, size), column in zip(self._views, columns, strict=True):
-                view[size * start : size * end] = column
+            closed_indexes: Sequence[int] = ()
+            if search.flags & HAS_LATER_PAGE:
+                record_pages(search.batch, askers, tokens, *self._table, ABSENT)
+                closed_indexes = list(self._compare_pages(batch, search, repeat_indexes))
+            if (start := self._end) + search.query_count > self._capacity:
+                self._digests[start:] = 0  # They would be older than those that are replaced.
+                start = 0
+            self._end = start + search.query_count
+            record_pages(search.batch, askers, tokens, *self._table, start)
+            for index in closed_indexes:
+                self._is_closed[start + index] = True
 
     def _compare_pages(
         self, batch: ReceivedBatch, search: Search, repeat_indexes: Sequence[int]
     ) -> Iterator[int]:
         """Yield the indexes of the later pages that get a notice."""
-        for index, key in enumerate(np.frombuffer(batch.page_keys, "<u8").tolist()):
-            if key & 0xFF > 1 and search.get_field("page_digests")[index]:
-                end = (index + 1) * CALL_ID_BYTES
-                token = int.from_bytes(batch.call_ids[end - PAGE_TOKEN_BYTES : end])
+        for index, key in enumerate(search.get_field("page_keys").tolist()):
+            if key & PAGE_MASK > 1 and search.get_field("page_digests")[index]:
+                end = (index + 1) * SHORT_CALL_ID_BYTES
+                token = int.from_bytes(batch.call_ids[end - PAGE_TOKEN_BYTES : end], "little")
                 skipped = search.get_field("skipped_digests")[index]
                 if state := self._continue_page(key - 1, token, skipped, index in repeat_indexes):
                     search.get_field("page_states")[index] = state

@@ -18,21 +18,18 @@ and each boot's accounts become due at its own share of a block (journal/ledger-
 import math
 import threading
 from collections.abc import Collection, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.fanout import SECONDS_PER_DAY
 from fedanswer.member.index.kernels.accounts import (
     BULK_SUFFIX,
     BULK_TEMPLATE,
-    DUE,
-    EXHAUSTED,
+    ENTRY_DTYPE,
     INVESTIGATOR_TEMPLATE,
     MEMBER_TEMPLATE,
     OVERFLOW_TEMPLATE,
@@ -47,7 +44,7 @@ from fedanswer.member.silo.ledger.entries import (
     get_bulk_share,
     get_day,
 )
-from fedanswer.member.silo.release.account_table import NO_COUNTS, AccountTable
+from fedanswer.member.silo.release.account_table import AccountTable
 
 BLOCKS_PER_LIMIT = 20  # A crash forfeits at most one block: 5% of the limit.
 # After n crashes in a day, a block is (c / (c + n))^2 of its size. Any number forfeit under 43%.
@@ -59,12 +56,12 @@ MAX_INVESTIGATORS_PER_MEMBER = 50_000  # Per day. It bounds the memory that one 
 _MAX_LIMIT = 2**60  # No count reaches it, and twice as much fits an int64.
 
 
-class _Day(AccountTable):
+class Day(AccountTable):
     """The accounts of one day."""
 
-    def __init__(self, due_share: float) -> None:
+    def __init__(self, number: int, due_share: float) -> None:
         super().__init__()
-        self.due_share = due_share
+        self.number, self.due_share = number, due_share
         self.history: list[Reservation] = []  # Of earlier boots.
         self.overstated_rows: set[int] = set()  # The ledger may hold a refunded charge.
         self.first_new_row = self.row_count  # The accounts before it are from `history`.
@@ -101,7 +98,7 @@ class _Day(AccountTable):
                 if record != entry.get_default_record(name)
             }
         )
-        self.find_rows(encode_message(names), len(names), NO_COUNTS)
+        self.find_rows(names)
         for row, name in self.list_accounts():
             self._inherit_records(row, [entry.get_record(name) for entry in self.history])
         self.first_new_row = self.unnamed_row = self.row_count
@@ -115,21 +112,14 @@ class _Day(AccountTable):
 
     def count_charges(self) -> dict[str, int]:
         """Omit the accounts that no query has used, unless this boot may have named them."""
-        counts = (self.counts["allowance"] - self.counts["remaining_count"]).tolist()
-        planned_counts = self.counts["planned_count"].tolist()
+        accounts = self.counts[: self.row_count]
+        counts = (accounts["allowance"] - accounts["remaining_count"]).tolist()
+        planned_counts = accounts["planned_count"].tolist()
         return {
             name: counts[row]
             for row, name in self.list_accounts()
             if planned_counts[row] or (row >= self.first_new_row and "/" in name)
         }
-
-    def list_upcoming_rows(self) -> list[int]:
-        """Return the accounts that pass half of their block by the next review, at their rate."""
-        counts = self.counts[: self.row_count]
-        planned_counts, blocks = counts["planned_count"], counts["block"]
-        used_counts = planned_counts + blocks - counts["covered_count"]
-        expected_counts = used_counts + planned_counts - counts["reviewed_count"]
-        return np.flatnonzero((used_counts > 0) & (2 * expected_counts >= blocks)).tolist()
 
     def get_charged_count(self, row: int) -> int:
         return int(self.counts["allowance"][row] - self.counts["remaining_count"][row])
@@ -162,21 +152,19 @@ class _Day(AccountTable):
 
 @dataclass(slots=True)
 class Admission:
-    """An admitted batch, with an element of each array for each query."""
+    """An admitted batch, with an ENTRY_DTYPE record for each query."""
 
-    day_number: int
-    day: _Day
-    rows: Array
-    max_counts: Array
+    day: Day
+    entries: Array
     bulk_flags: bytes
-    refusals: dict[int, Outcome]  # By the indexes of the queries that must release nothing.
-    required_counts: dict[int, int]  # By row, the `covered_count` that the reply waits for.
-    charged_counts: Array | None = None
-    sequence: int = 0  # Of the last top-up before the charge.
+    # By the indexes of the queries that must release nothing.
+    refusals: dict[int, Outcome] = field(default_factory=dict)
+    # By row, the `covered_count` that the reply waits for.
+    required_counts: dict[int, int] = field(default_factory=dict)
 
     def list_rows(self, index: int) -> list[int]:
         """Return the rows of all accounts that query `index` charges."""
-        parent_row = self.day.counts["parent_row"].item(row := self.rows.item(index))
+        parent_row = self.day.counts["parent_row"].item(row := self.entries["row"].item(index))
         is_bulk = any(self.bulk_flags[index : index + 1])
         return [row, parent_row, *[parent_row + 1] * is_bulk]
 
@@ -186,14 +174,14 @@ class TopUp(NamedTuple):
 
     sequence: int
     entries: list[Reservation]
-    planned_counts: list[tuple[_Day, int, int]]  # With the day and row of each.
+    planned_counts: list[tuple[Day, int, int]]  # With the day and row of each.
 
 
 class Quota:
     """The accounts of one boot, given the merged reservations of all earlier boots. Thread-safe.
 
     The day's first block is at least `top_k`. With a block of 0, each charge is in the ledger
-    before its reply.
+    before its reply. `next_sequence` is that of the next top-up.
     """
 
     def __init__(
@@ -206,6 +194,7 @@ class Quota:
         now_s: float,
         top_k: int = 0,
         budget: Budget = "passages",
+        lock: "threading.RLock | None" = None,
     ) -> None:
         self._boot_key = boot_key
         self._budget = budget
@@ -213,13 +202,12 @@ class Quota:
         self._member_limit = member_limit = min(member_limit, _MAX_LIMIT)
         self._investigator_block = max(top_k, investigator_limit // BLOCKS_PER_LIMIT)
         self._member_block = max(top_k, member_limit // BLOCKS_PER_LIMIT)
-        self._lock = threading.Lock()
+        self._lock = lock or threading.RLock()
         self._due_share = Random(boot_key).uniform(*DUE_SHARES)
-        self._days: dict[int, _Day] = {}
+        self._days: dict[int, Day] = {}
         self._last_forgotten_day = -1
         self._due: dict[int, set[int]] = {}  # Rows, by day number.
-        self._unnamed_days: dict[int, _Day] = {}
-        self._sequence = self._committed_sequence = 0
+        self.next_sequence, self._committed_sequence = 1, 0
         self._is_closed = False
         for reservation in history:
             if reservation.budget == budget:
@@ -230,77 +218,63 @@ class Quota:
     def is_top_up_due(self) -> bool:
         return bool(self._due)
 
-    def request_days(self, timestamp_s: float) -> None:
-        """Open the days that `admit_batch` would, for a batch that costs this budget nothing."""
+    def request_days(self, timestamp_s: float) -> Day | None:
+        """Open the days that `admit_batch` would. Return that of `timestamp_s`, or None as it."""
         with self._lock:
-            self._request_days(timestamp_s)
+            return self._request_days(timestamp_s)
 
     def review_accounts(self, now_s: float, interval_s: float) -> None:
         """Make due now what would be by the next call, after about `interval_s`."""
         with self._lock:
             if (day := self._request_days(now_s, NEXT_DAY_LEAD_S + 2 * interval_s)) is None:
                 return
-            if rows := day.list_upcoming_rows():
+            if rows := day.list_upcoming_rows(is_review=True):
                 self._due.setdefault(get_day(now_s), set()).update(rows)
-            day.counts["reviewed_count"] = day.counts["planned_count"]
 
     def admit_batch(
-        self,
-        timestamp_s: float,
-        askers: Sequence[str] | msgspec.Raw,
-        max_counts: Array,
-        bulk_flags: bytes = b"",
+        self, timestamp_s: float, askers: Sequence[str], max_counts: Array, bulk_flags: bytes = b""
     ) -> Admission | None:
         """Find the accounts of `askers`, each MEMBER/INVESTIGATOR, and refuse the exhausted ones.
 
         Return None after `close`, and for a day whose counts are no longer in memory.
         """
-        day_number = get_day(timestamp_s)
         with self._lock:
             if (day := self._request_days(timestamp_s)) is None:
                 return None
-            rows, exhausted = day.find_rows(
-                encode_message(askers), len(max_counts), max_counts, bulk_flags
-            )
-            if day.row_count > day.unnamed_row:
-                self._unnamed_days[day_number] = day
-            admission = Admission(day_number, day, rows, max_counts, bulk_flags, {}, {})
-            if exhausted:
-                _refuse_queries(admission)
+            admission = Admission(day, np.zeros(len(askers), ENTRY_DTYPE), bulk_flags)
+            admission.entries["max_count"] = max_counts
+            if day.admit_entries(askers, admission.entries, bulk_flags):
+                self.review_entries(admission)
         return admission
 
-    def charge_batch(
-        self, admission: Admission, counts: Array, optional_counts: Array = NO_COUNTS
-    ) -> dict[int, Outcome]:
-        """Apply `charge_accounts`, and return the queries that must release nothing.
+    def charge_batch(self, admission: Admission, counts: Array) -> dict[int, Outcome]:
+        """Apply `charge_entries`, and return the queries that must release nothing.
 
         The limit is checked again, because concurrent queries may have spent it. The check never
         uses a query's own count, so a refusal reveals nothing about its matches.
         """
-        day, rows = admission.day, admission.rows
+        day, entries = admission.day, admission.entries
         with self._lock:
             if self._is_closed:
                 return dict.fromkeys(range(len(counts)), Outcome.RECOVERING)
-            for index in admission.refusals:
-                counts[index] = 0
-                optional_counts[index : index + 1] = 0
-            admission.charged_counts, admission.sequence = counts, self._sequence
-            flags = charge_accounts(
-                day.counts,
-                rows,
-                admission.max_counts,
-                counts,
-                optional_counts,
-                admission.bulk_flags,
-                day.flags,
-            )
-            if flags & EXHAUSTED:
-                _refuse_queries(admission)
-            for index in day.list_flagged_queries(DUE, len(rows)) if flags & DUE else ():
-                for row in filter(day.is_due, admission.list_rows(index)):
-                    self._due.setdefault(admission.day_number, set()).add(row)
-                    admission.required_counts[row] = day.counts["planned_count"].item(row)
+            entries["count"] = counts
+            if charge_accounts(day.counts, entries, admission.bulk_flags, self.next_sequence):
+                self.review_entries(admission)
         return admission.refusals
+
+    def review_entries(self, admission: Admission) -> None:
+        """Record the refusals and the due top-ups, after a kernel has returned their flags."""
+        day, entries = admission.day, admission.entries
+        with self._lock:
+            for index in entries["refused_count"].nonzero()[0].tolist():
+                if index not in admission.refusals:  # A block takes precedence.
+                    max_count = entries["refused_count"].item(index)
+                    refusal = day.get_refusal(admission.list_rows(index), max_count)
+                    admission.refusals[index] = refusal
+            for index in entries["is_due"].nonzero()[0].tolist():
+                for row in filter(day.is_due, admission.list_rows(index)):
+                    self._due.setdefault(day.number, set()).add(row)
+                    admission.required_counts[row] = day.counts["planned_count"].item(row)
 
     def is_reserved(self, admission: Admission) -> bool:
         """Return whether the ledger covers the charged `admission`, so that its reply may leave."""
@@ -311,25 +285,24 @@ class Quota:
 
     def refund_queries(self, admission: Admission, indexes: Iterable[int]) -> None:
         """Return the charges, if any, of queries whose results will never be sent."""
-        day, counts = admission.day, admission.charged_counts
-        if counts is None:
-            return
+        day, entries = admission.day, admission.entries
+        max_counts, counts, sequences = entries["max_count"], entries["count"], entries["sequence"]
         with self._lock:
-            for index in filter(admission.max_counts.item, indexes):
+            for index in filter(sequences.item, filter(max_counts.item, indexes)):
                 for row in admission.list_rows(index):
                     day.counts["remaining_count"][row] += counts[index]
-                    if admission.sequence < self._sequence and not self._is_closed:
+                    if sequences[index] < self.next_sequence and not self._is_closed:
                         day.overstated_rows.add(row)
-                        self._due.setdefault(admission.day_number, set()).add(row)
+                        self._due.setdefault(day.number, set()).add(row)
                 counts[index] = 0
 
     def create_top_up(self) -> TopUp | None:
         """Return the reservations that are due. Commit one top-up before creating the next."""
         with self._lock:
-            if not self._due or self._sequence > self._committed_sequence:
+            if not self._due or self.next_sequence > self._committed_sequence + 1:
                 return None
-            self._sequence += 1
-            top_up = TopUp(self._sequence, [], [])
+            top_up = TopUp(self.next_sequence, [], [])
+            self.next_sequence += 1
             for day_number in self._due.keys() & self._days.keys():
                 day = self._days[day_number]
                 rows = list(self._due[day_number].union(day.list_upcoming_rows()))
@@ -370,9 +343,7 @@ class Quota:
         day_number = get_day(timestamp_s)
         with self._lock:
             if (day := self._days.get(day_number)) and day.is_requested and day.history:
-                day.find_rows(encode_message(askers), len(askers), NO_COUNTS)
-                if day.row_count > day.unnamed_row:
-                    self._unnamed_days[day_number] = day
+                day.find_rows(list(askers))
 
     def pop_new_accounts(self) -> list[Reservation]:
         """Return entries that name new investigators, so that `get_usage` lists them after a crash.
@@ -381,8 +352,9 @@ class Quota:
         """
         entries = []
         with self._lock:
-            while self._unnamed_days:
-                day_number, day = self._unnamed_days.popitem()
+            for day_number, day in self._days.items():
+                if day.unnamed_row == day.row_count:
+                    continue
                 names = [name for _, name in day.list_accounts(day.unnamed_row)]
                 day.unnamed_row, record = day.row_count, AccountRecord(0, 0, day.investigator_block)
                 if records := {name: record for name in names if name.partition("/")[2]}:
@@ -394,7 +366,7 @@ class Quota:
         with self._lock:
             self._is_closed = True
             self._due = {}
-            sequence = self._sequence + 1
+            sequence = self.next_sequence
             entries = []
             for day_number, day in self._days.items():
                 if day.is_requested:
@@ -418,7 +390,7 @@ class Quota:
                 usage[name] = max(certain_count, min(possible_count, self._investigator_limit))
         return usage
 
-    def _request_days(self, timestamp_s: float, lead_s: float = NEXT_DAY_LEAD_S) -> _Day | None:
+    def _request_days(self, timestamp_s: float, lead_s: float = NEXT_DAY_LEAD_S) -> Day | None:
         day_number = get_day(timestamp_s)
         if self._is_closed or day_number <= self._last_forgotten_day:
             return None
@@ -427,10 +399,10 @@ class Quota:
             self._request_day(day_number + 1)
         return day
 
-    def _get_day(self, number: int) -> _Day:
-        return self._days.get(number) or self._days.setdefault(number, _Day(self._due_share))
+    def _get_day(self, number: int) -> Day:
+        return self._days.get(number) or self._days.setdefault(number, Day(number, self._due_share))
 
-    def _request_day(self, day_number: int) -> _Day:
+    def _request_day(self, day_number: int) -> Day:
         day = self._get_day(day_number)
         if not day.is_requested:
             day.investigator_block = day.scale_block(self._investigator_block)
@@ -453,7 +425,7 @@ class Quota:
     def _create_entry(
         self,
         day_number: int,
-        day: _Day,
+        day: Day,
         records: dict[str, AccountRecord],
         final_count: int | None = None,
     ) -> Reservation:
@@ -461,14 +433,7 @@ class Quota:
         return Reservation(self._boot_key, day_number, *blocks, records, final_count, self._budget)
 
 
-def _refuse_queries(admission: Admission) -> None:
-    for index in admission.day.list_flagged_queries(EXHAUSTED, len(admission.rows)):
-        max_count = admission.max_counts.item(index)
-        refusal = admission.day.get_refusal(admission.list_rows(index), max_count)
-        admission.refusals.setdefault(index, refusal)  # A block takes precedence.
-
-
-def _reserve_block(day: _Day, row: int, top_up: TopUp) -> AccountRecord:
+def _reserve_block(day: Day, row: int, top_up: TopUp) -> AccountRecord:
     account, charged_count = day.counts[row], day.get_charged_count(row)
     top_up.planned_counts.append((day, row, day.counts["planned_count"].item(row)))
     day.overstated_rows.discard(row)

@@ -6,16 +6,18 @@
     worker thread   write the release log
     event loop      recheck the policy, send
 
-Cheap batches run entirely on the event loop (see `InlineBudget`). Those that wait together form a
-group with one log write, so a silo that is behind pays less for each. Every batch gets one reply of
-the same size, whatever happens to it.
+Cheap batches run entirely on the event loop (see `InlineBudget`), and at once unless the silo is
+behind. Those that wait together form a group with one log write, so such a silo pays less for each.
+Every batch gets one reply of the same size, whatever happens to it.
+
+Every line on this path runs from cold caches, and costs about 1 us (journal/silo-fixed-cost.md).
 """
 
 import asyncio
+import math
 import os
 import resource
 import time
-from bisect import bisect_left
 from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -34,6 +36,7 @@ from fedanswer.member.silo.release.batch_queue import BatchQueue
 from fedanswer.member.silo.release.batches import ReceivedBatch, locate_sections
 from fedanswer.member.silo.release.budgets import Budgets
 from fedanswer.member.silo.release.calls import Charge
+from fedanswer.member.silo.release.durations import MAX_UNCOUNTED_BATCHES, StageDurations
 from fedanswer.member.silo.release.gate import Gate
 from fedanswer.member.silo.release.inline_budget import (
     MAX_DURATION_S,
@@ -55,9 +58,9 @@ ERROR_LOG_INTERVAL_S = 10.0
 # The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
 MAX_PADDED_QUERIES = 4
 PADDED_SEARCH_S = 0.001
-STAGES = ("arrival", "queue", "search", "reservation", "release", "total")
-# The first bucket hides the microseconds that a match adds (docs/threat-model.md).
-DURATION_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1.0)
+BACKLOG_INTERVAL_S = 0.001  # A batch that is read this soon after a reply has waited for it.
+
+_CONTRIBUTED, _REPLY = Outcome.CONTRIBUTED, FanoutKind.REPLY
 
 
 class Recipient(NamedTuple):
@@ -75,14 +78,18 @@ class _Job:
     batch: ReceivedBatch
     search: Search
     deadline_s: float
-    column_count: int
     charge: Charge
+    work: int
     received_at_s: float
-    stage_start_s: float
+    started_at_s: float = math.nan
+    searched_at_s: float = math.nan
+    resumed_at_s: float = math.nan  # After a top-up.
+    logged_at_s: float = math.nan
     is_acknowledged: bool = False
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
+    # False while the event loop has run nothing else since the checks of its roots and controls.
+    needs_recheck: bool = True
     record: bytes = b""  # The BatchRecord, once the reply is charged.
-    work: int = 0
     outcome: Outcome | None = None  # None after its turn if it waits for a top-up.
 
 
@@ -116,7 +123,7 @@ class Releaser:
         handle_quota_change: Callable[[], None],
     ) -> None:
         self.query_counts: Counter[str] = Counter()  # By what happened to the whole batch.
-        self.duration_counts = {stage: [0] * (len(DURATION_BUCKETS_S) + 1) for stage in STAGES}
+        self.durations = StageDurations()
         self.last_error: Exception | None = None  # Cleared by the next release.
         self.failed_search_count = 0  # Since the last search that succeeded.
         self._collection = collection
@@ -133,6 +140,7 @@ class Releaser:
         self._unreserved_jobs: deque[_Job] = deque()
         self._inline_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
         self._thread_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
+        self._last_reply_s = -math.inf
         self._major_fault_count = 0
         self._error_logged_s = -ERROR_LOG_INTERVAL_S
 
@@ -160,7 +168,8 @@ class Releaser:
         charge = self.quota.admit_batch(batch, search, monotonic_s)
         if charge is None:
             return self._send_blank_reply(link, batch, search, Outcome.EXPIRED)
-        column_count = search.get_parameter("term_count") + search.get_parameter("subject_count")
+        work = estimate_work(self._collection.passage_count, search.column_count)
+        work += estimate_reading_work(len(batch.plans), search.query_count)
         job = _Job(
             link,
             leaf.measurement,
@@ -168,13 +177,17 @@ class Releaser:
             batch,
             search,
             deadline_s,
-            column_count,
             charge,
-            monotonic_s,
+            work,
             monotonic_s,
         )
+        is_behind = self._jobs or monotonic_s - self._last_reply_s <= BACKLOG_INTERVAL_S
         self._jobs.add(job)
-        return self._enqueue_job(job)
+        if is_behind or not self._inline_budget.admit_work(work, monotonic_s):
+            return self._enqueue_job(job)
+        job.needs_recheck = False
+        self._run_group([job])
+        return self._finish_job(job, job.outcome)
 
     def resume_reserved_jobs(self) -> None:
         """Call this after each committed top-up."""
@@ -202,13 +215,9 @@ class Releaser:
         await asyncio.to_thread(self._workers.shutdown)
 
     def _enqueue_job(self, job: _Job) -> None:
-        passage_count = self._collection.passage_count
-        job.work = estimate_work(passage_count, job.column_count)
-        job.work += estimate_reading_work(
-            job.search.get_parameter("plan_size"), job.search.query_count
-        )
         # A large index's backlog needs several cores.
-        backlog_work = len(self._inline_queue.jobs) * passage_count * job.column_count
+        backlog_work = len(self._inline_queue.jobs) * self._collection.passage_count
+        backlog_work *= job.search.column_count
         if not self._inline_budget.admit_work(job.work + backlog_work, time.monotonic()):
             self._submit_job(job)
             return
@@ -253,28 +262,36 @@ class Releaser:
     def _finish_job(self, job: _Job, result: Outcome | None) -> None:
         """Send the reply. If `result` is None, hold the job until its top-up or its deadline."""
         if result is None:
-            self._unreserved_jobs.append(job)
-            job.is_acknowledged = True
-            job.link.send(FanoutKind.DEFERRAL, REPLY_HEADER.pack(job.batch.batch_id))
-            if len(self._unreserved_jobs) > self._max_queued_batches:
-                self._finish_job(self._unreserved_jobs.popleft(), Outcome.OVERLOADED)
-            timeout_s = job.deadline_s - time.monotonic()
-            self._loop.call_later(timeout_s, self._expire_unreserved_job, job)
-            self.resume_reserved_jobs()
+            self._defer_job(job)
         else:
+            search = job.search
             if not self._gate.is_authorized(job.batch, time.time(), time.monotonic()):
                 result = Outcome.POLICY_MISMATCH
             self._jobs.discard(job)
-            if result is Outcome.CONTRIBUTED:
-                if refusals := _list_unverified_queries(job):  # A veto may follow the log's write.
-                    job.search.clear_queries(refusals)
-                self.query_counts["searched"] += job.search.query_count
-                job.link.send(FanoutKind.REPLY, job.search.encode_reply(job.batch.batch_id))
+            if result is _CONTRIBUTED:
+                if job.needs_recheck and (refusals := _list_unverified_queries(job)):
+                    search.clear_queries(refusals)  # A veto may follow the log's write.
+                self.query_counts["searched"] += search.query_count
+                job.link.send(_REPLY, search.encode_reply(job.batch.batch_id))
+                search.close()
             else:
                 self.quota.refund_batch(job.charge)
-                self._send_blank_reply(job.link, job.batch, job.search, result)
-            self.record_duration("total", time.monotonic() - job.received_at_s)
+                self._send_blank_reply(job.link, job.batch, search, result)
+            self._last_reply_s, times_s = time.monotonic(), self.durations.times_s
+            start_times_s = job.received_at_s, job.started_at_s, job.searched_at_s
+            times_s.append((*start_times_s, job.resumed_at_s, job.logged_at_s, self._last_reply_s))
+            if len(times_s) >= MAX_UNCOUNTED_BATCHES:
+                self.durations.count_durations()
         self._handle_quota_change()
+
+    def _defer_job(self, job: _Job) -> None:
+        self._unreserved_jobs.append(job)
+        job.is_acknowledged = job.needs_recheck = True
+        job.link.send(FanoutKind.DEFERRAL, REPLY_HEADER.pack(job.batch.batch_id))
+        if len(self._unreserved_jobs) > self._max_queued_batches:
+            self._finish_job(self._unreserved_jobs.popleft(), Outcome.OVERLOADED)
+        self._loop.call_later(job.deadline_s - time.monotonic(), self._expire_unreserved_job, job)
+        self.resume_reserved_jobs()
 
     def _send_blank_reply(
         self, link: Link, batch: ReceivedBatch, search: Search, outcome: Outcome
@@ -290,35 +307,35 @@ class Releaser:
 
     def _run_next_group(self, queue: BatchQueue[_Job]) -> list[_Job]:
         """Return the jobs that left `queue`, each with its `outcome`."""
-        start_s, initial_cpu_s = time.monotonic(), time.thread_time()
-        expired, group = queue.pop_jobs(start_s, self._inline_budget.last_duration_s)
+        expired, group = queue.pop_jobs(time.monotonic(), self._inline_budget.last_duration_s)
         for job in expired:
             job.outcome = Outcome.EXPIRED
+        if group:
+            self._run_group(group)
+        return expired + group
+
+    def _run_group(self, group: list[_Job]) -> None:
+        """Set the `outcome` of each job."""
         try:
-            if group:
-                self._run_group(group, start_s, initial_cpu_s)
+            start_s, initial_cpu_s, searched_count = time.monotonic(), time.thread_time(), 0
+            for job in group:
+                searched_count += 0 if job.record else job.search.query_count
+                job.outcome = self._prepare_reply(job)
+            if 0 < searched_count <= MAX_PADDED_QUERIES:
+                _sleep_until(start_s + PADDED_SEARCH_S)
+            write_start_s, tick_count = time.monotonic(), self._run_clock.tick_count
+            search_s = write_start_s - start_s
+            # A pause or a CPU quota must not look like costly work, but reads from the disk must.
+            if search_s <= MAX_DURATION_S or not self._has_new_major_faults():
+                search_s = time.thread_time() - initial_cpu_s
+            self._release_replies(group)
+            write_s = (end_s := time.monotonic()) - write_start_s
+            write_s = self._run_clock.subtract_stops(write_s, tick_count)
+            write_s = self._inline_budget.estimate_write_s(write_s)
+            self._inline_budget.record_duration(search_s + write_s, end_s)
         except Exception as error:  # A job that never ends would block `wait_for_releases`.
             for job in group:
                 job.outcome = self._report_error(error)
-        return expired + group
-
-    def _run_group(self, group: list[_Job], start_s: float, initial_cpu_s: float) -> None:
-        searched_count = 0
-        for job in group:
-            searched_count += 0 if job.record else job.search.query_count
-            job.outcome = self._prepare_reply(job)
-        if 0 < searched_count <= MAX_PADDED_QUERIES:
-            _sleep_until(start_s + PADDED_SEARCH_S)
-        cpu_s, write_start_s = time.thread_time() - initial_cpu_s, time.monotonic()
-        tick_count = self._run_clock.tick_count
-        self._release_replies([job for job in group if job.outcome is Outcome.CONTRIBUTED])
-        end_s = time.monotonic()
-        # A pause or a CPU quota must not look like costly work, but reads from the disk must.
-        is_disk_bound = write_start_s - start_s > MAX_DURATION_S and self._has_new_major_faults()
-        search_s = write_start_s - start_s if is_disk_bound else cpu_s
-        write_s = self._run_clock.subtract_stops(end_s - write_start_s, tick_count)
-        write_s = self._inline_budget.estimate_write_s(write_s)
-        self._inline_budget.record_duration(search_s + write_s, end_s)
 
     def _has_new_major_faults(self) -> bool:
         count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt
@@ -328,10 +345,10 @@ class Releaser:
     def _prepare_reply(self, job: _Job) -> Outcome | None:
         """Search and charge `job`. Return CONTRIBUTED if it can be logged and sent."""
         if job.record:
-            self._end_stage(job, "reservation")
-            return Outcome.CONTRIBUTED
-        self._end_stage(job, "queue")
-        if job.stage_start_s >= job.deadline_s:
+            job.resumed_at_s = time.monotonic()
+            return _CONTRIBUTED
+        job.started_at_s = time.monotonic()
+        if job.started_at_s >= job.deadline_s:
             return Outcome.EXPIRED
         try:
             self._search_plans(job)
@@ -339,11 +356,10 @@ class Releaser:
         except Exception as error:
             self.failed_search_count += 1
             return self._report_error(error)
-        self.failed_search_count = 0
-        self._end_stage(job, "search")
+        self.failed_search_count, job.searched_at_s = 0, time.monotonic()
         if self.quota.is_reserved(job.charge):
-            return Outcome.CONTRIBUTED
-        return None if job.stage_start_s < job.deadline_s else Outcome.EXPIRED
+            return _CONTRIBUTED
+        return None if job.searched_at_s < job.deadline_s else Outcome.EXPIRED
 
     def _report_error(self, error: Exception) -> Outcome:
         self.last_error = error
@@ -352,14 +368,6 @@ class Releaser:
             log_error("batch_failed", error)
         return Outcome.FAILED
 
-    def record_duration(self, stage: str, duration_s: float) -> None:
-        self.duration_counts[stage][bisect_left(DURATION_BUCKETS_S, duration_s)] += 1
-
-    def _end_stage(self, job: _Job, stage: str) -> None:
-        now_s = time.monotonic()
-        self.record_duration(stage, now_s - job.stage_start_s)
-        job.stage_start_s = now_s
-
     def _search_plans(self, job: _Job) -> None:
         collection = self._collection
         retraction_version = collection.retraction_version
@@ -367,7 +375,8 @@ class Releaser:
             job.search.get_field("is_active")[query_index] = False
         collection.run_search(job.search, job.deadline_s)
         job.is_releasing = True
-        self._refuse_blocked_queries(job)  # A block can be acknowledged during the search.
+        if job.needs_recheck:  # A block can be acknowledged during the search.
+            self._refuse_blocked_queries(job)
         if collection.retraction_version != retraction_version:
             collection.remove_retracted(job.search)
         if self._gate.has_stale_source:
@@ -396,9 +405,9 @@ class Releaser:
             measurement=job.measurement,
             askers=batch.askers,  # type: ignore[arg-type]
             purposes=batch.purposes,  # type: ignore[arg-type]
-            outcomes=bytes(search.copy_bytes("outcomes")),
+            outcomes=search.copy_bytes("outcomes"),  # type: ignore[arg-type]
             sections=batch.sections,
-            findings=bytes(search.copy_findings()),
+            findings=search.copy_findings(),  # type: ignore[arg-type]
             waived_indexes=job.charge.waived_indexes,
             root_measurements={
                 section.root_key: root.measurement if root else ""
@@ -408,24 +417,27 @@ class Releaser:
         )
         job.record = encode_message(record)
 
-    def _release_replies(self, jobs: list[_Job]) -> None:
-        """Log `jobs` with one write, or change their outcomes."""
-        logged_jobs = []
-        for job in jobs:
+    def _release_replies(self, group: list[_Job]) -> None:
+        """Log the CONTRIBUTED jobs with one write, or change their outcomes."""
+        logged_jobs, records = [], []
+        for job in group:
+            if job.outcome is not _CONTRIBUTED:
+                continue
             if not job.link.is_open:
                 job.outcome = Outcome.EXPIRED
             elif self._gate.is_paused:
                 job.outcome = Outcome.PAUSED
             else:
                 logged_jobs.append(job)
-        if not logged_jobs:
+                records.append(job.record)
+        if not records:
             return
         try:
-            self._release_log.append_records([job.record for job in logged_jobs])
+            self._release_log.append_records(records)
         except Exception as error:
             for job in logged_jobs:
                 job.outcome = self._report_error(error)
         else:
             self.last_error = None
             for job in logged_jobs:
-                self._end_stage(job, "release")
+                job.logged_at_s = time.monotonic()
