@@ -63,7 +63,7 @@ async def test_calls_do_not_grow_with_segments_candidates_or_queries(harness, mo
         harness.collection.add_documents([Document(random.randbytes(8).hex(), t) for t in texts])
 
     add_segment(2)
-    count_calls(harness, PLANS * 13)  # It opens the account and the log, and leaves its buffer.
+    count_calls(harness, PLANS * 12 + PLANS[:4])  # It opens the account, the log and a buffer.
     expected = count_calls(harness, PLANS)
     assert expected["pwrite"] == 1
     for _ in range(12):

@@ -167,7 +167,7 @@ class PolicyHistory:
 
     @property
     def current(self) -> Policy:
-        return self.policies[-1] if self.policies else self.get_policy(0)
+        return self.get_policy(self.version)
 
     def get_policy(self, version: int) -> Policy:
         if not 1 <= version <= self.version:

@@ -37,11 +37,11 @@ class Gate:
 
     @property
     def is_limit_below_minimum(self) -> bool:
-        return self._lowest_limit < self._chain.current.minimum_daily_limit
+        return self._lowest_limit < self._chain.policies[-1].minimum_daily_limit
 
     @property
     def lacks_word_vectors(self) -> bool:
-        return self.word_vector_digest != self._chain.current.word_vector_digest
+        return self.word_vector_digest != self._chain.policies[-1].word_vector_digest
 
     def handle_tick(self, monotonic_s: float) -> None:
         """Call this every TICK_INTERVAL_S, so that a longer gap reveals a pause of the process."""
