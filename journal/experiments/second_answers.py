@@ -72,7 +72,9 @@ async def run_variants(options):
     policy = MemoryConsortium(count).chain.current
     chain.policies, chain.service_id = [replace(policy, word_vector_digest=bytes(32))], ""
     store, roster = MemoryStore(), Roster(chain.current)
-    store.writer.fences = dict.fromkeys(policy.member_names, BOOT)
+    store.new_fences = dict.fromkeys(policy.member_names, BOOT)
+    store.reveal_fences()
+    store.reveal_fences = lambda: None
     enclave = SimpleNamespace(chain=chain, measurement="0" * 96, keys=PrivateKeys.generate())
     keys, witnesses = SimpleNamespace(can_save=True, keys=KEYS), mock.Mock(record_save=lambda *_: 0)
     completer = completion.Completer(enclave, store, keys, metrics := Metrics(), witnesses)

@@ -15,6 +15,7 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.requests import SESSION_HEADER_BYTES, AnswerRecord
 from fedanswer.common.protocol.supplements import join_records, read_supplement
+from fedanswer.common.replication.messages import Acknowledgment
 from fedanswer.common.replication.writer import Writer
 from fedanswer.enclave.aggregator.archive import fetch_record
 from fedanswer.enclave.aggregator.completion import Completer
@@ -38,13 +39,16 @@ class MemoryStore:
     async def append_records(self, payloads, summary):
         self.records |= zip(self.writer.get_next_locators(len(payloads)), payloads, strict=True)
         self.writer.create_appends(payloads, summary)
-        self.writer.fences |= self.new_fences
+        self.reveal_fences()
         self.append_count += 1
 
     def start_fence_read(self):
-        self.writer.fences |= self.new_fences
+        self.reveal_fences()
         self.read_count += 1
         return asyncio.create_task(asyncio.sleep(0))
+
+    def reveal_fences(self):
+        self.writer.observe_reply(0, Acknowledgment(0, (Boot(1, b""),), self.new_fences))
 
     async def read_record(self, locator, digest):
         return self.records[locator]
@@ -122,7 +126,8 @@ async def test_reply_is_rechecked_before_each_answer(change):
         "top_k": {"top_k": 1},
     }
     service.chain.policies.append(replace(batch.policy, **fields.get(change, {})))
-    service.store.writer.fences = {last.name: Boot(2, bytes(32))} if change == "superseded" else {}
+    service.store.new_fences = {last.name: Boot(2, bytes(32))} if change == "superseded" else {}
+    service.store.reveal_fences()
     outcomes = service.completer._get_valid_outcomes(batch, batch.collector.get_outcomes())[:, 0]
     assert (outcomes == Outcome.CONTRIBUTED).tolist() == [change != "top_k"] * 2 + [False]
 

@@ -20,6 +20,7 @@ class Writer:
         self.next_index = 0
         self.next_summary_index = streams.FIRST_SUMMARY_INDEX
         self.fences: dict[str, Boot] = {}
+        self.fence_version = 0  # It rises with every change of `fences`.
         self._boot_key = boot_key
         self._member = member
         self._ledger_key = b""
@@ -91,7 +92,8 @@ class Writer:
         return streams.compute_ledger_tag(self._ledger_key, key, payload)
 
     def _merge_fence(self, member: str, fence: Boot) -> None:
-        self.fences[member] = max(fence, self.fences.get(member, NO_BOOT))
+        if member not in self.fences or fence > self.fences[member]:
+            self.fences[member], self.fence_version = fence, self.fence_version + 1
 
     def _create_append(self, payloads: list[bytes], summary: bytes) -> QuorumOperation:
         entries = []

@@ -5,7 +5,7 @@ import hmac
 import struct
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from fedanswer.common.crypto.symmetric import decrypt_record, derive_key, encrypt_record
@@ -36,6 +36,7 @@ MAX_LISTED_IDS = 4 * MAX_BATCH_QUERIES
 LIST_CAPACITY = 16 * MAX_LISTED_BATCHES + 82 * MAX_LISTED_IDS  # An encoded ID has 82 bytes.
 
 _ID_FIELDS = struct.Struct(f">B{DIGEST_BYTES}sH{LOCATOR_SIZE}s")  # Version, digest, epoch, locator.
+_derive_cached_key = lru_cache(1)(derive_key)
 
 
 class Summary(NamedTuple):
@@ -52,7 +53,7 @@ def _format_answer_id(mac_key: bytes, fields: bytes) -> str:
 
 def _derive_mac_key(keys: Sequence[bytes]) -> bytes:
     # Always from epoch 0, so that an aggregator recognizes an ID of an epoch that it lacks.
-    return derive_key(keys[0], "answer id")
+    return _derive_cached_key(keys[0], "answer id")
 
 
 def _compute_member_tag(member: str) -> bytes:

@@ -147,8 +147,8 @@ class Completer:
         has_replied = batch.collector.has_replied
         outcomes[has_replied & ~is_active] = Outcome.POLICY_MISMATCH
         # It may lack a retraction that its successor acknowledged before the query.
-        fences = batch.roster.get_fence_stamps(self._store.writer.fences)
-        outcomes[has_replied & (fences > batch.boot_stamps)] = Outcome.SUPERSEDED
+        is_superseded = batch.roster.find_superseded(batch.boot_stamps, self._store.writer)
+        outcomes[has_replied & is_superseded] = Outcome.SUPERSEDED
         return outcomes
 
     async def _save_answers(self, by_batch: dict[Batch, list[Completion]]) -> None:

@@ -10,6 +10,7 @@ from fedanswer.common.protocol.boot import Boot
 from fedanswer.common.protocol.encoding import compute_digest
 from fedanswer.common.protocol.policy import Policy, PolicyChain
 from fedanswer.common.protocol.replies import get_full_excerpt_mask
+from fedanswer.common.replication.writer import Writer
 from fedanswer.enclave.aggregator.peer_messages import BOOT_STAMP_DTYPE
 
 Mask = NDArray[np.bool_]  # One item for each silo, in the roster's order.
@@ -56,17 +57,22 @@ class Roster:
         digests = [compute_digest(name.encode())[:8] for name in policy.member_names]
         self.name_hashes = np.frombuffer(b"".join(digests), "<u8")
         self._fences: dict[str, Boot] = {}
+        self._fence_version = 0
         self._fence_stamps = np.zeros(self.count, BOOT_STAMP_DTYPE)
 
-    def get_fence_stamps(self, fences: dict[str, Boot]) -> NDArray[np.bytes_]:
-        """Return each member's fence as a boot stamp. `fences` only ever rise."""
-        if fences != self._fences:
-            for member, fence in fences.items():
+    def find_superseded(self, stamps: NDArray[np.bytes_], writer: Writer) -> Mask:
+        """Return which silos' boot `stamps` are below their fences, which only ever rise."""
+        if writer.fence_version != self._fence_version:
+            for member, fence in writer.fences.items():
                 index = self.policy.member_indexes.get(member)
                 if index is not None and fence is not self._fences.get(member):
                     self._fence_stamps[index] = create_boot_stamp(fence)
-            self._fences = dict(fences)
-        return self._fence_stamps
+            self._fences, self._fence_version = dict(writer.fences), writer.fence_version
+        # Nearly all are equal, and comparing strings is slow.
+        is_different = self._fence_stamps.view(np.uint64) != stamps.view(np.uint64)
+        silos, is_superseded = np.flatnonzero(is_different) // 2, np.zeros(self.count, np.bool_)
+        is_superseded[silos] = self._fence_stamps[silos] > stamps[silos]
+        return is_superseded
 
     def list_indexes(self, bits: int) -> list[int]:
         """Return the indexes in a bitmap that is held as an integer."""
