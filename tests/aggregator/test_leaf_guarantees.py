@@ -127,6 +127,16 @@ async def test_silo_is_not_asked_again_because_its_leaf_is_behind(monkeypatch, s
     assert (harness.root.resend_count, len(challenges)) == (0, stage == "reading")
 
 
+async def test_stall_ends_when_silos_resume_after_their_last_batch_has_expired():
+    harness = Harness(SILO_COUNT, ["code"] * 3)
+    await harness.send_batch(timeout_s=0.01).is_closed.wait()
+    harness.run_ticks(2)
+    assert harness.root.is_stalled(time.monotonic())
+    for link in harness.links:
+        harness.confirm_challenges(link)
+    assert not harness.root.is_stalled(time.monotonic())
+
+
 async def test_every_batch_that_awaits_a_broken_link_is_resent(monkeypatch):
     """One was acknowledged before the link broke, one is silent, and one follows the probe."""
     now_s = time.monotonic()

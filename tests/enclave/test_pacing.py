@@ -105,6 +105,15 @@ def test_queued_frames_of_many_links_share_the_loop(clock, other_work_s, expecte
     assert [number for link in links for number in link.bodies] == [*range(50), *range(51, 100)]
 
 
+def test_pause_during_a_frame_is_not_charged(clock):
+    meter = paced_link.CpuMeter()
+    for pause_s in (0, 5):
+        started_at_s = meter.start_job()
+        clock.run_work()
+        clock.now_s += pause_s
+        assert meter.measure_job(started_at_s) == pytest.approx(COST_S)
+
+
 def test_one_costly_frame_delays_the_next_by_at_most_the_maximum():
     budget = WorkBudget(max_delay_s=1)
     budget.charge_work(1000, 12)

@@ -12,6 +12,7 @@ from fedanswer.common.work_pacer import MAX_TURN_S, WorkBudget
 
 MIN_SLICE_S = 0.001
 SLICE_SHARE = 0.25  # Of a loop iteration's other work.
+MAX_UNMETERED_S = 0.002
 
 
 class SliceQueue:
@@ -45,12 +46,32 @@ class SliceQueue:
             self._schedule_slice()
 
 
+class CpuMeter:
+    """An upper bound on a job's CPU time, without the system call that reads it for most jobs."""
+
+    def __init__(self) -> None:
+        self._read_at_s = self._cpu_time_s = 0.0
+
+    def start_job(self) -> float:
+        """Return the monotonic time."""
+        if abs((now_s := time.monotonic()) - self._read_at_s) > MAX_UNMETERED_S:
+            self._read_at_s, self._cpu_time_s = now_s, time.thread_time()
+        return now_s
+
+    def measure_job(self, started_at_s: float) -> float:
+        """The result exceeds the CPU time by at most MAX_UNMETERED_S, even after a pause."""
+        if (elapsed_s := time.monotonic() - started_at_s) > MAX_UNMETERED_S:
+            return min(elapsed_s, time.thread_time() - self._cpu_time_s)
+        return elapsed_s
+
+
 class PacedLink(Link):
     """Stops reading after each MAX_TURN_S of work, and while its next frame's budget is spent."""
 
     _frames: Iterator[Frame] = iter(())
     _deferred_frame: Frame | None = None
     _turn_s = 0.0
+    _meter = CpuMeter()  # All links run on one thread.
 
     def get_budget(self, kind: int, size: int) -> WorkBudget | None:
         """Return the budget that pays for a frame of `kind` and `size`, if any does."""
@@ -70,7 +91,7 @@ class PacedLink(Link):
     def _run_turn(self, has_waited: bool = False) -> None:
         frame, self._deferred_frame = self._deferred_frame, None
         while self.transport and self.is_open and (frame := frame or next(self._frames, None)):
-            budget, now_s = self.get_budget(frame[0], len(frame[1])), time.monotonic()
+            budget, now_s = self.get_budget(frame[0], len(frame[1])), self._meter.start_job()
             delay_s = max(budget.next_start_s - now_s, 0) if budget else 0
             queue = None if has_waited or delay_s else self.get_queue(frame[0])
             if queue or delay_s or self._turn_s > MAX_TURN_S:
@@ -81,11 +102,10 @@ class PacedLink(Link):
                 else:
                     asyncio.get_running_loop().call_later(delay_s, self._resume_turn)
                 return
-            start_cpu_s = time.thread_time()
             try:
                 self.handle_frame(*frame)
             finally:
-                frame, cpu_time_s = None, time.thread_time() - start_cpu_s
+                frame, cpu_time_s = None, self._meter.measure_job(now_s)
                 self._turn_s += cpu_time_s
                 if budget:
                     budget.charge_work(now_s, cpu_time_s)

@@ -32,6 +32,7 @@ def _create_table(*outcomes: Outcome) -> Mask:
     return np.isin(np.arange(256), outcomes)
 
 
+_CONTRIBUTED = Outcome.CONTRIBUTED.value  # numpy would widen the array for an enumeration.
 _IS_REPORTABLE = _create_table(
     Outcome.CONTRIBUTED, *(outcome for outcome in Outcome if outcome >= Outcome.LIMIT_EXCEEDED)
 )
@@ -182,7 +183,7 @@ class Collector:
         self.pending_count -= len(silos)
         self._replied_size += self._sizes[silos].sum()
         self._reply_count += len(silos)
-        if (outcomes == Outcome.CONTRIBUTED).all():
+        if (outcomes == _CONTRIBUTED).all():
             self._full_count += len(silos)
         else:
             self._count_outcomes(silos, outcomes)
@@ -198,7 +199,7 @@ class Collector:
         self._outcomes[silos[~is_valid]], outcomes = Outcome.MALFORMED_REPLY, outcomes[is_valid]
         self._reply_count -= len(silos) - len(outcomes)
         is_refused = _IS_OVER_LIMIT[outcomes]
-        self._partial_counts += (outcomes == Outcome.CONTRIBUTED).sum(axis=0)
+        self._partial_counts += (outcomes == _CONTRIBUTED).sum(axis=0)
         # A refused query needs no contributors, so it must not hold up the rest of the batch.
         self._partial_counts[is_refused.any(axis=0) & ~self._excludes_exhausted] = self._quorum
         is_declined = _IS_ASKER_SPECIFIC[outcomes] | is_refused & self._excludes_exhausted

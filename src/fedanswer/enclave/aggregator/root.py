@@ -109,9 +109,11 @@ class Root:
         for leaf in router.pop_due_pings(now_s) if self.batches else ():
             leaf.link.send(PeerKind.PING, encode_message(max(leaf.slow_until_s - now_s, 0.0)))
         self._resend_batches()
+        if not self.batches:
+            self.silos.probe_silent_silos()
 
     def record_confirmation(self, member: str) -> None:
-        self.silos.record_confirmation(member)
+        self.silos.record_confirmation(member, bool(self.batches))
         self._broken_links.record_confirmation(member, time.monotonic())
 
     def handle_open(self, link: PeerLink) -> None:
@@ -273,6 +275,8 @@ class Root:
         if collector.has_quorum and batch.id > self.confirmed_batch_id:
             self.confirmed_batch_id, self.confirmed_time_s = batch.id, batch.timestamp_s
         has_late_silos, due_at_s = collector.judge_silos(now_s, read_until_s)
+        if batch.roster.count > MAX_SMALL_ROSTER:  # Each leaf's silos would need another update.
+            due_at_s = max(due_at_s, now_s + RECORDING_DELAY_S)
         due_at_s = min(due_at_s, batch.expires_at_s)
         if not batch.is_answerable.is_set():
             limit_s, rule = collector.get_wait_limit(reported_at_s)

@@ -9,6 +9,7 @@ import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.enclave.aggregator.broken_links import MAX_PROBES
 from fedanswer.enclave.aggregator.deadline import SiloMonitor
 from fedanswer.enclave.aggregator.roster import Mask, Roster
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
@@ -36,14 +37,24 @@ class SiloStates:
             return False
         self._last_sessions[member] = session
         self.monitor.reset_silence(silo)
-        self.monitor.heard_at_s[silo] = -math.inf
+        self.monitor.heard_at_s[silo], self._is_probed[silo] = -math.inf, False
         if is_new_boot := previous is None or previous.boot != session.boot:
             self.monitor.reset_lag(silo)
         return is_new_boot
 
-    def record_confirmation(self, member: str) -> None:
+    def record_confirmation(self, member: str, has_batches: bool) -> None:
+        """Without open batches, no report will end the silo's silence."""
         if (silo := self._chain.current.member_indexes.get(member)) is not None:
-            self.monitor.heard_at_s[silo] = time.monotonic()
+            self.monitor.heard_at_s[silo], self._is_probed[silo] = time.monotonic(), False
+            if not has_batches:
+                self.monitor.reset_silence(silo)
+
+    def probe_silent_silos(self) -> None:
+        """Challenge those that have let a batch expire, so that a stall ends without questions."""
+        is_silent = (self.monitor.silent_since_s < math.inf) & self.get_connected()
+        for silo in np.flatnonzero(is_silent & ~self._is_probed)[:MAX_PROBES]:
+            self._is_probed[silo] = True
+            self._sessions.freshness.probe_link(self._names[silo])
 
     def list_names(self, mask: Mask) -> list[str]:
         return list(compress(self._chain.current.member_names, mask)) if mask.any() else []
@@ -51,7 +62,7 @@ class SiloStates:
     def get_connected(self, roster: Roster | None = None) -> Mask:
         """`roster` is the current one, unless it is given."""
         if roster is None or roster.policy.member_names is self._chain.current.member_names:
-            return np.equal(self.absences, Outcome.TIMEOUT)
+            return np.equal(self.absences, Outcome.TIMEOUT.value)
         return np.array([name in self._sessions.connected for name in roster.policy.member_names])
 
     def get_reachable(self, since_s: float) -> Mask:
@@ -91,3 +102,4 @@ class SiloStates:
         self._names = self._chain.current.member_names
         self.absences = np.array(list(map(self._get_absence, self._names)), np.uint8)
         self.monitor = SiloMonitor(len(self._names))
+        self._is_probed = np.zeros(len(self._names), np.bool_)
