@@ -48,16 +48,19 @@ class RecordedTraffic(NationalTraffic):
 
 
 class ReplayMachine(Machine):
-    """Its silos run in `process_count` processes. Create it after genesis."""
+    """Its silos run in `process_count` processes. Create it after genesis.
 
-    def __init__(self, directory: Path, recording: Path, process_count: int) -> None:
+    Without a `recording`, they reply to no batch.
+    """
+
+    def __init__(self, directory: Path, recording: Path | None, process_count: int) -> None:
         super().__init__(directory)
         names, policies = self.topology.silo_names, PolicyChain.read(self.layout.policy_file)
         arguments = (
             self.layout,
             self.topology,
             policies,
-            RecordedReplies(recording, names, policies),
+            recording and RecordedReplies(recording, names, policies),
         )
         self._groups = [set(names[start::process_count]) for start in range(process_count)]
         self._pipes, self._processes, self._locks = [], [], [Lock() for _ in self._groups]

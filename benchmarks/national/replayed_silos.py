@@ -94,11 +94,12 @@ class _ReplayingLinks(AggregatorLinks):
         self,
         identity: Identity,
         trust: TrustDirectory,
-        replies: RecordedReplies,
+        replies: RecordedReplies | None,
     ) -> None:
         super().__init__(identity, None, Roots(), RangeKeeper(trust), lambda: None, lambda *_: None)
-        self._create_selector = replies.create_selector
-        self._parts = replies.split_reply(identity.member)
+        if replies:
+            self._create_selector = replies.create_selector
+            self._parts = replies.split_reply(identity.member)
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == FanoutKind.BATCH:
@@ -117,7 +118,7 @@ class _Boot:
         config: SiloConfig,
         policies: PolicyChain,
         topology: Topology,
-        replies: RecordedReplies,
+        replies: RecordedReplies | None,
     ) -> None:
         identity = Identity(PrivateKeys.read(config.key_file), policies, config.member)
         trust = TrustDirectory(config.trust_directory)
@@ -178,7 +179,7 @@ def serve_silos(
     layout: Layout,
     topology: Topology,
     policies: PolicyChain,
-    replies: RecordedReplies,
+    replies: RecordedReplies | None,
     pipe: Connection,
 ) -> None:
     """Obey each (action, names) of `pipe`, and send back which silos are ready."""
