@@ -145,6 +145,59 @@ the rest, which the rule "never up to six digits" does not foresee. That takes u
 and at most 10,000 free queries for `NNNN Monday St` give the PIN. With a charge, every address is a lookup and a short number is still confirmed. A term without the number is safe, but is the possible match that was rejected above.
 None of them covers `418 larkspur` or `Ringweg 512`, so the notice would still be needed. This was reasoned, not built.
 
+## Labels in place of a guard
+
+Counts, names, lone digits, years and bare amounts were shown for their shape, unless a word such as `enter` or `token` was near. That list could only grow: `whoever murmurs Blue 47` passed it.
+Of the second blind set's three quoted secrets, the date needs no label and `Route 66` has one. The e-mail address had none, which broke the rule.
+
+Each such kind now needs its own label, and the guard, the test for a stated value and the test for a plural are deleted.
+
+| Kind | Its label |
+|---|---|
+| A count | A unit or a listed noun, in place of any plural. The list began with the nouns that follow numbers in the notes and complaints. |
+| A lone digit | That of two digits, or `press`, `last`, `)` or `:` |
+| A name's number | A payment, a legal form, or `at` |
+| `7,300`, `20k`, `73.16` | A word for money. `out`, `back` and `took` count only directly before it, since `read it out` is how secrets are given. |
+| An e-mail address, host, IP address or handle | A scheme, a path, a preposition or a word of its sentence. A masked one keeps its domain's and network's terms: without them a search for either would miss it silently. |
+
+| Measurement | Result |
+|---|---|
+| Words newly masked, of 30,086 in notes and 407,983 in complaints | 21 and 122. Removing the weak words for money altogether hid 10 more amounts in the notes. |
+| Holders of 684 investigators' questions, against 0.4.0 | 0 of 920 lost, and 6 gained. No grade changed by this step. |
+| Identifiers that 0.4.0 quoted for them, and that were not asked for | 26 of 774 are masked. 101 more are unmasked but not quoted, nearly all because a pattern now cites other records. |
+| Those questions with a disclosure notice | 82, from 81 |
+
+The cost: `We noted 9,500` is no longer found, with a notice. Still shown for their shape alone are dates and times (`12/24/36`, `20240315`), terms (`1099`), checked codes, British postcodes and `B4 Midnight`, which `A1 Quickfix Paving` needs.
+
+## Six digits in a run
+
+The charged term of `805539 71569380` confirmed its first group. Deleting the term would lose every unlabelled sort code and account. The term now omits a first or last group of six digits, and a charged
+lookup probes both readings, so all guesses of that group give one result. The cost is a full match for the same account beside another six digits, which the excerpt shows as a mask. No term can carry a lower grade today.
+
+A third reviewer agrees that the free lookups above cannot find their holders, and adds that no notice can depend on the record either. Suppose that a notice fires when a hash of the leading groups matches, for a share *p* of
+unrelated lookups. A guesser then discards all but *p* of the wrong candidates for free, so the rarer the notice, the more it leaks. What remains depends on the query alone: an answer without a full match for a long number says that numbers were compared whole. That sentence is not in `not_searched`.
+
+## Withholding too much
+
+After a restricted sentence, every later one with a noun such as `memo`, `form` or `order` was withheld. It now stays if that noun does not fit the topic, is absent from the withheld text, is indefinite or has an unrelated noun before it, and
+the sentence has no other referring word. With a restricted statement placed before each of 1,768 notes, 106 to 118 lose a sentence, by topic, from 126. It changed none of the 585 back references in 30,000 complaints.
+The rest stays, because `a copy of the form` may well continue a withheld sentence.
+
+The load generator planted statements after `v.`, after `a.` and after legal matter: 5 of 107,051 were withheld or unquoted. It now plants only after a whole word and before the first legal term, by its own wider list, and none of as many is.
+Two still have one word masked, because the random background states it as a password.
+
+## What the study would still delete
+
+All eleven modules that it names for deletion are gone (1,349 lines). Nothing else can go without a change of results:
+
+| Code | Study | Deleted | Why the rest stays |
+|---|---|---|---|
+| `roles.py`, `selection.py` | 320 lines | 261, net | The cues find names and require a selection, which the study keeps too |
+| `dialogues.py` | 150 | 74, net | It masks replies of words, and secrets in questions, which have no default-deny |
+| `disclaimers.py` | 130 | None, net: 136 were replaced | It must tell a stock footer, which is unquoted, from a legend or a statement, which is withheld |
+
+21 rules for secrets were each switched off over 9,000 test inputs, and those without an effect over all 16,751. Eighteen changed a question, a mask or a term. Two others mask passwords of words, and one shows an amount in a reply.
+
 ## Trade-offs
 
 - A typed account of 10 or more digits must be free, and the first 10 to 12 digits of a card are guessable from its issuer's. If an unlabelled number forms a valid card with the next one, it

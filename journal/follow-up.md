@@ -28,6 +28,9 @@ A message's ID is derived from the caller's `request_id` under a member's key, s
 - **A case's export omitted a request** that was sent before its answer joined the case, because a thread keeps the reference of its time. A case now also selects threads by its answers.
 - A text that was pending when its recipient was blocked still left. Another text under a stored ID was acknowledged and dropped. A slow name lookup for `desk_address` blocked the event loop, and an invalid name ended the silo.
 - A frame was created when it was due, so a long list of pending messages delayed it. It is now created 0.1 s earlier. That delay was found by reading, and not measured.
+- **A silo on an old disk opened a record that was restricted later.** Retractions were replayed before the desk started, but a restriction is an import. `desk open` now has the conditions of a release: all imports, and a lease. A read of the fence would be stricter, and would show the stores' hosts when a record was opened.
+- **A refusal that crossed an accepted repeat was final.** Each transmission now has a nonce, only the latest one's refusal counts, and an acceptance overrides a refusal or an expiry. Storing refusals at the recipient would let a blocked member fill its disk.
+- **One reading of a future clock pinned all later times**, and with them the rate limit, because times came from the sequence. An event now has its own.
 
 `tests/promises/test_follow_up_privacy.py` captures a request, its reply and their acknowledgments among four silos. It scans packets, files and memory, compares both parties' frame sizes with the bystanders', and checks that no envelope
 leaves ahead of the schedule or arrives unpolled. It does not resolve microseconds, such as an aggregator's time to queue an envelope.
