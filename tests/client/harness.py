@@ -92,7 +92,9 @@ class Harness:
             others = (each for each in self.attempts if each.link is not self.answered_link)
             self.attempts.remove(attempt := next(others, self.attempts[0]))
             self.answered_link = attempt.link
-            self.table.record_response(attempt.link, attempt.sent_at_s, self.now_s)
+            self.table.record_response(
+                attempt.link, attempt.sent_at_s, self.now_s, attempt.call.is_follow_up
+            )
             self.scheduler.remove_call(attempt.call, True, self.now_s)
             self.run_callers()
         return count

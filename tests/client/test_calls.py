@@ -334,3 +334,25 @@ def test_follow_up_leaves_a_paused_coordinator_in_time(harness, paused_at_s):
         harness.advance_time()
     [retry] = harness.attempts
     assert (retry.link is first.link, retry.aggregator) == (False, "a")
+
+
+@pytest.mark.parametrize(("stall_s", "expected_count"), [(0.2, 1), (0.5, 2)])
+def test_short_stall_of_an_aggregator_repeats_no_call_that_is_not_yet_late(
+    harness, stall_s, expected_count
+):
+    harness.add_calls(1)
+    harness.advance_time(0.4)
+    harness.answer_attempts(1)
+    harness.add_calls(1)
+    harness.advance_time(0.1)
+    harness.send_reports(**{harness.attempts[0].aggregator: State.SUSPECT})
+    harness.advance_time(stall_s)
+    assert len(harness.attempts) == expected_count
+
+
+def test_response_to_a_follow_up_is_no_sign_of_a_slow_link(harness):
+    harness.add_calls(1, aggregator="a", **FOLLOW_UP)
+    link = harness.attempts[0].link
+    harness.advance_time(1.9)
+    harness.answer_attempts(1)
+    assert harness.table.links[0] is link

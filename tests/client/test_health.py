@@ -251,3 +251,10 @@ def test_silo_metrics_are_summed_and_counters_outlast_a_restart():
         metrics.record_values(address, values if count else {})
     assert metrics.totals == {"silo_connected": {"bank": 1}, "silo_missed_total": {"bank": 9}}
     assert metrics.connected_counts == {"a": 1, "b": 0}
+
+
+def test_stall_of_the_coordinator_makes_no_aggregator_suspect():
+    tracker = track_aggregators()
+    tracker.histories["01"].pinged_at_s = 1
+    assert tracker.update_report(1 + PING_INTERVAL_S, 2) == []
+    assert set(tracker.report.states.values()) == {State.READY}

@@ -110,6 +110,12 @@ def load_parser() -> None:
 
 @cache
 def load_all_parser_tables() -> None:
-    """Also load those of rarer questions, which a single command need not wait for."""
+    """Also load what a single command seldom needs: machine code, and rarer questions' tables."""
+    from fedanswer.member.disclosure import split_sentences
+    from fedanswer.member.native.library import MAX_INTERPRETED_CHARACTERS
+    from fedanswer.member.text.scanning import scan_text
+
+    for read_text in (split_sentences, scan_text):
+        read_text(" " * (MAX_INTERPRETED_CHARACTERS + 1))  # This length loads the machine code.
     for question in _WARM_UP_QUESTIONS:
         create_ask(question, select="all")

@@ -21,8 +21,8 @@ MAX_SILO_WAIT_S = 2.5  # The upper bound of a policy's `max_deadline_ms`.
 WAIT_EXTENSION_S = 0.1  # Leaves time for a retry after MAX_SILO_WAIT_S.
 MIN_SAVE_S = 0.02
 HEDGE_DELAY_S, BUSY_HEDGE_DELAY_S = 1.0, 1.7
-# A call's link is pinged once it is later than usual, as by TCP's tail loss probe.
-MIN_PING_DELAY_S, MAX_PING_DELAY_S, PING_DELAY_FACTOR = PING_INTERVAL_S / 2, 0.6, 1.5
+# Only a call that is later than usual needs a ping, or leaves a SUSPECT aggregator.
+LATE_FACTOR, MAX_LATE_S, MIN_PING_DELAY_S = 1.5, 0.5, PING_INTERVAL_S / 2
 LONG_PING_DELAY_S = 1.0  # In an overload, and for follow-ups, every client has a call that waits.
 MIN_OUTAGE_S = DEADLINE_S / 4  # A call that has lacked a route for so long lacked no capacity.
 RETRY_DELAY_S = 0.1  # Times the number of earlier retries.
@@ -230,8 +230,10 @@ class CallScheduler:
             return min(ping_at_s, call.deadline_s - MAX_BACKLOG_S + TICK_INTERVAL_S)
         if self._table.report.is_busy:
             return sent_at_s + LONG_PING_DELAY_S
-        delay_s = max(PING_DELAY_FACTOR * self._usual_latency_s, MIN_PING_DELAY_S)
-        return sent_at_s + min(delay_s, MAX_PING_DELAY_S)
+        return max(self._get_late_time(attempt), sent_at_s + MIN_PING_DELAY_S)
+
+    def _get_late_time(self, attempt: Attempt) -> float:
+        return attempt.sent_at_s + min(LATE_FACTOR * self._usual_latency_s, MAX_LATE_S)
 
     def _get_review_time(self, call: Call) -> float:
         """Return the time before which only a response or a report can affect `call`."""
@@ -297,8 +299,10 @@ class CallScheduler:
         """Whether another attempt is due. A response to this one is still accepted."""
         call, link = attempt.call, attempt.link
         state = link.report.get_state(attempt.aggregator)
-        if link.is_silent or state >= self._get_failed_state(call, now_s):
+        if link.is_silent or state is AggregatorState.DOWN:
             return True
+        if state >= self._get_failed_state(call, now_s):  # Most stalls end before a repeat would.
+            return not attempt.is_sent or now_s >= self._get_late_time(attempt)
         # Even a busy aggregator answers a client's calls of one class in about their order.
         answered_s = self._answered_s.get(attempt.aggregator, -math.inf)
         is_overtaken = answered_s > attempt.sent_at_s + BUSY_HEDGE_DELAY_S

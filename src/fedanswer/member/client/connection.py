@@ -47,7 +47,7 @@ class Connection:
         self._is_open = False
         self._timeout = asyncio.timeout(None)
         self._request_ids = itertools.count(UNSOLICITED_ID + 1)
-        self._pending: dict[int, tuple[HandleResponse, float]] = {}
+        self._pending: dict[int, tuple[HandleResponse, float, bool]] = {}
         self._outgoing: deque[tuple[int, bytes]] = deque()
         self._has_outgoing = asyncio.Event()
 
@@ -63,11 +63,15 @@ class Connection:
         self._has_outgoing.set()
 
     def start_request(
-        self, kind: HostKind, request: RelayRequest, handle_response: HandleResponse
+        self,
+        kind: HostKind,
+        request: RelayRequest,
+        handle_response: HandleResponse,
+        is_follow_up: bool = False,
     ) -> int:
         """Return the ID for `cancel_request`. Otherwise `handle_response` is called once, later."""
         request_id = next(self._request_ids)
-        self._pending[request_id] = handle_response, self._read_clock()
+        self._pending[request_id] = handle_response, self._read_clock(), is_follow_up
         if self._is_open:
             message = bytes((kind,)) + REQUEST_ID.pack(request_id) + encode_message(request)
             self._outgoing.append((request_id, message))
@@ -139,7 +143,7 @@ class Connection:
         if entry := self._pending.get(request_id):
             error = None if message[0] == HostKind.RESPONSE else _convert_error(payload)
             del self._pending[request_id]
-            self._table.record_response(link, entry[1], now_s)
+            self._table.record_response(link, entry[1], now_s, entry[2])
             if link.pinged_at_s <= now_s:  # The pong is queued behind this response.
                 self._restart_timeout()
             entry[0](error or payload)

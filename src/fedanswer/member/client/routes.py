@@ -50,12 +50,14 @@ class RouteTable:
         link.report = report
         self._sort_links()
 
-    def record_response(self, link: Link, sent_at_s: float, now_s: float) -> None:
+    def record_response(
+        self, link: Link, sent_at_s: float, now_s: float, is_follow_up: bool = False
+    ) -> None:
         link.heard_at_s, link.acknowledged_s = now_s, max(link.acknowledged_s, sent_at_s)
         link.is_silent = False
         # A starved coordinator's report of its own lag queues behind its responses too.
         is_backlogged = now_s - link.acknowledged_s > MAX_BACKLOG_S + link.round_trip_s
-        if is_backlogged and link is self.links[0] and not link.report.is_busy:
+        if is_backlogged and link is self.links[0] and not (link.report.is_busy or is_follow_up):
             self.demote_link(link)
 
     def record_pong(self, link: Link, report: HealthReport, now_s: float) -> None:

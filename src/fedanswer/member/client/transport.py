@@ -267,6 +267,7 @@ class Transport:
             HostKind.ENCRYPTED_REQUEST,
             RelayRequest(attempt.aggregator, payload, call.is_light, is_last),
             partial(self._handle_response, attempt, aggregator, request),
+            call.is_follow_up,
         )
         caller.requests.append((connection, request_id))
 

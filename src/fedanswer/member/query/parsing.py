@@ -139,7 +139,7 @@ def redact_query(query: Query, *, is_parsed: bool = False) -> Query:
     if query.question and not is_parsed:
         private_texts |= _list_private_notices(_resolve_unselected(query.question))
         private_texts |= _list_masked_texts(query.question)
-    if not is_parsed:
+    if query.not_searched and not is_parsed:
         private_texts |= _list_removed_values(query)
     if not private_texts:
         return query

@@ -111,7 +111,8 @@ class HealthTracker:
     def update_report(self, due_at_s: float, now_s: float) -> list[str]:
         """Return the aggregators that have just failed, or have gone from SUSPECT to DOWN.
 
-        Call it once every PING_INTERVAL_S. The caller's timer was due at `due_at_s`.
+        Call it once every PING_INTERVAL_S. The caller's timer was due at `due_at_s`, and
+        silence is judged as of then, because later responses may be unread.
         """
         self._lag.add_sample(now_s - due_at_s)
         roots = {name: each for name, each in self.histories.items() if each.is_root}
@@ -119,7 +120,7 @@ class HealthTracker:
         live = {
             each: each.health
             for each in self._roots.values()
-            if each.health and now_s - each.pinged_at_s < DOWN_TIMEOUT_S
+            if each.health and due_at_s - each.pinged_at_s < DOWN_TIMEOUT_S
         }
         healths = live.values()
         busy_count = sum(
@@ -129,7 +130,7 @@ class HealthTracker:
         self._busy_at_s = now_s if is_stalled or 2 * busy_count > len(live) else self._busy_at_s
         is_busy = now_s < self._busy_at_s + BUSY_LIFETIME_S
         expected_count = len(self._roots) - self._spare_count
-        states = _grade_aggregators(live, is_busy, expected_count, now_s) if live else {}
+        states = _grade_aggregators(live, is_busy, expected_count, due_at_s) if live else {}
         serving_count = sum(state <= AggregatorState.DEGRADED for state in states.values())
         if 2 * serving_count > expected_count:
             self._has_served = True
