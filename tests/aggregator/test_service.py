@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from fedanswer.common.protocol.query import Query
@@ -11,7 +12,7 @@ from fedanswer.common.protocol.requests import Ask, Request, WaitForMissed
 from fedanswer.enclave.aggregator import silo_states
 from fedanswer.enclave.aggregator.refusals import convert_error
 from fedanswer.enclave.aggregator.service import Aggregator
-from tests.aggregator.harness import Harness
+from tests.aggregator.harness import Harness, create_query
 
 
 def create_aggregator(harness, store_dependency=""):
@@ -148,3 +149,14 @@ async def test_second_answer_needs_a_challenge_or_a_later_batch_with_a_quorum(
     assert asking.done() is not is_challenged
     harness.confirm_challenges(harness.links[0])
     await asking
+
+
+async def test_repeated_call_waits_for_the_missed_silo_and_not_for_another_slow_one():
+    harness = Harness(6, grace_period_ms=0)
+    harness.send_replies(batch := harness.send_batch(create_query(wait_for_all=True)), 0, 1, 2, 3)
+    waiter = asyncio.create_task(batch.wait_for_query(batch.queries[0], 60, np.array([5])))
+    await batch.is_answerable.wait()
+    await asyncio.sleep(0.01)
+    assert not waiter.done()
+    harness.send_replies(batch, 5)
+    assert (await waiter, batch.collector.pending_count) == ("maximum", 1)

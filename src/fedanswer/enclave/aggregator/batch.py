@@ -87,6 +87,7 @@ class Batch:
         self._waits_for_all = any(query.ask.wait_for_all for query in queries)
         self.outstanding_cost = sum(query.cost for query in queries)
         self.short_queries: dict[int, asyncio.Event] = {}  # Those without a quorum, by index.
+        self._late_silos: dict[int, Indexes] = {}  # That such a query also waits for.
         self.rule: DeadlineRule = "maximum"  # Why `is_answerable` was set.
         self.is_answerable = asyncio.Event()
         self.is_closed = asyncio.Event()
@@ -111,13 +112,23 @@ class Batch:
         """Whether a reply may end a wait before the last one does."""
         return self._waits_for_all or bool(self.short_queries) or not self.is_answerable.is_set()
 
-    async def wait_for_query(self, query: AdmittedQuery, timeout_s: float) -> DeadlineRule:
-        """Wait until `query`, whose client allows `timeout_s`, is due. Return why it is."""
+    async def wait_for_query(
+        self, query: AdmittedQuery, timeout_s: float, late_silos: Indexes | None = None
+    ) -> DeadlineRule:
+        """Wait until `query`, whose client allows `timeout_s`, is due. Return why it is.
+
+        A repeated call has the others' replies, so beyond the usual ones it needs `late_silos`.
+        """
         index = self.queries.index(query)
         if query.ask.wait_for_all and timeout_s < SHORT_TIMEOUT_S:
             # After a late failover, only a missing quorum may use the time that saving needs.
             middle_s = min(query.received_at_s + timeout_s / 2, query.deadline_s)
             await self.wait_for_replies(middle_s, wait_for_all=True)
+            await self.wait_for_own_quorum(index, query.deadline_s)
+            return "maximum"
+        if late_silos is not None:
+            self._late_silos[index] = late_silos
+            await self.wait_for_replies(query.deadline_s, wait_for_all=False)
             await self.wait_for_own_quorum(index, query.deadline_s)
             return "maximum"
         rule = await self.wait_for_replies(query.deadline_s, query.ask.wait_for_all)
@@ -142,7 +153,8 @@ class Batch:
 
     def wake_short_queries(self) -> None:
         for index in list(self.short_queries):
-            if self.is_closed.is_set() or self.collector.has_own_quorum(index):
+            is_late = self.collector.is_pending[self._late_silos.get(index, slice(0))].any()
+            if self.is_closed.is_set() or (self.collector.has_own_quorum(index) and not is_late):
                 self.short_queries.pop(index).set()
 
     def encode_section(

@@ -75,10 +75,11 @@ class LateReplies:
 
     async def _complete_second(self, answer: IncompleteAnswer) -> Completion:
         await (batch := answer.first.batch).is_closed.wait()
-        if not self._queue:
-            self._schedule_tick(batch)
-        cost = SUPPLEMENT_COST_SHARE if answer.can_supplement else 1
-        await self._queue.setdefault(batch, (asyncio.Event(), cost))[0].wait()
+        if time.monotonic() < batch.expires_at_s - get_tick_s(batch.roster.count):
+            if not self._queue:
+                self._schedule_tick(batch)
+            cost = SUPPLEMENT_COST_SHARE if answer.can_supplement else 1
+            await self._queue.setdefault(batch, (asyncio.Event(), cost))[0].wait()
         second = Completion(batch, answer.first.query, "maximum", answer.saved)
         await self._completer.complete_query(second)
         return second
@@ -93,7 +94,7 @@ class LateReplies:
     def _release_batches(self) -> None:
         budget, now_s = float(MAX_BATCHES_PER_TICK), time.monotonic()
         for batch, (is_due, cost) in list(self._queue.items()):
-            if budget > 0 or batch.expires_at_s <= now_s:
+            if budget > 0 or now_s >= batch.expires_at_s - get_tick_s(batch.roster.count):
                 budget -= cost
                 del self._queue[batch]
                 is_due.set()

@@ -104,6 +104,14 @@ def count_late_silos(answer: SavedAnswer) -> int:
     return decode_message(answer.record, AuditRecord).outcomes.count(Outcome.TIMEOUT)
 
 
+def list_late_silos(previous: SavedAnswer, policy: Policy, measurement: str) -> Indexes | None:
+    """Return the silos that timed out, if that policy and code can supplement `previous`."""
+    record = decode_message(previous.record, _PreviousRecord)
+    if record.late or (record.policy_version, record.measurement) != (policy.version, measurement):
+        return None
+    return np.flatnonzero(np.frombuffer(record.outcomes, np.uint8) == Outcome.TIMEOUT.value)
+
+
 class RecordWriter:
     """Composes each batch once for all of its answers that have the same outcomes."""
 
@@ -133,13 +141,12 @@ class RecordWriter:
             return None
         if (had_contributed & (received[:, index] != CONTRIBUTED)).any():
             # A repeated search has missed a silo, whose matches only `previous` has.
-            if previous.late or previous.measurement != self._get_measurement():
-                return None
-            if policy is not batch.policy or not is_added[is_late].any():
+            late_silos = list_late_silos(completion.previous, batch.policy, self._get_measurement())
+            if late_silos is None or not is_added[late_silos].any():
                 return None
             others = np.where(is_late[:, None], np.uint8(Outcome.TIMEOUT), valid)
             first = self._compose_batch(batch, others)
-            return self._supplement_record(completion, first, valid, is_late.nonzero()[0])
+            return self._supplement_record(completion, first, valid, late_silos)
         silos = is_late.nonzero()[0]
         if (
             previous.query_id == create_query_id(batch.key, index)

@@ -43,7 +43,11 @@ from fedanswer.enclave.aggregator.leaf import Leaf
 from fedanswer.enclave.aggregator.lost_answers import LossDetector
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.query import AdmittedQuery, Responder, compute_cost
-from fedanswer.enclave.aggregator.records import Completion, compute_record_capacity
+from fedanswer.enclave.aggregator.records import (
+    Completion,
+    compute_record_capacity,
+    list_late_silos,
+)
 from fedanswer.enclave.aggregator.refusals import convert_error, create_quorum_refusal
 from fedanswer.enclave.aggregator.root import Root
 from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER
@@ -351,7 +355,9 @@ class Aggregator:
             self._check_dependencies()
             return self._explain_expiry(query), 0
         self._completer.prefetch_fences(batch)
-        rule = await batch.wait_for_query(query, request.timeout_s)
+        measurement = self._enclave.measurement
+        late_silos = list_late_silos(previous, batch.policy, measurement) if previous else None
+        rule = await batch.wait_for_query(query, request.timeout_s, late_silos)
         is_cut_short = (
             rule == "maximum"
             and not batch.collector.has_quorum
