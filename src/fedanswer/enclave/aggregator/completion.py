@@ -10,6 +10,7 @@ import numpy as np
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.cells import SIZE_CLASSES
 from fedanswer.common.protocol.encoding import add_padding
 from fedanswer.common.protocol.requests import (
     INTERNAL_ERROR,
@@ -36,8 +37,11 @@ from fedanswer.enclave.runtime import Enclave
 # The duration of a small batch is that of few queries, so it is padded: its composition to a
 # multiple of a tick, and the whole to a minimum (journal/complete-answers.md).
 MAX_SMALL_BATCH_QUERIES, COMPOSITION_TICK_S, MIN_SMALL_BATCH_DURATION_S = 4, 0.005, 0.025
-# What each query adds to that tick for each silo, so that no number of holders takes a second one.
-SUBJECT_S_PER_SILO, PATTERN_S_PER_SILO = 0.5e-6, 4e-6
+# By size class, the time that a silo adds if it holds everything (journal/second-answers.md).
+_HOLDER_COSTS_S = [
+    1e-6 * ((3 + subject_capacity) / 4 + terms.term_count / 10 + 2.5 * bool(terms.term_count))
+    for terms, subject_capacity in SIZE_CLASSES
+]
 
 
 class _Record(NamedTuple):
@@ -52,9 +56,9 @@ def sign_answer(enclave: Enclave, answer_id: str, record: bytes) -> SavedAnswer:
 
 
 def compute_composition_tick_s(batch: Batch) -> float:
-    """Return the interval that a small batch's composition is padded to, from public values."""
-    costs_s = [PATTERN_S_PER_SILO if p.terms else SUBJECT_S_PER_SILO for p in batch.plans.plans]
-    return max(COMPOSITION_TICK_S, batch.roster.count * sum(costs_s))
+    """Return the interval that a small batch is padded to. It depends on no holder."""
+    cost_s = sum(map(_HOLDER_COSTS_S.__getitem__, batch.plans.size_classes))
+    return max(COMPOSITION_TICK_S, batch.roster.count * cost_s)
 
 
 def _get_newest_arrival_s(batch: Batch) -> float:
