@@ -8,7 +8,8 @@ import msgspec
 import pytest
 
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.disclosure import disclose_documents, pipeline
+from fedanswer.member.disclosure import clauses, disclose_documents, fragments, pipeline, unquoted
+from fedanswer.member.disclosure.fitting import read_examples
 from fedanswer.member.text import layout, scanning
 
 FRAGMENTS = [
@@ -58,6 +59,33 @@ def test_cues_change_no_result(monkeypatch):
     assert list_differences(monkeypatch, create_texts(0, 3000), scan_with_all_cues) == []
 
 
+def test_classifier_cues_change_no_result(monkeypatch):
+    """Every sentence is then checked for running on, and every long one for fragments."""
+
+    def list_unquoted_spans(text, sentences, privileged):
+        sentences = msgspec.structs.replace(sentences, long_spans=sentences.list_spans())
+        return unquoted.list_unquoted_spans(text, sentences, privileged)
+
+    generator = random.Random(0)
+    examples = [text for texts in read_examples().values() for text in texts]
+    texts = [
+        "".join(
+            word.strip(".,").lower() + generator.choice([*[" "] * 400, *SEPARATORS])
+            for example in generator.sample(examples, 4)
+            for word in example.split()
+        )
+        for _ in range(500)
+    ]
+    actual = disclose_texts(texts)
+    assert sum(bool(spans) for *_, spans in actual) > 20
+    find_fragments = fragments.find_restricted_fragments
+    monkeypatch.setattr(pipeline, "list_unquoted_spans", list_unquoted_spans)
+    monkeypatch.setattr(
+        clauses, "find_restricted_fragments", lambda text, each, _: find_fragments(text, each, -1)
+    )
+    assert actual == disclose_texts(texts)
+
+
 @pytest.mark.parametrize(
     ("cue", "text"),
     [
@@ -65,7 +93,6 @@ def test_cues_change_no_result(monkeypatch):
         (layout.SLASHED_LABEL_CUE, "p/w: falcon"),
         (layout.ASSIGNMENT_CUE, "user=ann pass=falcon"),
         (layout.NAME_FIELD_CUE, "First name: Ann; City: Reno; Last name: Lee"),
-        (layout.RUN_ON_CUE, "he said that it was so " * 8),
     ],
 )
 def test_comparison_detects_a_missing_cue(monkeypatch, cue, text):

@@ -17,7 +17,7 @@ _ID_WIDTH, _NAME_WIDTH, _PARTY_WIDTH = 15, 22, 39
 
 def rewrite_ach_entries(text: str) -> str:
     """Return `text` with each entry as a line of labelled fields."""
-    return _ENTRY.sub(_format_entry, text)
+    return _ENTRY.sub(_format_entry, text) if "6" in text else text
 
 
 def _format_entry(match: re.Match[str]) -> str:

@@ -37,13 +37,15 @@ def divide_sentences(scored: ScoredText, max_prior: int) -> ScoredText:
     A statement may span clauses, so the likeliest clause of a restricted sentence is restricted,
     as are the clauses of each restricted fragment, the likeliest first.
     """
+    if not scored.unpunctuated_count:
+        return scored
     text, offsets, divided_sentences, fragments = scored.text, [], [], []
-    for sentence in scored.list_unpunctuated_sentences():
+    for sentence, possible_concepts in scored.list_unpunctuated_sentences():
         is_restricted = sentence.score + sentence.prior >= 0
         is_long = text.count(" ", sentence.start, sentence.end) + 1 >= MIN_SENTENCE_WORDS
         own_fragments = []
         if is_long or sentence.prior < 0:
-            own_fragments = list(find_restricted_fragments(text, sentence))
+            own_fragments = list(find_restricted_fragments(text, sentence, possible_concepts))
         if is_long and (is_restricted or own_fragments):
             offsets += _list_boundaries(text, sentence.start, sentence.end)
             divided_sentences += [sentence] if is_restricted else []

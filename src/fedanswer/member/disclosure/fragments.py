@@ -41,10 +41,14 @@ _OTHER_CLAUSE = re.compile(r"(?i)\bi\b|^(?:\S+ ){3,}?(?<!and )(?<!that )(?:we|he
 Fragment = tuple[int, int, int]  # Its score, start and end.
 
 
-def find_restricted_fragments(text: str, sentence: ScoredSentence) -> Iterator[Fragment]:
+def find_restricted_fragments(
+    text: str, sentence: ScoredSentence, possible_concepts: int
+) -> Iterator[Fragment]:
     """Yield the restricted runs of words of `sentence`, with offsets in `text`."""
     for match in find_form_numbers(text[sentence.start : sentence.end]):
         yield MAX_SCORE, sentence.start + match.start(), sentence.start + match.end()
+    if not (possible_concepts & _OWN_MATTER or _ACCOUNT.search(text, sentence.start, sentence.end)):
+        return
     chunks = text[sentence.start : sentence.end].split(" ")
     words = [*map(str.rstrip, chunks, repeat(SENTENCE_MARKS))]
     min_score = MIN_NARRATIVE_SCORE if sentence.prior < 0 else MIN_NOTE_SCORE

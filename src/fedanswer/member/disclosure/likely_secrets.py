@@ -9,7 +9,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 
 from fedanswer.member.disclosure.default_deny import find_denied_masks
-from fedanswer.member.disclosure.sentences import Spans, split_sentences
+from fedanswer.member.disclosure.sentences import Sentences, find_sentences
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.text.scanning import Scan
@@ -32,13 +32,16 @@ def find_question_secrets(scan: Scan, masks: list[Mask]) -> list[Mask]:
     return [mask._replace(terms=()) for mask in marked if mask.rule == "secret"]
 
 
-def mark_secrets(text: str, denied: list[Mask], sentences: Spans | None = None) -> Iterator[Mask]:
+def mark_secrets(
+    text: str, denied: list[Mask], sentences: Sentences | None = None
+) -> Iterator[Mask]:
     """Yield the masks of default-deny in `text`, with a secret's mask for each likely secret."""
     for mask in denied:
         start, end, is_secret = mask.start, mask.end, False
         if _SHORT_NUMBER.fullmatch(text, start, end) or _ASSIGNED_VALUE.fullmatch(text, start, end):
-            sentences = sentences or split_sentences(text)
-            first, last = sentences[bisect_right(sentences, (start, len(text))) - 1]
+            sentences = sentences or find_sentences(text)
+            index = bisect_right(sentences.starts, start) - 1
+            first, last = sentences.starts[index], sentences.ends[index]
             window = max(first, start - MAX_CUE_DISTANCE), min(last, end + MAX_CUE_DISTANCE)
             is_secret = _CUE.search(text, *window) is not None
         # An answer has no notice for a long code, so it stays searchable.

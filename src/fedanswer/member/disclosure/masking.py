@@ -20,7 +20,7 @@ from fedanswer.member.disclosure.numbers import TURN, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
 from fedanswer.member.disclosure.runs import add_run_terms
-from fedanswer.member.disclosure.sentences import Spans
+from fedanswer.member.disclosure.sentences import Sentences
 from fedanswer.member.disclosure.shapes import (
     PRINTED_DOCUMENT_NUMBER,
     Mask,
@@ -58,7 +58,7 @@ _DIGIT = re.compile(r"\d")
 Identifier = tuple[int, ...]  # Its start and end in the text, and in the scan's readings.
 
 
-def add_denied_masks(scan: Scan, masks: list[Mask], sentences: Spans | None) -> list[Mask]:
+def add_denied_masks(scan: Scan, masks: list[Mask], sentences: Sentences | None) -> list[Mask]:
     """Return `masks`, the `find_masks` of a document, with those of default-deny, in order.
 
     `sentences` are those of the text, if the caller has them.

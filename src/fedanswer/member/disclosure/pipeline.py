@@ -15,7 +15,7 @@ from fedanswer.member.disclosure.likely_secrets import find_question_secrets
 from fedanswer.member.disclosure.masking import add_denied_masks, find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
-from fedanswer.member.disclosure.sentences import Spans, list_spans, split_sentences
+from fedanswer.member.disclosure.sentences import Sentences, Spans, find_sentences, select_offsets
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.split_names import list_name_insertions
 from fedanswer.member.disclosure.topics import ScoredText, score_text
@@ -26,7 +26,6 @@ from fedanswer.member.disclosure.unquoted import (
 )
 from fedanswer.member.disclosure.views import Edit
 from fedanswer.member.disclosure.withholding import withhold_sentences
-from fedanswer.member.text.layout import RUN_ON_CUE
 from fedanswer.member.text.scanning import Scan, scan_text
 
 _BATCH_SIZE = 256  # A larger batch is no faster (journal/import-cost.md).
@@ -94,10 +93,14 @@ class Disclosed(NamedTuple):
     text: str
     masked_values: list[MaskedValue]
     redactions: list[Redaction]
-    sentence_spans: Spans
+    sentences: Sentences
     scan: Scan | None = None  # Of `text`, unless masking changed it.
     unquoted_spans: Sequence[UnquotedSpan] = ()
     field_spans: Sequence[FieldSpan] = ()
+
+    @property
+    def sentence_spans(self) -> Spans:
+        return self.sentences.list_spans()
 
 
 class _Remainder(NamedTuple):
@@ -105,7 +108,7 @@ class _Remainder(NamedTuple):
 
     text: str
     redactions: list[Redaction]
-    sentence_spans: Spans | None  # If they are known.
+    sentences: Sentences | None  # If they are known.
     privileged: range
     field_spans: list[FieldSpan]
 
@@ -132,7 +135,7 @@ def disclose_documents(
         remainders = [_withhold_document(*each, rules) for each in zip(batch, scored, strict=True)]
         scans = [scan_text(remainder.text) for remainder in remainders]
         masks = [find_masks(scan, rules) for scan in scans]
-        sentences = [remainder.sentence_spans for remainder in remainders]
+        sentences = [remainder.sentences for remainder in remainders]
         masks = list(map(add_denied_masks, scans, masks, sentences))
         yield from list(map(_mask_remainder, remainders, scans, masks))
 
@@ -178,12 +181,17 @@ def _normalize_field(field: Field) -> str:
 
 def _withhold_text(
     original: ScoredText, rules: DisclosureRules
-) -> tuple[str, list[Redaction], Spans | None]:
+) -> tuple[str, list[Redaction], Sentences | None]:
     """Return what remains of `original`, its redactions, and its sentences if it is unchanged."""
     text = original.text
     remainder, withheld = withhold_sentences(original, rules)
-    redactions = [Redaction(rule, text[start:end], True) for start, end, rule in withheld]
-    return remainder, redactions, list_spans(original.fields) if remainder is text else None
+    if remainder is text:
+        return text, [], select_offsets(original.fields, original.run_on_count)
+    return (
+        remainder,
+        [Redaction(rule, text[start:end], True) for start, end, rule in withheld],
+        None,
+    )
 
 
 def _withhold_document(
@@ -196,14 +204,14 @@ def _withhold_document(
     lines = list(map(_normalize_field, document.fields))
     if document.is_restricted:
         redaction = Redaction("restricted_record", "\n".join([scored.text, *lines]), True)
-        return _Remainder("", [redaction], [], range(0), [])
-    text, redactions, sentence_spans = _withhold_text(scored, rules)
+        return _Remainder("", [redaction], None, range(0), [])
+    text, redactions, sentences = _withhold_text(scored, rules)
     is_file = document.identity == "path"
     if text and is_file and any(is_file_claim(each.text) for each in redactions):
         text, redactions = "", [*redactions, Redaction("back_reference", text, True)]
     if redactions and not text:
         redactions += [Redaction("back_reference", line, True) for line in lines]
-        return _Remainder("", redactions, [], range(0), [])
+        return _Remainder("", redactions, None, range(0), [])
     offset = locate_privileged_text(text, is_file)
     privileged = range(0) if offset is None else range(offset, len(text))
     pieces, field_spans, length = [text] if text else [], [], len(text) + bool(text)
@@ -220,8 +228,8 @@ def _withhold_document(
             pieces.append(line)
             length += len(line) + 1
     if field_spans:
-        text, sentence_spans = "\n".join(pieces), None
-    return _Remainder(text, redactions, sentence_spans, privileged, field_spans)
+        text, sentences = "\n".join(pieces), None
+    return _Remainder(text, redactions, sentences, privileged, field_spans)
 
 
 def _mask_remainder(remainder: _Remainder, scan: Scan, masks: list[Mask]) -> Disclosed:
@@ -239,16 +247,14 @@ def _mask_remainder(remainder: _Remainder, scan: Scan, masks: list[Mask]) -> Dis
         ]
         fields = [each for each in fields if each.start < each.end]
     if sentences is None:
-        sentences = [
-            *split_sentences(text[: fields[0].start] if fields else text),
-            *((each.start, each.end) for each in fields),
-        ]
-    # A change can add words, or remove the punctuation between them.
-    may_run_on = bool(scan.cues & RUN_ON_CUE) or not all(
-        scan.text[change.start : change.end].isalnum() and " " not in change.replacement
-        for change in changes
-    )
-    unquoted = list_unquoted_spans(text, sentences, privileged, may_run_on)
+        sentences = find_sentences(text[: fields[0].start] if fields else text)
+    if fields:
+        sentences = Sentences(
+            [*sentences.starts, *(each.start for each in fields)],
+            [*sentences.ends, *(each.end for each in fields)],
+            [*sentences.long_spans, *((each.start, each.end) for each in fields)],
+        )
+    unquoted = list_unquoted_spans(text, sentences, privileged)
     return Disclosed(
         text, values, redactions, sentences, None if changes else scan, unquoted, fields
     )

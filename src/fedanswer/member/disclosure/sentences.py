@@ -3,7 +3,10 @@
 import ctypes
 from collections.abc import Callable, Sequence
 from functools import cache
+from itertools import compress
 from pathlib import Path
+
+import msgspec
 
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.disclosure.classifier import entry_points
@@ -24,7 +27,8 @@ from fedanswer.member.text.scanning import encode_text
 Spans = Sequence[tuple[int, int]]
 
 SENTENCE_FIELDS = list(Sentence.__annotations__)
-_START, _END = SENTENCE_FIELDS.index("start"), SENTENCE_FIELDS.index("end")
+_STEP = len(SENTENCE_FIELDS)
+_END, _MAY_RUN_ON = SENTENCE_FIELDS.index("end"), SENTENCE_FIELDS.index("may_run_on")
 _DIRECTORY = Path(__file__).parent
 SOURCES = [
     *_DIRECTORY.glob("classifier/*.py"),
@@ -34,6 +38,17 @@ SOURCES = [
 CLASSIFIER = NativeLibrary(
     [entry_points.split_text, entry_points.extract_features, entry_points.score_text], SOURCES
 )
+
+
+class Sentences(msgspec.Struct, frozen=True, gc=False):
+    """The offsets of a text's sentences with their list markers, and of those that may run on."""
+
+    starts: Sequence[int]
+    ends: Sequence[int]
+    long_spans: Spans = ()
+
+    def list_spans(self) -> Spans:
+        return list(zip(self.starts, self.ends, strict=True))
 
 
 @cache
@@ -63,21 +78,28 @@ def run_classifier(workspace: Workspace, entry_point: Callable[[Workspace], int]
 
 def copy_sentences(memory: Memory[Workspace]) -> memoryview:
     """Return the fields of the sentences in `memory`, row by row."""
-    size = 8 * len(SENTENCE_FIELDS) * memory.workspace.sentence_count
+    size = 8 * _STEP * memory.workspace.sentence_count
     return memoryview(memory.arrays["sentences"][:size]).cast("q")
 
 
-def list_spans(fields: memoryview, start_field: int = _START) -> Spans:
-    """Return the offsets in a result of `copy_sentences`, by default without list markers."""
-    step = len(SENTENCE_FIELDS)
-    return list(zip(fields[start_field::step].tolist(), fields[_END::step].tolist(), strict=True))
+def select_offsets(fields: memoryview, run_on_count: int) -> Sentences:
+    """`fields` is a result of `copy_sentences`."""
+    starts, ends = fields[::_STEP], fields[_END::_STEP]
+    if not run_on_count:
+        return Sentences(starts, ends)
+    indexes = compress(range(len(starts)), fields[_MAY_RUN_ON::_STEP])
+    return Sentences(starts, ends, [(starts[index], ends[index]) for index in indexes])
+
+
+def find_sentences(text: str) -> Sentences:
+    memory = _reserve_memory(len(text))
+    run_classifier(memory.workspace, entry_points.split_text, text)
+    return select_offsets(copy_sentences(memory), memory.workspace.run_on_count)
 
 
 def split_sentences(text: str) -> Spans:
     """Return the (start, end) of each sentence of normalized `text`, without whitespace."""
-    memory = _reserve_memory(len(text))
-    run_classifier(memory.workspace, entry_points.split_text, text)
-    return list_spans(copy_sentences(memory), SENTENCE_FIELDS.index("marker_start"))
+    return find_sentences(text).list_spans()
 
 
 def get_sentence_sides(text: str, start: int, end: int, max_length: int) -> tuple[str, str]:

@@ -21,8 +21,8 @@ from fedanswer.member.disclosure.classifier.layout import (
 from fedanswer.member.native.library import hash_sources
 from fedanswer.member.native.memory import ThreadMemory
 
-_SCORE, _PRIOR, _IS_UNPUNCTUATED = map(
-    sentences.SENTENCE_FIELDS.index, ("score", "prior", "is_unpunctuated")
+_SCORE, _PRIOR, _IS_UNPUNCTUATED, _POSSIBLE_CONCEPTS = map(
+    sentences.SENTENCE_FIELDS.index, ("score", "prior", "is_unpunctuated", "possible_concepts")
 )
 
 
@@ -48,6 +48,8 @@ class ScoredText(msgspec.Struct, frozen=True, gc=False):
     fields: memoryview
     restricted_count: int
     marker_count: int
+    run_on_count: int
+    unpunctuated_count: int
 
     def __repr__(self) -> str:
         return f"ScoredText(length={len(self.text)})"
@@ -64,17 +66,20 @@ class ScoredText(msgspec.Struct, frozen=True, gc=False):
         for row in (index * len(sentences.SENTENCE_FIELDS) for index in indexes):
             if fields[row + _SCORE] + fields[row + _PRIOR] < 0:
                 fields[row + _SCORE], count = -fields[row + _PRIOR], count + 1
-        return ScoredText(self.text, fields, count, self.marker_count)
+        return msgspec.structs.replace(self, fields=fields, restricted_count=count)
 
-    def list_unpunctuated_sentences(self) -> list[ScoredSentence]:
-        """Return the long sentences with few commas that suggest a topic."""
+    def list_unpunctuated_sentences(self) -> list[tuple[ScoredSentence, int]]:
+        """Return the long sentences with few commas that suggest a topic, and possible concepts."""
         fields, step, width = (
             self.fields,
             len(sentences.SENTENCE_FIELDS),
             len(ScoredSentence._fields),
         )
         rows = compress(range(0, len(fields), step), fields[_IS_UNPUNCTUATED::step])
-        return [ScoredSentence._make(fields[row : row + width]) for row in rows]
+        return [
+            (ScoredSentence._make(fields[row : row + width]), fields[row + _POSSIBLE_CONCEPTS])
+            for row in rows
+        ]
 
     def list_scored_sentences(self, min_score: int) -> list[ScoredSentence]:
         """Return the sentences with at least `min_score`."""
@@ -124,6 +129,8 @@ _reserve_memory = ThreadMemory(_create_workspace, ROWS_PER_CHARACTER).reserve_me
 def score_text(text: str, max_prior: int = 0) -> ScoredText:
     """Score the sentences of normalized `text`. A negative `max_prior` lowers their log odds."""
     memory = _reserve_memory(len(text))
-    memory.workspace.max_prior = SCORE_UNIT * max_prior
-    count = sentences.run_classifier(memory.workspace, entry_points.score_text, text)
-    return ScoredText(text, sentences.copy_sentences(memory), count, memory.workspace.marker_count)
+    workspace = memory.workspace
+    workspace.max_prior = SCORE_UNIT * max_prior
+    count = sentences.run_classifier(workspace, entry_points.score_text, text)
+    counts = workspace.marker_count, workspace.run_on_count, workspace.unpunctuated_count
+    return ScoredText(text, sentences.copy_sentences(memory), count, *counts)

@@ -9,14 +9,12 @@ from operator import itemgetter
 from typing import Literal, NamedTuple
 
 from fedanswer.member.disclosure.disclaimers import find_claims, is_mail_footer
-from fedanswer.member.disclosure.sentences import Spans
+from fedanswer.member.disclosure.sentences import Sentences
 from fedanswer.member.text.layout import RUN_ON_WORDS
 
 _PUNCTUATION = re.compile(r"""[,;:.!?)\]"\u201d] | [(\["\u201c]| [-/|>=\u2013\u2022]+ |\u2014""")
 
-_MARK = re.compile(
-    r"""[-,;:.!?()\[\]"/|>=\u201c\u201d\u2013\u2014\u2022](?:(?<= .)|(?<=\u2014)| )"""
-)
+_MARKS = b'-,;:.!?()[]"/|>='
 
 
 class UnquotedSpan(NamedTuple):
@@ -38,15 +36,15 @@ def locate_privileged_text(text: str, is_file: bool) -> int | None:
     return offsets[0] if offsets else None
 
 
-def list_unquoted_spans(
-    text: str, sentences: Spans, privileged: range, may_run_on: bool
-) -> list[UnquotedSpan]:
+def list_unquoted_spans(text: str, sentences: Sentences, privileged: range) -> list[UnquotedSpan]:
     """Return the unquoted `sentences` of `text`. A footer covers the offsets `privileged`.
 
     A field is one sentence, which its own footer covers.
     """
     spans, has_privilege = [], "privileg" in text.lower()
-    for start, end in sentences if has_privilege or privileged or may_run_on else ():
+    for start, end in (
+        sentences.list_spans() if has_privilege or privileged else sentences.long_spans
+    ):
         sentence = text[start:end]
         is_covered = privileged and start < privileged.stop and privileged.start < end
         if is_covered or (has_privilege and list(find_claims(sentence))):
@@ -56,12 +54,18 @@ def list_unquoted_spans(
     return spans
 
 
+def _has_mark(clause: str) -> bool:
+    """Return whether `_PUNCTUATION` may match. No mark at the very end of `clause` does."""
+    encoded = clause.rstrip(".!?").encode()
+    return not clause.isascii() or len(encoded.translate(None, _MARKS)) < len(encoded)
+
+
 def _is_run_on(sentence: str) -> bool:
     """Only the chunks that start with a word count, since a list of numbers holds no statement."""
     for clause in sentence.split(", "):
         if clause.count(" ") + 1 < RUN_ON_WORDS:
             continue
-        for run in _PUNCTUATION.split(clause) if _MARK.search(clause) else [clause]:
+        for run in _PUNCTUATION.split(clause) if _has_mark(clause) else [clause]:
             chunks = run.split()
             if len(chunks) >= RUN_ON_WORDS and (
                 sum(map(str.isalpha, map(itemgetter(0), chunks))) >= RUN_ON_WORDS

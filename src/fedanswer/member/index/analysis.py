@@ -28,6 +28,7 @@ from fedanswer.member.index.value_table import ValueTable
 from fedanswer.member.index.withheld_parties import has_only_withheld_parties
 from fedanswer.member.text.chunks import COMPOUND_HEAD, COMPOUND_TAIL
 from fedanswer.member.text.lexicon import COMPOUNDS
+from fedanswer.member.text.scanner.entry_points import scan_values
 from fedanswer.member.text.scanning import SCANNER, scan_text
 from fedanswer.member.text.terms import (
     get_masked_key,
@@ -83,25 +84,31 @@ class _BatchText:
         self.spellings: list[Spelling] = []
         self.has_withheld_text: list[bool] = []
         self.has_withheld_parties: list[bool] = []
-        disclosed, searchable, sentence_starts, sentence_counts, offset = [], [], [], [], 0
+        disclosed, searchable, offsets, sentence_counts, offset = [], [], [], [], 0
+        sentence_starts: list[int] = []
         for document in documents:
-            spans = document.sentence_spans
-            sentence_counts.append(len(spans))
+            starts = document.sentences.starts
+            sentence_counts.append(len(starts))
+            offsets.append(offset)
             redactions = document.redactions  # Those of withheld text are first.
             self.has_withheld_text.append(bool(redactions) and redactions[0].is_withheld)
             self.has_withheld_parties.append(
                 self.has_withheld_text[-1] and has_only_withheld_parties(document)
             )
-            if spans:
-                sentence_starts += [offset, *[offset + start for start, _ in spans[1:]]]
+            if starts:
+                sentence_starts.append(0)
+                sentence_starts += starts[1:]
                 disclosed.append(document.text)
                 self.flags.add_document(offset, document)
                 searchable.append(self._remove_masks(document, offset))
-                self.values.add_scan(offset, document.scan or scan_text(searchable[-1]))
+                self.values.add_scan(
+                    offset, document.scan or scan_text(searchable[-1], scan_values)
+                )
                 offset += len(document.text) + 1
         self.disclosed = "\n".join([*disclosed, ""]).encode()
         self.searchable = "\n".join([*searchable, ""])
-        self.sentence_offsets = np.array([*sentence_starts, offset], np.int64)
+        shifts = np.repeat([*offsets, offset], [*sentence_counts, 1])
+        self.sentence_offsets = np.array([*sentence_starts, 0], np.int64) + shifts
         self.document_sentence_offsets = compute_offsets(sentence_counts)
         # The byte offset of each continuation byte, and the character offset that follows it.
         self._continuations = np.flatnonzero(np.frombuffer(self.disclosed, np.int8) < -0x40)
@@ -138,7 +145,7 @@ class _BatchText:
             np.array([each.offset for each in self.spellings], np.int64)
         )
         return [
-            each._replace(offset=offset)
+            Spelling(offset, *each[1:])
             for each, offset in zip(self.spellings, offsets.tolist(), strict=True)
         ]
 

@@ -27,6 +27,7 @@ from fedanswer.member.ingest.tracker import ImportTracker
 
 DIRECTORY_NAME = "row-cache"
 _ENTRY_DTYPE = np.dtype([*HASH_DTYPE.descr, ("digest", "<u8"), ("reference", "<u4", 3)])
+_RAW_DTYPE = np.dtype((np.void, _ENTRY_DTYPE.itemsize))
 _NO_HASH = bytes(HASH_DTYPE.itemsize)
 _CHECKSUM_BYTES = 8
 
@@ -43,12 +44,12 @@ class RowCache:
         self._path = directory / self._store.get_reference(source).hex()
         self._known = self._skipped = np.empty(0, _ENTRY_DTYPE)
         self._planned = [self._known]
-        self._stored_count = 0
+        self._stored_prefixes = np.empty(0, np.uint64)
 
     def load_known_rows(self) -> Array:
         """Return the KNOWN_ROW_DTYPE of the rows whose import would write and report nothing."""
         entries, store = self._read_entries(), self._store
-        self._stored_count = len(entries)
+        self._stored_prefixes = entries["prefix"].copy()
         references = np.ascontiguousarray(entries["reference"])
         digests, flags = store.find_digests_and_flags(references)
         is_known = (digests == entries["digest"]) & (flags & WITHHELD_PARTIES_FLAG == 0)
@@ -72,7 +73,7 @@ class RowCache:
     def skip_rows(self, bitmap: bytes) -> Array:
         """Return the keys of the known rows that `bitmap` selects, after the last plan."""
         is_skipped = np.unpackbits(np.frombuffer(bitmap, np.uint8), count=len(self._known))
-        self._skipped = _select_entries(self._known, is_skipped.view(np.bool_))
+        self._known = self._skipped = _select_entries(self._known, is_skipped.view(np.bool_))
         keys = np.sort(get_prefixes(self._skipped["reference"]))
         planned = np.concatenate(self._planned)
         is_repetition = find_sorted(self._skipped["prefix"].copy(), planned["prefix"])[0]
@@ -92,11 +93,12 @@ class RowCache:
         is_kept = (prefixes != 0) & ~find_sorted(shared_keys, keys)[0]
         is_kept[1:] &= ~is_repeated
         added = planned.take(order[is_kept])
-        is_known = find_sorted(self._known["prefix"].copy(), added["prefix"])[0]
-        if is_known.all() and len(added) + len(self._skipped) == self._stored_count:
+        is_stored = find_sorted(self._stored_prefixes, added["prefix"])[0]
+        if is_stored.all() and len(added) + len(self._skipped) == len(self._stored_prefixes):
             return
-        entries = np.concatenate([self._skipped, added])
-        content = entries.take(np.argsort(entries["prefix"])).data
+        added = added.take(np.argsort(added["prefix"]))
+        indexes = self._skipped["prefix"].searchsorted(added["prefix"])
+        content = np.insert(self._skipped.view(_RAW_DTYPE), indexes, added.view(_RAW_DTYPE)).data
         with suppress(OSError):  # The next snapshot then converts more rows.
             write_file(self._path, _compute_checksum(content) + content, PRIVATE_MODE)
 
@@ -109,8 +111,8 @@ class RowCache:
 
 
 def _select_entries(entries: Array, is_selected: Array) -> Array:
-    """A mask would copy each field separately."""
-    return entries if is_selected.all() else entries.take(np.flatnonzero(is_selected))
+    """With fields, numpy would copy each one separately."""
+    return entries.view(_RAW_DTYPE)[is_selected].view(_ENTRY_DTYPE)
 
 
 def _compute_checksum(content: memoryview) -> bytes:

@@ -34,7 +34,6 @@ DURATION_CUE = 1 << 3  # "(12s)"
 SLASHED_LABEL_CUE = 1 << 4  # "p/w"
 ASSIGNMENT_CUE = 1 << 5  # A field's separator, other than a colon or a symbol outside ASCII.
 NAME_FIELD_CUE = 1 << 6  # "Last name:"
-RUN_ON_CUE = 1 << 7  # RUN_ON_WORDS words without punctuation.
 # The topic model misses a statement whose bounds it does not know.
 RUN_ON_WORDS = 40
 

@@ -24,6 +24,7 @@ from fedanswer.member.text.scanner.entry_points import (
     finish_part,
     scan_document,
     scan_part,
+    scan_values,
 )
 from fedanswer.member.text.scanner.parts import PART_KINDS
 
@@ -33,7 +34,7 @@ _DICTIONARY_SOURCES = [
     *(_DIRECTORY / n for n in ("dictionary.py", "layout.py", "lexicon.py", "scanner/words.py")),
 ]
 SCANNER = NativeLibrary(
-    [scan_document, scan_part, classify_part, finish_part],
+    [scan_document, scan_values, scan_part, classify_part, finish_part],
     [*_DIRECTORY.glob("scanner/*.py"), _DIRECTORY / "layout.py", Path(query.__file__)],
 )
 
@@ -153,10 +154,10 @@ def _run_scanner(workspace: Workspace, entry_point: Callable[[Workspace], int], 
     return SCANNER.call_function(entry_point, workspace, len(text))
 
 
-def scan_text(text: str) -> Scan:
+def scan_text(text: str, entry_point: Callable[[Workspace], int] = scan_document) -> Scan:
     """Return the values, terms, labels, hints and chains of normalized `text`."""
     memory = _reserve_memory(len(text))
-    _run_scanner(memory.workspace, scan_document, text)
+    _run_scanner(memory.workspace, entry_point, text)
     workspace, arrays = memory.workspace, memory.arrays
     return Scan(
         text,

@@ -35,6 +35,8 @@ class Sentence(Struct):
     word_start: int
     outsider_count: int  # Of the phrases that customers and scam callers use, and staff rarely do.
     is_unpunctuated: int  # It suggests a topic, and may be several statements of a transcript.
+    possible_concepts: int  # Those that a part of it may have, without its context.
+    may_run_on: int  # It may have RUN_ON_WORDS words without punctuation.
 
 
 @define_fields
@@ -89,6 +91,8 @@ class Workspace(Struct):
     sentences: Rows[Sentence]
     sentence_count: int
     marker_count: int
+    run_on_count: int
+    unpunctuated_count: int
     next_item: int  # The number, or the letter's code, of the marker that would continue a list.
     words: Rows[Word]
     word_count: int

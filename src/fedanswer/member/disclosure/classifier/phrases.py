@@ -10,9 +10,12 @@ from fedanswer.member.text.scanner.characters import has_literal, is_letter, ski
 
 
 def _add_match(scan: Workspace, first: int, last: int, found: int) -> None:
-    if not found or scan.match_count >= layout.MATCHES_PER_CHARACTER * scan.length:
+    if not found:
         return
     words = scan.words
+    scan.sentences[words[first].sentence].possible_concepts |= found
+    if scan.match_count >= layout.MATCHES_PER_CHARACTER * scan.length:
+        return
     if words[first].is_opaque or words[first].sentence != words[last].sentence:
         found &= concepts.TOPICS
     match = scan.matches[scan.match_count]

@@ -231,7 +231,7 @@ def _is_unpunctuated(scan: Workspace, start: int, end: int) -> bool:
     text, word_count, comma_count = scan.text, 1, 0
     for index in range(start, end):
         word_count += text[index] in b" "
-        comma_count += text[index] in b" " and text[index - 1] in b","
+        comma_count += (text[index] in b" ") & (text[index - 1] in b",")
     is_written = is_upper(text[start]) and text[end - 1] in _SENTENCE_MARKS
     min_word_count = MAX_WRITTEN_WORDS if is_written else MIN_NARRATIVE_WORDS
     return word_count >= min_word_count and comma_count * MIN_WORDS_PER_COMMA <= word_count
@@ -240,7 +240,7 @@ def _is_unpunctuated(scan: Workspace, start: int, end: int) -> bool:
 def score_sentences(scan: Workspace) -> int:
     """Set each sentence's prior and its best window's score. Return how many are restricted."""
     _assign_priors(scan)
-    count, step = 0, WINDOW_WORDS // 2
+    count, step, scan.unpunctuated_count = 0, WINDOW_WORDS // 2, 0
     for index in range(scan.sentence_count):
         sentence, stop = scan.sentences[index], scan.sentences[index + 1].word_start
         start, sentence.score, sentence.is_unpunctuated = sentence.word_start, -MAX_SCORE, False
@@ -251,4 +251,5 @@ def score_sentences(scan: Workspace) -> int:
             count += sentence.score + sentence.prior >= 0
             if sentence.score > -MAX_SCORE:
                 sentence.is_unpunctuated = _is_unpunctuated(scan, sentence.start, sentence.end)
+                scan.unpunctuated_count += sentence.is_unpunctuated
     return count

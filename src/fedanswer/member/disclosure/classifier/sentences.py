@@ -1,11 +1,11 @@
 """The sentence rule that disclosure, indexing, questions and excerpts share."""
 
 from fedanswer.member.disclosure.classifier import layout
-from fedanswer.member.disclosure.classifier.layout import Workspace
+from fedanswer.member.disclosure.classifier.layout import Sentence, Workspace
 from fedanswer.member.disclosure.classifier.markers import continues_list, match_marker, starts_list
 from fedanswer.member.disclosure.classifier.words import get_properties
 from fedanswer.member.labels.boundaries import SENTENCE_MARKS
-from fedanswer.member.text.layout import IDEOGRAPHIC_PERIOD
+from fedanswer.member.text.layout import IDEOGRAPHIC_PERIOD, RUN_ON_WORDS
 from fedanswer.member.text.scanner.characters import (
     has_literal,
     is_blank,
@@ -19,6 +19,7 @@ from fedanswer.member.text.scanner.characters import (
 )
 
 _TERMINATORS = f"{SENTENCE_MARKS}\n".encode() + bytes([IDEOGRAPHIC_PERIOD])
+_PLAIN_CHARACTERS = bytes(is_letter(code) or code in b" " for code in range(256))
 _MAX_ITEM_LENGTH = 400
 
 
@@ -68,12 +69,23 @@ def _is_final_period(scan: Workspace, index: int) -> bool:
     )
 
 
-def _find_sentence_end(scan: Workspace, start: int) -> int:
-    text, length = scan.text, scan.length
-    for index in range(start, length):
+def _find_sentence_end(scan: Workspace, sentence: Sentence) -> int:
+    """Also set `sentence.may_run_on`, by the spaces between the commonest pauses."""
+    text, length, start = scan.text, scan.length, sentence.start
+    index, space_count, sentence.may_run_on = start - 1, start - sentence.marker_start, False
+    while True:
+        index += 1
+        while _PLAIN_CHARACTERS[text[index]]:  # A table spares a branch at each word's end.
+            space_count += text[index] in b" "
+            index += 1
+        sentence.may_run_on |= space_count + 1 >= RUN_ON_WORDS
+        if index >= length:
+            return length
         character = text[index]
-        if is_lower(character) or character in b" ":
-            continue
+        if character in b',;:.!?)]"' and text[index + 1] in b" ":
+            space_count = -1
+        elif character in b'(["' and text[index - 1] in b" ":
+            space_count = 0
         if character in b":":
             if text[index + 1] in b" " and starts_list(scan, index + 2):
                 return index + 1
@@ -96,12 +108,11 @@ def _find_sentence_end(scan: Workspace, start: int) -> int:
                 end > index + 1 or character not in b"." or _is_final_period(scan, index)
             ):
                 return end
-    return length
 
 
 def split_sentences(scan: Workspace) -> None:
     """Fill the offsets of `scan.sentences`, which exclude the whitespace between them."""
-    scan.sentence_count = scan.marker_count = scan.next_item = start = 0
+    scan.sentence_count = scan.marker_count = scan.run_on_count = scan.next_item = start = 0
     while start < scan.length:
         if is_blank(scan.text[start]):
             start += 1
@@ -112,5 +123,7 @@ def split_sentences(scan: Workspace) -> None:
         while marker_end and not is_blank(scan.text[marker_end]):  # "1. (a) Froze"
             sentence.start, marker_end = marker_end, match_marker(scan, marker_end)
         scan.marker_count += sentence.start > start
-        sentence.end = start = _find_sentence_end(scan, sentence.start)
+        sentence.end = start = _find_sentence_end(scan, sentence)
+        sentence.possible_concepts = 0
+        scan.run_on_count += sentence.may_run_on
         scan.sentence_count += 1

@@ -206,9 +206,10 @@ def split_words(scan: Workspace) -> None:
         position, limit = scan.sentences[index].start, scan.sentences[index].end
         scan.sentences[index].word_start = scan.word_count
         while position < limit:
-            start, key = position, 0
+            start, key, cases = position, 0, LOWER_CASE
             while is_letter(text[position]):
                 key = extend_key(key, text[position])
+                cases &= text[position + 1] | LOWER_CASE * (not is_letter(text[position + 1]))
                 position += 1
             end = position
             if is_alphanumeric(text[position]):
@@ -218,8 +219,11 @@ def split_words(scan: Workspace) -> None:
                     last -= 1
                 if last - first >= _MIN_LETTER_COUNT:
                     start, end = first, last
-                key = compute_key(text, start, end)
-            if end > start and not _add_compound(scan, start, end, key, index):
+                key, cases = compute_key(text, start, end), 0
+            has_inner_capital = not cases
+            if end > start and not (
+                has_inner_capital and _add_compound(scan, start, end, key, index)
+            ):
                 _add_word(scan, start, end, key, index)
             position += 1
     scan.sentences[scan.sentence_count].word_start = scan.word_count

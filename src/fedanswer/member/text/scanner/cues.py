@@ -25,8 +25,6 @@ def _list_digit_cues(scan: Workspace, start: int, end: int) -> int:
     is_grouped = end - start == 4 and match_field(text, end, b" -", 4, 6) > 0
     if is_grouped or end - start >= layout.MIN_CARD_LENGTH:
         cues |= layout.CARD_CUE
-    if end - start == 5:
-        cues |= layout.ZIP_CODE_CUE
     is_time = text[start - 1] in b":" and end - start > 1
     if is_time or text[start - 1] in b"_" or has_literal(text, start - 4, b"ker "):
         cues |= layout.TURN_PREFIX_CUE
@@ -100,24 +98,24 @@ def _mark_values(scan: Workspace) -> None:
             index += 1
 
 
+def find_index_cues(scan: Workspace) -> None:
+    """Reset `scan.cues` to those that an index reads."""
+    has_zip_code = False
+    for index in range(scan.word_count):
+        word = scan.words[index]
+        has_zip_code |= (word.flags & layout.DIGITS != 0) & (word.end - word.start == 5)
+    scan.cues, scan.numeral_count = layout.ZIP_CODE_CUE * has_zip_code, 0
+
+
 def find_cues(scan: Workspace) -> None:
-    """Set `scan.cues`, and list the digits and number words in `scan.numerals`."""
+    """Add the other `scan.cues`, and list the digits and number words in `scan.numerals`."""
     _mark_values(scan)
-    text, cues, count, gap_start, space_count = scan.text, 0, 0, 0, 0
+    text, cues, count, gap_start = scan.text, scan.cues, 0, 0
     for index in range(scan.word_count + 1):
         word = scan.words[index]
         if word.start != gap_start + 1 or text[gap_start] not in b" ":
             for offset in range(gap_start, word.start):
                 cues |= _list_symbol_cues(scan, offset)
-                if text[offset] in b" ":
-                    is_pause = text[offset - 1] in b',;:.!?)]"' or text[offset + 1] in b'(["'
-                    space_count = 0 if is_pause else space_count + 1
-                elif text[offset] in b"\n":
-                    space_count = 0
-                cues |= layout.RUN_ON_CUE * (space_count + 1 >= layout.RUN_ON_WORDS)
-        else:
-            space_count += 1
-            cues |= layout.RUN_ON_CUE * (space_count + 1 >= layout.RUN_ON_WORDS)
         gap_start = word.end
         if word.flags & layout.DIGITS:
             cues |= _list_digit_cues(scan, word.start, word.end)

@@ -5,7 +5,7 @@ from fedanswer.member.text import layout
 from fedanswer.member.text.layout import Workspace
 from fedanswer.member.text.scanner.chains import find_chains
 from fedanswer.member.text.scanner.clauses import collect_labels
-from fedanswer.member.text.scanner.cues import find_cues
+from fedanswer.member.text.scanner.cues import find_cues, find_index_cues
 from fedanswer.member.text.scanner.dictation import read_dictations
 from fedanswer.member.text.scanner.formats import mark_formats
 from fedanswer.member.text.scanner.hints import find_hints
@@ -42,11 +42,18 @@ def _read_written_text(scan: Workspace) -> None:
     find_hints(scan)
 
 
-def scan_document(scan: Workspace) -> int:
-    """Find the labels, values, terms, hints, chains and cues of a document or a question."""
+def scan_values(scan: Workspace) -> int:
+    """Find the labels, values, terms and hints, which are all that an index reads."""
     _read_written_text(scan)
     mark_formats(scan)
     read_dictations(scan)
+    find_index_cues(scan)
+    return 0
+
+
+def scan_document(scan: Workspace) -> int:
+    """Also find the chains and cues of a document or a question, and each value's labels."""
+    scan_values(scan)
     for index in range(scan.value_count):
         scan.values[index].labels = collect_labels(scan, scan.values[index].start)
     find_chains(scan)
