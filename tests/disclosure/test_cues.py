@@ -71,7 +71,7 @@ def test_classifier_cues_change_no_result(monkeypatch):
     texts = [
         "".join(
             word.strip(".,").lower() + generator.choice([*[" "] * 400, *SEPARATORS])
-            for example in generator.sample(examples, 4)
+            for example in generator.sample(examples, 8)
             for word in example.split()
         )
         for _ in range(500)

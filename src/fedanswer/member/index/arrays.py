@@ -44,7 +44,10 @@ def get_workspace() -> Array:
 
 def compute_offsets(sizes: ArrayLike, dtype: DTypeLike = np.int64) -> Array:
     """Return the boundaries of consecutive ranges of `sizes`, starting with 0."""
-    return np.cumulative_sum(np.asarray(sizes, dtype), dtype=dtype, include_initial=True)
+    sizes = np.asarray(sizes, dtype)
+    offsets = np.zeros(len(sizes) + 1, dtype)
+    sizes.cumsum(dtype=dtype, out=offsets[1:])
+    return offsets
 
 
 def create_slots(key_count: int) -> Array:

@@ -75,7 +75,7 @@ def build_index(
     lengths = np.diff(passages.token_offsets[passages.sentence_offsets])[rows]
     classes = np.searchsorted(LENGTH_CLASS_LIMITS[1:-1], lengths, "right").astype(np.uint8)
     order = rows[np.argsort(classes, kind="stable")]
-    days = np.pad(passages.days[order], (0, -len(order) % TILE_PASSAGES))
+    days = np.append(passages.days[order], np.zeros(-len(order) % TILE_PASSAGES, np.int64))
     columns = _invert_passages(vocabulary, passages, order, word_count=len(days) // 64)
     columns |= build_tag_columns(columns["term_hashes"], passages, order)
 
@@ -109,6 +109,8 @@ def _build_pair_filter(
 
 def _link_passages(documents: Array, text_offsets: Array) -> Array:
     """Return each passage's successor in its document's text. The last links to the first."""
+    if len(documents) == 1:
+        return np.zeros(1, np.int64)
     text_order = np.lexsort((text_offsets, documents))
     firsts = np.flatnonzero(np.diff(documents[text_order], prepend=-1))
     successors = np.empty_like(text_order)

@@ -12,7 +12,7 @@ import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import BinaryIO, NoReturn
 
@@ -37,6 +37,7 @@ DAMAGE_REMEDY = "Restore a backup, or empty the data directory and import the do
 IDENTITY_DTYPES = {"source_keys": "<u4", "alias_keys": "<u8"}
 NEVER_REPLACED = 2**32 - 1
 
+_STORED_DTYPES = COLUMN_DTYPES | {name: np.dtype(each) for name, each in IDENTITY_DTYPES.items()}
 _MAGIC = b"FASEG001"
 _TRAILER = struct.Struct("<QQ8s")
 _ALIGNMENT = 64
@@ -60,13 +61,13 @@ class _ThreadContext(threading.local):
 _zstd = _ThreadContext()
 
 
-def _write_paced(file: BinaryIO, content: memoryview) -> None:
+def _write_paced(file: BinaryIO, content: memoryview, offset: int = 0) -> None:
     """Aligned writes let the page cache use huge pages (journal/subject-lookups.md)."""
-    while len(content) >= (size := _SYNC_BYTES - file.tell() % _SYNC_BYTES):
+    while len(content) >= (size := _SYNC_BYTES - offset % _SYNC_BYTES):
         file.write(content[:size])
         file.flush()
         os.fdatasync(file.fileno())
-        content = content[size:]
+        content, offset = content[size:], offset + size
     file.write(content)
 
 
@@ -81,13 +82,12 @@ def _compute_range_checksum(descriptor: int, offset: int, size: int) -> int:
 def write_segment(path: Path, columns: Mapping[str, Array], fingerprint: str) -> None:
     """Write a durable segment. It belongs to a collection only once the catalog names it."""
     footer = _Footer(fingerprint, {}, is_legacy=False, is_reviewed=True)
-    path.touch(PRIVATE_MODE, exist_ok=False)
-    offset = 0
-    with path.open("wb", buffering=_SYNC_BYTES) as file:
-        for name, dtype in (*COLUMN_DTYPES.items(), *IDENTITY_DTYPES.items()):
-            column = np.ascontiguousarray(columns[name], str(dtype)).reshape(-1)
+    offset, opener = 0, partial(os.open, mode=PRIVATE_MODE)
+    with open(path, "xb", buffering=_SYNC_BYTES, opener=opener) as file:
+        for name, dtype in _STORED_DTYPES.items():
+            column = np.ascontiguousarray(columns[name], dtype).reshape(-1)
             footer.columns[name] = offset, len(column), compute_checksum(column.data)
-            _write_paced(file, column.view(np.uint8).data)
+            _write_paced(file, column.view(np.uint8).data, offset)
             offset += column.nbytes + file.write(bytes(-column.nbytes % _ALIGNMENT))
         encoded = msgspec.msgpack.encode(footer)
         file.write(encoded + _TRAILER.pack(len(encoded), compute_checksum(encoded), _MAGIC))
@@ -318,9 +318,9 @@ class Segment:
 
     def _map_columns(self, footer: _Footer) -> tuple[Columns, str | None]:
         columns, is_index_intact = [], True
-        for name, dtype in COLUMN_DTYPES.items():
+        for name in COLUMN_DTYPES:
             offset, count, checksum = footer.columns.get(name, (0, 0, 0))  # Of an older index.
-            columns.append(np.frombuffer(self.content, dtype, count, offset))
+            columns.append(np.frombuffer(self.content, _STORED_DTYPES[name], count, offset))
             if compute_checksum(columns[-1].data) == checksum:
                 self._verified_ranges.append((offset, columns[-1].nbytes, checksum))
             elif name in STORE_COLUMNS:

@@ -32,6 +32,7 @@ from fedanswer.member.vectors.table import load_word_table
 BM25_K1, BM25_B = 1.2, 0.5
 # Eight classes for each doubling, which is the resolution of Lucene's length norms.
 LENGTH_CLASS_LIMITS = 16 * 2 ** (np.arange(LENGTH_CLASS_COUNT + 1) / 8) - 16
+_MAX_SUBTRACTED_COUNT = 1000  # After more deletions, a segment's sources are counted again.
 
 
 class SegmentView:
@@ -64,7 +65,7 @@ class SegmentView:
         self._frequencies: Array = columns.passage_frequencies
         if previous and is_searchable:
             self._frequencies = previous._frequencies.copy()
-        self.totals = np.array([*np.resize(columns.totals, 2), self.passage_count], np.int32)
+        self.totals = np.array([*(columns.totals.tolist() or [0, 0]), self.passage_count], np.int32)
         addresses = list(segment.column_addresses)
         addresses[Columns._fields.index("totals")] = self.totals.ctypes.data
         addresses[Columns._fields.index("passage_frequencies")] = self._frequencies.ctypes.data
@@ -108,7 +109,13 @@ class SegmentView:
         is_live = self.is_live.copy()
         is_live[documents] = False
         deleted_at = min(deleted_at, self.deleted_at)
-        return type(self)(self.segment, is_live, deleted_at, self, is_searchable)
+        view = type(self)(self.segment, is_live, deleted_at, self, is_searchable)
+        if "source_counts" in vars(self) and len(documents) <= _MAX_SUBTRACTED_COUNT:
+            deleted = np.array([*set(documents[self.is_live[documents]].tolist())], np.int64)
+            deleted = deleted[self.segment.columns.document_types[deleted] & TOMBSTONE_FLAG == 0]
+            deleted_counts = Counter(self.segment.source_keys[deleted].tolist())
+            view.source_counts = self.source_counts - deleted_counts
+        return view
 
     def _subtract_passages(self, previous: "SegmentView") -> None:
         deleted = (previous._live_passages & ~self._live_passages).view(np.uint8)

@@ -220,8 +220,8 @@ class _Planner:
             lambda: np.fromiter(map(find_blocked_ids().__contains__, written_ids), np.bool_),
         )
         change_keys = get_prefixes(self._references)
-        _, first_indexes = np.unique(change_keys[~is_changed], return_index=True)
-        unchanged = np.flatnonzero(~is_changed)[np.sort(first_indexes)]
+        if len(unchanged := np.flatnonzero(~is_changed)) > 1:
+            unchanged = unchanged[np.sort(np.unique(change_keys[unchanged], return_index=True)[1])]
         keys = np.append(get_prefixes(references), change_keys[unchanged])
         digests = np.append(digests, self._digests[unchanged])
         rows = list(map(self._changes.__getitem__, unchanged.tolist()))

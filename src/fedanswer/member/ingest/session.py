@@ -151,9 +151,10 @@ class ImportSession:
             if not self._command.is_dry_run:
                 cache.save_entries()
         rejected_count += writer.counts.rejected_count
-        seen_keys = np.sort(np.concatenate([self._source_keys[:0], *self._seen_keys]))
-        source_keys = np.sort(self._source_keys)
-        absent_keys = np.unique(source_keys[~find_sorted(seen_keys, source_keys)[0]])
+        absent_keys = source_keys = np.sort(self._source_keys)
+        if len(source_keys):
+            seen_keys = np.sort(np.concatenate([source_keys[:0], *self._seen_keys]))
+            absent_keys = np.unique(source_keys[~find_sorted(seen_keys, source_keys)[0]])
         find_retracted_keys = self._tracker.collection.find_retracted_keys
         if self._review and self._review.is_snapshot_old(find_retracted_keys):
             self._refuse_old_snapshot()

@@ -194,7 +194,7 @@ class ImportTracker:
                 self.recovery.discard_keys(keys[is_lost])
                 is_recorded &= ~is_lost
             is_recorded &= selection.is_recorded & ~is_blocked
-            is_listed = np.isin(plan.earlier_pairs[0], keys[is_recorded])
+            is_listed = find_sorted(np.sort(keys[is_recorded]), plan.earlier_pairs[0])[0]
             earlier_pairs = encode_pairs(*(column[is_listed] for column in plan.earlier_pairs))
             records = list(compress(plan.records, is_recorded.tolist()))
             keys, digests = keys[is_recorded], digests[is_recorded]

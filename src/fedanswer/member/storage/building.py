@@ -270,6 +270,9 @@ def _write_records(
 
 
 def _concatenate_passages(parts: Sequence[tuple[Array, Passages]]) -> tuple[Array, Passages]:
+    if len(parts) == 1:
+        vocabulary, passages = parts[0]
+        return vocabulary, passages._replace(token_offsets=passages.token_offsets.astype(np.int32))
     vocabularies, groups = zip(*parts, strict=True)
     vocabulary, term_map = build_vocabulary(np.concatenate(vocabularies))
     term_maps = np.split(term_map, np.cumsum([len(terms) for terms in vocabularies])[:-1])

@@ -92,8 +92,10 @@ def replace_catalog(directory: Path, content: bytes) -> None:
 
 
 def _encode_runs(values: Array) -> bytes:
-    starts = np.flatnonzero(np.diff(values, prepend=-1))
-    return np.array([values[starts], np.diff(starts, append=len(values))], "<u4").tobytes()
+    is_bound = np.ones(len(values) + 1, np.bool_)
+    is_bound[1:-1] = values[1:] != values[:-1]
+    [bounds] = is_bound.nonzero()
+    return np.array([values[bounds[:-1]], bounds[1:] - bounds[:-1]], "<u4").tobytes()
 
 
 def _compute_checksum(rows: Iterable[_Row]) -> int:

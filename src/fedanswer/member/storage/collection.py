@@ -88,7 +88,8 @@ class Collection:
             workers = enter(closing(WorkerPool()))
             self._merger = enter(closing(Merger(self.store, workers, thread_count)))
             self._scrubber = enter(closing(Scrubber(self.store)))
-            self._importer = Importer(self.store, workers, self._merger.wait_for_merges)
+            importer = Importer(self.store, workers, self._merger.wait_for_merges)
+            self._importer = enter(closing(importer))
             # A SAR has no role, so a citation without one would stand out among the others.
             sends_roles = is_quoting and "sar" in excluded_types
             self._searcher = enter(closing(Searcher(is_quoting, thread_count, sends_roles)))

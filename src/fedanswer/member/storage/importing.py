@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import nullcontext
 from itertools import compress
 from typing import Protocol, TypeVar
@@ -25,6 +25,7 @@ T_co = TypeVar("T_co", covariant=True)
 # A larger document can hold the GIL long enough to delay searches, so a worker analyzes it.
 MAX_IN_PROCESS_DOCUMENT_BYTES = 64 << 10
 _MAX_TRIVIAL_COUNT = 3
+_MAX_THREAD_COUNT = 2**16  # Each import bounds its own, and none may wait for another's.
 
 
 class BatchWriter(Protocol[T_co]):
@@ -49,6 +50,11 @@ class Importer:
         self, store: DocumentStore, workers: WorkerPool, wait_for_merges: Callable[[], None]
     ) -> None:
         self._store, self._workers, self._wait_for_merges = store, workers, wait_for_merges
+        # A new thread would allocate every workspace again (journal/single-writes.md).
+        self._threads = ThreadPoolExecutor(_MAX_THREAD_COUNT, "import")
+
+    def close(self) -> None:
+        self._threads.shutdown()
 
     @report_storage_errors()
     def run_writer(
@@ -77,10 +83,11 @@ class Importer:
         max_pending_count = process_count + 1 + process_count // 2
         pending: deque[Future[T_co]] = deque()
         trivial_count = 0  # Of the last writers.
-        with ThreadPoolExecutor(max_pending_count, "import") as threads:
+        try:
             for writer in writers:
                 predecessor = pending[-1] if pending else None
-                pending.append(threads.submit(self.run_writer, writer, process_count, predecessor))
+                future = self._threads.submit(self.run_writer, writer, process_count, predecessor)
+                pending.append(future)
                 # Only an analysis is worth the memory of a waiting batch.
                 trivial_count = trivial_count + 1 if writer.is_trivial else 0
                 is_idle = trivial_count >= len(pending)
@@ -89,6 +96,8 @@ class Importer:
                     yield pending.popleft().result()
             while pending:
                 yield pending.popleft().result()
+        finally:
+            wait(pending)
 
     def _build_segments(
         self, plan: WritePlan, max_in_process_bytes: float, process_count: int

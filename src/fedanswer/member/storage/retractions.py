@@ -11,7 +11,7 @@ import threading
 import weakref
 import zlib
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -78,8 +78,8 @@ def _encode_run(parts: Sequence[_Columns], tokens: list[bytes]) -> bytes:
 
 def _write_run(path: Path, content: bytes) -> None:
     if len(content) < MIN_SYNCED_RUN_BYTES:
-        path.touch(PRIVATE_MODE)
-        path.write_bytes(content)
+        with open(path, "wb", opener=partial(os.open, mode=PRIVATE_MODE)) as file:
+            file.write(content)
     else:
         write_file(path, content, PRIVATE_MODE)
 
@@ -122,15 +122,18 @@ class _Run:
 
     def verify_neighbors(self, prefixes: Array) -> None:
         """A binary search is right if the two rows that enclose its result are intact."""
-        rows = np.searchsorted(self.columns.prefixes, prefixes)
-        self.verify_rows(np.concatenate([rows - 1, rows]).clip(0, len(self.columns.prefixes) - 1))
+        rows = self.columns.prefixes.searchsorted(prefixes)
+        self.verify_rows(np.concatenate([rows - 1, rows]))
 
     def verify_rows(self, rows: Array) -> None:
-        """A block of one repeated value has a valid parity, but no reference repeats a word."""
-        prefixes, suffixes = self.columns.prefixes[rows], self.columns.suffixes[rows]
-        parities = _compute_parities(prefixes, suffixes)
-        self._require_intact(np.array_equal(parities, self.columns.parities[rows]))
-        self._require_intact(not (prefixes == suffixes * np.uint64(2**32 + 1)).any())
+        """A block of one repeated value has a valid parity, but no reference repeats a word.
+
+        An index of `rows` beyond either end stands for that end.
+        """
+        prefixes, suffixes, parities = (c.take(rows, mode="clip") for c in self.columns[:3])
+        is_damaged = _compute_parities(prefixes, suffixes) != parities
+        is_damaged |= prefixes == suffixes * np.uint64(2**32 + 1)
+        self._require_intact(not np.count_nonzero(is_damaged))
 
     def find_rows(self, prefixes: Array, suffixes: Array) -> tuple[Array, Array]:
         """Return the indexes of the references that this run holds, and their rows."""
@@ -256,12 +259,15 @@ class RetractionSet:
 
     def find_states(self, references: Array) -> Array:
         """Return NOT_RETRACTED, NEVER_STORED or WAS_STORED for each of `references`."""
+        if not len(references):
+            return np.zeros(0, np.uint8)
         prefixes, suffixes = _split_references(references)
         order, states = np.argsort(prefixes), np.zeros(len(references), np.uint8)
         prefixes, suffixes = prefixes[order], suffixes[order]
         for run in self._list_nonempty_runs():
             indexes, rows = run.find_rows(prefixes, suffixes)
-            states[order[indexes]] = run.columns.states[rows].clip(NEVER_STORED, WAS_STORED)
+            if len(indexes):
+                states[order[indexes]] = run.columns.states[rows].clip(NEVER_STORED, WAS_STORED)
         return states
 
     def find_retracted_indexes(self, references: Array) -> Array:
@@ -285,19 +291,20 @@ class RetractionSet:
 
     def find_blocked(self, references: Array) -> Array:
         """Return whether each of `references` is retracted, or raise if damage could hide one."""
-        prefixes = np.sort(_split_references(references)[0])
+        if not len(references):
+            return np.zeros(0, np.bool_)
+        prefixes = np.sort(get_prefixes(references))
         for run in self._list_nonempty_runs():
             run.verify_neighbors(prefixes)
         return self.find_states(references).astype(np.bool_)
 
     def find_suffixes(self, references: Array) -> Iterator[tuple[int, Array]]:
         """Yield an index of `references`, and the suffixes of a run's rows that have its prefix."""
-        prefixes = _split_references(references)[0]
-        for run in self._list_nonempty_runs():
-            run.verify_neighbors(prefixes)
-            starts = np.searchsorted(run.columns.prefixes, prefixes)
-            stops = np.searchsorted(run.columns.prefixes, prefixes, "right")
-            run.verify_rows(stops.clip(0, len(run.columns.prefixes) - 1))
+        prefixes = get_prefixes(references)
+        for run in self._list_nonempty_runs() if len(references) else ():
+            starts = run.columns.prefixes.searchsorted(prefixes)
+            stops = run.columns.prefixes.searchsorted(prefixes, "right")
+            run.verify_rows(np.concatenate([starts - 1, starts, stops]))
             for index in np.flatnonzero(starts < stops).tolist():
                 run.verify_rows(rows := np.arange(starts[index], stops[index]))
                 yield index, run.columns.suffixes[rows]

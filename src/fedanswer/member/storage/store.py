@@ -158,13 +158,15 @@ class DocumentStore:
 
     def read_documents(self, snapshot: Snapshot, locations: Array) -> Iterator[Document]:
         """Yield the documents at `locations`, in ascending order of location."""
-        for index in np.unique(locations >> 32).tolist():
+        for index in sorted(set((locations >> 32).tolist())):
             documents = np.sort(locations[locations >> 32 == index] & INDEX_MASK).tolist()
             records = snapshot.views[index].segment.read_records(documents)
             yield from map(_decode_document, map(get_encoded_document, records))
 
     def read_by_references(self, snapshot: Snapshot, references: Array) -> list[Document | None]:
         """Return the document or tombstone of each of `references`."""
+        if not len(references):
+            return []
         locations, _ = self.find_documents(snapshot, references)
         documents = self._read_by_locations(snapshot, locations[locations != ABSENT])
         return list(map(documents.get, locations.tolist()))
@@ -175,9 +177,11 @@ class DocumentStore:
 
     def read_by_aliases(self, snapshot: Snapshot, alias_keys: Array) -> dict[int, list[Document]]:
         """Return the documents that have each of `alias_keys`."""
-        keys, alias_keys = {}, np.unique(alias_keys)
-        for index, view in enumerate(snapshot.views):
+        keys: dict[int, int] = {}
+        for index, view in enumerate(snapshot.views if len(alias_keys) else ()):
             sorted_keys, documents = view.segment.alias_index
+            if not len(sorted_keys):
+                continue
             starts = np.searchsorted(sorted_keys, alias_keys)
             stops = np.searchsorted(sorted_keys, alias_keys, "right")
             for row in np.flatnonzero(starts < stops).tolist():
@@ -190,6 +194,8 @@ class DocumentStore:
         return groups
 
     def _read_by_locations(self, snapshot: Snapshot, locations: Array) -> dict[int, Document]:
+        if not len(locations):
+            return {}
         locations = np.unique(locations)
         pairs = zip(locations.tolist(), self.read_documents(snapshot, locations), strict=True)
         documents = dict(pairs)
@@ -236,7 +242,8 @@ class DocumentStore:
             locations[~is_written] = ABSENT
             times = self._list_inherited_times(snapshot, locations)
             for segment in segments:
-                segment.inherited_times[:], times = np.split(times, [segment.document_count])
+                count = segment.document_count
+                segment.inherited_times[:], times = times[:count], times[count:]
             deletions = _group_locations(snapshot, locations[locations != ABSENT])
             if segments or token:
                 commit = Commit(deletions=deletions, import_token=token)
@@ -245,7 +252,7 @@ class DocumentStore:
 
     def _list_inherited_times(self, snapshot: Snapshot, locations: Array) -> Array:
         times = np.full(len(locations), NEVER_REPLACED, np.uint32)
-        for index in np.unique(locations[locations != ABSENT] >> 32).tolist():
+        for index in set((locations[locations != ABSENT] >> 32).tolist()):
             rows, segment = np.flatnonzero(locations >> 32 == index), snapshot.views[index].segment
             flags = segment.columns.document_types[locations[rows] & INDEX_MASK]
             rows = rows[flags & (TOMBSTONE_FLAG | RESTRICTED_FLAG) == 0]
@@ -434,7 +441,11 @@ class DocumentStore:
 
     def count_by_source(self) -> Counter[int]:
         """Return the number of documents of each of `Segment.source_keys`."""
-        return sum((view.source_counts for view in self.snapshot.views), Counter())
+        counts = Counter[int]()
+        for view in self.snapshot.views:
+            for key, count in view.source_counts.items():
+                counts[key] += count
+        return counts
 
     def get_statistics(self) -> CollectionStatistics:
         """Return the current counts."""
